@@ -1,0 +1,119 @@
+//! What the engine asks of a problem.
+//!
+//! An [`Instance`] is presolved once into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
+//! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
+
+use crate::Decision;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Costs are exact integers, and smaller is better. `Cost::MAX` means "no solution".
+pub type Cost = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Solution {
+    pub cost: Cost,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// The solver cannot go on, for instance because one of its own checks failed. It ends the job, loudly.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Failure(pub String);
+
+/// A solver's window on the rest of the search.
+///
+/// During presolve its costs and solutions are the whole instance's; otherwise they are one part's.
+pub trait Context {
+    /// The cost of the held solution. Only strictly cheaper ones are wanted. It can fall at any time.
+    fn cutoff(&self) -> Cost;
+
+    /// The held solution.
+    fn best(&self) -> Option<Arc<Solution>>;
+
+    /// Hands over a solution, which need not lie in the current node. The engine checks its cost.
+    fn offer(&mut self, solution: Solution);
+
+    /// Says that nothing in the current node that beats the cutoff costs less than `bound`.
+    fn raise_bound(&mut self, bound: Cost);
+
+    /// Long computations poll this every few milliseconds, and return early once it is true.
+    fn interrupted(&self) -> bool;
+}
+
+/// What a user submitted.
+pub trait Instance: Send + Sync {
+    /// The cost of a whole solution, or `None` if the bytes, which may be anything, are not one.
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost>;
+
+    /// Simplifies the instance and splits it into parts. Two runs need not agree.
+    /// If interrupted, it still returns a valid plan.
+    fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure>;
+
+    /// Decodes the output of [`Instance::presolve`], from this process or another.
+    fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure>;
+}
+
+pub enum Presolved {
+    Infeasible,
+    Plan(Vec<u8>),
+}
+
+/// The optimum of the instance is the fixed cost plus the optimum of each part.
+pub trait Plan: Send + Sync {
+    /// Empty if presolve solved everything. Each part has a ledger, so there should be at most a few hundred.
+    fn parts(&self) -> &[Arc<dyn Problem>];
+
+    fn fixed_cost(&self) -> Cost;
+
+    /// Makes a whole solution from one solution for each part. It costs no more than they and the fixed cost.
+    fn assemble(&self, parts: &[&[u8]]) -> Vec<u8>;
+}
+
+/// One feasible minimisation problem, searched by branching on yes-or-no variables.
+pub trait Problem: Send + Sync {
+    /// The cost of a solution, or `None` if the bytes, which may be anything, are not one.
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost>;
+
+    /// Any solution, at once. Usually the best that presolve saw.
+    fn first_solution(&self) -> Solution;
+
+    /// One thread's working state. It is reused from task to task.
+    fn cursor(self: Arc<Self>) -> Box<dyn Cursor>;
+
+    /// One round of heuristics, run by threads that have no node to search yet.
+    fn improve(&self, _seed: u64, _context: &mut dyn Context) {}
+}
+
+/// A position in a problem's search tree.
+///
+/// The calls go: `jump`, then `expand`; after a split, `descend` and `expand` again; `ascend` to come back.
+/// Whatever `expand` deduced at a node may be kept for its descendants, and must be undone above it.
+pub trait Cursor: Send {
+    /// Moves to the node with this code, which another machine may have made. Nothing that was deduced
+    /// at earlier positions may survive, hints aside. The node may turn out to hold no solution.
+    fn jump(&mut self, code: &[Decision]);
+
+    /// Bounds the current node, and closes or splits it.
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure>;
+
+    /// Moves to a child of the node that was just split, or that `ascend` just returned to.
+    fn descend(&mut self, decision: Decision);
+
+    /// Moves to the parent. It never goes above the node of the last `jump`.
+    fn ascend(&mut self);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expansion {
+    /// Either the held solution is optimal, or the problem's first optimum is not in this node.
+    ///
+    /// Different machines close different nodes and their results are merged, so every reduction must keep
+    /// all optima, or cut only what cannot beat the cutoff, or break ties by one order shared by all.
+    Closed,
+    /// Search this decision first, and then its complement.
+    Split(Decision),
+    /// The context asked for a stop. The node stays open, and the next call is a `jump`.
+    Interrupted,
+}

@@ -1,0 +1,79 @@
+//! The immutable graph that bounds, heuristics and the search all read.
+
+use search::Cost;
+
+pub type Vertex = u32;
+pub type EdgeId = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Edge {
+    pub ends: [Vertex; 2],
+    pub cost: Cost,
+}
+
+/// An edge seen from one of its ends.
+#[derive(Clone, Copy, Debug)]
+pub struct Neighbour {
+    pub vertex: Vertex,
+    pub edge: EdgeId,
+    pub cost: Cost,
+}
+
+/// An undirected graph with terminals, in adjacency arrays. Vertices count from 0.
+#[derive(Clone, Debug)]
+pub struct Graph {
+    edges: Vec<Edge>,
+    terminals: Vec<Vertex>,
+    is_terminal: Vec<bool>,
+    first: Vec<u32>,
+    neighbours: Vec<Neighbour>,
+}
+
+impl Graph {
+    /// Edges keep their order, so an [`EdgeId`] indexes `edges`. All ends and terminals must be in range.
+    pub fn new(vertices: usize, edges: Vec<Edge>, mut terminals: Vec<Vertex>) -> Self {
+        terminals.sort_unstable();
+        terminals.dedup();
+        let mut is_terminal = vec![false; vertices];
+        for &terminal in &terminals {
+            is_terminal[terminal as usize] = true;
+        }
+        let mut first = vec![0u32; vertices + 1];
+        for end in edges.iter().flat_map(|edge| edge.ends) {
+            first[end as usize + 1] += 1;
+        }
+        for vertex in 0..vertices {
+            first[vertex + 1] += first[vertex];
+        }
+        let mut next = first.clone();
+        let mut neighbours = vec![Neighbour { vertex: 0, edge: 0, cost: 0 }; 2 * edges.len()];
+        for (edge, &Edge { ends: [a, b], cost }) in (0..).zip(&edges) {
+            for (from, vertex) in [(a, b), (b, a)] {
+                neighbours[next[from as usize] as usize] = Neighbour { vertex, edge, cost };
+                next[from as usize] += 1;
+            }
+        }
+        Self { edges, terminals, is_terminal, first, neighbours }
+    }
+
+    pub fn vertex_count(&self) -> usize {
+        self.is_terminal.len()
+    }
+
+    pub fn edges(&self) -> &[Edge] {
+        &self.edges
+    }
+
+    /// Sorted, without repeats.
+    pub fn terminals(&self) -> &[Vertex] {
+        &self.terminals
+    }
+
+    pub fn is_terminal(&self, vertex: Vertex) -> bool {
+        self.is_terminal[vertex as usize]
+    }
+
+    pub fn neighbours(&self, vertex: Vertex) -> &[Neighbour] {
+        &self.neighbours[self.first[vertex as usize] as usize..self.first[vertex as usize + 1] as usize]
+    }
+}

@@ -1,0 +1,3 @@
+//! The Steiner tree problem in graphs. This crate knows nothing of peers.
+
+pub mod graph;
