@@ -1,0 +1,117 @@
+//! What the solver may use, and how much evidence it must give.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+/// Declares [`Technique`] from one table of variants and the names that users know them by.
+macro_rules! techniques {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// Something that the solver can do without. Switching any of them off costs time, never the optimum.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum Technique {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl Technique {
+            pub const ALL: &[Technique] = &[$(Self::$variant,)*];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+techniques! {
+    /// Every search for good trees, in presolve and below it.
+    Heuristics = "heuristics",
+
+    /// All of presolve but the contraction of zero-cost edges, which the search relies on.
+    Presolve = "presolve",
+    /// Splitting at cut vertices into independent parts.
+    Split = "split",
+}
+
+/// How much evidence comes with an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Assurance {
+    /// The solver's word.
+    #[default]
+    Plain,
+    /// The checker passes every step as the search goes, and nothing is kept.
+    Verify,
+    /// A proof is written, for anyone to check later.
+    Certify,
+}
+
+/// The default has every technique on. Settings travel with a job, so that all peers search alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// One bit for each technique.
+    switched_off: u64,
+    pub assurance: Assurance,
+}
+
+impl Settings {
+    pub fn uses(&self, technique: Technique) -> bool {
+        self.switched_off & (1 << technique as u32) == 0
+    }
+
+    #[must_use]
+    pub fn without(mut self, techniques: impl IntoIterator<Item = Technique>) -> Self {
+        for technique in techniques {
+            self.switched_off |= 1 << technique as u32;
+        }
+        self
+    }
+
+    /// Like [`Settings::without`], for names that a user typed.
+    pub fn without_named(self, names: &[impl AsRef<str>]) -> Result<Self, UnknownTechnique> {
+        names.iter().try_fold(self, |settings, name| Ok(settings.without([name.as_ref().parse()?])))
+    }
+
+    #[must_use]
+    pub fn with_assurance(self, assurance: Assurance) -> Self {
+        Self { assurance, ..self }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("unknown technique `{0}`; the techniques are {known}", known = known_names())]
+pub struct UnknownTechnique(pub String);
+
+fn known_names() -> String {
+    Technique::ALL.iter().map(|technique| technique.name()).collect::<Vec<_>>().join(", ")
+}
+
+impl FromStr for Technique {
+    type Err = UnknownTechnique;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let known = Self::ALL.iter().copied().find(|technique| technique.name() == name);
+        known.ok_or_else(|| UnknownTechnique(name.to_owned()))
+    }
+}
+
+impl fmt::Display for Technique {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_name_switches_off_one_technique() {
+        for &technique in Technique::ALL {
+            let settings = Settings::default().without_named(&[technique.name()]).unwrap();
+            let off: Vec<_> = Technique::ALL.iter().filter(|&&other| !settings.uses(other)).collect();
+            assert_eq!(off, [&technique]);
+        }
+        assert!(Settings::default().without_named(&["magic"]).is_err());
+    }
+}
