@@ -1,0 +1,13 @@
+//! Lower bounds, and what their reduced costs rule out.
+//!
+//! All of them see a tree as an arborescence that grows from a root terminal, so each edge is two arcs.
+
+pub mod dual_ascent;
+pub mod reduced_cost;
+
+use crate::graph::{EdgeId, Vertex};
+
+/// The index of the arc from `tail` to `head` along `edge`. The opposite arc is `arc ^ 1`.
+pub fn arc(edge: EdgeId, tail: Vertex, head: Vertex) -> usize {
+    2 * edge as usize + usize::from(tail > head)
+}

@@ -1,0 +1,59 @@
+//! Ways to find good trees quickly. They prove nothing.
+
+mod insertion;
+mod key_moves;
+mod mergeable_heap;
+pub mod shortest_paths;
+pub mod tree;
+mod voronoi;
+
+use crate::bound::{arc, dual_ascent::Dual};
+use crate::graph::Graph;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+pub use tree::Tree;
+
+/// Applies vertex insertion, key-path exchange and key-vertex elimination until none helps.
+pub fn local_search(graph: &Graph, mut tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
+    let moves = [key_moves::improve, insertion::improve];
+    let mut failures = 0;
+    for improve in moves.iter().cycle() {
+        if failures == moves.len() || tree.edges.is_empty() || stop() {
+            break;
+        }
+        match improve(graph, &tree).filter(|better| better.cost < tree.cost) {
+            Some(better) => (tree, failures) = (better, 0),
+            None => failures += 1,
+        }
+    }
+    tree
+}
+
+/// A shortest-path tree that prefers the arcs which `dual` has paid for.
+pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
+    shortest_paths::construct(graph, dual.root, |tail, next| {
+        next.cost.saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(16))
+    })
+}
+
+/// One locally optimal tree, grown from a random terminal under randomly perturbed costs.
+/// Given a `guide`, it favours that tree's edges (as in Pajor, Uchoa and Werneck 2018).
+/// Returns `None` if the terminals are not connected.
+pub fn random_start(graph: &Graph, seed: u64, guide: Option<&Tree>, stop: &dyn Fn() -> bool) -> Option<Tree> {
+    if graph.terminals().is_empty() {
+        return Some(Tree::default());
+    }
+    let mut random = Pcg64Mcg::seed_from_u64(seed);
+    let start = graph.terminals()[random.random_range(0..graph.terminals().len())];
+    let noise = random.random_range(0.02..0.6f32);
+    let factors: Vec<f32> = (0..graph.vertex_count()).map(|_| 1.0 + noise * random.random::<f32>()).collect();
+    let mut discounts = vec![1.0; graph.edges().len()];
+    for &edge in guide.iter().flat_map(|tree| &tree.edges) {
+        discounts[edge as usize] = random.random_range(0.3..1.1f32);
+    }
+    let tree = shortest_paths::construct(graph, start, |tail, next| {
+        let factor = (factors[tail as usize] + factors[next.vertex as usize]) * discounts[next.edge as usize];
+        (next.cost as f32 * factor * 64.0) as u64
+    })?;
+    Some(local_search(graph, tree, stop))
+}

@@ -1,0 +1,46 @@
+//! The shortest-path heuristic (Takahashi and Matsuyama 1980), as one run of Dijkstra's algorithm that
+//! goes on after each new path (Poggi de Aragão and Werneck 2002).
+
+use super::Tree;
+use crate::graph::{Graph, Neighbour, Vertex};
+use search::Cost;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+/// Grows a tree from `start` by joining the nearest terminal again and again, then spans and prunes it.
+/// `length` gives the length of the arc from a vertex to its neighbour, and need not be its cost.
+/// Returns `None` if a terminal is out of reach.
+pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbour) -> Cost) -> Option<Tree> {
+    let mut distance = vec![Cost::MAX; graph.vertex_count()];
+    let mut previous = vec![start; graph.vertex_count()];
+    let mut inside = vec![false; graph.vertex_count()];
+    let mut missing = graph.terminals().len() - usize::from(graph.is_terminal(start));
+    let mut queue = BinaryHeap::from([Reverse((0, start))]);
+    distance[start as usize] = 0;
+    inside[start as usize] = true;
+    while missing > 0 {
+        let Reverse((reached, mut vertex)) = queue.pop()?;
+        if reached > distance[vertex as usize] {
+            continue;
+        }
+        if graph.is_terminal(vertex) && !inside[vertex as usize] {
+            missing -= 1;
+            while !inside[vertex as usize] {
+                inside[vertex as usize] = true;
+                distance[vertex as usize] = 0;
+                queue.push(Reverse((0, vertex)));
+                vertex = previous[vertex as usize];
+            }
+            continue;
+        }
+        for next in graph.neighbours(vertex) {
+            let through = reached.saturating_add(length(vertex, next)).min(Cost::MAX - 1);
+            if through < distance[next.vertex as usize] {
+                distance[next.vertex as usize] = through;
+                previous[next.vertex as usize] = vertex;
+                queue.push(Reverse((through, next.vertex)));
+            }
+        }
+    }
+    Tree::spanning(graph, &inside)
+}

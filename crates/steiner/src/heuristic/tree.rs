@@ -1,0 +1,91 @@
+//! Steiner trees, and the best tree on a given set of vertices.
+
+use crate::graph::{EdgeId, Graph, Vertex};
+use search::Cost;
+
+/// A tree that joins all terminals.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tree {
+    pub cost: Cost,
+    pub edges: Vec<EdgeId>,
+}
+
+impl Tree {
+    pub fn new(graph: &Graph, edges: Vec<EdgeId>) -> Self {
+        Self { cost: edges.iter().map(|&edge| graph.edges()[edge as usize].cost).sum(), edges }
+    }
+
+    /// A minimum spanning tree of the `chosen` vertices, less the branches that hold no terminal.
+    /// Returns `None` if they do not connect the terminals. The edges come cheapest first.
+    pub fn spanning(graph: &Graph, chosen: &[bool]) -> Option<Self> {
+        let mut candidates = Vec::new();
+        for vertex in (0..chosen.len() as Vertex).filter(|&vertex| chosen[vertex as usize]) {
+            let inside = graph.neighbours(vertex).iter();
+            let inside = inside.filter(|next| chosen[next.vertex as usize] && next.vertex > vertex);
+            candidates.extend(inside.map(|next| (next.cost, next.edge)));
+        }
+        candidates.sort_unstable();
+        let mut sets = DisjointSets::new(chosen.len());
+        let mut edges: Vec<EdgeId> = candidates.into_iter().map(|(_, edge)| edge).collect();
+        edges.retain(|&edge| sets.join(graph.edges()[edge as usize].ends));
+        let connected = graph.terminals().windows(2).all(|pair| sets.find(pair[0]) == sets.find(pair[1]));
+        connected.then(|| Self::new(graph, prune(graph, edges)))
+    }
+
+    /// Whether each vertex of the graph is in the tree.
+    pub fn vertices(&self, graph: &Graph) -> Vec<bool> {
+        let mut inside = vec![false; graph.vertex_count()];
+        let ends = self.edges.iter().flat_map(|&edge| graph.edges()[edge as usize].ends);
+        for vertex in ends.chain(graph.terminals().iter().copied()) {
+            inside[vertex as usize] = true;
+        }
+        inside
+    }
+}
+
+/// Removes leaves that are not terminals from a forest, until there are none.
+fn prune(graph: &Graph, mut edges: Vec<EdgeId>) -> Vec<EdgeId> {
+    // A leaf's only neighbour is the exclusive or of all its neighbours.
+    let mut links = vec![(0u32, 0 as Vertex); graph.vertex_count()];
+    for &edge in &edges {
+        let [a, b] = graph.edges()[edge as usize].ends;
+        for (end, other) in [(a, b), (b, a)] {
+            links[end as usize].0 += 1;
+            links[end as usize].1 ^= other;
+        }
+    }
+    for mut leaf in edges.iter().flat_map(|&edge| graph.edges()[edge as usize].ends) {
+        while links[leaf as usize].0 == 1 && !graph.is_terminal(leaf) {
+            let (_, other) = std::mem::take(&mut links[leaf as usize]);
+            links[other as usize].0 -= 1;
+            links[other as usize].1 ^= leaf;
+            leaf = other;
+        }
+    }
+    edges.retain(|&edge| graph.edges()[edge as usize].ends.iter().all(|&end| links[end as usize].0 > 0));
+    edges
+}
+
+/// Union-find with path halving.
+pub(crate) struct DisjointSets(Vec<u32>);
+
+impl DisjointSets {
+    pub fn new(size: usize) -> Self {
+        Self((0..size as u32).collect())
+    }
+
+    pub fn find(&mut self, mut item: u32) -> u32 {
+        while self.0[item as usize] != item {
+            self.0[item as usize] = self.0[self.0[item as usize] as usize];
+            item = self.0[item as usize];
+        }
+        item
+    }
+
+    /// Merges the second set into the first. False if they were one already.
+    pub fn join(&mut self, items: [u32; 2]) -> bool {
+        let [a, b] = items.map(|item| self.find(item));
+        self.0[b as usize] = a;
+        a != b
+    }
+}
