@@ -32,6 +32,11 @@ techniques! {
     Presolve = "presolve",
     /// Splitting at cut vertices into independent parts.
     Split = "split",
+
+    /// The dual-ascent bound at the nodes of the search.
+    DualAscent = "dual-ascent",
+    /// Dropping what a node's reduced costs rule out.
+    ReducedCosts = "reduced-costs",
 }
 
 /// How much evidence comes with an answer.

@@ -124,7 +124,8 @@ impl<'a> Pass<'a> {
                 let reached = voronoi.labels[near as usize].distance;
                 for next in graph.neighbours(near) {
                     let far = voronoi.labels[next.vertex as usize];
-                    let (length, known) = (reached + next.cost + far.distance, &mut shortest[far.base as usize]);
+                    let (length, known) =
+                        (reached + next.cost + far.distance, &mut shortest[far.base as usize]);
                     if length < known.0 && far.base != base {
                         others.extend((known.1 == NONE).then_some(far.base));
                         *known = (length, near, next.vertex);
@@ -212,11 +213,13 @@ impl<'a> Pass<'a> {
         let rooted = self.rooted;
         for &piece in &self.pieces {
             // The piece's links have been merged up its key path, together with some that start on that path.
-            let holder = if self.pieces.len() == 1 { piece } else { rooted.top_of_key_path(self.graph, piece) };
+            let holder =
+                if self.pieces.len() == 1 { piece } else { rooted.top_of_key_path(self.graph, piece) };
             let heap = &mut self.links_of[holder as usize];
             while let Some(link) = self.heaps.peek(*heap).filter(|link| link.0 < budget) {
                 let [near, far] = [link.1, link.2].map(|end| self.voronoi.labels[end as usize].base as usize);
-                let within = |&piece: &Vertex, base: usize| rooted.subtree(piece).contains(&rooted.position[base]);
+                let within =
+                    |&piece: &Vertex, base: usize| rooted.subtree(piece).contains(&rooted.position[base]);
                 let leaves = !rooted.subtree(top).contains(&rooted.position[far]);
                 if within(&piece, near) && (leaves || self.pieces.iter().any(|other| within(other, far))) {
                     self.links.push(link);

@@ -88,7 +88,9 @@ impl<'a> Voronoi<'a> {
 
     /// From `vertex` to its base, both included.
     pub fn path(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {
-        std::iter::successors(Some(vertex), |&at| Some(self.labels[at as usize].previous).filter(|&v| v != NONE))
+        std::iter::successors(Some(vertex), |&at| {
+            Some(self.labels[at as usize].previous).filter(|&v| v != NONE)
+        })
     }
 
     fn spread(&mut self, radius: Cost) {

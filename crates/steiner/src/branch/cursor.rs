@@ -1,0 +1,157 @@
+//! Depth-first branch and bound with dual ascent at every node (after Pajor, Uchoa and Werneck 2018).
+
+use super::Part;
+use crate::bound::arc;
+use crate::bound::dual_ascent::{Dual, dual_ascent};
+use crate::bound::reduced_cost::Detours;
+use crate::graph::{Edge, Graph, Vertex};
+use crate::heuristic::{self, Tree};
+use crate::settings::Technique;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::{Context, Cost, Cursor, Decision, Expansion, Failure};
+use std::sync::Arc;
+
+/// Rounds of heuristics before the root is bounded.
+const ROOT_ROUNDS: u64 = 16;
+
+pub struct Walk {
+    part: Arc<Part>,
+    /// What is left of the graph at each node from the last jump down. Vertices keep their numbers, and
+    /// those that were branched in are terminals.
+    path: Vec<Graph>,
+    at_root: bool,
+    random: Pcg64Mcg,
+}
+
+impl Walk {
+    pub fn new(part: Arc<Part>) -> Self {
+        Self { part, path: Vec::new(), at_root: false, random: Pcg64Mcg::seed_from_u64(0) }
+    }
+
+    /// Bounds `graph` and shrinks it, for as long as it shrinks fast.
+    fn examine(&mut self, graph: &mut Graph, context: &mut dyn Context) -> Expansion {
+        let part = &*self.part;
+        loop {
+            let root = graph.terminals()[self.random.random_range(0..graph.terminals().len())];
+            let stop = || context.interrupted();
+            let Some(mut dual) = dual_ascent(graph, root, &stop) else { return Expansion::Closed };
+            if context.interrupted() {
+                return Expansion::Interrupted;
+            }
+            if !part.settings.uses(Technique::DualAscent) {
+                dual.bound = 0;
+            }
+            if dual.bound >= part.closing_bound(context.cutoff()) {
+                return Expansion::Closed;
+            }
+            context.raise_bound(dual.bound.next_multiple_of(part.divisor));
+            let Some(tree) = heuristic::follow_dual(graph, &dual) else { return Expansion::Closed };
+            self.offer(graph, &tree, context);
+            let closing = part.closing_bound(context.cutoff());
+            if dual.bound >= closing {
+                return Expansion::Closed;
+            }
+            let eliminate = part.settings.uses(Technique::ReducedCosts);
+            let smaller = if eliminate { without_dear_edges(graph, &dual, closing) } else { graph.clone() };
+            let shrank_fast = smaller.edges().len() * 5 < graph.edges().len() * 4;
+            let choice = choose_vertex(graph, &smaller, &dual, &tree);
+            *graph = smaller;
+            match choice {
+                _ if shrank_fast => {}
+                Some(vertex) => return Expansion::Split(Decision::new(vertex, true)),
+                None => {
+                    part.offer(&Tree::default().vertices(graph), context);
+                    return Expansion::Closed;
+                }
+            }
+        }
+    }
+
+    fn offer(&self, graph: &Graph, tree: &Tree, context: &mut dyn Context) {
+        if self.part.settings.uses(Technique::Heuristics) {
+            let cutoff = context.cutoff();
+            if tree.cost < cutoff.saturating_add(cutoff / 64) {
+                let tree = heuristic::local_search(graph, tree.clone(), &|| context.interrupted());
+                if tree.cost < cutoff {
+                    self.part.offer(&tree.vertices(graph), context);
+                }
+            }
+        }
+    }
+}
+
+impl Cursor for Walk {
+    fn jump(&mut self, code: &[Decision]) {
+        self.path = vec![decide(&self.part.graph, code)];
+        self.at_root = code.is_empty();
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        if self.part.graph.terminals().len() < 2 {
+            self.part.offer(&Tree::default().vertices(&self.part.graph), context);
+            return Ok(Expansion::Closed);
+        }
+        if std::mem::take(&mut self.at_root) {
+            for seed in 0..ROOT_ROUNDS {
+                if !context.interrupted() {
+                    search::Problem::improve(&*self.part, seed, context);
+                }
+            }
+        }
+        let mut graph = self.path.pop().ok_or_else(|| Failure("expand came before jump".into()))?;
+        let expansion = self.examine(&mut graph, context);
+        self.path.push(graph);
+        Ok(expansion)
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        let child = self.path.last().map(|parent| decide(parent, &[decision]));
+        self.path.extend(child);
+    }
+
+    fn ascend(&mut self) {
+        self.path.pop();
+    }
+}
+
+/// Makes terminals of the included vertices, and cuts off the excluded ones.
+fn decide(graph: &Graph, decisions: &[Decision]) -> Graph {
+    let mut excluded = vec![false; graph.vertex_count()];
+    let mut terminals = graph.terminals().to_vec();
+    for decision in decisions.iter().filter(|decision| (decision.variable() as usize) < graph.vertex_count())
+    {
+        if decision.included() {
+            terminals.push(decision.variable());
+        } else {
+            excluded[decision.variable() as usize] = true;
+        }
+    }
+    let survives = |edge: &Edge| edge.ends.iter().all(|&end| !excluded[end as usize]);
+    Graph::new(graph.vertex_count(), graph.edges().iter().copied().filter(survives).collect(), terminals)
+}
+
+/// Drops the edges that no tree below the `closing` bound can use, and then those that lead to a dead end.
+fn without_dear_edges(graph: &Graph, dual: &Dual, closing: Cost) -> Graph {
+    let detours = Detours::new(graph, dual, closing);
+    let useful = (0..).zip(graph.edges()).filter(|&(id, _)| detours.through_edge(id) < closing);
+    let mut edges: Vec<Edge> = useful.map(|(_, &edge)| edge).collect();
+    let mut degree = vec![0u32; graph.vertex_count()];
+    edges.iter().flat_map(|edge| edge.ends).for_each(|end| degree[end as usize] += 1);
+    edges.retain(|edge| edge.ends.iter().all(|&end| degree[end as usize] > 1 || graph.is_terminal(end)));
+    Graph::new(graph.vertex_count(), edges, graph.terminals().to_vec())
+}
+
+/// The undecided vertex of `smaller` with most edges in `tree`, and then with most arcs that are paid for.
+fn choose_vertex(graph: &Graph, smaller: &Graph, dual: &Dual, tree: &Tree) -> Option<Vertex> {
+    let mut tree_degree = vec![0u32; graph.vertex_count()];
+    for end in tree.edges.iter().flat_map(|&edge| graph.edges()[edge as usize].ends) {
+        tree_degree[end as usize] += 1;
+    }
+    let undecided = |&vertex: &Vertex| !graph.is_terminal(vertex) && !smaller.neighbours(vertex).is_empty();
+    (0..graph.vertex_count() as Vertex).filter(undecided).max_by_key(|&vertex| {
+        let arcs = graph.neighbours(vertex).iter().map(|next| arc(next.edge, vertex, next.vertex));
+        let paid = arcs.flat_map(|arc| [arc, arc ^ 1]).filter(|&arc| dual.reduced[arc] == 0).count();
+        (tree_degree[vertex as usize], paid + smaller.neighbours(vertex).len())
+    })
+}

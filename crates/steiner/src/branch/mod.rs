@@ -1,0 +1,113 @@
+//! The search below the root: branch and bound on which vertices are in the tree.
+
+mod cursor;
+
+use crate::bound::dual_ascent::dual_ascent;
+use crate::graph::{EdgeId, Graph};
+use crate::heuristic::{self, Tree};
+use crate::settings::{Settings, Technique};
+use search::{Context, Cost, Cursor, Problem, Solution};
+use std::sync::Arc;
+
+/// A connected graph with positive costs and no parallel edges, to be searched.
+///
+/// A solution is a bitmap of vertices. It stands for their minimum spanning tree, pruned.
+pub struct Part {
+    graph: Graph,
+    first: Solution,
+    settings: Settings,
+    /// Every tree costs a multiple of this.
+    divisor: Cost,
+}
+
+impl Part {
+    /// If `first_tree` does not join the terminals, a tree that spans the whole graph is taken.
+    pub fn new(graph: Graph, first_tree: Vec<EdgeId>, settings: &Settings) -> Self {
+        let first = solution(&graph, &Tree::new(&graph, first_tree).vertices(&graph))
+            .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
+            .expect("a part is connected");
+        let divisor = graph.edges().iter().fold(0, |divisor, edge| gcd(divisor, edge.cost)).max(1);
+        Self { graph, first, settings: *settings, divisor }
+    }
+
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    /// The edges of a solution. Empty if the bytes are not one.
+    pub fn edges_of(&self, solution: &[u8]) -> Vec<EdgeId> {
+        self.tree_of(solution).unwrap_or_default().edges
+    }
+
+    fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
+        let vertices = self.graph.vertex_count();
+        if solution.len() != vertices.div_ceil(8) {
+            return None;
+        }
+        let chosen: Vec<bool> =
+            (0..vertices).map(|vertex| solution[vertex / 8] >> (vertex % 8) & 1 == 1).collect();
+        Tree::spanning(&self.graph, &chosen)
+    }
+
+    /// Offers the best tree on the `chosen` vertices, if it beats the cutoff.
+    fn offer(&self, chosen: &[bool], context: &mut dyn Context) {
+        if let Some(found) = solution(&self.graph, chosen).filter(|found| found.cost < context.cutoff()) {
+            context.offer(found);
+        }
+    }
+
+    /// The least bound that shows that nothing beats `cutoff`.
+    fn closing_bound(&self, cutoff: Cost) -> Cost {
+        cutoff.checked_sub(1).map_or(0, |below| below - below % self.divisor + 1)
+    }
+}
+
+impl Problem for Part {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.tree_of(solution).map(|tree| tree.cost)
+    }
+
+    fn first_solution(&self) -> Solution {
+        self.first.clone()
+    }
+
+    fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        Box::new(cursor::Walk::new(self))
+    }
+
+    fn improve(&self, seed: u64, context: &mut dyn Context) {
+        let (graph, terminals) = (&self.graph, self.graph.terminals());
+        if !self.settings.uses(Technique::Heuristics) || terminals.len() < 2 {
+            return;
+        }
+        let best = context.best().and_then(|best| self.tree_of(&best.bytes));
+        let stop = || context.interrupted();
+        let mut tree = if seed.is_multiple_of(2) {
+            heuristic::random_start(graph, seed, best.as_ref(), &stop)
+        } else {
+            let dual = dual_ascent(graph, terminals[(seed / 2) as usize % terminals.len()], &stop);
+            dual.and_then(|dual| heuristic::follow_dual(graph, &dual))
+                .map(|tree| heuristic::local_search(graph, tree, &stop))
+        };
+        for round in 1..8 {
+            let next = heuristic::random_start(graph, seed.rotate_left(8) ^ round, tree.as_ref(), &stop);
+            tree = tree.into_iter().chain(next).min_by_key(|tree| tree.cost);
+            if stop() {
+                break;
+            }
+        }
+        if let Some(tree) = tree {
+            self.offer(&tree.vertices(graph), context);
+        }
+    }
+}
+
+fn solution(graph: &Graph, chosen: &[bool]) -> Option<Solution> {
+    let cost = Tree::spanning(graph, chosen)?.cost;
+    let byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
+    Some(Solution { cost, bytes: chosen.chunks(8).map(byte).collect() })
+}
+
+fn gcd(a: Cost, b: Cost) -> Cost {
+    if b == 0 { a } else { gcd(b, a % b) }
+}

@@ -1,0 +1,137 @@
+//! The search below the root, its bounds and its heuristics, against brute force.
+
+use gridwise_steiner::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
+use gridwise_steiner::branch::Part;
+use gridwise_steiner::graph::{Edge, Graph};
+use gridwise_steiner::heuristic::{self, Tree};
+use gridwise_steiner::{Settings, Technique};
+use oracle::Case;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::{Code, Context, Cost, Cursor, Expansion, Problem, Solution};
+use std::sync::Arc;
+
+fn case(seed: u64) -> (Graph, Cost) {
+    let case = if seed.is_multiple_of(3) { Case::sparse(seed) } else { Case::tied(seed) };
+    let edge = |&(from, to, cost): &(_, _, _)| Edge { ends: [from as u32, to as u32], cost };
+    let terminals = case.terminals.iter().map(|&terminal| terminal as u32).collect();
+    let graph = Graph::new(case.vertices as usize, case.edges.iter().map(edge).collect(), terminals);
+    (graph, case.optimum().unwrap())
+}
+
+/// One machine's view: it hears of no other's solutions.
+struct Machine {
+    part: Arc<Part>,
+    best: Arc<Solution>,
+}
+
+impl Context for Machine {
+    fn cutoff(&self) -> Cost {
+        self.best.cost
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        Some(self.best.clone())
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        assert_eq!(self.part.cost_of(&solution.bytes), Some(solution.cost));
+        if solution.cost < self.best.cost {
+            self.best = Arc::new(solution);
+        }
+    }
+
+    fn raise_bound(&mut self, _: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+/// Searches below the cursor, but leaves a random share of the children in `given` for other machines.
+fn search(
+    cursor: &mut dyn Cursor,
+    code: &mut Code,
+    machine: &mut Machine,
+    given: &mut Vec<Code>,
+    random: &mut Pcg64Mcg,
+) {
+    let Expansion::Split(decision) = cursor.expand(machine).unwrap() else { return };
+    assert!(code.iter().all(|earlier| earlier.variable() != decision.variable()));
+    for child in [decision, decision.complement()] {
+        code.push(child);
+        if random.random_bool(0.3) {
+            given.push(code.clone());
+        } else {
+            cursor.descend(child);
+            search(cursor, code, machine, given, random);
+            cursor.ascend();
+        }
+        code.pop();
+    }
+}
+
+#[test]
+fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
+    for seed in 0..3000 {
+        let (graph, optimum) = case(seed);
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let off = Technique::ALL.iter().copied().filter(|&technique| {
+            random.random_bool(if technique == Technique::Heuristics { 0.8 } else { 0.25 })
+        });
+        let mut settings = Settings::default().without(off);
+        if graph.vertex_count() > 16 {
+            settings = Settings::default().without([Technique::Heuristics]);
+        }
+        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let machine =
+            |_| (part.clone().cursor(), Machine { part: part.clone(), best: part.first_solution().into() });
+        let mut machines: Vec<_> = (0..3).map(machine).collect();
+        let mut open = vec![Code::new()];
+        while !open.is_empty() {
+            let mut code = open.swap_remove(random.random_range(0..open.len()));
+            let (cursor, machine) = &mut machines[random.random_range(0..3)];
+            cursor.jump(&code);
+            search(&mut **cursor, &mut code, machine, &mut open, &mut random);
+        }
+        let best = machines.iter().map(|(_, machine)| machine.best.cost).min();
+        assert_eq!(best, Some(optimum), "seed {seed}");
+    }
+}
+
+#[test]
+fn dual_ascent_bounds_every_tree_through_every_edge() {
+    for seed in 0..1000 {
+        let (graph, optimum) = case(seed);
+        let tree = heuristic::random_start(&graph, seed, None, &|| false).unwrap();
+        for &root in graph.terminals() {
+            let dual = dual_ascent(&graph, root, &|| false).unwrap();
+            assert!(dual.bound <= optimum, "seed {seed}");
+            let detours = Detours::new(&graph, &dual, Cost::MAX);
+            assert!(tree.edges.iter().all(|&edge| detours.through_edge(edge) <= tree.cost), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn local_search_ends_where_no_single_vertex_helps() {
+    for seed in 0..2000 {
+        let (graph, optimum) = case(seed);
+        let start = Tree::spanning(&graph, &vec![true; graph.vertex_count()]).unwrap();
+        let tree = heuristic::local_search(&graph, start.clone(), &|| false);
+        assert!((optimum..=start.cost).contains(&tree.cost), "seed {seed}");
+        let edges = tree.edges.iter().map(|&edge| graph.edges()[edge as usize]).collect();
+        let links = Graph::new(graph.vertex_count(), edges, Vec::new());
+        let is_crucial = |vertex| graph.is_terminal(vertex) || links.neighbours(vertex).len() > 2;
+        for vertex in (0..graph.vertex_count() as u32).filter(|&vertex| !graph.is_terminal(vertex)) {
+            // Elimination takes a vertex's key paths with it, so it is exact only if they are single edges.
+            if links.neighbours(vertex).iter().all(|next| is_crucial(next.vertex)) {
+                let mut chosen = tree.vertices(&graph);
+                chosen[vertex as usize] ^= true;
+                let all = (0..graph.vertex_count() as u32).filter(|&other| chosen[other as usize]).collect();
+                let spanned = Tree::spanning(&Graph::new(chosen.len(), graph.edges().to_vec(), all), &chosen);
+                assert!(spanned.is_none_or(|other| other.cost >= tree.cost), "seed {seed}");
+            }
+        }
+    }
+}
