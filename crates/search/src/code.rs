@@ -40,3 +40,7 @@ impl fmt::Debug for Decision {
 /// The variables are part of the name because two runs of one node may branch differently.
 /// In sorted order a code comes straight before its descendants.
 pub type Code = Vec<Decision>;
+
+/// No longer code is published or given away; deeper work stays with its worker.
+/// This bounds the recursion of everything that walks a trie.
+pub const MAX_DEPTH: usize = 1024;

@@ -1,7 +1,19 @@
 //! Branch-and-bound over path codes. This crate knows nothing of graphs or networks.
+//!
+//! A [`Problem`] is searched depth first by a [`Walk`], which reports what it finished as a [`Trie`].
+//! A [`Ledger`] merges those reports with the best solution. [`local`] does all that on one machine.
 
 mod code;
+mod ledger;
+pub mod local;
 mod problem;
+pub mod synthetic;
+mod trie;
+mod trie_codec;
+mod walk;
 
-pub use code::{Code, Decision};
+pub use code::{Code, Decision, MAX_DEPTH};
+pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use problem::{Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution};
+pub use trie::{Split, Trie};
+pub use walk::{Step, Walk};

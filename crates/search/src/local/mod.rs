@@ -1,0 +1,165 @@
+//! Solves an instance on this machine's threads, with the same walks and ledgers as a fleet.
+
+mod pool;
+
+use crate::{Context, Cost, Failure, Instance, Presolved, Solution};
+use pool::Pool;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// Solvers recurse, and so does everything that walks a trie.
+pub const WORKER_STACK_BYTES: usize = 64 << 20;
+
+const WATCH_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub threads: usize,
+    pub seed: u64,
+    pub time_limit: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { threads: 1, seed: 0, time_limit: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub best: Option<Cost>,
+    pub lower_bound: Cost,
+    pub nodes: u64,
+    /// An estimate.
+    pub share_done: f64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Optimal { best: Solution, nodes: u64 },
+    Infeasible,
+    Stopped { best: Solution, lower_bound: Cost, nodes: u64 },
+}
+
+/// Searches until the optimum is proved, the time is up or `watch` returns false.
+/// `watch` is called on this thread, about 20 times a second.
+pub fn solve(
+    instance: &dyn Instance,
+    options: &Options,
+    mut watch: impl FnMut(Progress) -> bool,
+) -> Result<Outcome, Failure> {
+    let run = Run { instance, stop: AtomicBool::new(false), early: Mutex::default(), pool: OnceLock::new() };
+    let started = Instant::now();
+    thread::scope(|scope| {
+        let (sender, receiver) = channel();
+        let run = &run;
+        spawn(scope, move || sender.send(run.solve(options)))?;
+        loop {
+            match receiver.recv_timeout(WATCH_EVERY) {
+                Ok(outcome) => return outcome,
+                Err(RecvTimeoutError::Disconnected) => return Err(Failure("the solver panicked".into())),
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            if !watch(run.progress()) || options.time_limit.is_some_and(|limit| started.elapsed() >= limit) {
+                run.stop.store(true, Ordering::Relaxed);
+            }
+        }
+    })
+}
+
+struct Run<'a> {
+    instance: &'a dyn Instance,
+    stop: AtomicBool,
+    early: Mutex<Early>,
+    pool: OnceLock<Pool>,
+}
+
+/// What presolve has said of the whole instance.
+#[derive(Default)]
+struct Early {
+    best: Option<Arc<Solution>>,
+    bound: Cost,
+}
+
+impl Run<'_> {
+    fn solve(&self, options: &Options) -> Result<Outcome, Failure> {
+        let threads = options.threads.max(1);
+        let plan = match self.instance.presolve(threads, options.seed, &mut &*self)? {
+            Presolved::Infeasible => return Ok(Outcome::Infeasible),
+            Presolved::Plan(bytes) => self.instance.open(&bytes)?,
+        };
+        let pool = self.pool.get_or_init(|| Pool::new(&*plan));
+        pool.search(threads, options.seed, &self.stop)?;
+
+        let ledgers = pool.ledgers();
+        let found = crate::ledger::assemble(self.instance, &*plan, &ledgers)?;
+        let Progress { lower_bound, nodes, .. } = self.progress();
+        let early = lock(&self.early).best.clone().filter(|early| early.cost < found.cost);
+        if !ledgers.iter().all(|ledger| ledger.trie().is_finished()) {
+            let best = early.map_or(found, Arc::unwrap_or_clone);
+            return Ok(Outcome::Stopped { lower_bound: lower_bound.min(best.cost), best, nodes });
+        }
+        match early {
+            Some(early) => {
+                Err(Failure(format!("proved {} but saw a solution of {}", found.cost, early.cost)))
+            }
+            None => Ok(Outcome::Optimal { best: found, nodes: nodes.max(1) }),
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        let standing = self.pool.get().map(Pool::standing);
+        let early = lock(&self.early);
+        let costs =
+            [early.best.as_ref().map(|best| best.cost), standing.map(|standing| standing.upper_bound)];
+        let best = costs.into_iter().flatten().min();
+        let standing = standing.unwrap_or_default();
+        Progress {
+            best,
+            lower_bound: standing.lower_bound.max(early.bound).min(best.unwrap_or(Cost::MAX)),
+            nodes: standing.nodes,
+            share_done: standing.share_done,
+        }
+    }
+}
+
+impl Context for &Run<'_> {
+    fn cutoff(&self) -> Cost {
+        self.best().map_or(Cost::MAX, |best| best.cost)
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        lock(&self.early).best.clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        if solution.cost < self.cutoff() && self.instance.cost_of(&solution.bytes) == Some(solution.cost) {
+            lock(&self.early).best = Some(Arc::new(solution));
+        }
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        let mut early = lock(&self.early);
+        early.bound = early.bound.max(bound);
+    }
+
+    fn interrupted(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+/// A panic reaches the caller through the thread's scope, so poisoning need not report it again.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn spawn<'scope, T: Send + 'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    body: impl FnOnce() -> T + Send + 'scope,
+) -> Result<thread::ScopedJoinHandle<'scope, T>, Failure> {
+    let builder = thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
+    builder.spawn_scoped(scope, body).map_err(|error| Failure(format!("cannot start a thread: {error}")))
+}

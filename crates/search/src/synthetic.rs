@@ -1,0 +1,241 @@
+//! A seeded, unbalanced tree of known size that no bound prunes, so lost and repeated nodes can be counted.
+//!
+//! Its file is one line, such as `SYNTHETIC nodes=1000001 seed=7 pace_us=3000`.
+
+use crate::{
+    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
+
+const MAGIC: &str = "SYNTHETIC";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Synthetic {
+    /// The size of the tree. It is odd, since every split has two children.
+    pub nodes: u64,
+    pub seed: u64,
+    /// Each node sleeps for this many microseconds.
+    pub pace_us: u64,
+    /// With 0, one leaf holds the optimum. Otherwise about this many ever better solutions turn up, spread
+    /// over the first three quarters of the search; with 200 or more the last is all but certain to.
+    pub improvements: u64,
+    /// Solutions are padded to this size with bytes that do not compress.
+    pub solution_bytes: u64,
+    /// The plan is padded likewise.
+    pub plan_bytes: u64,
+}
+
+impl Synthetic {
+    pub const OPTIMUM: Cost = 1_000_000;
+
+    pub fn new(nodes: u64, seed: u64) -> Self {
+        Self { nodes: nodes | 1, seed, pace_us: 0, improvements: 0, solution_bytes: 8, plan_bytes: 0 }
+    }
+
+    pub fn is_synthetic(file: &[u8]) -> bool {
+        file.starts_with(MAGIC.as_bytes())
+    }
+
+    /// Reads the first line. Anything after it is ballast, which makes the file as large as a test needs.
+    pub fn parse(file: &[u8]) -> Result<Self, Failure> {
+        let line = String::from_utf8_lossy(file.split(|&byte| byte == b'\n').next().unwrap_or_default());
+        let fault = |what: &str| Failure(format!("line 1: {what}"));
+        let mut tree = Self::new(1, 0);
+        for word in line.strip_prefix(MAGIC).ok_or_else(|| fault("not a synthetic tree"))?.split_whitespace()
+        {
+            let (key, value) = word.split_once('=').unwrap_or((word, ""));
+            let (field, most) = match key {
+                "nodes" => (&mut tree.nodes, 1 << 60),
+                "seed" => (&mut tree.seed, u64::MAX),
+                "pace_us" => (&mut tree.pace_us, 1_000_000),
+                "improvements" => (&mut tree.improvements, 1_000_000),
+                "solution_bytes" => (&mut tree.solution_bytes, 1 << 20),
+                "plan_bytes" => (&mut tree.plan_bytes, 64 << 20),
+                _ => return Err(fault(&format!("unknown key `{key}`"))),
+            };
+            let value = value.parse().ok().filter(|&value| value <= most);
+            *field = value.ok_or_else(|| fault(&format!("`{key}` must be a number up to {most}")))?;
+        }
+        tree.nodes |= 1;
+        Ok(tree)
+    }
+
+    fn solution(&self, cost: Cost) -> Solution {
+        let mut bytes = cost.to_le_bytes().to_vec();
+        bytes.extend(noise(self.seed ^ cost, self.solution_bytes.saturating_sub(8)));
+        Solution { cost, bytes }
+    }
+
+    fn price(&self, bytes: &[u8]) -> Option<Cost> {
+        let cost = Cost::from_le_bytes(*bytes.first_chunk()?);
+        (cost >= Self::OPTIMUM && self.solution(cost).bytes == bytes).then_some(cost)
+    }
+
+    /// The subtree that `code` names, if it names one.
+    pub fn subtree(&self, code: &[Decision]) -> Option<Subtree> {
+        let root = Subtree { first_leaf: 0, leaves: self.nodes / 2 + 1, key: mix(self.seed) };
+        code.iter().try_fold(root, |node, &decision| {
+            (node.leaves > 1 && node.variable() == decision.variable())
+                .then(|| node.child(decision.included()))
+        })
+    }
+
+    /// The better solution that a search of this whole subtree finds, if any.
+    pub fn find(&self, subtree: Subtree, cutoff: Cost) -> Option<Solution> {
+        let leaves = self.nodes / 2 + 1;
+        if self.improvements == 0 {
+            let planted = mix(!self.seed) % leaves;
+            let here = (subtree.first_leaf..subtree.first_leaf + subtree.leaves).contains(&planted);
+            return here.then(|| self.solution(Self::OPTIMUM));
+        }
+        let leaves_per_step = (leaves / 4 * 3 / self.improvements).max(1);
+        let lucky = mix(subtree.key ^ cutoff) % leaves_per_step < subtree.leaves;
+        (lucky && cutoff > Self::OPTIMUM).then(|| self.solution(cutoff - 1))
+    }
+}
+
+impl fmt::Display for Synthetic {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { nodes, seed, pace_us, improvements, solution_bytes, plan_bytes } = self;
+        write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
+        writeln!(f, "solution_bytes={solution_bytes} plan_bytes={plan_bytes}")
+    }
+}
+
+/// A range of leaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Subtree {
+    first_leaf: u64,
+    leaves: u64,
+    key: u64,
+}
+
+impl Subtree {
+    pub fn nodes(self) -> u64 {
+        2 * self.leaves - 1
+    }
+
+    /// As large as a vertex number, so that codes are as long as real ones.
+    pub fn variable(self) -> u32 {
+        (self.key >> 32) as u32 % 10_000
+    }
+
+    /// The split is uniformly random, so sibling subtrees often differ tenfold.
+    pub fn child(self, included: bool) -> Self {
+        let left = 1 + self.key % (self.leaves - 1);
+        let key = mix(self.key ^ u64::from(included));
+        if included {
+            Self { first_leaf: self.first_leaf, leaves: left, key }
+        } else {
+            Self { first_leaf: self.first_leaf + left, leaves: self.leaves - left, key }
+        }
+    }
+}
+
+/// SplitMix64's finaliser.
+fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
+
+fn noise(seed: u64, length: u64) -> impl Iterator<Item = u8> {
+    (0..).flat_map(move |word| mix(mix(seed) ^ word).to_le_bytes()).take(length as usize)
+}
+
+impl Instance for Synthetic {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.price(solution)
+    }
+
+    fn presolve(
+        &self,
+        _threads: usize,
+        _seed: u64,
+        _context: &mut dyn Context,
+    ) -> Result<Presolved, Failure> {
+        Ok(Presolved::Plan(noise(self.seed, self.plan_bytes).collect()))
+    }
+
+    fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
+        Ok(Arc::new(OnePart([Arc::new(*self)])))
+    }
+}
+
+struct OnePart([Arc<dyn Problem>; 1]);
+
+impl Plan for OnePart {
+    fn parts(&self) -> &[Arc<dyn Problem>] {
+        &self.0
+    }
+
+    fn fixed_cost(&self) -> Cost {
+        0
+    }
+
+    fn assemble(&self, parts: &[&[u8]]) -> Vec<u8> {
+        parts.concat()
+    }
+}
+
+impl Problem for Synthetic {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.price(solution)
+    }
+
+    fn first_solution(&self) -> Solution {
+        self.solution(Self::OPTIMUM + self.improvements.max(1))
+    }
+
+    fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        Box::new(Position { tree: *self, path: Vec::new(), due: None })
+    }
+}
+
+struct Position {
+    tree: Synthetic,
+    path: Vec<Subtree>,
+    /// When the last node should have ended. Pacing from it keeps oversleeping from adding up.
+    due: Option<Instant>,
+}
+
+impl Position {
+    fn pace(&mut self) {
+        let (now, pace) = (Instant::now(), Duration::from_micros(self.tree.pace_us));
+        let due = self.due.filter(|&due| now < due + 4 * pace).unwrap_or(now) + pace;
+        thread::sleep(due.saturating_duration_since(now));
+        self.due = Some(due);
+    }
+}
+
+impl Cursor for Position {
+    fn jump(&mut self, code: &[Decision]) {
+        self.path = self.tree.subtree(code).into_iter().collect();
+        self.due = None;
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        let node = *self.path.last().ok_or_else(|| Failure("the code names no node of this tree".into()))?;
+        if self.tree.pace_us > 0 {
+            self.pace();
+        }
+        if node.leaves > 1 {
+            return Ok(Expansion::Split(Decision::new(node.variable(), true)));
+        }
+        if let Some(solution) = self.tree.find(node, context.cutoff()) {
+            context.offer(solution);
+        }
+        Ok(Expansion::Closed)
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        self.path.extend(self.path.last().map(|node| node.child(decision.included())));
+    }
+
+    fn ascend(&mut self) {
+        self.path.pop();
+    }
+}

@@ -1,0 +1,216 @@
+//! The collapsing trie of finished codes (Iamnitchi and Foster 2000).
+//!
+//! Two finished siblings collapse into their parent, so the size follows the open frontier and not the
+//! nodes explored. Tries merge in any order, any number of times.
+
+use crate::{Code, Cost, Decision};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Trie {
+    /// `nodes` is the size of the subtree that proved it. It is a statistic, and steers [`Trie::split`].
+    Finished { nodes: u64 },
+    /// Nothing wanted below here costs less than `bound`, or than the bound of any ancestor.
+    /// `splits` is sorted by variable. It has several entries only where two runs branched differently.
+    Open { bound: Cost, splits: Vec<Split> },
+}
+
+/// A node's two children, indexed by whether the variable is included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Split {
+    pub variable: u32,
+    pub children: [Trie; 2],
+}
+
+impl Split {
+    /// The children with the decisions that lead to them.
+    pub fn branches(&self) -> impl Iterator<Item = (Decision, &Trie)> {
+        [false, true].into_iter().map(|side| Decision::new(self.variable, side)).zip(&self.children)
+    }
+
+    fn nodes(&self) -> u64 {
+        self.children[0].nodes().saturating_add(self.children[1].nodes()).saturating_add(1)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.children.iter().all(Trie::is_finished)
+    }
+}
+
+impl Default for Trie {
+    fn default() -> Self {
+        Self::bounded(0)
+    }
+}
+
+impl Trie {
+    /// An open node of which only a bound is known.
+    pub fn bounded(bound: Cost) -> Self {
+        Self::Open { bound, splits: Vec::new() }
+    }
+
+    /// The parent of `child`, which `decision` leads to, and of its sibling.
+    pub fn parent(bound: Cost, decision: Decision, child: Self, sibling: Self) -> Self {
+        let children = if decision.included() { [sibling, child] } else { [child, sibling] };
+        let mut parent =
+            Self::Open { bound, splits: vec![Split { variable: decision.variable(), children }] };
+        parent.collapse();
+        parent
+    }
+
+    /// A trie that has `subtree` at `code` and says nothing else.
+    pub fn at(code: &[Decision], subtree: Self) -> Self {
+        code.iter().rev().fold(subtree, |child, &decision| Self::parent(0, decision, child, Self::default()))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self, Self::Finished { .. })
+    }
+
+    /// Whether it says nothing at all.
+    pub fn is_blank(&self) -> bool {
+        matches!(self, Self::Open { bound: 0, splits } if splits.is_empty())
+    }
+
+    /// Adds what `other` knows, and returns whether any of it was news.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        self.merge_below(0, other)
+    }
+
+    fn merge_below(&mut self, inherited: Cost, other: &Self) -> bool {
+        let Self::Open { bound, splits } = self else { return false };
+        let Self::Open { bound: other_bound, splits: other_splits } = other else {
+            *self = other.clone();
+            return true;
+        };
+        let mut news = *other_bound > inherited.max(*bound);
+        *bound = (*bound).max(*other_bound);
+        let inherited = inherited.max(*bound);
+        for theirs in other_splits {
+            match splits.binary_search_by_key(&theirs.variable, |split| split.variable) {
+                Ok(index) => {
+                    for (mine, theirs) in splits[index].children.iter_mut().zip(&theirs.children) {
+                        news |= mine.merge_below(inherited, theirs);
+                    }
+                }
+                Err(index) => {
+                    splits.reserve_exact(1);
+                    splits.insert(index, theirs.clone());
+                    news = true;
+                }
+            }
+        }
+        self.collapse();
+        news
+    }
+
+    /// Only true complements collapse: the two children of one split (rule 1).
+    pub(crate) fn collapse(&mut self) {
+        if let Self::Open { splits, .. } = self
+            && let Some(split) = splits.iter().find(|split| split.is_finished())
+        {
+            *self = Self::Finished { nodes: split.nodes() };
+        }
+    }
+
+    /// What this trie knows and `other` does not. It is blank if there is nothing.
+    pub fn beyond(&self, other: &Self) -> Self {
+        self.beyond_below(other, 0).unwrap_or_default()
+    }
+
+    fn beyond_below(&self, other: &Self, known: Cost) -> Option<Self> {
+        let Self::Open { bound: other_bound, splits: other_splits } = other else { return None };
+        let Self::Open { bound, splits } = self else { return Some(self.clone()) };
+        let known = known.max(*other_bound);
+        let news = |mine: &Split| {
+            let Some(theirs) = other_splits.iter().find(|theirs| theirs.variable == mine.variable) else {
+                return Some(mine.clone());
+            };
+            let children = [0, 1].map(|side| mine.children[side].beyond_below(&theirs.children[side], known));
+            let any = children.iter().any(Option::is_some);
+            any.then(|| Split { variable: mine.variable, children: children.map(Option::unwrap_or_default) })
+        };
+        let splits: Vec<Split> = splits.iter().filter_map(news).collect();
+        (*bound > known || !splits.is_empty()).then_some(Self::Open { bound: *bound, splits })
+    }
+
+    /// The split that work under this node should follow.
+    ///
+    /// Of rival splits it is the one with more work behind it. Work is compared by its order of magnitude,
+    /// so that two peers whose counts are a little out of date still agree.
+    pub fn split(&self) -> Option<&Split> {
+        match self {
+            Self::Finished { .. } => None,
+            Self::Open { splits, .. } if splits.len() < 2 => splits.first(),
+            Self::Open { splits, .. } => splits.iter().max_by_key(|split| split.nodes().ilog(4)),
+        }
+    }
+
+    /// What is known below `code`, or `None` if no work is wanted there: it is finished, or on a losing split.
+    pub fn wanted(&self, code: &[Decision]) -> Option<&Self> {
+        static UNKNOWN: Trie = Trie::Open { bound: 0, splits: Vec::new() };
+        let mut node = self;
+        for decision in code {
+            match node.split() {
+                Some(split) if split.variable == decision.variable() => {
+                    node = &split.children[usize::from(decision.included())];
+                }
+                None if !node.is_finished() => return Some(&UNKNOWN),
+                _ => return None,
+            }
+        }
+        (!node.is_finished()).then_some(node)
+    }
+
+    /// The codes of the open leaves at or below `code`. Searching them all finishes `code`.
+    pub fn frontier(&self, code: &[Decision]) -> Vec<Code> {
+        let mut leaves = Vec::new();
+        if let Some(node) = self.wanted(code) {
+            node.collect_frontier(&mut code.to_vec(), &mut leaves);
+        }
+        leaves
+    }
+
+    fn collect_frontier(&self, code: &mut Code, leaves: &mut Vec<Code>) {
+        match self.split() {
+            None if self.is_finished() => {}
+            None => leaves.push(code.clone()),
+            Some(split) => {
+                for (decision, child) in split.branches() {
+                    code.push(decision);
+                    child.collect_frontier(code, leaves);
+                    code.pop();
+                }
+            }
+        }
+    }
+
+    /// The nodes expanded so far, not counting repeats.
+    pub fn nodes(&self) -> u64 {
+        match self {
+            Self::Finished { nodes } => *nodes,
+            Self::Open { splits, .. } => splits.iter().map(Split::nodes).max().unwrap_or(0),
+        }
+    }
+
+    /// Nothing that beats the held solution costs less than this.
+    pub fn lower_bound(&self) -> Cost {
+        match self {
+            Self::Finished { .. } => Cost::MAX,
+            Self::Open { bound, splits } => splits
+                .iter()
+                .map(|split| split.children[0].lower_bound().min(split.children[1].lower_bound()))
+                .fold(*bound, Cost::max),
+        }
+    }
+
+    /// The tree weight: an estimate of the share done, for display only.
+    pub fn share_done(&self) -> f64 {
+        match self {
+            Self::Finished { .. } => 1.0,
+            Self::Open { splits, .. } => splits
+                .iter()
+                .map(|split| (split.children[0].share_done() + split.children[1].share_done()) / 2.0)
+                .fold(0.0, f64::max),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The depth-first search of one subtree, a node at a time. Every worker, local or in a fleet, runs this.
+
+use crate::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Solution, Trie};
+use std::sync::Arc;
+
+pub struct Walk {
+    /// The current node. The first `code.len() - frames.len()` decisions are the task's own code.
+    code: Code,
+    frames: Vec<Frame>,
+    /// The current node's bound.
+    bound: Cost,
+    /// Once the walk is over: the size of the current node's finished subtree.
+    finished: Option<u64>,
+    /// Whether the cursor is at the current node.
+    positioned: bool,
+}
+
+/// An ancestor of the current node.
+struct Frame {
+    bound: Cost,
+    other_child: Sibling,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Sibling {
+    Open,
+    GivenAway,
+    Finished { nodes: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A node was expanded, and more remain.
+    Expanded,
+    /// The last node was expanded. What was given away is not finished by that (rule 5).
+    Done,
+    Interrupted,
+}
+
+impl Walk {
+    pub fn new(code: Code) -> Self {
+        Self { code, frames: Vec::new(), bound: 0, finished: None, positioned: false }
+    }
+
+    /// Expands one node. `context.raise_bound` hears only of bounds on the whole problem.
+    pub fn step(&mut self, cursor: &mut dyn Cursor, context: &mut dyn Context) -> Result<Step, Failure> {
+        if self.finished.is_some() {
+            return Ok(Step::Done);
+        }
+        if !std::mem::replace(&mut self.positioned, true) {
+            cursor.jump(&self.code);
+        }
+        let mut node = NodeContext { outer: context, bound: &mut self.bound, is_root: self.code.is_empty() };
+        match cursor.expand(&mut node)? {
+            Expansion::Interrupted => {
+                self.positioned = false;
+                Ok(Step::Interrupted)
+            }
+            Expansion::Split(decision) => {
+                self.frames.push(Frame { bound: self.bound, other_child: Sibling::Open });
+                self.code.push(decision);
+                cursor.descend(decision);
+                Ok(Step::Expanded)
+            }
+            Expansion::Closed => Ok(self.backtrack(cursor, context.cutoff())),
+        }
+    }
+
+    fn backtrack(&mut self, cursor: &mut dyn Cursor, cutoff: Cost) -> Step {
+        let mut nodes = 1;
+        while let (Some(frame), Some(decision)) = (self.frames.last_mut(), self.code.last_mut()) {
+            match frame.other_child {
+                Sibling::GivenAway => break,
+                Sibling::Finished { nodes: other } => nodes += other + 1,
+                Sibling::Open if frame.bound >= cutoff => nodes += 1,
+                Sibling::Open => {
+                    frame.other_child = Sibling::Finished { nodes };
+                    self.bound = frame.bound;
+                    *decision = decision.complement();
+                    cursor.ascend();
+                    cursor.descend(*decision);
+                    return Step::Expanded;
+                }
+            }
+            self.frames.pop();
+            self.code.pop();
+            cursor.ascend();
+        }
+        self.finished = Some(nodes);
+        Step::Done
+    }
+
+    /// Gives up the shallowest open node, which is likely to be the largest.
+    pub fn give_away(&mut self) -> Option<Code> {
+        let depth = self.shallowest_open().filter(|&depth| depth < MAX_DEPTH)?;
+        let base = self.base();
+        self.frames[depth - base].other_child = Sibling::GivenAway;
+        let mut code = self.code[..=depth].to_vec();
+        code[depth] = code[depth].complement();
+        Some(code)
+    }
+
+    /// The smallest subtree that holds all the remaining work, if any remains.
+    ///
+    /// Gifts are always the shallowest open nodes, so none lies inside it, and one code describes it.
+    pub fn remaining(&self) -> Option<&[Decision]> {
+        let depth = self.shallowest_open().unwrap_or(self.code.len());
+        self.finished.is_none().then(|| &self.code[..depth.min(MAX_DEPTH)])
+    }
+
+    /// Everything that this walk has proved, from the problem's root down.
+    pub fn progress(&self) -> Trie {
+        let mut trie = match self.finished {
+            Some(nodes) => Trie::Finished { nodes },
+            None => Trie::bounded(self.bound),
+        };
+        for (index, frame) in self.frames.iter().enumerate().rev() {
+            let depth = self.base() + index;
+            let sibling = match frame.other_child {
+                Sibling::Finished { nodes } => Trie::Finished { nodes },
+                Sibling::Open | Sibling::GivenAway => Trie::default(),
+            };
+            trie = if depth < MAX_DEPTH {
+                Trie::parent(frame.bound, self.code[depth], trie, sibling)
+            } else {
+                Trie::bounded(frame.bound)
+            };
+        }
+        Trie::at(&self.code[..self.base()], trie)
+    }
+
+    fn base(&self) -> usize {
+        self.code.len() - self.frames.len()
+    }
+
+    /// The depth of the shallowest ancestor with an open child.
+    fn shallowest_open(&self) -> Option<usize> {
+        self.frames
+            .iter()
+            .position(|frame| frame.other_child == Sibling::Open)
+            .map(|index| self.base() + index)
+    }
+}
+
+/// Catches the bound of the node being expanded.
+struct NodeContext<'a> {
+    outer: &'a mut dyn Context,
+    bound: &'a mut Cost,
+    is_root: bool,
+}
+
+impl Context for NodeContext<'_> {
+    fn cutoff(&self) -> Cost {
+        self.outer.cutoff()
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.outer.best()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.outer.offer(solution);
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        *self.bound = bound.max(*self.bound);
+        if self.is_root {
+            self.outer.raise_bound(bound);
+        }
+    }
+
+    fn interrupted(&self) -> bool {
+        self.outer.interrupted()
+    }
+}

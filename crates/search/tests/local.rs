@@ -1,0 +1,40 @@
+use gridwise_search::local::{Options, Outcome, solve};
+use gridwise_search::synthetic::Synthetic;
+use gridwise_search::{Ledger, NeedsSolution, Trie};
+use std::sync::Arc;
+
+#[test]
+fn threads_expand_the_whole_tree_and_find_the_planted_leaf() {
+    for (seed, threads) in (0..40).zip([1, 2, 3, 8].into_iter().cycle()) {
+        let tree = Synthetic::new(1 + seed * seed * 50, seed);
+        match solve(&tree, &Options { threads, ..Options::default() }, |_| true).unwrap() {
+            Outcome::Optimal { best, nodes } => {
+                assert_eq!((best.cost, nodes), (Synthetic::OPTIMUM, tree.nodes))
+            }
+            other => panic!("seed {seed}: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_stopped_search_is_not_called_optimal() {
+    let options = Options { threads: 2, ..Options::default() };
+    let outcome = solve(&Synthetic::new(1 << 50, 1), &options, |progress| progress.nodes == 0).unwrap();
+    assert!(matches!(outcome, Outcome::Stopped { lower_bound: 0, nodes: 1.., .. }), "{outcome:?}");
+}
+
+#[test]
+fn a_ledger_refuses_codes_without_their_solution_and_solutions_with_a_false_cost() {
+    let mut ledger = Ledger::new(Arc::new(Synthetic::new(3, 0)));
+    assert_eq!(ledger.merge(&Trie::Finished { nodes: 3 }, Synthetic::OPTIMUM), Err(NeedsSolution));
+    let mut forged = (**ledger.best()).clone();
+    forged.cost -= 1;
+    assert!(!ledger.offer(&Arc::new(forged)));
+}
+
+#[test]
+fn the_synthetic_file_round_trips_and_rejects_nonsense() {
+    let tree = Synthetic { pace_us: 3, improvements: 4, ..Synthetic::new(101, 2) };
+    assert_eq!(Synthetic::parse(tree.to_string().as_bytes()), Ok(tree));
+    assert!(Synthetic::parse(b"SYNTHETIC nodes=-1").is_err());
+}
