@@ -1,0 +1,27 @@
+//! One file a command. Each has an `Args` and a `run`; an error that it returns is printed by `main`.
+
+use crate::exit::Exit;
+
+/// Declares each command's variant and its dispatch from one line.
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<Exit> {
+                match self {
+                    $(Self::$variant(args) => $module::run(args),)*
+                }
+            }
+        }
+    };
+}
+
+mod completions;
+
+commands! {
+    Completions => completions,
+}

@@ -1,0 +1,35 @@
+//! The `gridwise` binary. Each command is one file in [`commands`].
+
+mod commands;
+mod exit;
+mod flags;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+use exit::Exit;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+/// Proves optimal Steiner trees, on one machine or on a fleet with no coordinator.
+#[derive(Parser)]
+#[command(name = "gridwise", version, after_help = exit::HELP)]
+struct Cli {
+    /// A TOML file of default flags, such as `peer = ["a:7401", "b:7401"]`
+    #[arg(long, global = true, value_name = "FILE", env = flags::CONFIG_VARIABLE)]
+    config: Option<PathBuf>,
+
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let exit = run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        Exit::of(&error)
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run() -> anyhow::Result<Exit> {
+    let matches = flags::with_config_file(Cli::command())?.get_matches();
+    Cli::from_arg_matches(&matches)?.command.run()
+}
