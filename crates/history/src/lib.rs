@@ -1,0 +1,13 @@
+//! Clients that record what a fleet tells them, and a checker that judges the record against the promises.
+//!
+//! This crate must never depend on the system that it judges. It knows `docs/promises.md` and `docs/api.md`.
+
+mod answer;
+mod cost;
+mod record;
+mod recorder;
+
+pub use answer::{Answer, Status};
+pub use cost::Cost;
+pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};
+pub use recorder::{Moment, Recorder, Sighting};

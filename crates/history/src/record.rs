@@ -1,0 +1,178 @@
+//! The format of a history: one JSON object a line, all timed by one clock.
+
+use crate::{Answer, Cost};
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+/// Time since the recording began.
+pub type Seconds = f64;
+/// A machine's number. It stays the same across restarts.
+pub type PeerIndex = usize;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct History {
+    /// In order of time.
+    pub records: Vec<Record>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub at: Seconds,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// Record a fault just *after* it has taken hold, and a start or a repair just *before* it begins.
+/// Then whatever the history shows as impossible really was.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The configured sites, alive or not.
+    Fleet {
+        sites: Vec<String>,
+    },
+    /// A job that clients are about to submit.
+    Job(Job),
+    /// A call, recorded when it returns.
+    Call(Call),
+    /// A first start or a restart. Clients call every address that was ever started.
+    Started {
+        peer: PeerIndex,
+        site: String,
+        api: String,
+    },
+    /// A crash or a power cut. The disks stay.
+    Killed {
+        peers: Vec<PeerIndex>,
+    },
+    /// The disks of these killed peers are gone.
+    Wiped {
+        peers: Vec<PeerIndex>,
+    },
+    /// The disks of these killed peers are again as they were at an earlier time.
+    RolledBack {
+        peers: Vec<PeerIndex>,
+        to: Seconds,
+    },
+    Paused {
+        peers: Vec<PeerIndex>,
+    },
+    Resumed {
+        peers: Vec<PeerIndex>,
+    },
+    /// These peers can store nothing more, until their disks are freed.
+    DiskFull {
+        peers: Vec<PeerIndex>,
+    },
+    DiskFreed {
+        peers: Vec<PeerIndex>,
+    },
+    /// Nothing passes from the first site of each pair to the second. It adds to earlier cuts.
+    Cut {
+        links: Vec<(String, String)>,
+    },
+    /// These one-way links work again.
+    Healed {
+        links: Vec<(String, String)>,
+    },
+    /// The nodes that a peer has expanded since it last started, sampled about once a second.
+    Work {
+        peer: PeerIndex,
+        nodes: u64,
+        workers: usize,
+    },
+    /// Anything else worth reading, such as packet loss. It excuses nothing.
+    Note {
+        text: String,
+    },
+    /// The faults are over and the fleet has had its time: every acknowledged job should have ended.
+    End,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    /// Unique in a history. Calls name their job by it.
+    pub name: String,
+    pub file: String,
+    pub optimum: Optimum,
+    /// A side job, which is too small to measure throughput on.
+    pub load: bool,
+}
+
+/// What is known of a job from outside the system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Optimum {
+    Cost(Cost),
+    Infeasible,
+    /// Answers are then held only against the file and each other.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub invoked: Seconds,
+    pub client: usize,
+    pub peer: PeerIndex,
+    /// The name of the job.
+    pub job: String,
+    pub request: Request,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// A retry repeats the nonce.
+    Submit {
+        nonce: String,
+    },
+    /// `seen` is the best cost that the client has seen, if it sends it.
+    Read {
+        id: String,
+        seen: Option<Cost>,
+    },
+    Cancel {
+        id: String,
+    },
+    /// Every job that the peer knows.
+    List,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    /// The body is kept word for word.
+    Http { code: u16, body: String },
+    /// No reply came, so the request may or may not have taken effect.
+    Error(String),
+}
+
+impl Job {
+    /// A job under test, as opposed to load.
+    pub fn new(name: impl Into<String>, file: impl Into<String>, optimum: Optimum) -> Self {
+        Self { name: name.into(), file: file.into(), optimum, load: false }
+    }
+}
+
+impl Call {
+    /// What a successful call said of its job.
+    pub fn answer(&self) -> Option<Result<Answer, String>> {
+        match (&self.request, &self.reply) {
+            (Request::List, _) => None,
+            (_, Reply::Http { code: 200..300, body }) => Some(Answer::parse(body)),
+            _ => None,
+        }
+    }
+}
+
+impl History {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
+        let parse = |(index, line)| {
+            serde_json::from_str(line).with_context(|| format!("{}, line {}", path.display(), index + 1))
+        };
+        Ok(Self { records: text.lines().enumerate().map(parse).collect::<Result<_, _>>()? })
+    }
+}
