@@ -13,9 +13,8 @@ use std::sync::Arc;
 
 fn case(seed: u64) -> (Graph, Cost) {
     let case = if seed.is_multiple_of(3) { Case::sparse(seed) } else { Case::tied(seed) };
-    let edge = |&(from, to, cost): &(_, _, _)| Edge { ends: [from as u32, to as u32], cost };
-    let terminals = case.terminals.iter().map(|&terminal| terminal as u32).collect();
-    let graph = Graph::new(case.vertices as usize, case.edges.iter().map(edge).collect(), terminals);
+    let edge = |&(from, to, cost): &(_, _, _)| Edge { ends: [from, to], cost };
+    let graph = Graph::new(case.vertices, case.edges.iter().map(edge).collect(), case.terminals.clone());
     (graph, case.optimum().unwrap())
 }
 

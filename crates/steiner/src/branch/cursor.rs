@@ -12,21 +12,21 @@ use rand_pcg::Pcg64Mcg;
 use search::{Context, Cost, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
-/// Rounds of heuristics before the root is bounded.
-const ROOT_ROUNDS: u64 = 16;
+/// A round of heuristics runs at a thread's first node, and then at ever longer gaps, starting with this.
+const FIRST_GAP: u64 = 100;
 
 pub struct Walk {
     part: Arc<Part>,
     /// What is left of the graph at each node from the last jump down. Vertices keep their numbers, and
     /// those that were branched in are terminals.
     path: Vec<Graph>,
-    at_root: bool,
+    nodes: u64,
     random: Pcg64Mcg,
 }
 
 impl Walk {
     pub fn new(part: Arc<Part>) -> Self {
-        Self { part, path: Vec::new(), at_root: false, random: Pcg64Mcg::seed_from_u64(0) }
+        Self { part, path: Vec::new(), nodes: 0, random: Pcg64Mcg::seed_from_u64(0) }
     }
 
     /// Bounds `graph` and shrinks it, for as long as it shrinks fast.
@@ -84,7 +84,9 @@ impl Walk {
 impl Cursor for Walk {
     fn jump(&mut self, code: &[Decision]) {
         self.path = vec![decide(&self.part.graph, code)];
-        self.at_root = code.is_empty();
+        self.random = Pcg64Mcg::seed_from_u64(code.iter().fold(self.nodes, |seed, decision| {
+            seed.wrapping_mul(1021).wrapping_add(decision.variable().into())
+        }));
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
@@ -92,13 +94,10 @@ impl Cursor for Walk {
             self.part.offer(&Tree::default().vertices(&self.part.graph), context);
             return Ok(Expansion::Closed);
         }
-        if std::mem::take(&mut self.at_root) {
-            for seed in 0..ROOT_ROUNDS {
-                if !context.interrupted() {
-                    search::Problem::improve(&*self.part, seed, context);
-                }
-            }
+        if self.nodes == (self.nodes / FIRST_GAP).isqrt().pow(2) * FIRST_GAP {
+            search::Problem::improve(&*self.part, self.random.random(), context);
         }
+        self.nodes += 1;
         let mut graph = self.path.pop().ok_or_else(|| Failure("expand came before jump".into()))?;
         let expansion = self.examine(&mut graph, context);
         self.path.push(graph);

@@ -4,10 +4,13 @@ mod cursor;
 
 use crate::bound::dual_ascent::dual_ascent;
 use crate::graph::{EdgeId, Graph};
-use crate::heuristic::{self, Tree};
+use crate::heuristic::{self, Tree, annealing::anneal};
 use crate::settings::{Settings, Technique};
 use search::{Context, Cost, Cursor, Problem, Solution};
 use std::sync::Arc;
+
+/// Sweeps of annealing in one round of heuristics.
+const SWEEPS: usize = 500;
 
 /// A connected graph with positive costs and no parallel edges, to be searched.
 ///
@@ -80,25 +83,12 @@ impl Problem for Part {
         if !self.settings.uses(Technique::Heuristics) || terminals.len() < 2 {
             return;
         }
-        let best = context.best().and_then(|best| self.tree_of(&best.bytes));
         let stop = || context.interrupted();
-        let mut tree = if seed.is_multiple_of(2) {
-            heuristic::random_start(graph, seed, best.as_ref(), &stop)
-        } else {
-            let dual = dual_ascent(graph, terminals[(seed / 2) as usize % terminals.len()], &stop);
-            dual.and_then(|dual| heuristic::follow_dual(graph, &dual))
-                .map(|tree| heuristic::local_search(graph, tree, &stop))
-        };
-        for round in 1..8 {
-            let next = heuristic::random_start(graph, seed.rotate_left(8) ^ round, tree.as_ref(), &stop);
-            tree = tree.into_iter().chain(next).min_by_key(|tree| tree.cost);
-            if stop() {
-                break;
-            }
-        }
-        if let Some(tree) = tree {
-            self.offer(&tree.vertices(graph), context);
-        }
+        let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
+        let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return };
+        let guided = heuristic::local_search(graph, guided, &stop);
+        let fresh = anneal(graph, guided, SWEEPS, seed, &stop);
+        self.offer(&fresh.vertices(graph), context);
     }
 }
 

@@ -37,8 +37,7 @@ struct Rooted {
 impl Rooted {
     fn new(graph: &Graph, tree: &Tree) -> Self {
         let vertices = graph.vertex_count();
-        let edges = tree.edges.iter().map(|&edge| graph.edges()[edge as usize]).collect();
-        let links = Graph::new(vertices, edges, Vec::new());
+        let links = tree.as_graph(graph);
         let (mut position, mut size) = (vec![0; vertices], vec![1; vertices]);
         let (mut parent, mut depth) = (vec![NONE; vertices], vec![0; vertices]);
         let mut order = Vec::with_capacity(tree.edges.len() + 1);

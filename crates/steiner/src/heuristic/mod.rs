@@ -1,8 +1,11 @@
 //! Ways to find good trees quickly. They prove nothing.
 
+pub mod annealing;
+mod dynamic_tree;
 mod insertion;
 mod key_moves;
 mod mergeable_heap;
+pub mod recombination;
 pub mod shortest_paths;
 pub mod tree;
 mod voronoi;

@@ -32,6 +32,12 @@ impl Tree {
         connected.then(|| Self::new(graph, prune(graph, edges)))
     }
 
+    /// The graph with only the tree's edges.
+    pub fn as_graph(&self, graph: &Graph) -> Graph {
+        let edges = self.edges.iter().map(|&edge| graph.edges()[edge as usize]).collect();
+        Graph::new(graph.vertex_count(), edges, graph.terminals().to_vec())
+    }
+
     /// Whether each vertex of the graph is in the tree.
     pub fn vertices(&self, graph: &Graph) -> Vec<bool> {
         let mut inside = vec![false; graph.vertex_count()];
