@@ -1,9 +1,16 @@
 //! The Steiner tree problem in graphs. This crate knows nothing of peers.
 
+mod bitmap;
 pub mod bound;
 pub mod branch;
+pub mod format;
 pub mod graph;
 pub mod heuristic;
+mod instance;
+mod plan;
+mod reduce;
 pub mod settings;
 
+pub use format::ParseError;
+pub use instance::{Instance, WrongAnswer};
 pub use settings::{Assurance, Settings, Technique};

@@ -32,6 +32,16 @@ techniques! {
     Presolve = "presolve",
     /// Splitting at cut vertices into independent parts.
     Split = "split",
+    /// Tests on one vertex's edges.
+    Degree = "degree",
+    /// Deleting edges that are no shorter than a bottleneck Steiner distance.
+    Bottleneck = "bottleneck",
+    /// Contracting an edge when every other way across a cut is longer.
+    ShortLinks = "short-links",
+    /// Dual ascent from several roots in presolve, and deleting what its reduced costs rule out.
+    RootBounds = "root-bounds",
+    /// Finishing small parts in presolve, by a short search.
+    SmallParts = "small-parts",
 
     /// The dual-ascent bound at the nodes of the search.
     DualAscent = "dual-ascent",

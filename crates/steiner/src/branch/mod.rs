@@ -2,6 +2,7 @@
 
 mod cursor;
 
+use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
@@ -43,13 +44,7 @@ impl Part {
     }
 
     fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
-        let vertices = self.graph.vertex_count();
-        if solution.len() != vertices.div_ceil(8) {
-            return None;
-        }
-        let chosen: Vec<bool> =
-            (0..vertices).map(|vertex| solution[vertex / 8] >> (vertex % 8) & 1 == 1).collect();
-        Tree::spanning(&self.graph, &chosen)
+        bitmap::tree_of(&self.graph, solution)
     }
 
     /// Offers the best tree on the `chosen` vertices, if it beats the cutoff.
@@ -94,8 +89,7 @@ impl Problem for Part {
 
 fn solution(graph: &Graph, chosen: &[bool]) -> Option<Solution> {
     let cost = Tree::spanning(graph, chosen)?.cost;
-    let byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
-    Some(Solution { cost, bytes: chosen.chunks(8).map(byte).collect() })
+    Some(Solution { cost, bytes: bitmap::pack(chosen) })
 }
 
 fn gcd(a: Cost, b: Cost) -> Cost {

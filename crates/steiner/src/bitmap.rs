@@ -1,0 +1,29 @@
+//! A solution's bytes: a bitmap of vertices, which stands for their minimum spanning tree, pruned.
+
+use crate::graph::{EdgeId, Graph, Vertex};
+use crate::heuristic::tree::{DisjointSets, Tree};
+
+pub(crate) fn pack(chosen: &[bool]) -> Vec<u8> {
+    let byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
+    chosen.chunks(8).map(byte).collect()
+}
+
+/// `None` if the bytes, which may be anything, are not a solution.
+pub(crate) fn tree_of(graph: &Graph, bytes: &[u8]) -> Option<Tree> {
+    let vertices = graph.vertex_count();
+    if bytes.len() != vertices.div_ceil(8) {
+        return None;
+    }
+    let chosen: Vec<bool> = (0..vertices).map(|vertex| bytes[vertex / 8] >> (vertex % 8) & 1 == 1).collect();
+    Tree::spanning(graph, &chosen)
+}
+
+/// The vertices that `edges` join to the terminals. Their tree costs no more than the edges do.
+pub(crate) fn reached(graph: &Graph, edges: &[EdgeId]) -> Vec<bool> {
+    let mut sets = DisjointSets::new(graph.vertex_count());
+    for &edge in edges {
+        sets.join(graph.edges()[edge as usize].ends);
+    }
+    let home = graph.terminals().first().map(|&terminal| sets.find(terminal));
+    (0..graph.vertex_count() as Vertex).map(|vertex| Some(sets.find(vertex)) == home).collect()
+}

@@ -1,0 +1,244 @@
+//! The sections of a file. Memory follows what the file holds, never what it declares.
+
+use super::decimal::Decimal;
+use super::line::{Line, unexpected};
+use super::{Fault, File, MAX_EDGES, MAX_TOTAL_COST, MAX_VERTICES, ParseError, Scale};
+use crate::graph::{Edge, Graph, Vertex};
+use search::Cost;
+
+const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
+const MAX_NAME_LETTERS: usize = 200;
+
+/// Keywords and section names that only other Steiner variants use.
+const VARIANT_KEYWORDS: &[(&[&str], &str)] = &[
+    (&["a", "aa", "arcs"], "directed arcs"),
+    (&["root", "rootp"], "a root"),
+    (&["tp", "tf", "tr", "prizes"], "prizes"),
+    (&["nw", "nodeweights"], "node weights"),
+    (&["hoplimit", "hopconstraint", "hopconstraints"], "a hop limit"),
+    (&["md", "maximumdegrees"], "degree limits"),
+    (&["obstacles", "rr"], "obstacles"),
+    (&["groups", "tg", "g"], "groups of terminals"),
+    (&["budget"], "a budget"),
+];
+
+/// Words that mark another variant in a comment's `Problem` line.
+const VARIANT_PROBLEMS: &[&str] =
+    &["prize", "directed", "arborescence", "maximum", "node", "hop", "degree", "group", "budget", "forest"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Section {
+    Comment,
+    Graph,
+    Terminals,
+    Coordinates,
+    /// Says nothing about the optimum.
+    Skipped,
+}
+
+/// Something that can only be checked once the whole file is read, with its line.
+type Located<T> = (usize, T);
+
+#[derive(Default)]
+struct Parser {
+    line: usize,
+    section: Option<Section>,
+    has_graph: bool,
+    has_terminals: bool,
+    name: Option<String>,
+    vertex_count: Option<u64>,
+    edge_count: Option<u64>,
+    terminal_count: Option<u64>,
+    edges: Vec<Located<([Vertex; 2], Decimal)>>,
+    terminals: Vec<Located<u64>>,
+    coordinates: Vec<Located<(u64, [f64; 2])>>,
+}
+
+pub fn parse(bytes: &[u8]) -> Result<File, ParseError> {
+    let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
+    let line_end = if bytes.contains(&b'\n') { b'\n' } else { b'\r' };
+    let mut parser = Parser::default();
+    for text in bytes.split(|&byte| byte == line_end) {
+        parser.line += 1;
+        let mut line = Line::new(text);
+        let Some(keyword) = line.word() else { continue };
+        if is(keyword, "eof") {
+            break;
+        }
+        parser.read(keyword, &mut line).map_err(|fault| ParseError { line: parser.line, fault })?;
+    }
+    parser.finish()
+}
+
+fn is(word: &[u8], keyword: &str) -> bool {
+    word.eq_ignore_ascii_case(keyword.as_bytes())
+}
+
+fn refuse(word: &[u8], expected: &'static str) -> Fault {
+    let variant = VARIANT_KEYWORDS.iter().find(|(keywords, _)| keywords.iter().any(|known| is(word, known)));
+    variant.map_or_else(|| unexpected(expected, Some(word)), |&(_, feature)| Fault::Variant(feature))
+}
+
+fn declare(slot: &mut Option<u64>, line: &mut Line, what: &'static str, limit: u64) -> Result<(), Fault> {
+    let count = line.integer("a count")?;
+    if count > limit {
+        return Err(Fault::TooLarge { what, limit });
+    }
+    if slot.replace(count).is_some() {
+        return Err(Fault::Repeated("a count"));
+    }
+    line.end()
+}
+
+fn in_range(vertex: u64, vertices: u64) -> Result<Vertex, Fault> {
+    if (1..=vertices).contains(&vertex) {
+        Ok((vertex - 1) as Vertex)
+    } else {
+        Err(Fault::OutOfRange { vertex, vertices })
+    }
+}
+
+impl Parser {
+    fn read(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+        match self.section {
+            None if is(keyword, "33d32945") => Ok(()),
+            None if is(keyword, "section") => self.open_section(line),
+            None => Err(refuse(keyword, "SECTION")),
+            Some(section) if is(keyword, "end") => self.close_section(section),
+            Some(_) if is(keyword, "section") => Err(unexpected("END", Some(keyword))),
+            Some(Section::Comment) => self.read_comment(keyword, line),
+            Some(Section::Graph) => self.read_graph(keyword, line),
+            Some(Section::Terminals) => self.read_terminal(keyword, line),
+            Some(Section::Coordinates) => self.read_coordinates(keyword, line),
+            Some(Section::Skipped) => Ok(()),
+        }
+    }
+
+    fn open_section(&mut self, line: &mut Line) -> Result<(), Fault> {
+        let name = line.word().ok_or_else(|| unexpected("a section's name", None))?;
+        self.section = Some(match &name.to_ascii_lowercase()[..] {
+            b"graph" if self.has_graph => return Err(Fault::Repeated("the Graph section")),
+            b"terminals" if self.has_terminals => return Err(Fault::Repeated("the Terminals section")),
+            b"comment" | b"comments" => Section::Comment,
+            b"graph" => Section::Graph,
+            b"terminals" => Section::Terminals,
+            b"coordinates" => Section::Coordinates,
+            b"tree" | b"treedecomposition" | b"drawing" | b"presolve" | b"solutions" => Section::Skipped,
+            // A section that we do not know might change the problem.
+            _ => return Err(refuse(name, "a known section")),
+        });
+        Ok(())
+    }
+
+    fn close_section(&mut self, section: Section) -> Result<(), Fault> {
+        self.section = None;
+        let (what, declared, found) = match section {
+            Section::Graph => {
+                self.has_graph = true;
+                self.vertex_count.ok_or(Fault::Missing("the Nodes line"))?;
+                ("edges", self.edge_count.ok_or(Fault::Missing("the Edges line"))?, self.edges.len())
+            }
+            Section::Terminals => {
+                self.has_terminals = true;
+                let declared = self.terminal_count.ok_or(Fault::Missing("the Terminals line"))?;
+                ("terminals", declared, self.terminals.len())
+            }
+            _ => return Ok(()),
+        };
+        let found = found as u64;
+        if declared == found { Ok(()) } else { Err(Fault::WrongCount { what, declared, found }) }
+    }
+
+    fn read_comment(&mut self, keyword: &[u8], line: &Line) -> Result<(), Fault> {
+        if is(keyword, "name") {
+            let name: String = line.text().chars().take(MAX_NAME_LETTERS).collect();
+            self.name = (!name.is_empty()).then_some(name);
+        } else if is(keyword, "problem") {
+            let problem = line.text().to_ascii_lowercase();
+            let mut words = problem.split(|letter: char| !letter.is_ascii_alphabetic());
+            if words.any(|word| VARIANT_PROBLEMS.contains(&word)) {
+                return Err(Fault::Variant("a Problem line that names another"));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_graph(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+        if is(keyword, "e") {
+            self.read_edge(line)
+        } else if is(keyword, "nodes") {
+            declare(&mut self.vertex_count, line, "vertices", MAX_VERTICES)
+        } else if is(keyword, "edges") {
+            declare(&mut self.edge_count, line, "edges", MAX_EDGES)
+        } else {
+            Err(refuse(keyword, "Nodes, Edges, E or END"))
+        }
+    }
+
+    fn read_edge(&mut self, line: &mut Line) -> Result<(), Fault> {
+        let vertices = self.vertex_count.ok_or(Fault::Missing("the Nodes line"))?;
+        if self.edges.len() as u64 == MAX_EDGES {
+            return Err(Fault::TooLarge { what: "edges", limit: MAX_EDGES });
+        }
+        let from = in_range(line.integer("a vertex")?, vertices)?;
+        let to = in_range(line.integer("a vertex")?, vertices)?;
+        self.edges.push((self.line, ([from, to], line.cost()?)));
+        line.end()
+    }
+
+    fn read_terminal(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+        if is(keyword, "t") {
+            self.terminals.push((self.line, line.integer("a vertex")?));
+            line.end()
+        } else if is(keyword, "terminals") {
+            declare(&mut self.terminal_count, line, "terminals", MAX_VERTICES)
+        } else {
+            Err(refuse(keyword, "Terminals, T or END"))
+        }
+    }
+
+    /// The keyword has a `D` for each dimension. Only the first two are kept.
+    fn read_coordinates(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+        if !keyword.iter().all(|byte| byte.eq_ignore_ascii_case(&b'd')) {
+            return Err(refuse(keyword, "DD or END"));
+        }
+        if keyword.len() >= 2 {
+            let vertex = line.integer("a vertex")?;
+            self.coordinates.push((self.line, (vertex, [line.coordinate()?, line.coordinate()?])));
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<File, ParseError> {
+        let at_end = |fault| ParseError { line: self.line, fault };
+        if self.section.is_some() {
+            return Err(at_end(Fault::Truncated));
+        }
+        let vertices = self.vertex_count.ok_or_else(|| at_end(Fault::Missing("the Graph section")))?;
+        if !self.has_terminals {
+            return Err(at_end(Fault::Missing("the Terminals section")));
+        }
+        let checked = |line, vertex| in_range(vertex, vertices).map_err(|fault| ParseError { line, fault });
+        let terminals = self.terminals.iter().map(|&(line, vertex)| checked(line, vertex));
+        let terminals = terminals.collect::<Result<_, _>>()?;
+        let places = self.coordinates.iter().map(|&(line, (vertex, at))| Ok((checked(line, vertex)?, at)));
+        let mut coordinates = places.collect::<Result<Vec<_>, _>>()?;
+        coordinates.sort_by_key(|&(vertex, _)| vertex);
+        let (scale, edges) = self.scaled_edges()?;
+        let graph = Graph::new(vertices as usize, edges, terminals);
+        Ok(File { name: self.name, graph, scale, coordinates })
+    }
+
+    fn scaled_edges(&self) -> Result<(Scale, Vec<Edge>), ParseError> {
+        let scale = Scale { places: self.edges.iter().map(|(_, (_, cost))| cost.places).max().unwrap_or(0) };
+        let mut total: Cost = 0;
+        let mut edges = Vec::with_capacity(self.edges.len());
+        for &(line, (ends, decimal)) in &self.edges {
+            let cost = scale.units_of(decimal).filter(|&cost| cost <= MAX_TOTAL_COST - total);
+            let cost = cost.ok_or(ParseError { line, fault: Fault::Overflow })?;
+            total += cost;
+            edges.push(Edge { ends, cost });
+        }
+        Ok((scale, edges))
+    }
+}

@@ -1,0 +1,87 @@
+use super::*;
+use proptest::prelude::*;
+
+const PLAIN: &str = "SECTION Graph\nNodes 3\nEdges 2\nE 1 2 4\nE 2 3 5\nEND\n\
+                     SECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\nEOF\n";
+
+fn costs(file: &File) -> Vec<Cost> {
+    file.graph.edges().iter().map(|edge| edge.cost).collect()
+}
+
+#[test]
+fn each_fault_is_named_with_its_line() {
+    for (from, to, line, words) in [
+        ("Edges 2", "Edges 3", 6, "3 edges were declared, but 2"),
+        ("Terminals 2", "Terminals 1", 11, "1 terminals were declared, but 2"),
+        ("Nodes 3", "Nodes 99999999999999999999999", 2, "too many vertices"),
+        ("Edges 2", "Edges 4000000000", 3, "too many edges"),
+        ("E 2 3 5", "E 2 4 5", 5, "vertex 4 is out of range"),
+        ("T 1", "T 0", 9, "vertex 0 is out of range"),
+        ("E 2 3 5", "E 2 3 -5", 5, "negative"),
+        ("E 2 3 5", "E 2 3 NaN", 5, "expected a cost"),
+        ("E 2 3 5", "E 2 3", 5, "expected a cost"),
+        ("E 2 3 5", "E 2 3 5 6", 5, "expected the end of the line"),
+        ("E 2 3 5", "E 2 3 288230376151711741", 5, "overflow"),
+        ("E 2 3 5", "E 2 3 1e400", 5, "overflow"),
+        ("E 2 3 5", "E 2 3 1e-20", 4, "overflow"),
+        ("E 2 3 5", "A 2 3 5", 5, "directed arcs"),
+        ("T 1", "TP 1 7", 9, "prizes"),
+        ("T 1", "Root 1", 9, "a root"),
+        ("Edges 2", "HopLimit 2", 3, "a hop limit"),
+        ("EOF", "SECTION MaximumDegrees", 12, "degree limits"),
+        ("EOF", "SECTION NodeWeights", 12, "node weights"),
+        ("EOF", "SECTION Tolls", 12, "a known section"),
+        ("EOF", "SECTION Graph", 12, "twice"),
+        ("EOF", "SECTION Comment\nProblem \"Prize-Collecting\"", 13, "variant"),
+    ] {
+        let error = parse(PLAIN.replace(from, to).as_bytes()).unwrap_err();
+        assert!(error.line == line && error.to_string().contains(words), "{to}: {error}");
+    }
+}
+
+#[test]
+fn a_truncated_file_is_refused() {
+    for length in 0..PLAIN.len() - "\nEOF\n".len() {
+        assert!(parse(&PLAIN.as_bytes()[..length]).is_err(), "cut at {length}");
+    }
+}
+
+#[test]
+fn harmless_oddities_are_accepted() {
+    let text = "\u{feff}33d32945 STP File\r\n# hello\r\nsection comment\r\nname \"A #1\"\r\n\
+                Problem \"Undirected Steiner tree\"\r\nend\r\n\
+                section terminals\r\nterminals 3\r\nt 1\r\nt 1\r\nt 3\r\nend\r\n\r\n\
+                section graph\r\n nodes\t3\r\nedges 4\r\ne 1 1 0\r\ne 1 2 4 # duct\r\ne 2 1 3\r\ne 2 3 5.0\r\nend\r\n\
+                SECTION Tree Decomposition\r\ns td 1 3 3\r\nb 1 1 2 3\r\nEND\r\n\
+                SECTION Coordinates\r\nDD 2 -1.5 7\r\nEND";
+    let file = parse(text.as_bytes()).unwrap();
+    assert_eq!(file.name.as_deref(), Some("A #1"));
+    assert_eq!(costs(&file), [0, 4, 3, 5]);
+    assert_eq!(file.graph.terminals(), [0, 2]);
+    assert_eq!(file.coordinates, [(1, [-1.5, 7.0])]);
+}
+
+#[test]
+fn decimals_are_exact() {
+    let file = parse(PLAIN.replace("2 4", "2 0.10").replace("3 5", "3 2.0025e1").as_bytes()).unwrap();
+    assert_eq!(costs(&file), [100, 20_025]);
+    assert_eq!([0, 100, 3_000, 20_125].map(|cost| file.scale.format(cost)), ["0", "0.1", "3", "20.125"]);
+    assert_eq!(file.scale.parse("0.0001"), None);
+}
+
+proptest! {
+    #[test]
+    fn a_cost_survives_printing(cost: Cost, places in 0u32..25) {
+        let scale = Scale { places };
+        prop_assert_eq!(scale.parse(&scale.format(cost)), Some(cost));
+    }
+
+    #[test]
+    fn damage_never_panics(damage in prop::collection::vec((0..PLAIN.len(), "[-0-9eE.# \n\\x00é]{0,24}"), 1..4)) {
+        let mut bytes = PLAIN.as_bytes().to_vec();
+        for (at, text) in damage {
+            bytes.splice(at..at, text.bytes());
+        }
+        let _ = parse(&bytes);
+    }
+}

@@ -1,0 +1,119 @@
+//! Presolve's output: the edges that it fixed, the parts that are left, and the way back to the instance.
+
+use crate::branch::Part;
+use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use crate::heuristic::Tree;
+use crate::{Settings, bitmap};
+use search::{Cost, Failure, Problem};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+/// Each part costs every peer a ledger.
+const MAX_PARTS: usize = 256;
+
+/// A plan as it is stored and sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Blueprint {
+    fixed_cost: Cost,
+    fixed: Vec<EdgeId>,
+    parts: Vec<PartBlueprint>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartBlueprint {
+    pub vertex_count: u32,
+    pub edges: Vec<Edge>,
+    pub terminals: Vec<Vertex>,
+    pub first_tree: Vec<EdgeId>,
+    /// The instance's edges that each edge stands for.
+    pub origins: Vec<Vec<EdgeId>>,
+}
+
+impl Blueprint {
+    pub fn new(graph: &Graph, fixed: Vec<EdgeId>, mut parts: Vec<PartBlueprint>) -> Self {
+        parts.sort_by_key(|part| Reverse(part.edges.len()));
+        let surplus = parts.split_off(parts.len().min(MAX_PARTS));
+        for (index, part) in surplus.into_iter().enumerate() {
+            parts[MAX_PARTS - 1 - index % MAX_PARTS].glue(part);
+        }
+        let Tree { cost: fixed_cost, edges: fixed } = Tree::new(graph, fixed);
+        Self { fixed_cost, fixed, parts }
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>, Failure> {
+        postcard::to_stdvec(self).map_err(|error| Failure(format!("cannot encode the plan: {error}")))
+    }
+}
+
+impl PartBlueprint {
+    /// Two graphs that share just one terminal have the sum of their optima.
+    fn glue(&mut self, other: Self) {
+        let (hinge, other_hinge, offset) = (self.terminals[0], other.terminals[0], self.vertex_count);
+        let place = |vertex| {
+            if vertex == other_hinge { hinge } else { offset + vertex - u32::from(vertex > other_hinge) }
+        };
+        self.vertex_count += other.vertex_count - 1;
+        self.first_tree.extend(other.first_tree.iter().map(|edge| edge + self.edges.len() as EdgeId));
+        self.edges.extend(other.edges.iter().map(|edge| Edge { ends: edge.ends.map(place), ..*edge }));
+        self.terminals.extend(other.terminals[1..].iter().copied().map(place));
+        self.origins.extend(other.origins);
+    }
+
+    /// Whether it can be opened for `graph` without a panic.
+    fn fits(&self, graph: &Graph) -> bool {
+        let vertices = self.edges.iter().flat_map(|edge| &edge.ends).chain(&self.terminals);
+        self.vertex_count as usize <= graph.vertex_count()
+            && vertices.into_iter().all(|&vertex| vertex < self.vertex_count)
+            && self.first_tree.iter().all(|&edge| (edge as usize) < self.edges.len())
+            && self.origins.len() == self.edges.len()
+            && self.origins.iter().all(|edges| are_edges_of(graph, edges))
+    }
+}
+
+fn are_edges_of(graph: &Graph, edges: &[EdgeId]) -> bool {
+    edges.iter().all(|&edge| (edge as usize) < graph.edges().len())
+}
+
+pub(crate) struct Plan {
+    graph: Arc<Graph>,
+    fixed_cost: Cost,
+    fixed: Vec<EdgeId>,
+    parts: Vec<(Arc<Part>, Vec<Vec<EdgeId>>)>,
+    problems: Vec<Arc<dyn Problem>>,
+}
+
+impl Plan {
+    pub fn open(graph: Arc<Graph>, bytes: &[u8], settings: &Settings) -> Result<Self, Failure> {
+        let Blueprint { fixed_cost, fixed, parts } = postcard::from_bytes(bytes)
+            .map_err(|error| Failure(format!("cannot decode the plan: {error}")))?;
+        if !are_edges_of(&graph, &fixed) || !parts.iter().all(|part| part.fits(&graph)) {
+            return Err(Failure("the plan is not for this instance".to_owned()));
+        }
+        let open = |part: PartBlueprint| {
+            let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
+            (Arc::new(Part::new(graph, part.first_tree, settings)), part.origins)
+        };
+        let parts: Vec<_> = parts.into_iter().map(open).collect();
+        let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();
+        Ok(Self { graph, fixed_cost, fixed, parts, problems })
+    }
+}
+
+impl search::Plan for Plan {
+    fn parts(&self) -> &[Arc<dyn Problem>] {
+        &self.problems
+    }
+
+    fn fixed_cost(&self) -> Cost {
+        self.fixed_cost
+    }
+
+    fn assemble(&self, solutions: &[&[u8]]) -> Vec<u8> {
+        let mut edges = self.fixed.clone();
+        for ((part, origins), solution) in self.parts.iter().zip(solutions) {
+            edges.extend(part.edges_of(solution).into_iter().flat_map(|edge| &origins[edge as usize]));
+        }
+        bitmap::pack(&bitmap::reached(&self.graph, &edges))
+    }
+}

@@ -1,0 +1,44 @@
+//! Which of the instance's edges an edge of the working graph stands for.
+
+use crate::graph::EdgeId;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// An edge's name for life. The instance's edges keep their own numbers, and joined edges count on from there.
+pub(crate) type Origin = u32;
+
+/// Shared by all the pieces of one instance, so that names never clash.
+pub(crate) struct History {
+    first_joined: Origin,
+    joins: Mutex<Vec<[Origin; 2]>>,
+}
+
+impl History {
+    pub fn new(edge_count: usize) -> Self {
+        Self { first_joined: edge_count as Origin, joins: Mutex::default() }
+    }
+
+    /// Names the edge that stands for two others.
+    pub fn join(&self, halves: [Origin; 2]) -> Origin {
+        let mut joins = self.joins();
+        joins.push(halves);
+        self.first_joined + joins.len() as Origin - 1
+    }
+
+    /// The instance's edges behind these, perhaps with repeats.
+    pub fn expand(&self, origins: impl IntoIterator<Item = Origin>) -> Vec<EdgeId> {
+        let mut pending: Vec<Origin> = origins.into_iter().collect();
+        let mut edges = Vec::with_capacity(pending.len());
+        let joins = self.joins();
+        while let Some(origin) = pending.pop() {
+            match origin.checked_sub(self.first_joined) {
+                Some(index) => pending.extend(joins[index as usize]),
+                None => edges.push(origin),
+            }
+        }
+        edges
+    }
+
+    fn joins(&self) -> MutexGuard<'_, Vec<[Origin; 2]>> {
+        self.joins.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

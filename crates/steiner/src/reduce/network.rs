@@ -1,0 +1,337 @@
+//! The working graph. Every reduction acts through its few primitives: delete an edge, contract an edge,
+//! replace a vertex by edges between its neighbours, and extract a piece.
+//!
+//! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
+
+use super::history::{History, Origin};
+use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
+use crate::heuristic::{Tree, shortest_paths};
+use search::Cost;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+const NOWHERE: u32 = u32::MAX;
+
+#[derive(Clone)]
+pub(crate) struct Wire {
+    pub ends: [Vertex; 2],
+    pub cost: Cost,
+    pub origin: Origin,
+    /// Where it sits in each end's links.
+    slots: [u32; 2],
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    links: Vec<Neighbour>,
+    is_terminal: bool,
+    /// Whether the best known tree has it. Only a hint.
+    in_tree: bool,
+    is_touched: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Network {
+    nodes: Vec<Node>,
+    wires: Vec<Option<Wire>>,
+    edge_count: usize,
+    terminal_count: usize,
+    /// Vertices whose edges have changed since the degree tests last saw them.
+    touched: VecDeque<Vertex>,
+    pub history: Arc<History>,
+    /// Contracted edges, which every solution gets.
+    pub fixed: Vec<Origin>,
+    pub fixed_cost: Cost,
+}
+
+impl Network {
+    /// Drops loops, keeps the cheapest of parallel edges, and contracts every edge that costs nothing.
+    pub fn new(graph: &Graph) -> Self {
+        let mut network = Self::empty(Arc::new(History::new(graph.edges().len())));
+        let mut cheapest = vec![NOWHERE; graph.vertex_count()];
+        for vertex in 0..graph.vertex_count() as Vertex {
+            let links = Vec::with_capacity(graph.neighbours(vertex).len());
+            network.add_node(Node { links, is_terminal: graph.is_terminal(vertex), ..Node::default() });
+            let earlier = || graph.neighbours(vertex).iter().filter(|next| next.vertex < vertex);
+            for next in earlier() {
+                let best = &mut cheapest[next.vertex as usize];
+                if *best == NOWHERE || next.cost < graph.edges()[*best as usize].cost {
+                    *best = next.edge;
+                }
+            }
+            for next in earlier() {
+                if cheapest[next.vertex as usize] == next.edge {
+                    cheapest[next.vertex as usize] = NOWHERE;
+                    network.add_edge([next.vertex, vertex], next.cost, next.edge);
+                }
+            }
+        }
+        for edge in 0..network.edge_limit() as EdgeId {
+            if network.edge(edge).is_some_and(|wire| wire.cost == 0) {
+                network.merge_ends(edge);
+            }
+        }
+        network
+    }
+
+    fn empty(history: Arc<History>) -> Self {
+        Self {
+            nodes: Vec::new(),
+            wires: Vec::new(),
+            edge_count: 0,
+            terminal_count: 0,
+            touched: VecDeque::new(),
+            history,
+            fixed: Vec::new(),
+            fixed_cost: 0,
+        }
+    }
+
+    /// All vertices are below this. Those that are gone have no links, and are not terminals.
+    pub fn vertex_limit(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn vertices(&self) -> std::ops::Range<Vertex> {
+        0..self.nodes.len() as Vertex
+    }
+
+    pub fn edge_limit(&self) -> usize {
+        self.wires.len()
+    }
+
+    pub fn edge_count(&self) -> usize {
+        self.edge_count
+    }
+
+    pub fn terminal_count(&self) -> usize {
+        self.terminal_count
+    }
+
+    pub fn terminals(&self) -> impl Iterator<Item = Vertex> {
+        self.vertices().filter(|&vertex| self.is_terminal(vertex))
+    }
+
+    pub fn is_terminal(&self, vertex: Vertex) -> bool {
+        self.nodes[vertex as usize].is_terminal
+    }
+
+    pub fn links(&self, vertex: Vertex) -> &[Neighbour] {
+        &self.nodes[vertex as usize].links
+    }
+
+    /// `None` once it is gone.
+    pub fn edge(&self, edge: EdgeId) -> Option<&Wire> {
+        self.wires[edge as usize].as_ref()
+    }
+
+    pub fn edges(&self) -> impl Iterator<Item = (EdgeId, &Wire)> {
+        (0..).zip(&self.wires).filter_map(|(edge, wire)| Some((edge, wire.as_ref()?)))
+    }
+
+    pub fn link_between(&self, a: Vertex, b: Vertex) -> Option<Neighbour> {
+        let (from, to) = if self.links(a).len() <= self.links(b).len() { (a, b) } else { (b, a) };
+        self.links(from).iter().find(|link| link.vertex == to).map(|&link| Neighbour { vertex: b, ..link })
+    }
+
+    pub fn next_touched(&mut self) -> Option<Vertex> {
+        let vertex = self.touched.pop_front()?;
+        self.nodes[vertex as usize].is_touched = false;
+        Some(vertex)
+    }
+
+    /// Some optimum must do without the edge.
+    pub fn delete_edge(&mut self, edge: EdgeId) {
+        self.detach(edge);
+    }
+
+    /// Some optimum must do without the vertex.
+    pub fn delete_vertex(&mut self, vertex: Vertex) {
+        while let Some(link) = self.links(vertex).last() {
+            self.delete_edge(link.edge);
+        }
+    }
+
+    /// Some optimum must have the edge. Its ends become one terminal.
+    pub fn contract_edge(&mut self, edge: EdgeId) {
+        if let Some(vertex) = self.merge_ends(edge) {
+            self.make_terminal(vertex);
+        }
+    }
+
+    /// Some optimum must either do without the vertex, or pass through it along one of these pairs of its links.
+    pub fn replace_vertex(&mut self, vertex: Vertex, pairs: &[[Neighbour; 2]]) {
+        for &[first, second] in pairs {
+            let (ends, cost) = ([first.vertex, second.vertex], first.cost + second.cost);
+            if let (Some(a), Some(b)) = (self.edge(first.edge), self.edge(second.edge)) {
+                let halves = [a.origin, b.origin];
+                if self.make_room(ends, cost) {
+                    let origin = self.history.join(halves);
+                    self.add_edge(ends, cost, origin);
+                }
+            }
+        }
+        self.delete_vertex(vertex);
+    }
+
+    /// Fixes these edges and drops all else, once the rest is proved needless or handed to other networks.
+    pub fn keep_only(&mut self, edges: &[EdgeId]) {
+        let (mut fixed, mut fixed_cost) = (std::mem::take(&mut self.fixed), self.fixed_cost);
+        for wire in edges.iter().filter_map(|&edge| self.edge(edge)) {
+            fixed.push(wire.origin);
+            fixed_cost += wire.cost;
+        }
+        *self = Self { fixed, fixed_cost, ..Self::empty(self.history.clone()) };
+    }
+
+    /// A network of just these edges, numbered afresh in their order, with nothing fixed.
+    /// `numbering` is scratch space that is reused between calls, and starts out empty.
+    pub fn extract(&self, edges: &[EdgeId], numbering: &mut Vec<Vertex>) -> Self {
+        numbering.resize(self.nodes.len(), NOWHERE);
+        let mut piece = Self::empty(self.history.clone());
+        let wires = || edges.iter().filter_map(|&edge| self.edge(edge));
+        for wire in wires() {
+            let ends = wire.ends.map(|end| {
+                if numbering[end as usize] == NOWHERE {
+                    numbering[end as usize] = piece.nodes.len() as Vertex;
+                    let node = &self.nodes[end as usize];
+                    let links = Vec::with_capacity(node.links.len().min(edges.len()));
+                    piece.add_node(Node { links, is_touched: false, ..*node });
+                }
+                numbering[end as usize]
+            });
+            piece.add_edge(ends, wire.cost, wire.origin);
+        }
+        for end in wires().flat_map(|wire| wire.ends) {
+            numbering[end as usize] = NOWHERE;
+        }
+        piece
+    }
+
+    /// Every solution must pass through the vertex.
+    pub fn make_terminal(&mut self, vertex: Vertex) {
+        let node = &mut self.nodes[vertex as usize];
+        self.terminal_count += usize::from(!node.is_terminal);
+        node.is_terminal = true;
+        self.touch(vertex);
+    }
+
+    /// Drops what is gone or out of the terminals' reach, and numbers the rest so that neighbours lie close
+    /// together in memory.
+    pub fn compact(&mut self) {
+        let mut seen = vec![false; self.nodes.len()];
+        let mut pending: VecDeque<Vertex> = self.terminals().take(1).collect();
+        let mut edges = Vec::with_capacity(self.edge_count);
+        while let Some(vertex) = pending.pop_front() {
+            if !std::mem::replace(&mut seen[vertex as usize], true) {
+                for link in self.links(vertex).iter().filter(|link| !seen[link.vertex as usize]) {
+                    edges.push(link.edge);
+                    pending.push_back(link.vertex);
+                }
+            }
+        }
+        let (fixed, fixed_cost) = (std::mem::take(&mut self.fixed), self.fixed_cost);
+        *self = Self { fixed, fixed_cost, ..self.extract(&edges, &mut Vec::new()) };
+    }
+
+    /// Compacts the network, and returns a graph with the same numbers.
+    pub fn snapshot(&mut self) -> Graph {
+        if self.edge_count < self.wires.len() || self.nodes.iter().any(|node| node.links.is_empty()) {
+            self.compact();
+        }
+        let edges = self.edges().map(|(_, wire)| Edge { ends: wire.ends, cost: wire.cost }).collect();
+        Graph::new(self.nodes.len(), edges, self.terminals().collect())
+    }
+
+    /// `graph` is the latest snapshot, here and in [`Network::recall_tree`].
+    pub fn remember_tree(&mut self, graph: &Graph, tree: &Tree) {
+        for (node, inside) in self.nodes.iter_mut().zip(tree.vertices(graph)) {
+            node.in_tree = inside;
+        }
+    }
+
+    /// The remembered tree, mended where reductions have cut it.
+    pub fn recall_tree(&self, graph: &Graph) -> Tree {
+        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();
+        let mend = || {
+            shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
+                if inside[tail as usize] && inside[next.vertex as usize] { next.cost / 16 } else { next.cost }
+            })
+        };
+        Tree::spanning(graph, &inside).or_else(mend).expect("reductions keep the terminals connected")
+    }
+
+    fn add_node(&mut self, node: Node) {
+        self.terminal_count += usize::from(node.is_terminal);
+        self.nodes.push(node);
+    }
+
+    fn touch(&mut self, vertex: Vertex) {
+        if !std::mem::replace(&mut self.nodes[vertex as usize].is_touched, true) {
+            self.touched.push_back(vertex);
+        }
+    }
+
+    fn add_edge(&mut self, ends: [Vertex; 2], cost: Cost, origin: Origin) {
+        self.wires.push(None);
+        self.attach(self.wires.len() as EdgeId - 1, Wire { ends, cost, origin, slots: [0; 2] });
+    }
+
+    fn attach(&mut self, edge: EdgeId, mut wire: Wire) {
+        for side in 0..2 {
+            let links = &mut self.nodes[wire.ends[side] as usize].links;
+            wire.slots[side] = links.len() as u32;
+            links.push(Neighbour { vertex: wire.ends[1 - side], edge, cost: wire.cost });
+            self.touch(wire.ends[side]);
+        }
+        self.wires[edge as usize] = Some(wire);
+        self.edge_count += 1;
+    }
+
+    fn detach(&mut self, edge: EdgeId) -> Option<Wire> {
+        let wire = self.wires[edge as usize].take()?;
+        for (end, slot) in wire.ends.into_iter().zip(wire.slots) {
+            let links = &mut self.nodes[end as usize].links;
+            links.swap_remove(slot as usize);
+            if let Some(moved) =
+                links.get(slot as usize).and_then(|link| self.wires[link.edge as usize].as_mut())
+            {
+                moved.slots[usize::from(moved.ends[1] == end)] = slot;
+            }
+            self.touch(end);
+        }
+        self.edge_count -= 1;
+        Some(wire)
+    }
+
+    /// Whether an edge of this cost is wanted between the two. If so, a dearer one there is deleted.
+    fn make_room(&mut self, [a, b]: [Vertex; 2], cost: Cost) -> bool {
+        match self.link_between(a, b) {
+            Some(rival) if rival.cost <= cost => return false,
+            Some(rival) => self.delete_edge(rival.edge),
+            None => {}
+        }
+        true
+    }
+
+    /// Fixes the edge, and returns the end that survives.
+    fn merge_ends(&mut self, edge: EdgeId) -> Option<Vertex> {
+        let Wire { ends: [a, b], cost, origin, .. } = self.detach(edge)?;
+        self.fixed.push(origin);
+        self.fixed_cost += cost;
+        let (kept, gone) = if self.links(a).len() >= self.links(b).len() { (a, b) } else { (b, a) };
+        while let Some(&link) = self.links(gone).last() {
+            let wire = self.detach(link.edge)?;
+            let ends = [kept, link.vertex];
+            if self.make_room(ends, wire.cost) {
+                self.attach(link.edge, Wire { ends, ..wire });
+            }
+        }
+        self.nodes[kept as usize].in_tree |= self.nodes[gone as usize].in_tree;
+        if std::mem::take(&mut self.nodes[gone as usize].is_terminal) {
+            self.terminal_count -= 1;
+            self.make_terminal(kept);
+        }
+        Some(kept)
+    }
+}

@@ -1,0 +1,45 @@
+//! Dual ascent from several roots: its reduced costs guide the heuristics, and then rule out edges and
+//! vertices (Duin 1993; Polzin and Vahdati Daneshmand 2001).
+
+use super::Run;
+use super::piece::Piece;
+use crate::Technique;
+use crate::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
+use crate::graph::EdgeId;
+use crate::heuristic::{follow_dual, local_search};
+use rand::seq::IndexedRandom;
+use rayon::prelude::*;
+
+const ROOTS: usize = 4;
+
+pub(super) fn reduce(piece: &mut Piece, run: Run) {
+    let Some((graph, mut tree)) = piece.snapshot() else { return };
+    let stop = || run.stopped();
+    let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ROOTS).collect();
+    let duals: Vec<_> = roots.into_par_iter().filter_map(|&root| dual_ascent(&graph, root, &stop)).collect();
+    if run.settings.uses(Technique::Heuristics) {
+        let trees = duals.par_iter().filter_map(|dual| follow_dual(&graph, dual)).chain([tree.clone()]);
+        let improved = trees.map(|tree| local_search(&graph, tree, &stop)).min_by_key(|tree| tree.cost);
+        tree = improved.unwrap_or(tree);
+        piece.adopt(&graph, &tree);
+    }
+    let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
+    piece.raise_bound(bound);
+    if bound == tree.cost {
+        return piece.settle(&tree);
+    }
+    // What can only tie with the tree may go too, so long as the tree itself stays.
+    let cutoff = tree.cost.min(piece.upper_bound() + 1);
+    let mut kept = vec![false; graph.edges().len()];
+    for &edge in &tree.edges {
+        kept[edge as usize] = true;
+    }
+    for dual in &duals {
+        let detours = Detours::new(&graph, dual, cutoff);
+        for edge in (0..kept.len() as EdgeId).filter(|&edge| !kept[edge as usize]) {
+            if detours.through_edge(edge) >= cutoff {
+                piece.network.delete_edge(edge);
+            }
+        }
+    }
+}

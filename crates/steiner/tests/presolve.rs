@@ -1,0 +1,132 @@
+//! Whole files against brute force, with presolve's techniques alone and mixed.
+
+use gridwise_steiner::{Instance, Settings, Technique, WrongAnswer};
+use oracle::Case;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::local::{self, Options, Outcome};
+use search::{Context, Cost, Instance as _, Presolved, Solution};
+use std::sync::Arc;
+
+const REDUCTIONS: &[Technique] = &[
+    Technique::Split,
+    Technique::Degree,
+    Technique::Bottleneck,
+    Technique::ShortLinks,
+    Technique::RootBounds,
+    Technique::SmallParts,
+];
+
+fn solve(text: &str, settings: Settings, seed: u64) -> (Instance, Option<Solution>) {
+    let instance = Instance::parse(text.as_bytes(), settings).unwrap();
+    let options = Options { threads: 1 + usize::from(seed.is_multiple_of(7)), seed, time_limit: None };
+    match local::solve(&instance, &options, |_| true).unwrap() {
+        Outcome::Optimal { best, .. } => (instance, Some(best)),
+        Outcome::Infeasible => (instance, None),
+        Outcome::Stopped { .. } => panic!("nothing asked for a stop"),
+    }
+}
+
+fn agrees_with_brute_force(seed: u64, settings: Settings) {
+    let case = Case::any(seed);
+    let (instance, best) =
+        solve(&if seed.is_multiple_of(2) { case.stp() } else { case.gr() }, settings, seed);
+    let in_case_units = |cost| case.parse_cost(&instance.format_cost(cost)).unwrap();
+    assert_eq!(
+        best.as_ref().map(|best| in_case_units(best.cost)),
+        case.optimum(),
+        "seed {seed}, {settings:?}"
+    );
+    if let Some(best) = best {
+        let edges = instance.edges_of(&best.bytes).unwrap();
+        assert_eq!(instance.check(&edges, best.cost), Ok(()));
+        let edges: Vec<_> =
+            edges.into_iter().map(|(from, to, cost)| (from, to, in_case_units(cost))).collect();
+        assert_eq!(case.check_tree(&edges), Ok(in_case_units(best.cost)));
+    }
+}
+
+#[test]
+fn everything_on() {
+    (0..2_000).for_each(|seed| agrees_with_brute_force(seed, Settings::default()));
+}
+
+#[test]
+fn each_reduction_alone() {
+    for &kept in REDUCTIONS {
+        let others = REDUCTIONS.iter().copied().filter(|&other| other != kept);
+        let settings = Settings::default().without(others).without([Technique::Heuristics]);
+        (0..500).for_each(|seed| agrees_with_brute_force(seed, settings));
+    }
+}
+
+#[test]
+fn techniques_mixed_at_random() {
+    let mut random = Pcg64Mcg::seed_from_u64(1);
+    for seed in 10_000..13_000 {
+        let switchable = REDUCTIONS.iter().chain(&[Technique::Heuristics]);
+        let off: Vec<_> = switchable.copied().filter(|_| random.random_bool(0.4)).collect();
+        agrees_with_brute_force(seed, Settings::default().without(off));
+    }
+}
+
+struct Impatient;
+
+impl Context for Impatient {
+    fn cutoff(&self) -> Cost {
+        Cost::MAX
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        None
+    }
+
+    fn offer(&mut self, _: Solution) {}
+
+    fn raise_bound(&mut self, _: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        true
+    }
+}
+
+/// Squares in a row, each sharing a corner with the next. The shared corners are the terminals.
+fn chain_of_squares(count: u32) -> Case {
+    let square =
+        |first| [(0, 1, 1), (1, 3, 2), (0, 2, 2), (2, 3, 2)].map(|(a, b, cost)| (first + a, first + b, cost));
+    Case {
+        vertices: 3 * count as usize + 1,
+        edges: (0..count).flat_map(|index| square(3 * index)).collect(),
+        terminals: (0..=count).map(|index| 3 * index).collect(),
+        decimals: 0,
+    }
+}
+
+#[test]
+fn an_interrupted_presolve_gives_a_plan_that_works() {
+    let instance = Instance::parse(chain_of_squares(5).stp().as_bytes(), Settings::default()).unwrap();
+    let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Impatient) else { panic!("no plan") };
+    let plan = instance.open(&bytes).unwrap();
+    let whole = plan.assemble(&[&plan.parts()[0].first_solution().bytes]);
+    assert!(instance.cost_of(&whole).is_some());
+    assert!(instance.open(&bytes[..bytes.len() / 2]).is_err());
+}
+
+#[test]
+fn surplus_parts_are_glued_together() {
+    let others = REDUCTIONS.iter().copied().filter(|&other| other != Technique::Split);
+    let (_, best) = solve(&chain_of_squares(700).stp(), Settings::default().without(others), 1);
+    assert_eq!(best.unwrap().cost, 2_100);
+}
+
+#[test]
+fn wrong_answers_are_named() {
+    let instance = Instance::parse(chain_of_squares(1).stp().as_bytes(), Settings::default()).unwrap();
+    let check = |edges: &[_], cost| instance.check(edges, cost).unwrap_err();
+    assert_eq!(instance.check(&[(2, 1, 1), (2, 4, 2)], 3), Ok(()));
+    assert!(matches!(check(&[(1, 2, 1), (2, 4, 1)], 2), WrongAnswer::NoSuchEdge { .. }));
+    assert!(matches!(check(&[(0, 9, 1)], 1), WrongAnswer::NoSuchEdge { .. }));
+    assert!(matches!(check(&[(1, 2, 1), (2, 1, 1)], 2), WrongAnswer::Cycle { .. }));
+    assert!(matches!(check(&[(1, 2, 1), (2, 4, 2)], 4), WrongAnswer::WrongCost { .. }));
+    assert_eq!(check(&[(1, 2, 1)], 1), WrongAnswer::Disconnected(4));
+}
