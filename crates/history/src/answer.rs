@@ -15,6 +15,7 @@ pub enum Status {
     TimeLimit,
     Cancelled,
     Failed,
+    Forgotten,
 }
 
 impl Status {
@@ -32,24 +33,34 @@ impl Status {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Acknowledged {
+    ByQuorum,
+    /// Two sites stored the final answer, but its keepers could not be reached.
+    WithoutQuorum,
+    ByOneSite,
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Answer {
     #[serde(rename = "job")]
     pub id: String,
-    pub name: Option<String>,
     pub status: Status,
     cost: Option<Number>,
     lower_bound: Option<Number>,
     edges: Option<Vec<(u32, u32, Number)>>,
     pub nodes: Option<u64>,
-    /// Acknowledged by two sites alone, because the keepers had no quorum.
-    #[serde(default)]
-    pub without_quorum: bool,
+    pub acknowledged: Option<Acknowledged>,
 }
 
 impl Answer {
     pub fn parse(body: &str) -> Result<Self, String> {
         serde_json::from_str(body).map_err(|error| error.to_string())
+    }
+
+    pub fn is_without_quorum(&self) -> bool {
+        self.acknowledged == Some(Acknowledged::WithoutQuorum)
     }
 
     pub fn cost(&self) -> Option<Cost> {

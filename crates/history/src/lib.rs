@@ -3,11 +3,16 @@
 //! This crate must never depend on the system that it judges. It knows `docs/promises.md` and `docs/api.md`.
 
 mod answer;
+mod check;
+mod clients;
 mod cost;
+mod fleet;
 mod record;
 mod recorder;
 
-pub use answer::{Answer, Status};
+pub use answer::{Acknowledged, Answer, Status};
+pub use check::{Verdict, Violation, check};
+pub use clients::{Clients, Workload};
 pub use cost::Cost;
 pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};
 pub use recorder::{Moment, Recorder, Sighting};

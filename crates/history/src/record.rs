@@ -86,7 +86,9 @@ pub enum Event {
     Note {
         text: String,
     },
-    /// The faults are over and the fleet has had its time: every acknowledged job should have ended.
+    /// The faults are over. From here each job is read at several running peers, until they say it has ended.
+    LastReads,
+    /// The fleet has had its time.
     End,
 }
 
@@ -98,6 +100,8 @@ pub struct Job {
     pub optimum: Optimum,
     /// A side job, which is too small to measure throughput on.
     pub load: bool,
+    /// Further query parameters of the submission, such as `without=heuristics`.
+    pub parameters: Vec<(String, String)>,
 }
 
 /// What is known of a job from outside the system.
@@ -115,7 +119,7 @@ pub struct Call {
     pub invoked: Seconds,
     pub client: usize,
     pub peer: PeerIndex,
-    /// The name of the job.
+    /// The name of the job. Empty for a list.
     pub job: String,
     pub request: Request,
     pub reply: Reply,
@@ -124,19 +128,22 @@ pub struct Call {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
-    /// A retry repeats the nonce.
+    Ticket,
+    /// A retry repeats the ticket.
     Submit {
-        nonce: String,
+        ticket: String,
     },
-    /// `seen` is the best cost that the client has seen, if it sends it.
+    /// `seen` is the best cost that the client was ever told. A call without it stands for a new client.
     Read {
         id: String,
         seen: Option<Cost>,
+        edges: bool,
     },
     Cancel {
         id: String,
+        seen: Option<Cost>,
     },
-    /// Every job that the peer knows.
+    /// Every job that the peer has heard of.
     List,
 }
 
@@ -152,16 +159,32 @@ pub enum Reply {
 impl Job {
     /// A job under test, as opposed to load.
     pub fn new(name: impl Into<String>, file: impl Into<String>, optimum: Optimum) -> Self {
-        Self { name: name.into(), file: file.into(), optimum, load: false }
+        Self { name: name.into(), file: file.into(), optimum, load: false, parameters: vec![] }
     }
 }
 
 impl Call {
     /// What a successful call said of its job.
     pub fn answer(&self) -> Option<Result<Answer, String>> {
-        match (&self.request, &self.reply) {
-            (Request::List, _) => None,
-            (_, Reply::Http { code: 200..300, body }) => Some(Answer::parse(body)),
+        let is_about_a_job = !matches!(self.request, Request::Ticket | Request::List);
+        self.reply.success().filter(|_| is_about_a_job).map(Answer::parse)
+    }
+}
+
+impl Request {
+    pub fn seen(&self) -> Option<Cost> {
+        match self {
+            Self::Read { seen, .. } | Self::Cancel { seen, .. } => *seen,
+            _ => None,
+        }
+    }
+}
+
+impl Reply {
+    /// The body, if the call succeeded.
+    pub fn success(&self) -> Option<&str> {
+        match self {
+            Self::Http { code: 200..300, body } => Some(body),
             _ => None,
         }
     }

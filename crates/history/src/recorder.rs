@@ -1,7 +1,8 @@
 //! The one clock and the one log that the clients and the fault injector share.
 
+use crate::fleet::Fleet;
 use crate::{Answer, Event, History, PeerIndex, Record, Seconds, Status};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
@@ -22,7 +23,7 @@ struct Log {
     history: History,
     file: File,
     write_error: Option<io::Error>,
-    addresses: BTreeMap<PeerIndex, String>,
+    fleet: Fleet,
     /// By job, each answer that brought a new status or cost.
     sightings: HashMap<String, Vec<Sighting>>,
 }
@@ -51,7 +52,7 @@ impl Recorder {
             history: History::default(),
             file: File::create(path)?,
             write_error: None,
-            addresses: BTreeMap::new(),
+            fleet: Fleet::default(),
             sightings: HashMap::new(),
         });
         let recorder = Self(Arc::new(Shared { began: Instant::now(), log, sighted: Condvar::new() }));
@@ -67,17 +68,14 @@ impl Recorder {
         let answer = if let Event::Call(call) = &event { call.answer().and_then(Result::ok) } else { None };
         let mut log = self.log();
         let record = Record { at: self.now(), event };
-        match (&record.event, answer) {
-            (Event::Started { peer, api, .. }, _) => drop(log.addresses.insert(*peer, api.clone())),
-            (Event::Call(call), Some(answer)) => {
-                let known = log.sightings.entry(call.job.clone()).or_default();
-                let gist = |answer: &Answer| (answer.status, answer.cost());
-                if known.iter().all(|earlier| gist(&earlier.answer) != gist(&answer)) {
-                    known.push(Sighting { at: record.at, peer: call.peer, answer });
-                    self.0.sighted.notify_all();
-                }
+        log.fleet.apply(&record);
+        if let (Event::Call(call), Some(answer)) = (&record.event, answer) {
+            let known = log.sightings.entry(call.job.clone()).or_default();
+            let gist = |answer: &Answer| (answer.status, answer.cost());
+            if known.iter().all(|earlier| gist(&earlier.answer) != gist(&answer)) {
+                known.push(Sighting { at: record.at, peer: call.peer, answer });
+                self.0.sighted.notify_all();
             }
-            _ => {}
         }
         log.append(record);
     }
@@ -98,9 +96,9 @@ impl Recorder {
         }
     }
 
-    /// The latest API address of every peer that ever started.
-    pub fn addresses(&self) -> BTreeMap<PeerIndex, String> {
-        self.log().addresses.clone()
+    /// Looks at the fleet as the records so far leave it.
+    pub(crate) fn with_fleet<T>(&self, look: impl FnOnce(&Fleet) -> T) -> T {
+        look(&self.log().fleet)
     }
 
     fn log(&self) -> MutexGuard<'_, Log> {

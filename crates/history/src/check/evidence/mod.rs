@@ -1,0 +1,122 @@
+//! A history, sorted into the forms that the checks ask about.
+
+mod file;
+mod gaps;
+mod timeline;
+mod work;
+
+pub use file::File;
+pub use timeline::Timeline;
+pub use work::Work;
+
+use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Record, Request, Seconds, Status};
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// The time that the checks allow for news to reach a peer over working links.
+pub const SPREAD: Seconds = 10.0;
+/// How long a final answer waits for its keepers before two sites are enough.
+pub const QUORUM_WAIT: Seconds = 30.0;
+
+pub struct Evidence<'a> {
+    pub records: &'a [Record],
+    pub jobs: BTreeMap<&'a str, Story<'a>>,
+    pub timeline: Timeline<'a>,
+    pub work: Work,
+    /// When the closing reads began.
+    pub last_reads: Option<Seconds>,
+    /// When the history was closed, if it was.
+    pub end: Option<Seconds>,
+}
+
+/// All that happened to one job.
+pub struct Story<'a> {
+    pub job: &'a Job,
+    pub file: Result<File, String>,
+    /// Every call, failed or not, in order of return.
+    pub calls: Vec<&'a Call>,
+    /// Every answer, in order of return.
+    pub answers: Vec<Told<'a>>,
+}
+
+/// A call that was answered.
+pub struct Told<'a> {
+    pub call: &'a Call,
+    pub returned: Seconds,
+    pub answer: Answer,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn gather(history: &'a History) -> Self {
+        let records = &history.records[..];
+        let mut jobs = BTreeMap::new();
+        for Record { at, event } in records {
+            if let Event::Job(job) = event {
+                let story = Story { job, file: File::parse(&job.file), calls: vec![], answers: vec![] };
+                jobs.entry(job.name.as_str()).or_insert(story);
+            } else if let Event::Call(call) = event
+                && let Some(story) = jobs.get_mut(call.job.as_str())
+            {
+                story.calls.push(call);
+                let answer = call.answer().and_then(Result::ok);
+                story.answers.extend(answer.map(|answer| Told { call, returned: *at, answer }));
+            }
+        }
+        let time_of = |event| records.iter().find(|record| record.event == event).map(|record| record.at);
+        let (last_reads, end) = (time_of(Event::LastReads), time_of(Event::End));
+        Self { records, jobs, timeline: Timeline::of(records), work: Work::of(records), last_reads, end }
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = (&Story<'a>, &Told<'a>)> {
+        self.jobs.values().flat_map(|story| story.answers.iter().map(move |told| (story, told)))
+    }
+}
+
+impl<'a> Story<'a> {
+    pub fn optimum(&self) -> Optimum {
+        match self.file {
+            Ok(File::Synthetic { .. }) => Optimum::Cost(file::SYNTHETIC_OPTIMUM.into()),
+            _ => self.job.optimum,
+        }
+    }
+
+    /// The optimum if it is known, or else the cheapest solution that any client was shown.
+    pub fn best_known(&self) -> Option<Cost> {
+        match self.optimum() {
+            Optimum::Cost(cost) => Some(cost),
+            _ => self.answers.iter().filter_map(|told| told.answer.cost()).min(),
+        }
+    }
+
+    pub fn submissions(&self) -> impl Iterator<Item = &'a Call> {
+        self.calls.iter().copied().filter(|call| matches!(call.request, Request::Submit { .. }))
+    }
+
+    pub fn first_submitted(&self) -> Seconds {
+        self.submissions().map(|call| call.invoked).fold(Seconds::INFINITY, Seconds::min)
+    }
+
+    /// The answers that had come back when this one was asked for.
+    pub fn before(&self, told: &Told) -> &[Told<'a>] {
+        &self.answers[..self.answers.partition_point(|earlier| earlier.returned < told.call.invoked)]
+    }
+}
+
+impl Told<'_> {
+    /// Whether it says that the search found and proved an answer, acknowledged or not.
+    pub fn claims_a_proof(&self) -> bool {
+        self.answer.status.is_proved() || self.answer.status == Status::AwaitingSecondSite
+    }
+}
+
+impl fmt::Display for Told<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Call { invoked, client, peer, .. } = self.call;
+        let cost = self.answer.cost().map_or("no cost".into(), |cost| format!("cost {cost}"));
+        let (status, returned) = (self.answer.status, self.returned);
+        write!(
+            out,
+            "peer {peer} told client {client} {status:?} with {cost} ({invoked:.3} to {returned:.3} s)"
+        )
+    }
+}

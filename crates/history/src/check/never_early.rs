@@ -1,0 +1,53 @@
+//! Promise 3: a job ends only once it is proved, or when a client asked for that.
+//!
+//! On a graph an early end shows only if it costs the optimum. The synthetic tree shows every missing node.
+
+use super::evidence::{File, Story, Told};
+use super::{Evidence, Findings, require};
+use crate::{Request, Seconds, Status};
+
+pub fn check(evidence: &Evidence, findings: &mut Findings) {
+    for story in evidence.jobs.values() {
+        let earliest = earliest_proof(evidence, story);
+        for told in story.answers.iter().filter(|told| told.answer.status.search_is_over()) {
+            let outcome = if told.claims_a_proof() {
+                is_complete(story, told, earliest)
+            } else {
+                was_asked_for(story, told)
+            };
+            findings.judge_answer(told, outcome);
+        }
+    }
+}
+
+/// A time before which the job's search cannot have been over.
+pub fn earliest_proof(evidence: &Evidence, story: &Story) -> Seconds {
+    match story.file {
+        Ok(File::Synthetic { nodes }) => evidence.work.earliest_time_for(nodes, story.first_submitted()),
+        _ => story.first_submitted(),
+    }
+}
+
+fn is_complete(story: &Story, told: &Told, earliest: Seconds) -> Result<(), String> {
+    let Ok(File::Synthetic { nodes }) = story.file else { return Ok(()) };
+    let counted = told.answer.nodes.unwrap_or(0);
+    require!(
+        !told.answer.status.is_proved() || counted == nodes,
+        "it counts {counted} of the tree's {nodes} nodes"
+    );
+    require!(earliest <= told.returned, "the fleet had not yet expanded {nodes} nodes");
+    Ok(())
+}
+
+fn was_asked_for(story: &Story, told: &Told) -> Result<(), String> {
+    let mut cancels = story.calls.iter().filter(|call| matches!(call.request, Request::Cancel { .. }));
+    let asked = match told.answer.status {
+        Status::Cancelled => cancels.any(|call| call.invoked <= told.returned),
+        Status::TimeLimit => {
+            story.job.parameters.iter().any(|(name, _)| name == "time_limit" || name == "gap")
+        }
+        _ => false,
+    };
+    require!(asked, "no client asked for it to stop");
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
+
+use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline};
+use super::{Evidence, Findings, require};
+use crate::{Event, Seconds, Status};
+
+const LIMIT: Seconds = 60.0;
+const RECOVERED_SHARE: f64 = 0.9;
+/// Throughput is measured over windows of this length, one starting each second.
+const WINDOW: Seconds = 5.0;
+/// Survivors work on for a while after a crash, so throughput must also hold in this last part of the limit.
+const LAST_PART: Seconds = 20.0;
+/// With fewer windows than this before the first crash, the whole search sets the standard.
+const FEWEST_CALM_WINDOWS: usize = 5;
+
+#[derive(Clone, Copy)]
+struct Window {
+    start: Seconds,
+    /// Nodes a second for each live worker. `None` if there was none.
+    rate: Option<f64>,
+}
+
+pub fn check(evidence: &Evidence, findings: &mut Findings) {
+    if !evidence.work.was_sampled() {
+        return;
+    }
+    let (timeline, all_windows) = (&evidence.timeline, windows(evidence));
+    for story in evidence.jobs.values().filter(|story| !story.job.load) {
+        let Some((began, ended)) = busy_span(evidence, story) else { continue };
+        let windows = within(&all_windows, began, ended);
+        let upsets = crashes_and_restarts(timeline, began, ended);
+        let Some(usual) = upsets.first().and_then(|&first| usual_rate(windows, first)) else { continue };
+        for &upset in &upsets {
+            let after = within(windows, upset, upset + LIMIT);
+            let recovered = after.iter().find(|window| window.is_good(usual));
+            if let Some(window) = recovered {
+                let longest = &mut findings.verdict.throughput_recovery_seconds_max;
+                *longest = Some(longest.unwrap_or(0.0).max(window.start + WINDOW - upset));
+            }
+            let had_its_time = upset + LIMIT <= ended
+                && after.iter().all(|window| window.rate.is_some())
+                && timeline.throughout(upset, upset + LIMIT, |fleet| fleet.cuts.is_empty());
+            if had_its_time {
+                findings.judge(&story.job.name, upset, has_recovered(timeline, after, upset, usual));
+            } else if recovered.is_some() {
+                findings.judge(&story.job.name, upset, Ok(()));
+            } else {
+                findings.excuse();
+            }
+        }
+    }
+}
+
+fn has_recovered(timeline: &Timeline, after: &[Window], upset: Seconds, usual: f64) -> Result<(), String> {
+    // Peers that fail or start together are recorded a moment apart.
+    let last_part = upset + LIMIT - LAST_PART;
+    let disturbed_again =
+        timeline.changes.iter().any(|change| (upset + WINDOW..=upset + LIMIT).contains(&change.at));
+    let judged = if disturbed_again { after } else { within(after, last_part, upset + LIMIT) };
+    let best = judged.iter().filter_map(|window| window.rate).fold(0.0, f64::max);
+    require!(
+        judged.iter().any(|window| window.is_good(usual)),
+        "{LIMIT} s after a crash or restart each live worker made {best:.1} nodes a second at best, against {usual:.1}"
+    );
+    Ok(())
+}
+
+impl Window {
+    fn is_good(&self, usual: f64) -> bool {
+        self.rate.is_some_and(|rate| rate >= RECOVERED_SHARE * usual)
+    }
+}
+
+fn windows(evidence: &Evidence) -> Vec<Window> {
+    let seconds = evidence.work.by_second(&evidence.timeline);
+    let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
+        let (nodes, time) =
+            seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
+        Window { start: start as Seconds, rate: (time >= WINDOW / 2.0).then(|| nodes / time) }
+    };
+    seconds.windows(WINDOW as usize).enumerate().map(window).collect()
+}
+
+fn within(windows: &[Window], from: Seconds, to: Seconds) -> &[Window] {
+    let later = &windows[windows.partition_point(|window| window.start < from)..];
+    &later[..later.partition_point(|window| window.start + WINDOW <= to)]
+}
+
+/// From the job's acknowledgement to the tail of its search, when there is too little left for every worker.
+fn busy_span(evidence: &Evidence, story: &Story) -> Option<(Seconds, Seconds)> {
+    let ended = match story.answers.iter().find(|told| told.answer.status.search_is_over()) {
+        Some(told) if told.answer.is_without_quorum() => told.returned - SPREAD - QUORUM_WAIT,
+        Some(told) => told.returned - SPREAD,
+        None => {
+            let still_running = story.answers.iter().rfind(|told| told.answer.status == Status::Running)?;
+            evidence.end.unwrap_or(Seconds::MAX).min(still_running.call.invoked)
+        }
+    };
+    Some((story.answers.first()?.returned, ended))
+}
+
+fn crashes_and_restarts(timeline: &Timeline, from: Seconds, to: Seconds) -> Vec<Seconds> {
+    let upsets = timeline
+        .changes
+        .iter()
+        .filter(|change| matches!(change.event, Event::Killed { .. } | Event::Started { .. }));
+    upsets.map(|change| change.at).filter(|at| (from..to).contains(at)).collect()
+}
+
+/// The median rate before the first crash, or if that came too soon, the upper quartile of the whole search.
+fn usual_rate(windows: &[Window], first_upset: Seconds) -> Option<f64> {
+    let calm = within(windows, 0.0, first_upset);
+    let (windows, quantile) = if calm.len() >= FEWEST_CALM_WINDOWS { (calm, 0.5) } else { (windows, 0.75) };
+    let mut rates: Vec<_> = windows.iter().filter_map(|window| window.rate).collect();
+    rates.sort_by(f64::total_cmp);
+    rates.get((rates.len() as f64 * quantile) as usize).copied().filter(|&rate| rate > 0.0)
+}
