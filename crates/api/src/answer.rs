@@ -1,0 +1,89 @@
+//! What is known of a job.
+
+use crate::Decimal;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Answer {
+    pub job: String,
+    pub name: String,
+    pub status: Status,
+    /// Null until a solution is acknowledged.
+    pub cost: Option<Decimal>,
+    /// No tree costs less. Null if there is no tree at all.
+    pub lower_bound: Option<Decimal>,
+    /// `[from, to, cost]`, in the file's own vertex numbers and units.
+    #[schema(value_type = Option<Vec<Vec<f64>>>)]
+    pub edges: Option<Vec<Edge>>,
+    pub nodes: u64,
+    pub seconds: f64,
+    /// `(cost - lower_bound) / cost`.
+    pub gap: Option<f64>,
+    /// An estimate.
+    pub share_done: f64,
+    pub priority: i8,
+    pub acknowledged: Option<Acknowledged>,
+    /// Why the job failed.
+    pub failure: Option<String>,
+}
+
+pub type Edge = (u32, u32, Decimal);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Queued,
+    Running,
+    /// The search is over, but no second site has stored the answer.
+    AwaitingSecondSite,
+    Optimal,
+    Infeasible,
+    /// Stopped unproved, at the job's time limit or gap.
+    TimeLimit,
+    Cancelled,
+    Failed,
+    Forgotten,
+}
+
+impl Status {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Queued | Self::Running | Self::AwaitingSecondSite)
+    }
+
+    pub fn is_proved(self) -> bool {
+        matches!(self, Self::Optimal | Self::Infeasible)
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = serde_json::to_value(self).map_err(|_| fmt::Error)?;
+        formatter.pad(name.as_str().ok_or(fmt::Error)?)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Acknowledged {
+    /// A quorum of the job's keepers has stored it, in two sites or more.
+    ByQuorum,
+    /// Two sites have stored it, but no quorum of keepers could be reached.
+    WithoutQuorum,
+    /// The fleet is configured with one site.
+    ByOneSite,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JobList {
+    /// Oldest first.
+    pub jobs: Vec<JobEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JobEntry {
+    pub job: String,
+    pub name: String,
+    pub priority: i8,
+}

@@ -1,0 +1,165 @@
+//! A client of the whole fleet. Every request can safely be repeated, so a slow peer is raced against the
+//! next one instead of being waited for.
+
+use crate::connection::{Call, Connections};
+use crate::{
+    Answer, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters, SubmitParameters,
+    Ticket, Upload,
+};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hyper::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How late a peer may be before the next is asked as well.
+const RACE_AFTER: Duration = Duration::from_secs(1);
+/// How late a peer may be before it is given up on.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// The slowest that a file may be sent, checked and copied to a second site.
+const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
+
+#[derive(Clone)]
+pub struct Client {
+    peers: Arc<[String]>,
+    connections: Arc<Connections>,
+    /// The peer that answered last.
+    favourite: Arc<AtomicUsize>,
+    patience: Duration,
+}
+
+impl Client {
+    /// `peers` are `--api` addresses, as `HOST:PORT`.
+    pub fn new(credential: &Credential, peers: Vec<String>) -> Result<Self, CredentialError> {
+        Ok(Self {
+            peers: peers.into(),
+            connections: Arc::new(Connections::new(credential)?),
+            favourite: Arc::default(),
+            patience: Duration::from_secs(10),
+        })
+    }
+
+    /// How long to keep trying while no peer is available. With zero, each peer is asked once.
+    #[must_use]
+    pub fn patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    pub async fn ticket(&self) -> Result<String, Error> {
+        self.json::<Ticket>(call(Method::POST, "/v1/tickets".into())).await.map(|reply| reply.ticket)
+    }
+
+    /// Returns once the job is acknowledged. It takes a ticket first, unless the parameters have one.
+    pub async fn submit(&self, parameters: &SubmitParameters, file: &Upload) -> Result<Answer, Error> {
+        let mut parameters = parameters.clone();
+        if parameters.ticket.is_none() {
+            parameters.ticket = Some(self.ticket().await?);
+        }
+        let expected = Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
+        let target = format!("/v1/jobs?{}", query(&parameters)?);
+        self.json(Call { method: Method::POST, target, body: file.0.clone(), expected }).await
+    }
+
+    pub async fn status(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
+        let expected = Duration::try_from_secs_f64(parameters.wait.unwrap_or(0.0)).unwrap_or_default();
+        let target = format!("/v1/jobs/{job}?{}", query(parameters)?);
+        self.json(Call { expected, ..call(Method::GET, target) }).await
+    }
+
+    pub async fn cancel(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
+        self.json(call(Method::POST, format!("/v1/jobs/{job}/cancel?{}", query(parameters)?))).await
+    }
+
+    pub async fn forget(&self, job: &str) -> Result<Answer, Error> {
+        self.json(call(Method::DELETE, format!("/v1/jobs/{job}"))).await
+    }
+
+    pub async fn file(&self, job: &str) -> Result<Bytes, Error> {
+        let expected = Duration::from_secs(30);
+        self.fail_over(&Call { expected, ..call(Method::GET, format!("/v1/jobs/{job}/file")) }).await
+    }
+
+    pub async fn jobs(&self) -> Result<JobList, Error> {
+        self.json(call(Method::GET, "/v1/jobs".into())).await
+    }
+
+    pub async fn fleet(&self) -> Result<Fleet, Error> {
+        self.json(call(Method::GET, "/v1/fleet".into())).await
+    }
+
+    /// Succeeds once some peer can take jobs.
+    pub async fn ready(&self) -> Result<(), Error> {
+        self.fail_over(&call(Method::GET, "/readyz".into())).await.map(drop)
+    }
+
+    async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
+        serde_json::from_slice(&self.fail_over(&call).await?)
+            .map_err(|error| ErrorKind::Unavailable.because(format!("an unreadable reply: {error}")))
+    }
+
+    async fn fail_over(&self, call: &Call) -> Result<Bytes, Error> {
+        let started = Instant::now();
+        loop {
+            match self.round(call).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && started.elapsed() < self.patience => {
+                    sleep(BETWEEN_ROUNDS).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Asks each peer at most once.
+    async fn round(&self, call: &Call) -> Result<Bytes, Error> {
+        let first = self.favourite.load(Ordering::Relaxed);
+        let mut untried = (0..self.peers.len()).map(|step| (first + step) % self.peers.len());
+        let mut racing = FuturesUnordered::new();
+        let mut failures = Vec::new();
+        loop {
+            racing.extend(untried.next().map(|index| self.attempt(index, call)));
+            match timeout(call.expected + RACE_AFTER, racing.next()).await {
+                Err(_late) => {}
+                Ok(None) => return Err(summarise(&failures)),
+                Ok(Some((index, Err(error)))) if is_one_peers_fault(error.kind) => {
+                    failures.push((&*self.peers[index], error));
+                }
+                Ok(Some((index, outcome))) => {
+                    self.favourite.store(index, Ordering::Relaxed);
+                    return outcome;
+                }
+            }
+        }
+    }
+
+    async fn attempt(&self, index: usize, call: &Call) -> (usize, Result<Bytes, Error>) {
+        let reply = timeout(call.expected + GIVE_UP_AFTER, self.connections.send(&self.peers[index], call));
+        (index, reply.await.unwrap_or_else(|_| Err(ErrorKind::Unavailable.because("no reply in time"))))
+    }
+}
+
+fn is_one_peers_fault(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::Unavailable | ErrorKind::TooSlow | ErrorKind::Unauthorized)
+}
+
+fn summarise(failures: &[(&str, Error)]) -> Error {
+    let shown = failures.iter().take(4).map(|(peer, error)| format!("{peer}: {error}"));
+    let reasons = shown.collect::<Vec<_>>().join("; ");
+    match failures.iter().all(|(_, error)| error.kind == ErrorKind::Unauthorized) {
+        true => ErrorKind::Unauthorized.because(format!("refused ({reasons})")),
+        false => ErrorKind::Unavailable.because(format!("unavailable ({reasons})")),
+    }
+}
+
+fn call(method: Method, target: String) -> Call {
+    Call { method, target, body: Bytes::new(), expected: Duration::ZERO }
+}
+
+fn query(parameters: &impl Serialize) -> Result<String, Error> {
+    serde_urlencoded::to_string(parameters).map_err(|error| ErrorKind::BadInput.because(error))
+}

@@ -1,0 +1,33 @@
+//! Why a request was not answered.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    #[serde(rename = "error")]
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+/// Each with its HTTP status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorKind {
+    BadInput = 400,
+    Unauthorized = 401,
+    NotFound = 404,
+    TooSlow = 408,
+    /// The request cannot succeed as it stands.
+    Refused = 409,
+    TooLarge = 413,
+    /// This peer cannot be sure, or cannot be reached. Another, or this one later, may do.
+    Unavailable = 503,
+}
+
+impl ErrorKind {
+    pub fn because(self, message: impl ToString) -> Error {
+        Error { kind: self, message: message.to_string() }
+    }
+}

@@ -1,0 +1,20 @@
+//! The HTTP API of `docs/api.md`: its JSON, and a [`Client`] that fails over between peers.
+//! This crate knows nothing of the protocol or the solver.
+
+mod answer;
+mod client;
+mod connection;
+mod credential;
+mod decimal;
+mod error;
+mod fleet;
+mod request;
+
+pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Status};
+pub use client::Client;
+pub use connection::cryptography;
+pub use credential::{Credential, CredentialError, SERVER_NAME, parse_secret_toml};
+pub use decimal::Decimal;
+pub use error::{Error, ErrorKind};
+pub use fleet::{Fleet, Member, Site};
+pub use request::{Assurance, Edges, MAX_FILE_BYTES, ReadParameters, SubmitParameters, Ticket, Upload};

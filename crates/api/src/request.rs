@@ -1,0 +1,96 @@
+//! What a client sends.
+
+use crate::{Error, ErrorKind};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The largest instance file, before or after compression.
+pub const MAX_FILE_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Ticket {
+    pub ticket: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SubmitParameters {
+    /// With the same ticket, parameters and body, a retry at any peer is the same job.
+    pub ticket: Option<String>,
+    /// Up to 200 bytes. The default is the name in the file.
+    pub name: Option<String>,
+    /// -8 to 8. Each step up doubles the job's share of the fleet.
+    pub priority: Option<i8>,
+    /// Seconds, after which the job stops unproved.
+    pub time_limit: Option<f64>,
+    /// A share, such as 0.01. The job stops unproved once its bounds are that close.
+    pub gap: Option<f64>,
+    /// Techniques to switch off, with commas.
+    pub without: Option<String>,
+    #[param(inline)]
+    pub assurance: Option<Assurance>,
+}
+
+/// How much evidence comes with an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Assurance {
+    #[default]
+    Plain,
+    Verify,
+    Certify,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReadParameters {
+    /// The best cost that this client was ever told. It is never told a worse one.
+    pub seen: Option<String>,
+    /// Seconds, 60 at most. The reply comes the moment that the job ends, or after that long.
+    pub wait: Option<f64>,
+    #[param(inline)]
+    pub edges: Option<Edges>,
+}
+
+/// Whether an answer lists its edges. Watching is cheaper without them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum Edges {
+    #[default]
+    #[serde(rename = "true")]
+    Always,
+    #[serde(rename = "false")]
+    Never,
+    #[serde(rename = "ended")]
+    OnceEnded,
+}
+
+/// An instance file, compressed with zstd as peers store and copy it.
+#[derive(Clone)]
+pub struct Upload(pub Bytes);
+
+impl Upload {
+    pub fn new(file: &[u8]) -> Result<Self, Error> {
+        if file.len() > MAX_FILE_BYTES {
+            return Err(Self::too_large());
+        }
+        let packed = zstd::bulk::compress(file, 3).map_err(|error| ErrorKind::Unavailable.because(error))?;
+        Ok(Self(packed.into()))
+    }
+
+    pub fn too_large() -> Error {
+        ErrorKind::TooLarge.because(format!("a file may be {} MiB at most", MAX_FILE_BYTES >> 20))
+    }
+
+    /// The file inside bytes that may be anything.
+    pub fn unpack(packed: &[u8]) -> Result<Vec<u8>, Error> {
+        use std::io::Read;
+        let mut file = Vec::new();
+        zstd::Decoder::with_buffer(packed)
+            .and_then(|decoder| decoder.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut file))
+            .map_err(|error| ErrorKind::BadInput.because(format!("the body is not zstd: {error}")))?;
+        if file.len() > MAX_FILE_BYTES { Err(Self::too_large()) } else { Ok(file) }
+    }
+}
