@@ -1,0 +1,7 @@
+//! Hand-made histories: each check fails on a bad one, and passes its nearest good neighbour.
+
+mod answers;
+mod durability;
+mod order;
+mod script;
+mod throughput;

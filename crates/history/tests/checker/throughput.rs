@@ -1,0 +1,46 @@
+//! Recovery after a crash or a restart.
+
+use crate::script::*;
+
+fn calm() -> Script {
+    Script::star().work(20, 0..9, 100)
+}
+
+#[test]
+fn fewer_workers_at_the_same_pace_have_recovered() {
+    let verdict = calm().kill(6..9).work(30, 0..6, 20).work(60, 0..6, 92).ends(optimal()).verdict();
+    assert!(verdict.broken.is_empty(), "{:?}", verdict.broken);
+    assert!((34.0..38.0).contains(&verdict.throughput_recovery_seconds_max.unwrap()));
+}
+
+#[test]
+fn a_late_or_a_partial_recovery_fails() {
+    calm().kill(6..9).work(60, 0..6, 20).work(30, 0..6, 100).ends(optimal()).breaks(&["throughput"]);
+    calm().kill(6..9).work(90, 0..6, 88).ends(optimal()).breaks(&["throughput"]);
+}
+
+#[test]
+fn survivors_that_run_dry_have_not_recovered() {
+    calm().kill(6..9).work(15, 0..6, 100).work(75, 0..6, 10).ends(optimal()).breaks(&["throughput"]);
+}
+
+#[test]
+fn a_restarted_peer_has_to_get_work() {
+    let restarted = calm().kill(6..9).work(10, 0..6, 100).start(6..9);
+    restarted.clone().work(90, 0..9, 100).ends(optimal()).holds();
+    restarted.work(90, 0..6, 100).ends(optimal()).breaks(&["throughput"]);
+}
+
+#[test]
+fn a_blackout_is_judged_from_the_restart() {
+    let restarted = calm().kill(0..9).wait(100.0).start(0..9);
+    restarted.clone().work(20, 0..9, 0).work(70, 0..9, 100).ends(optimal()).holds();
+    restarted.work(70, 0..9, 0).work(20, 0..9, 100).ends(optimal()).breaks(&["throughput"]);
+}
+
+#[test]
+fn a_search_that_ends_first_is_not_counted_as_recovered() {
+    let verdict = calm().kill(6..9).work(30, 0..6, 20).ends(optimal()).verdict();
+    assert_eq!((verdict.checked["throughput"], verdict.excused["throughput"]), (0, 1));
+    assert_eq!(verdict.throughput_recovery_seconds_max, None);
+}
