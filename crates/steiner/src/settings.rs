@@ -38,6 +38,16 @@ techniques! {
     Bottleneck = "bottleneck",
     /// Contracting an edge when every other way across a cut is longer.
     ShortLinks = "short-links",
+    /// Letting a path earn what a tree would save at the terminals beside it.
+    Profits = "profits",
+    /// Replacing a vertex that cannot branch by edges between its neighbours.
+    Replacement = "replacement",
+    /// Remembering that two edges which replaced one vertex exclude each other.
+    Conflicts = "conflicts",
+    /// Ruling out an edge or a star by following every way that a tree could go on from it.
+    Extension = "extension",
+    /// Perturbing costs, so that strict tests can choose between equal trees.
+    TieBreaking = "tie-breaking",
     /// Dual ascent from several roots in presolve, and deleting what its reduced costs rule out.
     RootBounds = "root-bounds",
     /// Finishing small parts in presolve, by a short search.

@@ -5,9 +5,12 @@
 
 mod bottleneck;
 mod degree;
+mod distances;
+mod extension;
 mod history;
 mod network;
 mod piece;
+mod profit;
 mod root_bounds;
 mod short_links;
 mod small_parts;
@@ -107,4 +110,16 @@ fn best_edges(pieces: &[Piece]) -> Vec<EdgeId> {
 fn whole_solution(graph: &Graph, pieces: &[Piece]) -> Option<Solution> {
     let tree = Tree::spanning(graph, &bitmap::reached(graph, &best_edges(pieces)))?;
     Some(Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) })
+}
+
+pub(crate) fn knob(index: usize) -> usize {
+    static KNOBS: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
+        let mut knobs = vec![0, 32, 3, 1, 0, 0, 1000, 1, 4, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+        for pair in std::env::var("K").unwrap_or_default().split(',').filter_map(|pair| pair.split_once('='))
+        {
+            knobs[pair.0.parse::<usize>().unwrap()] = pair.1.parse().unwrap();
+        }
+        knobs
+    });
+    KNOBS[index]
 }

@@ -4,12 +4,19 @@
 //! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
 
 use super::history::{History, Origin};
+use crate::format::MAX_TOTAL_COST;
 use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
 use crate::heuristic::{Tree, shortest_paths};
+use rand::Rng;
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+/// Each replacement is named by the first edge that it made.
+type Passes = Box<[Origin]>;
+
+const MAX_PASSES: usize = 24;
+const NOISE_OCTAVES: u32 = 8;
 const NOWHERE: u32 = u32::MAX;
 
 #[derive(Clone)]
@@ -17,6 +24,8 @@ pub(crate) struct Wire {
     pub ends: [Vertex; 2],
     pub cost: Cost,
     pub origin: Origin,
+    /// The replaced vertices that it passes through. No optimum has two edges that share one.
+    passes: Passes,
     /// Where it sits in each end's links.
     slots: [u32; 2],
 }
@@ -38,6 +47,7 @@ pub(crate) struct Network {
     terminal_count: usize,
     /// Vertices whose edges have changed since the degree tests last saw them.
     touched: VecDeque<Vertex>,
+    pub tracks_conflicts: bool,
     pub history: Arc<History>,
     /// Contracted edges, which every solution gets.
     pub fixed: Vec<Origin>,
@@ -62,7 +72,7 @@ impl Network {
             for next in earlier() {
                 if cheapest[next.vertex as usize] == next.edge {
                     cheapest[next.vertex as usize] = NOWHERE;
-                    network.add_edge([next.vertex, vertex], next.cost, next.edge);
+                    network.add_edge([next.vertex, vertex], next.cost, next.edge, Passes::default());
                 }
             }
         }
@@ -81,6 +91,7 @@ impl Network {
             edge_count: 0,
             terminal_count: 0,
             touched: VecDeque::new(),
+            tracks_conflicts: false,
             history,
             fixed: Vec::new(),
             fixed_cost: 0,
@@ -134,6 +145,40 @@ impl Network {
         self.links(from).iter().find(|link| link.vertex == to).map(|&link| Neighbour { vertex: b, ..link })
     }
 
+    /// Whether no optimum has `edge` together with one of the `others`.
+    pub fn conflicts_with_any(&self, edge: EdgeId, mut others: impl Iterator<Item = EdgeId>) -> bool {
+        let passes = |edge| self.edge(edge).map_or(&[][..], |wire| &wire.passes);
+        let own = passes(edge);
+        !own.is_empty() && others.any(|other| passes(other).iter().any(|pass| own.contains(pass)))
+    }
+
+    /// Runs `reduce`, which may not contract, on costs with a little noise below their last digit. Whatever is
+    /// optimal then was optimal before. If the costs leave no room for noise, it runs on them as they are.
+    pub fn with_ties_broken(&mut self, random: &mut impl Rng, reduce: impl FnOnce(&mut Self)) {
+        let total = self.edges().fold(1, |total: Cost, (_, wire)| total.saturating_add(wire.cost));
+        let shift = (MAX_TOTAL_COST / total).checked_ilog2().unwrap_or(0);
+        // Few edges get much noise, and so lose nearly every tie that they are in.
+        let most = (1 << shift) / (2 * self.edge_count as Cost + 1);
+        let in_tree: Vec<_> = self.nodes.iter().map(|node| node.in_tree).collect();
+        self.reprice(|wire| {
+            let noise = most >> random.random_range(0..=NOISE_OCTAVES);
+            let is_favoured = wire.ends.iter().all(|&end| in_tree[end as usize]);
+            (wire.cost << shift)
+                + random.random_range(0..=if is_favoured { noise >> NOISE_OCTAVES } else { noise })
+        });
+        reduce(self);
+        self.reprice(|wire| wire.cost >> shift);
+    }
+
+    fn reprice(&mut self, mut price: impl FnMut(&Wire) -> Cost) {
+        for wire in self.wires.iter_mut().flatten() {
+            wire.cost = price(wire);
+            for (end, slot) in wire.ends.into_iter().zip(wire.slots) {
+                self.nodes[end as usize].links[slot as usize].cost = wire.cost;
+            }
+        }
+    }
+
     pub fn next_touched(&mut self) -> Option<Vertex> {
         let vertex = self.touched.pop_front()?;
         self.nodes[vertex as usize].is_touched = false;
@@ -161,14 +206,17 @@ impl Network {
 
     /// Some optimum must either do without the vertex, or pass through it along one of these pairs of its links.
     pub fn replace_vertex(&mut self, vertex: Vertex, pairs: &[[Neighbour; 2]]) {
+        let mut name = None;
         for &[first, second] in pairs {
             let (ends, cost) = ([first.vertex, second.vertex], first.cost + second.cost);
-            if let (Some(a), Some(b)) = (self.edge(first.edge), self.edge(second.edge)) {
-                let halves = [a.origin, b.origin];
-                if self.make_room(ends, cost) {
-                    let origin = self.history.join(halves);
-                    self.add_edge(ends, cost, origin);
-                }
+            if !self.conflicts_with_any(first.edge, [second.edge].into_iter())
+                && self.make_room(ends, cost)
+                && let (Some(a), Some(b)) = (self.edge(first.edge), self.edge(second.edge))
+            {
+                let origin = self.history.join([a.origin, b.origin]);
+                let own = (self.tracks_conflicts && pairs.len() > 1).then(|| *name.get_or_insert(origin));
+                let passes = own.iter().chain(&a.passes).chain(&b.passes).copied().take(MAX_PASSES).collect();
+                self.add_edge(ends, cost, origin, passes);
             }
         }
         self.delete_vertex(vertex);
@@ -200,7 +248,7 @@ impl Network {
                 }
                 numbering[end as usize]
             });
-            piece.add_edge(ends, wire.cost, wire.origin);
+            piece.add_edge(ends, wire.cost, wire.origin, wire.passes.clone());
         }
         for end in wires().flat_map(|wire| wire.ends) {
             numbering[end as usize] = NOWHERE;
@@ -272,9 +320,9 @@ impl Network {
         }
     }
 
-    fn add_edge(&mut self, ends: [Vertex; 2], cost: Cost, origin: Origin) {
+    fn add_edge(&mut self, ends: [Vertex; 2], cost: Cost, origin: Origin, passes: Passes) {
         self.wires.push(None);
-        self.attach(self.wires.len() as EdgeId - 1, Wire { ends, cost, origin, slots: [0; 2] });
+        self.attach(self.wires.len() as EdgeId - 1, Wire { ends, cost, origin, passes, slots: [0; 2] });
     }
 
     fn attach(&mut self, edge: EdgeId, mut wire: Wire) {

@@ -1,8 +1,9 @@
 //! One independent piece of the instance, and the order in which techniques are tried on it.
 
+use super::extension::{self, Reach};
 use super::history::Origin;
 use super::network::Network;
-use super::{Run, bottleneck, degree, root_bounds, short_links, small_parts, split};
+use super::{Run, bottleneck, degree, knob, root_bounds, short_links, small_parts, split};
 use crate::Technique;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
@@ -29,13 +30,14 @@ pub(super) struct Piece {
     bound: Cost,
     pub random: Pcg64Mcg,
     idle_steps: u32,
+    level: u32,
 }
 
 impl Piece {
     pub fn new(network: Network, seed: u64) -> Self {
         let best = Record { cost: Cost::MAX, origins: Vec::new() };
         let mut piece =
-            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), idle_steps: 0 };
+            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), idle_steps: 0, level: 0 };
         piece.snapshot();
         piece
     }
@@ -105,8 +107,48 @@ impl Piece {
         {
             return self.divide(blocks);
         }
-        if run.settings.uses(Technique::RootBounds) {
-            root_bounds::reduce(&mut self, run);
+        let t0 = std::time::Instant::now();
+        let mid = self.network.edge_count();
+        let mut duals = Vec::new();
+        if run.settings.uses(Technique::RootBounds) && knob(3) == 1 && self.level > 0 {
+            duals = root_bounds::reduce(&mut self, run);
+        } else if !self.is_solved() {
+            self.network.compact();
+        }
+        let t1 = t0.elapsed().as_secs_f64();
+        let mid2 = self.network.edge_count();
+        if !self.is_solved() {
+            let reach = if self.level == 0 {
+                Reach { width: knob(1), depth: knob(2) as u32 }
+            } else {
+                Reach { width: knob(1).max(knob(11)), depth: knob(2).max(knob(12)) as u32 }
+            };
+            self.network.tracks_conflicts = run.settings.uses(Technique::Conflicts);
+            if run.settings.uses(Technique::TieBreaking) {
+                self.network.with_ties_broken(&mut self.random, |network| {
+                    extension::reduce(network, duals, reach, run)
+                });
+            } else {
+                extension::reduce(&mut self.network, duals, reach, run);
+            }
+            if run.settings.uses(Technique::Degree) {
+                degree::reduce(&mut self.network);
+            }
+        }
+        if knob(0) == 1 && before > 300 {
+            eprintln!(
+                "L{} edges {before} local {mid} dual {mid2} ({t1:.3}) ext {} ({:.3}) terms {} gap {}",
+                self.level,
+                self.network.edge_count(),
+                t0.elapsed().as_secs_f64() - t1,
+                self.network.terminal_count(),
+                self.best.cost - self.lower_bound()
+            );
+        }
+        if self.level == 0 && self.network.edge_count() * 100 > before * 93 {
+            self.level = 1;
+            self.snapshot();
+            return vec![self];
         }
         if run.settings.uses(Technique::SmallParts) {
             small_parts::finish(&mut self, run);
@@ -142,8 +184,10 @@ impl Piece {
 
     /// The piece itself stays behind, solved, to hold its fixed edges.
     fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
-        let mut pieces: Vec<_> =
-            blocks.into_iter().map(|block| Self::new(block, self.random.random())).collect();
+        let mut pieces: Vec<_> = blocks
+            .into_iter()
+            .map(|block| Self { level: self.level, ..Self::new(block, self.random.random()) })
+            .collect();
         self.network.keep_only(&[]);
         self.bound = 0;
         self.snapshot();

@@ -2,6 +2,7 @@
 //! vertices (Duin 1993; Polzin and Vahdati Daneshmand 2001).
 
 use super::Run;
+use super::extension::ReducedCosts;
 use super::piece::Piece;
 use crate::Technique;
 use crate::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
@@ -12,8 +13,8 @@ use rayon::prelude::*;
 
 const ROOTS: usize = 4;
 
-pub(super) fn reduce(piece: &mut Piece, run: Run) {
-    let Some((graph, mut tree)) = piece.snapshot() else { return };
+pub(super) fn reduce(piece: &mut Piece, run: Run) -> Vec<ReducedCosts> {
+    let Some((graph, mut tree)) = piece.snapshot() else { return Vec::new() };
     let stop = || run.stopped();
     let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ROOTS).collect();
     let duals: Vec<_> = roots.into_par_iter().filter_map(|&root| dual_ascent(&graph, root, &stop)).collect();
@@ -26,7 +27,8 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) {
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
     piece.raise_bound(bound);
     if bound == tree.cost {
-        return piece.settle(&tree);
+        piece.settle(&tree);
+        return Vec::new();
     }
     // What can only tie with the tree may go too, so long as the tree itself stays.
     let cutoff = tree.cost.min(piece.upper_bound() + 1);
@@ -42,4 +44,6 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) {
             }
         }
     }
+    let best = duals.iter().max_by_key(|dual| dual.bound);
+    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound())).into_iter().collect()
 }

@@ -27,7 +27,7 @@ pub(super) fn reduce(network: &mut Network) {
 }
 
 /// Each edge of a minimum spanning tree, with the cost of the cheapest other edge across its cut.
-fn spanning_tree_cuts(network: &Network) -> Vec<(EdgeId, Cost)> {
+pub(super) fn spanning_tree_cuts(network: &Network) -> Vec<(EdgeId, Cost)> {
     let mut edges: Vec<_> = network.edges().map(|(edge, wire)| (wire.cost, edge, wire.ends)).collect();
     edges.sort_unstable_by_key(|&(cost, ..)| cost);
     let mut sets = DisjointSets::new(network.vertex_limit());

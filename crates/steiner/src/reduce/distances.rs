@@ -1,0 +1,162 @@
+//! Upper bounds on bottleneck Steiner distances, from a short search around every vertex and from the terminals.
+//!
+//! They stay good while edges are deleted and vertices replaced: a strictly cheaper tree in an earlier
+//! network disproves an optimum just as well.
+
+use super::Run;
+use super::network::Network;
+use super::profit::Profits;
+use super::terminal_distances::{FAR, TerminalDistances};
+use crate::Technique;
+use crate::graph::Vertex;
+use rayon::prelude::*;
+use search::Cost;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+/// In a dense graph, a search stops following edges after this many for each vertex that it may list.
+const EDGES_PER_ENTRY: usize = 8;
+const VERTICES_PER_TASK: usize = 64;
+
+/// The most that it can cost to join two components of a forest, which hold one of two vertices each.
+///
+/// A profit is lost if a later join takes the very edge that earns it, and only a walk that reaches a terminal
+/// can do that. So walks without profits are made first, then one with profits that ends at a terminal, and
+/// then all that touch no terminal.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Distance {
+    /// Any number of joins can be had at this price.
+    pub plain: Cost,
+    /// One join can be had at this price.
+    pub implied: Cost,
+}
+
+impl Distance {
+    pub const UNKNOWN: Self = Self { plain: FAR, implied: FAR };
+
+    pub fn min(self, other: Self) -> Self {
+        Self { plain: self.plain.min(other.plain), implied: self.implied.min(other.implied) }
+    }
+}
+
+pub(super) struct Distances {
+    width: usize,
+    /// A row of `width` entries for each vertex, nearest first. Spare entries name the vertex itself.
+    near: Vec<Vertex>,
+    distances: Vec<Distance>,
+    pub terminals: TerminalDistances,
+    pub profits: Profits,
+}
+
+impl Distances {
+    pub fn new(network: &Network, width: usize, run: Run) -> Self {
+        let profits = if run.settings.uses(Technique::Profits) {
+            Profits::new(network)
+        } else {
+            Profits::none(network)
+        };
+        let mut near = vec![0; width * network.vertex_limit()];
+        let mut distances = vec![Distance::UNKNOWN; near.len()];
+        let rows = near.par_chunks_mut(width).zip(distances.par_chunks_mut(width)).enumerate();
+        rows.with_min_len(VERTICES_PER_TASK).for_each_init(
+            || Search { network, profits: &profits, labels: Vec::new(), queue: BinaryHeap::new() },
+            |search, (source, (near, distances))| {
+                near.fill(source as Vertex);
+                if !run.stopped() {
+                    search.fill_row(source as Vertex, near, distances);
+                }
+            },
+        );
+        Self { width, near, distances, terminals: TerminalDistances::new(network), profits }
+    }
+
+    pub fn between(&self, a: Vertex, b: Vertex) -> Distance {
+        let local = self.listed(a, b).min(self.listed(b, a));
+        let plain = self.terminals.bottleneck(a, b, FAR, local.plain);
+        Distance { plain, implied: local.implied.min(plain) }
+    }
+
+    fn listed(&self, from: Vertex, to: Vertex) -> Distance {
+        let first = from as usize * self.width;
+        let found = self.near[first..first + self.width].iter().position(|&vertex| vertex == to);
+        found.map_or(Distance::UNKNOWN, |index| self.distances[first + index])
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Label {
+    /// The search that wrote it.
+    source: Vertex,
+    is_settled: bool,
+    plain: Cost,
+    /// The best walk with profits: its dearest stretch, the cost of the stretch under way, and where it came from.
+    bottleneck: Cost,
+    stretch: Cost,
+    previous: Vertex,
+}
+
+impl Label {
+    const fn unreached(source: Vertex) -> Self {
+        Self { source, is_settled: false, plain: FAR, bottleneck: FAR, stretch: FAR, previous: source }
+    }
+}
+
+struct Search<'a> {
+    network: &'a Network,
+    profits: &'a Profits,
+    labels: Vec<Label>,
+    queue: BinaryHeap<Reverse<(Cost, Vertex)>>,
+}
+
+impl Search<'_> {
+    /// Walks only ever lead to vertices that are settled later, so none earns a profit twice.
+    fn fill_row(&mut self, source: Vertex, near: &mut [Vertex], distances: &mut [Distance]) {
+        self.labels.resize(self.network.vertex_limit(), Label::unreached(Vertex::MAX));
+        self.labels[source as usize] =
+            Label { is_settled: true, plain: 0, bottleneck: 0, stretch: 0, ..Label::unreached(source) };
+        self.queue.clear();
+        let (mut filled, mut followed) = (0, self.follow_edges(source));
+        while let Some(Reverse((_, vertex))) = self.queue.pop() {
+            let label = &mut self.labels[vertex as usize];
+            if std::mem::replace(&mut label.is_settled, true) {
+                continue;
+            }
+            near[filled] = vertex;
+            let implied = label.bottleneck.min(label.plain);
+            let ends_at_terminal = self.network.is_terminal(source) || self.network.is_terminal(vertex);
+            distances[filled] =
+                Distance { plain: if ends_at_terminal { label.plain } else { implied }, implied };
+            filled += 1;
+            if filled == near.len() {
+                break;
+            }
+            let degree = self.network.links(vertex).len();
+            if !self.network.is_terminal(vertex) && followed + degree <= EDGES_PER_ENTRY * near.len() {
+                followed += self.follow_edges(vertex);
+            }
+        }
+    }
+
+    fn follow_edges(&mut self, vertex: Vertex) -> usize {
+        let from = self.labels[vertex as usize];
+        for link in self.network.links(vertex) {
+            let to = &mut self.labels[link.vertex as usize];
+            if to.source != from.source {
+                *to = Label::unreached(from.source);
+            } else if to.is_settled {
+                continue;
+            }
+            let profit = self.profits.passing(vertex, [from.previous, link.vertex]);
+            let stretch = from.stretch.saturating_sub(profit) + link.cost;
+            let bottleneck = from.bottleneck.max(stretch);
+            if (bottleneck, stretch) < (to.bottleneck, to.stretch) {
+                (to.bottleneck, to.stretch, to.previous) = (bottleneck, stretch, vertex);
+            }
+            if from.plain + link.cost < to.plain {
+                to.plain = from.plain + link.cost;
+                self.queue.push(Reverse((to.plain, link.vertex)));
+            }
+        }
+        self.network.links(vertex).len()
+    }
+}
