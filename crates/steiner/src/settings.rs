@@ -38,6 +38,8 @@ techniques! {
     Bottleneck = "bottleneck",
     /// Contracting an edge when every other way across a cut is longer.
     ShortLinks = "short-links",
+    /// The tests by distances around each vertex, which the next five strengthen.
+    Distances = "distances",
     /// Letting a path earn what a tree would save at the terminals beside it.
     Profits = "profits",
     /// Replacing a vertex that cannot branch by edges between its neighbours.

@@ -13,6 +13,7 @@ const REDUCTIONS: &[Technique] = &[
     Technique::Degree,
     Technique::Bottleneck,
     Technique::ShortLinks,
+    Technique::Distances,
     Technique::RootBounds,
     Technique::SmallParts,
 ];

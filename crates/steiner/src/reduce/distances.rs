@@ -44,8 +44,7 @@ pub(super) struct Distances {
     /// A row of `width` entries for each vertex, nearest first. Spare entries name the vertex itself.
     near: Vec<Vertex>,
     distances: Vec<Distance>,
-    pub terminals: TerminalDistances,
-    pub profits: Profits,
+    terminals: TerminalDistances,
 }
 
 impl Distances {
@@ -67,7 +66,7 @@ impl Distances {
                 }
             },
         );
-        Self { width, near, distances, terminals: TerminalDistances::new(network), profits }
+        Self { width, near, distances, terminals: TerminalDistances::new(network) }
     }
 
     pub fn between(&self, a: Vertex, b: Vertex) -> Distance {

@@ -1,7 +1,7 @@
 //! Presolve: shrinks an instance without changing its optimum, and splits it into independent parts.
 //!
-//! Each technique is one file and acts on a [`network::Network`]. A [`piece::Piece`] decides which comes
-//! next, and this file runs the pieces side by side and reports their progress.
+//! Each technique is one file and acts on a [`network::Network`]. The [`schedule`] decides which comes
+//! next for a [`piece::Piece`], and this file runs the pieces side by side and reports their progress.
 
 mod bottleneck;
 mod degree;
@@ -12,6 +12,7 @@ mod network;
 mod piece;
 mod profit;
 mod root_bounds;
+mod schedule;
 mod short_links;
 mod small_parts;
 mod split;
@@ -96,7 +97,11 @@ fn reduce(whole: Piece, run: Run, mut report: impl FnMut(&[Piece])) -> Vec<Piece
     let mut pieces = vec![whole];
     report(&pieces);
     while !run.stopped() && !pieces.iter().all(Piece::is_finished) {
-        pieces = pieces.into_par_iter().with_max_len(1).flat_map_iter(|piece| piece.advance(run)).collect();
+        pieces = pieces
+            .into_par_iter()
+            .with_max_len(1)
+            .flat_map_iter(|piece| schedule::advance(piece, run))
+            .collect();
         report(&pieces);
     }
     pieces
@@ -110,16 +115,4 @@ fn best_edges(pieces: &[Piece]) -> Vec<EdgeId> {
 fn whole_solution(graph: &Graph, pieces: &[Piece]) -> Option<Solution> {
     let tree = Tree::spanning(graph, &bitmap::reached(graph, &best_edges(pieces)))?;
     Some(Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) })
-}
-
-pub(crate) fn knob(index: usize) -> usize {
-    static KNOBS: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        let mut knobs = vec![0, 32, 3, 1, 0, 0, 1000, 1, 4, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-        for pair in std::env::var("K").unwrap_or_default().split(',').filter_map(|pair| pair.split_once('='))
-        {
-            knobs[pair.0.parse::<usize>().unwrap()] = pair.1.parse().unwrap();
-        }
-        knobs
-    });
-    KNOBS[index]
 }

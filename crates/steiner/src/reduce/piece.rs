@@ -1,21 +1,14 @@
-//! One independent piece of the instance, and the order in which techniques are tried on it.
+//! One independent piece of the instance, with its best tree and its bound.
 
-use super::extension::{self, Reach};
 use super::history::Origin;
 use super::network::Network;
-use super::{Run, bottleneck, degree, knob, root_bounds, short_links, small_parts, split};
-use crate::Technique;
+use super::schedule::Stage;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::plan::PartBlueprint;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
-
-/// Presolve gives up on a piece after this many steps in a row that hardly shrink it.
-const PATIENCE: u32 = 2;
-
-type Test = fn(&mut Network);
 
 /// The best solution seen, fixed edges included. Later reductions may cut it out of the network.
 pub(super) struct Record {
@@ -29,15 +22,14 @@ pub(super) struct Piece {
     /// On the fixed cost plus the network's optimum.
     bound: Cost,
     pub random: Pcg64Mcg,
-    idle_steps: u32,
-    level: u32,
+    pub stage: Stage,
 }
 
 impl Piece {
     pub fn new(network: Network, seed: u64) -> Self {
         let best = Record { cost: Cost::MAX, origins: Vec::new() };
         let mut piece =
-            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), idle_steps: 0, level: 0 };
+            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), stage: Stage::Shallow };
         piece.snapshot();
         piece
     }
@@ -47,7 +39,7 @@ impl Piece {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_solved() || self.idle_steps >= PATIENCE
+        self.is_solved() || self.stage == Stage::Done
     }
 
     pub fn lower_bound(&self) -> Cost {
@@ -92,101 +84,11 @@ impl Piece {
         self.snapshot();
     }
 
-    /// Takes one step, and returns what became of the piece.
-    pub fn advance(mut self, run: Run) -> Vec<Piece> {
-        if !run.settings.uses(Technique::Presolve) {
-            self.idle_steps = PATIENCE;
-        }
-        if self.is_finished() || run.stopped() {
-            return vec![self];
-        }
-        let before = self.network.edge_count();
-        self.reduce_locally(run);
-        if run.settings.uses(Technique::Split)
-            && let Some(blocks) = split::split(&mut self.network)
-        {
-            return self.divide(blocks);
-        }
-        let t0 = std::time::Instant::now();
-        let mid = self.network.edge_count();
-        let mut duals = Vec::new();
-        if run.settings.uses(Technique::RootBounds) && knob(3) == 1 && self.level > 0 {
-            duals = root_bounds::reduce(&mut self, run);
-        } else if !self.is_solved() {
-            self.network.compact();
-        }
-        let t1 = t0.elapsed().as_secs_f64();
-        let mid2 = self.network.edge_count();
-        if !self.is_solved() {
-            let reach = if self.level == 0 {
-                Reach { width: knob(1), depth: knob(2) as u32 }
-            } else {
-                Reach { width: knob(1).max(knob(11)), depth: knob(2).max(knob(12)) as u32 }
-            };
-            self.network.tracks_conflicts = run.settings.uses(Technique::Conflicts);
-            if run.settings.uses(Technique::TieBreaking) {
-                self.network.with_ties_broken(&mut self.random, |network| {
-                    extension::reduce(network, duals, reach, run)
-                });
-            } else {
-                extension::reduce(&mut self.network, duals, reach, run);
-            }
-            if run.settings.uses(Technique::Degree) {
-                degree::reduce(&mut self.network);
-            }
-        }
-        if knob(0) == 1 && before > 300 {
-            eprintln!(
-                "L{} edges {before} local {mid} dual {mid2} ({t1:.3}) ext {} ({:.3}) terms {} gap {}",
-                self.level,
-                self.network.edge_count(),
-                t0.elapsed().as_secs_f64() - t1,
-                self.network.terminal_count(),
-                self.best.cost - self.lower_bound()
-            );
-        }
-        if self.level == 0 && self.network.edge_count() * 100 > before * 93 {
-            self.level = 1;
-            self.snapshot();
-            return vec![self];
-        }
-        if run.settings.uses(Technique::SmallParts) {
-            small_parts::finish(&mut self, run);
-        }
-        self.snapshot();
-        self.idle_steps = if shrank(before, &self.network) { 0 } else { self.idle_steps + 1 };
-        vec![self]
-    }
-
-    /// Repeats the cheap tests for as long as they pay.
-    fn reduce_locally(&mut self, run: Run) {
-        let tests: [(Technique, Test); 2] =
-            [(Technique::Bottleneck, bottleneck::reduce), (Technique::ShortLinks, short_links::reduce)];
-        let network = &mut self.network;
-        let tidy = |network: &mut Network| {
-            if run.settings.uses(Technique::Degree) {
-                degree::reduce(network);
-            }
-        };
-        tidy(network);
-        while network.terminal_count() > 1 && !run.stopped() {
-            let before = network.edge_count();
-            network.compact();
-            for (_, test) in tests.iter().filter(|&&(technique, _)| run.settings.uses(technique)) {
-                test(network);
-                tidy(network);
-            }
-            if !shrank(before, network) {
-                break;
-            }
-        }
-    }
-
     /// The piece itself stays behind, solved, to hold its fixed edges.
-    fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
+    pub fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
         let mut pieces: Vec<_> = blocks
             .into_iter()
-            .map(|block| Self { level: self.level, ..Self::new(block, self.random.random()) })
+            .map(|block| Self { stage: self.stage, ..Self::new(block, self.random.random()) })
             .collect();
         self.network.keep_only(&[]);
         self.bound = 0;
@@ -210,8 +112,4 @@ impl Piece {
                 .collect(),
         })
     }
-}
-
-fn shrank(edges_before: usize, network: &Network) -> bool {
-    network.edge_count() < edges_before - edges_before / 50
 }

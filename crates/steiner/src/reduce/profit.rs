@@ -5,7 +5,7 @@
 
 use super::network::Network;
 use super::short_links::spanning_tree_cuts;
-use crate::graph::{EdgeId, Vertex};
+use crate::graph::Vertex;
 use search::Cost;
 
 #[derive(Clone, Copy, Default)]
@@ -14,28 +14,20 @@ struct Profit {
     source: Vertex,
 }
 
-pub(super) struct Profits {
-    /// The two largest of each vertex.
-    largest: Vec<[Profit; 2]>,
-    /// The edges that are cheaper than all others across some cut.
-    is_cheapest: Vec<bool>,
-}
+/// The two largest profits of each vertex.
+pub(super) struct Profits(Vec<[Profit; 2]>);
 
 impl Profits {
     pub fn none(network: &Network) -> Self {
-        Self {
-            largest: vec![Default::default(); network.vertex_limit()],
-            is_cheapest: vec![false; network.edge_limit()],
-        }
+        Self(vec![Default::default(); network.vertex_limit()])
     }
 
     pub fn new(network: &Network) -> Self {
         let mut profits = Self::none(network);
         for (edge, second_cheapest) in spanning_tree_cuts(network) {
             let Some(wire) = network.edge(edge) else { continue };
-            profits.is_cheapest[edge as usize] = second_cheapest > wire.cost;
             for [vertex, source] in [wire.ends, [wire.ends[1], wire.ends[0]]] {
-                let known = &mut profits.largest[vertex as usize];
+                let known = &mut profits.0[vertex as usize];
                 let profit = Profit { amount: second_cheapest - wire.cost, source };
                 if network.is_terminal(source) && profit.amount > known[1].amount {
                     *known =
@@ -46,14 +38,9 @@ impl Profits {
         profits
     }
 
-    /// Whether every optimum that has both ends of the edge has the edge too.
-    pub fn is_implied(&self, edge: EdgeId) -> bool {
-        self.is_cheapest.get(edge as usize) == Some(&true)
-    }
-
     /// What a path earns at `vertex` between these two neighbours. An edge of the path itself earns nothing.
     pub fn passing(&self, vertex: Vertex, neighbours: [Vertex; 2]) -> Cost {
-        let usable = self.largest[vertex as usize].iter().find(|profit| !neighbours.contains(&profit.source));
+        let usable = self.0[vertex as usize].iter().find(|profit| !neighbours.contains(&profit.source));
         usable.map_or(0, |profit| profit.amount)
     }
 }

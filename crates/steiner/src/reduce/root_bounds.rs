@@ -13,8 +13,9 @@ use rayon::prelude::*;
 
 const ROOTS: usize = 4;
 
-pub(super) fn reduce(piece: &mut Piece, run: Run) -> Vec<ReducedCosts> {
-    let Some((graph, mut tree)) = piece.snapshot() else { return Vec::new() };
+/// Returns the best bound's reduced costs, which fit the network until it is next compacted.
+pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
+    let (graph, mut tree) = piece.snapshot()?;
     let stop = || run.stopped();
     let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ROOTS).collect();
     let duals: Vec<_> = roots.into_par_iter().filter_map(|&root| dual_ascent(&graph, root, &stop)).collect();
@@ -28,7 +29,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Vec<ReducedCosts> {
     piece.raise_bound(bound);
     if bound == tree.cost {
         piece.settle(&tree);
-        return Vec::new();
+        return None;
     }
     // What can only tie with the tree may go too, so long as the tree itself stays.
     let cutoff = tree.cost.min(piece.upper_bound() + 1);
@@ -45,5 +46,5 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Vec<ReducedCosts> {
         }
     }
     let best = duals.iter().max_by_key(|dual| dual.bound);
-    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound())).into_iter().collect()
+    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound()))
 }

@@ -46,15 +46,6 @@ impl TerminalDistances {
         Self { nearest, bottlenecks, crossings: joins.iter().map(|&(_, edge, _)| edge).collect() }
     }
 
-    /// Nearest first.
-    pub fn nearest(&self, vertex: Vertex) -> impl Iterator<Item = &Nearby> {
-        self.nearest[vertex as usize].iter().take_while(|near| near.terminal != NONE)
-    }
-
-    pub fn between_terminals(&self, a: Vertex, b: Vertex) -> Cost {
-        self.bottlenecks.between(a, b)
-    }
-
     /// The least bottleneck of the known walks from `a` through terminals to `b`, if that is below `limit`,
     /// and otherwise `limit`. The first and last stretches are always below `stretch_limit`.
     pub fn bottleneck(&self, a: Vertex, b: Vertex, stretch_limit: Cost, limit: Cost) -> Cost {

@@ -7,16 +7,15 @@
 //! Every test here is strict and so keeps all optima, which lets threads test side by side.
 
 mod dual;
-mod outsider;
 mod prober;
 mod rejoin;
 mod subtree;
 
 pub(super) use dual::ReducedCosts;
 
+use super::Run;
 use super::distances::Distances;
 use super::network::Network;
-use super::{Run, knob};
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use prober::{Evidence, Prober};
@@ -30,7 +29,10 @@ const BATCH_PER_THREAD: usize = 32;
 pub(super) struct Reach {
     /// How many vertices near each one have known distances.
     pub width: usize,
+    /// How many times a subtree may be extended.
     pub depth: u32,
+    /// Beyond this depth, only the newest leaves are extended.
+    pub all_leaves_depth: u32,
 }
 
 enum Verdict {
@@ -39,12 +41,14 @@ enum Verdict {
     Replace(Vertex, Vec<[Neighbour; 2]>),
 }
 
-pub(super) fn reduce(network: &mut Network, duals: Vec<ReducedCosts>, reach: Reach, run: Run) {
+pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
     let threads = rayon::current_num_threads().min(1 + network.vertex_limit() / (4 * BATCH_PER_THREAD));
     let probers = (0..threads).map(|_| Prober::new()).collect();
-    let depth = if run.settings.uses(Technique::Extension) { reach.depth } else { 0 };
-    let mut pass = Pass { network, distances, duals, depth, probers, run };
+    if !run.settings.uses(Technique::Extension) {
+        reach.depth = 0;
+    }
+    let mut pass = Pass { network, distances, dual, reach, probers, run };
     pass.sweep(pass.network.edge_limit(), test_edge);
     if run.settings.uses(Technique::Replacement) {
         pass.sweep(pass.network.vertex_limit(), test_vertex);
@@ -54,8 +58,8 @@ pub(super) fn reduce(network: &mut Network, duals: Vec<ReducedCosts>, reach: Rea
 struct Pass<'a> {
     network: &'a mut Network,
     distances: Distances,
-    duals: Vec<ReducedCosts>,
-    depth: u32,
+    dual: Option<ReducedCosts>,
+    reach: Reach,
     probers: Vec<Prober>,
     run: Run<'a>,
 }
@@ -66,15 +70,15 @@ impl Pass<'_> {
     fn sweep(&mut self, limit: usize, test: fn(&mut Prober, &Evidence, u32) -> Option<Verdict>) {
         let share = limit.div_ceil(self.probers.len());
         let batch = if self.probers.len() == 1 { 1 } else { BATCH_PER_THREAD };
-        for start in (0..share).step_by(batch).take_while({
-            let run = self.run;
-            move |_| !run.stopped()
-        }) {
+        for start in (0..share).step_by(batch) {
+            if self.run.stopped() {
+                return;
+            }
             let evidence = Evidence {
                 network: self.network,
                 distances: &self.distances,
-                duals: &self.duals,
-                depth: self.depth,
+                dual: self.dual.as_ref(),
+                reach: self.reach,
             };
             let test_batch = |(thread, prober): (usize, &mut Prober)| -> Vec<Verdict> {
                 let items = thread * share + start..limit.min(thread * share + share.min(start + batch));
@@ -98,7 +102,7 @@ impl Pass<'_> {
                 if self.network.links(vertex).iter().all(|link| (link.edge as usize) < known_edges) {
                     pairs.retain(|pair| pair.iter().all(|link| self.network.edge(link.edge).is_some()));
                     self.network.replace_vertex(vertex, &pairs);
-                    for dual in &mut self.duals {
+                    if let Some(dual) = &mut self.dual {
                         dual.add_bypasses(self.network, vertex, &pairs);
                     }
                 }
@@ -115,8 +119,7 @@ fn test_edge(prober: &mut Prober, evidence: &Evidence, edge: EdgeId) -> Option<V
 
 fn test_vertex(prober: &mut Prober, evidence: &Evidence, vertex: Vertex) -> Option<Verdict> {
     let links = evidence.network.links(vertex);
-    if evidence.network.is_terminal(vertex) || !(1..=MAX_REPLACED_DEGREE.min(knob(9))).contains(&links.len())
-    {
+    if evidence.network.is_terminal(vertex) || !(1..=MAX_REPLACED_DEGREE).contains(&links.len()) {
         return None;
     }
     let mut star = Vec::with_capacity(links.len());
@@ -129,7 +132,8 @@ fn test_vertex(prober: &mut Prober, evidence: &Evidence, vertex: Vertex) -> Opti
     }
     let pairs =
         (0..links.len()).flat_map(|second| (0..second).map(move |first| [links[first], links[second]]));
-    let allowed = links.len() + knob(10);
+    // More edges than before would only move the difficulty to the neighbours.
+    let allowed = links.len();
     let pairs: Vec<_> =
         pairs.filter(|pair| !prober.rules_out(evidence, vertex, pair)).take(allowed + 1).collect();
     (pairs.len() <= allowed).then_some(Verdict::Replace(vertex, pairs))

@@ -7,18 +7,24 @@ use search::Cost;
 
 const MAX_ARMS: usize = 8;
 
+pub(super) fn joins_for_less(tree: &Subtree) -> bool {
+    let branching = || (0..tree.members.len()).filter(|&index| tree.members[index].degree > 2);
+    leaves_join_for_less(tree)
+        || branching().count() > 1 && branching().any(|centre| arms_join_for_less(tree, centre))
+}
+
 /// Takes away the whole subtree.
-pub(super) fn leaves_join_for_less(tree: &Subtree) -> bool {
+fn leaves_join_for_less(tree: &Subtree) -> bool {
     let (mut leaves, mut count) = ([0u8; MAX_SIZE], 0);
     for leaf in tree.leaves() {
         leaves[count] = leaf as u8;
         count += 1;
     }
-    count > 2 && joins_for_less(count, tree.cost(), |a, b| tree.distance(leaves[a].into(), leaves[b].into()))
+    count > 2 && spans_for_less(count, tree.cost(), |a, b| tree.distance(leaves[a].into(), leaves[b].into()))
 }
 
 /// Takes away the stretches that meet at `centre`. What hangs from the end of each stays in one component.
-pub(super) fn arms_join_for_less(tree: &Subtree, centre: usize) -> bool {
+fn arms_join_for_less(tree: &Subtree, centre: usize) -> bool {
     let ways = tree.ways_from(centre);
     let (mut arm_of_heading, mut arms, mut removed) = (Table::<u8>::default(), 0, 0);
     let ends_arm = |index: usize| ways[index].branchings == 0 && tree.members[index].degree != 2;
@@ -40,11 +46,11 @@ pub(super) fn arms_join_for_less(tree: &Subtree, centre: usize) -> bool {
             *known = known.min(tree.distance(a, b));
         }
     }
-    joins_for_less(arms, removed, |a, b| between[a.max(b)][a.min(b)])
+    spans_for_less(arms, removed, |a, b| between[a.max(b)][a.min(b)])
 }
 
-/// Prim's algorithm. One join, made last, may collect profits.
-fn joins_for_less(count: usize, budget: Cost, distance: impl Fn(usize, usize) -> Distance) -> bool {
+/// Prim's algorithm. One join may have its lower price.
+fn spans_for_less(count: usize, budget: Cost, distance: impl Fn(usize, usize) -> Distance) -> bool {
     let mut outside = [(Distance::UNKNOWN, 0); MAX_SIZE];
     for (point, slot) in outside[..count - 1].iter_mut().enumerate() {
         slot.1 = point;

@@ -1,6 +1,6 @@
 //! A small tree that is supposed to lie inside an optimum, which has no further edges at its inner vertices.
 
-use crate::graph::{EdgeId, Vertex};
+use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::reduce::distances::Distance;
 use search::Cost;
 
@@ -49,12 +49,17 @@ impl Subtree {
     }
 
     /// `distances` has an entry for each earlier member.
-    pub fn push(&mut self, member: Member, distances: impl Iterator<Item = Distance>) {
-        for (slot, distance) in self.distances[self.members.len()].iter_mut().zip(distances) {
-            *slot = distance;
-        }
-        self.members[member.parent].degree += 1;
-        self.members.push(member);
+    pub fn push(&mut self, parent: usize, link: &Neighbour, distances: &Table<Distance>) {
+        let size = self.members.len();
+        self.distances[size][..size].copy_from_slice(&distances[..size]);
+        self.members[parent].degree += 1;
+        self.members.push(Member {
+            vertex: link.vertex,
+            parent,
+            edge: link.edge,
+            cost: link.cost,
+            degree: 1,
+        });
     }
 
     pub fn truncate(&mut self, size: usize) {
@@ -78,7 +83,7 @@ impl Subtree {
     }
 
     /// Calls `step(from, to, cost)` along every edge, away from `start`.
-    pub fn spread(&self, start: usize, mut step: impl FnMut(usize, usize, Cost)) {
+    fn spread(&self, start: usize, mut step: impl FnMut(usize, usize, Cost)) {
         let (mut index, mut ancestors) = (start, 1u32);
         while index != 0 {
             let Member { parent, cost, .. } = self.members[index];
