@@ -1,0 +1,88 @@
+//! A graph seen as arcs that point away from a root, some of which have been ruled out.
+
+use crate::bound::arc;
+use crate::graph::{Graph, Vertex};
+
+/// An arc's number is that of [`crate::bound::arc`], so `arc ^ 1` is its reverse.
+pub type Arc = u32;
+
+#[derive(Clone)]
+pub struct Network {
+    pub root: Vertex,
+    /// The vertices that must be reached, without the root.
+    pub sinks: Vec<Vertex>,
+    /// The root and the sinks.
+    pub required: Vec<bool>,
+    pub alive: Vec<bool>,
+    first: Vec<u32>,
+    /// For each vertex, `(neighbour, arc from it)`, as long as either direction is alive.
+    links: Vec<(Vertex, Arc)>,
+}
+
+impl Network {
+    /// The root is one of the graph's terminals.
+    pub fn new(graph: &Graph, root: Vertex) -> Self {
+        let vertices = 0..graph.vertex_count() as Vertex;
+        let (mut first, mut links) = (vec![0], Vec::with_capacity(2 * graph.edges().len()));
+        for vertex in vertices.clone() {
+            let neighbours = graph.neighbours(vertex).iter();
+            links.extend(neighbours.map(|next| (next.vertex, arc(next.edge, next.vertex, vertex) as Arc)));
+            first.push(links.len() as u32);
+        }
+        let mut alive = vec![true; links.len()];
+        for next in graph.neighbours(root) {
+            alive[arc(next.edge, next.vertex, root)] = false;
+        }
+        let sinks = graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
+        Self { root, sinks, required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(), alive, first, links }
+    }
+
+    pub fn vertex_count(&self) -> usize {
+        self.required.len()
+    }
+
+    pub fn vertices(&self) -> std::ops::Range<Vertex> {
+        0..self.vertex_count() as Vertex
+    }
+
+    /// Each neighbour with the arc from it, which may be dead.
+    #[inline]
+    pub fn links(&self, vertex: Vertex) -> &[(Vertex, Arc)] {
+        &self.links[self.first[vertex as usize] as usize..self.first[vertex as usize + 1] as usize]
+    }
+
+    #[inline]
+    pub fn incoming(&self, vertex: Vertex) -> impl Iterator<Item = (Vertex, Arc)> {
+        self.links(vertex).iter().copied().filter(|link| self.alive[link.1 as usize])
+    }
+
+    #[inline]
+    pub fn outgoing(&self, vertex: Vertex) -> impl Iterator<Item = (Vertex, Arc)> {
+        self.links(vertex).iter().map(|&(head, arc)| (head, arc ^ 1)).filter(|link| self.alive[link.1 as usize])
+    }
+
+    pub fn edge_alive(&self, edge: usize) -> bool {
+        self.alive[2 * edge] || self.alive[2 * edge + 1]
+    }
+
+    /// The number of edges that have a live arc, as of the last `compact`.
+    pub fn edge_count(&self) -> usize {
+        self.links.len() / 2
+    }
+
+    pub fn require(&mut self, vertex: Vertex) {
+        if !std::mem::replace(&mut self.required[vertex as usize], true) {
+            self.sinks.push(vertex);
+        }
+    }
+
+    /// Forgets the edges whose arcs are both dead.
+    pub fn compact(&mut self) {
+        let (mut first, mut links) = (vec![0], Vec::with_capacity(self.links.len()));
+        for vertex in self.vertices() {
+            links.extend(self.links(vertex).iter().filter(|link| self.edge_alive(link.1 as usize / 2)));
+            first.push(links.len() as u32);
+        }
+        (self.first, self.links) = (first, links);
+    }
+}

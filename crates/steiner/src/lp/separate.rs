@@ -1,0 +1,149 @@
+//! Finds violated cuts by maximum flows, nested and next to the sink (Koch and Martin 1998).
+//!
+//! A sink that has been served becomes a source (Hao and Orlin 1994), so the work stays near each sink.
+//! The LP's values are spread thin over many arcs, where augmenting paths crawl. So flow moves in waves:
+//! a search outwards from the sink orders the vertices, and one sweep pushes all excess back along that order.
+
+use super::constraint::{Constraint, Tag, row};
+use super::network::{Arc, Network};
+use crate::effort::Effort;
+use crate::graph::Vertex;
+use crate::simplex::Row;
+
+/// Flows are integers, in units of this share of a tree.
+const WHOLE: i32 = 1 << 20;
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    /// Its place in the latest search that reached it. Places are never used twice.
+    place: u32,
+    excess: i32,
+    is_source: bool,
+    touched: bool,
+}
+
+struct Flow<'a> {
+    network: &'a Network,
+    capacity: Vec<i32>,
+    residual: Vec<i32>,
+    states: Vec<State>,
+    /// The vertices that can still send flow to the sink, nearest first.
+    reached: Vec<Vertex>,
+    first_place: u32,
+    touched: Vec<Vertex>,
+    work: u64,
+n: (usize, usize), nest: usize, need: i32, factor: f64, grow: f64,
+}
+
+pub fn violated_cuts(network: &Network, values: &[f64], sinks: &[Vertex], effort: &mut Effort) -> Vec<Row<Tag>> {
+    let creep = crate::knob("CREEP", 1e-3);
+    let capacity: Vec<i32> = values.iter().zip(&network.alive).map(|(value, &alive)| if alive { ((value + creep) * f64::from(WHOLE)) as i32 } else { 0 }).collect();
+    let states = vec![State::default(); network.vertex_count()];
+    let mut flow = Flow { network, residual: capacity.clone(), capacity, states, reached: vec![], first_place: 1, touched: vec![], work: 0,
+n: (0,0), nest: crate::knob("NEST", 8.0) as usize, need: ((1.0 - crate::knob("VIOL", 1e-3)) * WHOLE as f64) as i32, factor: crate::knob("FACTOR", 2.0), grow: crate::knob("FG", 1.5) };
+    flow.states[network.root as usize].is_source = true;
+    let mut rows = vec![];
+    for &sink in sinks {
+        flow.serve(sink, &mut rows);
+        flow.reset();
+        flow.states[sink as usize].is_source = true;
+        if !effort.spend(std::mem::take(&mut flow.work)) {
+            break;
+        }
+    }
+    if crate::knob("V", 0.0) > 1.0 { println!("searches {} area {} sinks {} cuts {}", flow.n.0, flow.n.1, sinks.len(), rows.len()); }
+    rows
+}
+
+impl Flow<'_> {
+    fn serve(&mut self, sink: Vertex, rows: &mut Vec<Row<Tag>>) {
+        let (mut nested, mut factor) = (0, self.factor);
+        while self.states[sink as usize].excess < self.need && nested < self.nest {
+            let missing = WHOLE - self.states[sink as usize].excess;
+            factor *= self.grow;
+            if self.search(sink, (f64::from(missing) * factor) as i64) {
+                self.sweep();
+                continue;
+            }
+            let links = self.reached.iter().flat_map(|&vertex| self.network.incoming(vertex));
+            let arcs: Vec<Arc> = links.filter(|link| self.states[link.0 as usize].place < self.first_place).map(|link| link.1).collect();
+            arcs.iter().for_each(|&arc| self.residual[arc as usize] += WHOLE);
+            nested = if arcs.is_empty() { self.nest } else { nested + 1 };
+            factor = self.factor;
+            rows.push(row(Constraint::Cut(sink), arcs, vec![]));
+        }
+    }
+
+    /// Searches against the residual arcs until `wanted` excess is in reach. False if none is.
+    fn search(&mut self, sink: Vertex, wanted: i64) -> bool {
+        self.first_place += self.reached.len() as u32;
+        self.reached.clear();
+        self.reach(sink);
+        let (mut scanned, mut found) = (0, 0);
+        while scanned < self.reached.len() && found < wanted {
+            let head = self.reached[scanned];
+            scanned += 1;
+            let links = self.network.links(head);
+            self.work += 10 + 5 * links.len() as u64;
+            for &(tail, arc) in links {
+                let (state, residual) = (self.states[tail as usize], self.residual[arc as usize]);
+                if residual == 0 || state.place >= self.first_place {
+                } else if state.is_source {
+                    self.push(arc, head, residual.min(WHOLE));
+                    found += i64::from(residual);
+                } else {
+                    self.reach(tail);
+                    found += i64::from(state.excess.min(residual));
+                }
+            }
+        }
+self.n.0 += 1; self.n.1 += scanned; found > 0
+    }
+
+    fn reach(&mut self, vertex: Vertex) {
+        let state = &mut self.states[vertex as usize];
+        state.place = self.first_place + self.reached.len() as u32;
+        self.reached.push(vertex);
+        if !std::mem::replace(&mut state.touched, true) {
+            self.touched.push(vertex);
+        }
+    }
+
+    fn sweep(&mut self) {
+        for index in (1..self.reached.len()).rev() {
+            let tail = self.reached[index];
+            let State { place, mut excess, .. } = self.states[tail as usize];
+            if excess == 0 {
+                continue;
+            }
+            for &(head, reverse) in self.network.links(tail) {
+                if (self.first_place..place).contains(&self.states[head as usize].place) {
+                    let amount = excess.min(self.residual[reverse as usize ^ 1]);
+                    self.push(reverse ^ 1, head, amount);
+                    excess -= amount;
+                }
+            }
+            self.states[tail as usize].excess = excess;
+        }
+    }
+
+    fn push(&mut self, arc: Arc, head: Vertex, amount: i32) {
+        self.residual[arc as usize] -= amount;
+        self.residual[arc as usize ^ 1] += amount;
+        let excess = &mut self.states[head as usize].excess;
+        *excess = excess.saturating_add(amount);
+    }
+
+    fn reset(&mut self) {
+        self.reached.clear();
+        self.first_place = 1;
+        for vertex in self.touched.drain(..) {
+            self.states[vertex as usize] = State::default();
+            for &(_, arc) in self.network.links(vertex) {
+                for arc in [arc as usize, arc as usize ^ 1] {
+                    self.residual[arc] = self.capacity[arc];
+                }
+            }
+        }
+    }
+}
