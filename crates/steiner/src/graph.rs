@@ -64,6 +64,11 @@ impl Graph {
         &self.edges
     }
 
+    /// Every tree costs a multiple of this.
+    pub fn cost_divisor(&self) -> Cost {
+        self.edges.iter().fold(0, |divisor, edge| gcd(divisor, edge.cost)).max(1)
+    }
+
     /// Sorted, without repeats.
     pub fn terminals(&self) -> &[Vertex] {
         &self.terminals
@@ -76,4 +81,8 @@ impl Graph {
     pub fn neighbours(&self, vertex: Vertex) -> &[Neighbour] {
         &self.neighbours[self.first[vertex as usize] as usize..self.first[vertex as usize + 1] as usize]
     }
+}
+
+fn gcd(a: Cost, b: Cost) -> Cost {
+    if b == 0 { a } else { gcd(b, a % b) }
 }

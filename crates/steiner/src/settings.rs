@@ -55,6 +55,11 @@ techniques! {
     /// Finishing small parts in presolve, by a short search.
     SmallParts = "small-parts",
 
+    /// The directed-cut LP, in presolve and for the search of sparse parts.
+    CutLp = "cut-lp",
+    /// The LP's rows that keep an edge from feeding itself.
+    FeedRows = "feed-rows",
+
     /// The dual-ascent bound at the nodes of the search.
     DualAscent = "dual-ascent",
     /// Dropping what a node's reduced costs rule out.

@@ -4,6 +4,7 @@ mod cursor;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
+use crate::exact;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
 use crate::settings::{Settings, Technique};
@@ -30,7 +31,7 @@ impl Part {
         let first = solution(&graph, &Tree::new(&graph, first_tree).vertices(&graph))
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
-        let divisor = graph.edges().iter().fold(0, |divisor, edge| gcd(divisor, edge.cost)).max(1);
+        let divisor = graph.cost_divisor();
         Self { graph, first, settings: *settings, divisor }
     }
 
@@ -48,7 +49,7 @@ impl Part {
     }
 
     /// Offers the best tree on the `chosen` vertices, if it beats the cutoff.
-    fn offer(&self, chosen: &[bool], context: &mut dyn Context) {
+    pub(crate) fn offer(&self, chosen: &[bool], context: &mut dyn Context) {
         if let Some(found) = solution(&self.graph, chosen).filter(|found| found.cost < context.cutoff()) {
             context.offer(found);
         }
@@ -70,6 +71,9 @@ impl Problem for Part {
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        if exact::suits_lp(&self.graph, self.settings) {
+            return Box::new(exact::LpCursor::new(self.clone(), self.settings));
+        }
         Box::new(cursor::Walk::new(self))
     }
 
@@ -90,8 +94,4 @@ impl Problem for Part {
 fn solution(graph: &Graph, chosen: &[bool]) -> Option<Solution> {
     let cost = Tree::spanning(graph, chosen)?.cost;
     Some(Solution { cost, bytes: bitmap::pack(chosen) })
-}
-
-fn gcd(a: Cost, b: Cost) -> Cost {
-    if b == 0 { a } else { gcd(b, a % b) }
 }

@@ -1,7 +1,15 @@
-//! The directed-cut LP (Wong 1984; Koch and Martin 1998).
+//! The directed-cut LP (Wong 1984; Koch and Martin 1998), solved by a first-order method.
+//!
+//! A [`Relaxation`] starts from the cuts of a dual ascent. Each round takes some gradient steps, recomputes
+//! the bound in integers, rules out dear arcs and adds violated rows. No round solves the LP to the end.
 
-pub mod constraint;
-pub mod crash;
+mod ascent;
 pub mod exact_dual;
+mod gradient;
+mod matrix;
 pub mod network;
-pub mod separate;
+mod relaxation;
+pub mod row;
+mod separate;
+
+pub use relaxation::{Progress, Relaxation};

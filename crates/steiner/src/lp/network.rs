@@ -2,9 +2,17 @@
 
 use crate::bound::arc;
 use crate::graph::{Graph, Vertex};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 /// An arc's number is that of [`crate::bound::arc`], so `arc ^ 1` is its reverse.
 pub type Arc = u32;
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Against = 0,
+    Along = 1,
+}
 
 #[derive(Clone)]
 pub struct Network {
@@ -34,7 +42,14 @@ impl Network {
             alive[arc(next.edge, next.vertex, root)] = false;
         }
         let sinks = graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
-        Self { root, sinks, required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(), alive, first, links }
+        Self {
+            root,
+            sinks,
+            required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(),
+            alive,
+            first,
+            links,
+        }
     }
 
     pub fn vertex_count(&self) -> usize {
@@ -58,7 +73,10 @@ impl Network {
 
     #[inline]
     pub fn outgoing(&self, vertex: Vertex) -> impl Iterator<Item = (Vertex, Arc)> {
-        self.links(vertex).iter().map(|&(head, arc)| (head, arc ^ 1)).filter(|link| self.alive[link.1 as usize])
+        self.links(vertex)
+            .iter()
+            .map(|&(head, arc)| (head, arc ^ 1))
+            .filter(|link| self.alive[link.1 as usize])
     }
 
     pub fn edge_alive(&self, edge: usize) -> bool {
@@ -70,12 +88,6 @@ impl Network {
         self.links.len() / 2
     }
 
-    pub fn require(&mut self, vertex: Vertex) {
-        if !std::mem::replace(&mut self.required[vertex as usize], true) {
-            self.sinks.push(vertex);
-        }
-    }
-
     /// Forgets the edges whose arcs are both dead.
     pub fn compact(&mut self) {
         let (mut first, mut links) = (vec![0], Vec::with_capacity(self.links.len()));
@@ -84,5 +96,32 @@ impl Network {
             first.push(links.len() as u32);
         }
         (self.first, self.links) = (first, links);
+    }
+
+    /// Dijkstra's algorithm on the live arcs. A distance beyond `farthest` is given as `u64::MAX`.
+    pub fn distances(
+        &self,
+        sources: &[Vertex],
+        direction: Direction,
+        lengths: &[u64],
+        farthest: u64,
+    ) -> Vec<u64> {
+        let mut distance = vec![u64::MAX; self.vertex_count()];
+        sources.iter().for_each(|&source| distance[source as usize] = 0);
+        let mut queue: BinaryHeap<_> = sources.iter().map(|&source| Reverse((0, source))).collect();
+        while let Some(Reverse((reached, vertex))) = queue.pop() {
+            if reached > distance[vertex as usize] {
+                continue;
+            }
+            for &(next, arc) in self.links(vertex) {
+                let arc = arc as usize ^ direction as usize;
+                let through = reached.saturating_add(lengths[arc]).min(u64::MAX - 1);
+                if self.alive[arc] && through <= farthest && through < distance[next as usize] {
+                    distance[next as usize] = through;
+                    queue.push(Reverse((through, next)));
+                }
+            }
+        }
+        distance
     }
 }

@@ -4,14 +4,15 @@
 //! The LP's values are spread thin over many arcs, where augmenting paths crawl. So flow moves in waves:
 //! a search outwards from the sink orders the vertices, and one sweep pushes all excess back along that order.
 
-use super::constraint::{Constraint, Tag, row};
 use super::network::{Arc, Network};
+use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::simplex::Row;
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
+/// The most cuts for one sink.
+const MOST_NESTED: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 struct State {
@@ -32,45 +33,58 @@ struct Flow<'a> {
     first_place: u32,
     touched: Vec<Vertex>,
     work: u64,
-n: (usize, usize), nest: usize, need: i32, factor: f64, grow: f64,
 }
 
-pub fn violated_cuts(network: &Network, values: &[f64], sinks: &[Vertex], effort: &mut Effort) -> Vec<Row<Tag>> {
-    let creep = crate::knob("CREEP", 1e-3);
-    let capacity: Vec<i32> = values.iter().zip(&network.alive).map(|(value, &alive)| if alive { ((value + creep) * f64::from(WHOLE)) as i32 } else { 0 }).collect();
+/// The cuts that are violated even with `creep` added to every arc, which favours cuts of few arcs.
+pub fn violated_cuts(
+    network: &Network,
+    values: &[f64],
+    sinks: &[Vertex],
+    creep: f64,
+    effort: &mut Effort,
+) -> Vec<Row> {
+    let units = |share: f64| (share * f64::from(WHOLE)) as i32;
+    let capacity = |(value, &alive): (&f64, &bool)| if alive { units(value + creep) } else { 0 };
+    let capacity: Vec<i32> = values.iter().zip(&network.alive).map(capacity).collect();
     let states = vec![State::default(); network.vertex_count()];
-    let mut flow = Flow { network, residual: capacity.clone(), capacity, states, reached: vec![], first_place: 1, touched: vec![], work: 0,
-n: (0,0), nest: crate::knob("NEST", 8.0) as usize, need: ((1.0 - crate::knob("VIOL", 1e-3)) * WHOLE as f64) as i32, factor: crate::knob("FACTOR", 2.0), grow: crate::knob("FG", 1.5) };
+    let residual = capacity.clone();
+    let mut flow = Flow {
+        network,
+        capacity,
+        residual,
+        states,
+        reached: vec![],
+        first_place: 1,
+        touched: vec![],
+        work: 0,
+    };
     flow.states[network.root as usize].is_source = true;
     let mut rows = vec![];
     for &sink in sinks {
-        flow.serve(sink, &mut rows);
+        flow.serve(sink, units(1.0 - creep.max(1e-5)), &mut rows);
         flow.reset();
         flow.states[sink as usize].is_source = true;
         if !effort.spend(std::mem::take(&mut flow.work)) {
             break;
         }
     }
-    if crate::knob("V", 0.0) > 1.0 { println!("searches {} area {} sinks {} cuts {}", flow.n.0, flow.n.1, sinks.len(), rows.len()); }
     rows
 }
 
 impl Flow<'_> {
-    fn serve(&mut self, sink: Vertex, rows: &mut Vec<Row<Tag>>) {
-        let (mut nested, mut factor) = (0, self.factor);
-        while self.states[sink as usize].excess < self.need && nested < self.nest {
+    fn serve(&mut self, sink: Vertex, enough: i32, rows: &mut Vec<Row>) {
+        let most_rows = rows.len() + MOST_NESTED;
+        while self.states[sink as usize].excess < enough && rows.len() < most_rows {
             let missing = WHOLE - self.states[sink as usize].excess;
-            factor *= self.grow;
-            if self.search(sink, (f64::from(missing) * factor) as i64) {
+            if self.search(sink, i64::from(missing) / 2) {
                 self.sweep();
                 continue;
             }
             let links = self.reached.iter().flat_map(|&vertex| self.network.incoming(vertex));
-            let arcs: Vec<Arc> = links.filter(|link| self.states[link.0 as usize].place < self.first_place).map(|link| link.1).collect();
-            arcs.iter().for_each(|&arc| self.residual[arc as usize] += WHOLE);
-            nested = if arcs.is_empty() { self.nest } else { nested + 1 };
-            factor = self.factor;
-            rows.push(row(Constraint::Cut(sink), arcs, vec![]));
+            let outside = links.filter(|link| self.states[link.0 as usize].place < self.first_place);
+            let cut = Row::new(Kind::Cut(sink), outside.map(|link| link.1), []);
+            cut.arcs().iter().for_each(|&arc| self.residual[arc as usize] += WHOLE);
+            rows.push(cut);
         }
     }
 
@@ -97,7 +111,7 @@ impl Flow<'_> {
                 }
             }
         }
-self.n.0 += 1; self.n.1 += scanned; found > 0
+        found > 0
     }
 
     fn reach(&mut self, vertex: Vertex) {

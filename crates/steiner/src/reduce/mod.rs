@@ -6,6 +6,7 @@
 mod bottleneck;
 mod degree;
 mod distances;
+mod exact_methods;
 mod extension;
 mod history;
 mod network;

@@ -4,7 +4,7 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, root_bounds, short_links, small_parts, split};
+use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, small_parts, split};
 use crate::Technique;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub(super) enum Stage {
     Shallow,
     /// Bounds, heuristics and longer extensions.
     Deep,
+    /// The cut LP and dynamic programming.
+    Exact,
     Done,
 }
 
@@ -39,6 +41,9 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
         if !shrank(before, &piece.network, 7) {
             piece.stage = Stage::Deep;
         }
+    } else if piece.stage == Stage::Exact {
+        exact_methods::reduce(&mut piece, run);
+        piece.stage = if shrank(before, &piece.network, 15) { Stage::Deep } else { Stage::Done };
     } else {
         let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(&mut piece, run));
         extend(&mut piece, dual.flatten(), DEEP, run);
@@ -46,7 +51,7 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
             small_parts::finish(&mut piece, run);
         }
         if !shrank(before, &piece.network, 2) {
-            piece.stage = Stage::Done;
+            piece.stage = Stage::Exact;
         }
     }
     piece.snapshot();

@@ -1,0 +1,91 @@
+//! The first rows and duals: a dual ascent (Wong 1984) that remembers its cuts.
+
+use super::network::{Arc, Network};
+use super::row::{Kind, Row};
+use crate::effort::Effort;
+use crate::graph::{Graph, Vertex};
+use search::Cost;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+/// The ascent stops early once the cuts hold this many arcs in all.
+const MOST_ENTRIES: usize = 16 << 20;
+
+struct Ascent<'a> {
+    network: &'a Network,
+    unpaid: Vec<Cost>,
+    /// The sinks that are still growing, and the root.
+    active: Vec<bool>,
+    visited: Vec<u32>,
+    visit: u32,
+    frontier: Vec<Vertex>,
+    cut: Vec<(Vertex, Arc)>,
+    work: u64,
+}
+
+pub fn first_cuts(graph: &Graph, network: &Network, effort: &mut Effort) -> Vec<Row> {
+    let unpaid = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
+    let (active, visited) = (network.required.clone(), vec![0; network.vertex_count()]);
+    let mut ascent =
+        Ascent { network, unpaid, active, visited, visit: 0, frontier: vec![], cut: vec![], work: 0 };
+    let mut queue: BinaryHeap<_> = network.sinks.iter().map(|&sink| Reverse((0, sink))).collect();
+    let (mut rows, mut entries) = (vec![], 0);
+    while let Some(Reverse((_, sink))) = queue.pop() {
+        let turn = queue.peek().map_or(usize::MAX, |Reverse((size, _))| size + size / 4);
+        ascent.visit += 1;
+        ascent.cut.clear();
+        ascent.frontier = vec![sink];
+        while ascent.grow(sink) {
+            if !effort.spend(std::mem::take(&mut ascent.work)) || entries > MOST_ENTRIES {
+                return rows;
+            }
+            if ascent.cut.len() > turn {
+                queue.push(Reverse((ascent.cut.len(), sink)));
+                break;
+            }
+            entries += ascent.cut.len();
+            let Some(row) = ascent.raise(sink) else { break };
+            rows.push(row);
+        }
+    }
+    rows
+}
+
+impl Ascent<'_> {
+    /// Takes in the frontier and all that reaches it by paid arcs. False if that ends the sink's growth.
+    fn grow(&mut self, sink: Vertex) -> bool {
+        while let Some(vertex) = self.frontier.pop() {
+            if std::mem::replace(&mut self.visited[vertex as usize], self.visit) == self.visit {
+                continue;
+            }
+            if vertex != sink && self.active[vertex as usize] {
+                self.active[sink as usize] = false;
+                return false;
+            }
+            for (tail, arc) in self.network.incoming(vertex) {
+                self.work += 6;
+                if self.unpaid[arc as usize] == 0 {
+                    self.frontier.push(tail)
+                } else {
+                    self.cut.push((tail, arc))
+                }
+            }
+        }
+        self.cut.retain(|link| self.visited[link.0 as usize] != self.visit);
+        true
+    }
+
+    fn raise(&mut self, sink: Vertex) -> Option<Row> {
+        let dual = self.cut.iter().map(|link| self.unpaid[link.1 as usize]).min()?;
+        for &(tail, arc) in &self.cut {
+            self.unpaid[arc as usize] -= dual;
+            if self.unpaid[arc as usize] == 0 {
+                self.frontier.push(tail);
+            }
+        }
+        self.work += 100 + 6 * self.cut.len() as u64;
+        let mut row = Row::new(Kind::Cut(sink), self.cut.iter().map(|link| link.1), []);
+        row.dual = dual as f64;
+        Some(row)
+    }
+}

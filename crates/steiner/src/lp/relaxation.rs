@@ -1,0 +1,184 @@
+//! The LP of one node, and the rounds that tighten it.
+
+use super::exact_dual::ExactDual;
+use super::gradient::Steps;
+use super::network::{Direction, Network};
+use super::row::{Kind, Row, violated_at_vertices};
+use super::{ascent, separate};
+use crate::bound::arc;
+use crate::effort::Effort;
+use crate::graph::{Graph, Vertex};
+use crate::heuristic::{Tree, shortest_paths};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::Cost;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+const FEWEST_ITERATIONS: u64 = 100;
+const MOST_ITERATIONS: u64 = 1000;
+/// The gradient steps get about this much work for each unit spent on finding cuts.
+const BALANCE: f64 = 0.3;
+/// A row goes after this many rounds in which it is slack.
+const MOST_IDLE: u8 = 3;
+/// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
+const CREEP_MARGIN: f64 = 10.0;
+const FIRST_CREEP: f64 = 3e-3;
+
+/// It holds every tree that obeys the decisions, beats the cutoffs that it was shown, and has no needless leaf.
+#[derive(Clone)]
+pub struct Relaxation {
+    pub network: Network,
+    pub rows: Vec<Row>,
+    /// One for each arc.
+    pub values: Vec<f64>,
+    pub rounds: u32,
+    /// By how much the last cuts were violated, for each sink.
+    pub shortfall: f64,
+    steps: Steps,
+    feeds: bool,
+    creep: f64,
+    random: Pcg64Mcg,
+}
+
+/// The bounds of the rounds so far, from which we guess whether more rounds will pay.
+#[derive(Default)]
+pub struct Progress {
+    best: Vec<f64>,
+}
+
+impl Progress {
+    pub fn record(&mut self, dual: &ExactDual) {
+        let bound = dual.scaled_bound as f64 / f64::from(1 << dual.shift);
+        self.best.push(self.best.last().map_or(bound, |last| last.max(bound)));
+    }
+
+    /// Whether the last `rounds` closed less than `share` of the gap.
+    pub fn stalled(&self, cutoff: Cost, rounds: usize, share: f64) -> bool {
+        let mut recent = self.best.iter().rev();
+        let (Some(&now), Some(&then)) = (recent.next(), recent.nth(rounds - 1)) else { return false };
+        now - then <= share * (cutoff as f64 - 1.0 - then).max(0.0)
+    }
+}
+
+impl Relaxation {
+    /// `feeds` allows [`Kind::Feed`] rows.
+    pub fn new(graph: &Graph, network: Network, feeds: bool, effort: &mut Effort) -> Self {
+        let rows = ascent::first_cuts(graph, &network, effort);
+        let (values, steps) = (vec![0.0; network.alive.len()], Steps::new(&rows));
+        let random = Pcg64Mcg::seed_from_u64(network.root.into());
+        Self { network, rows, values, rounds: 0, shortfall: 1.0, steps, feeds, creep: FIRST_CREEP, random }
+    }
+
+    /// Takes a good tree as the first guess at the values.
+    pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
+        let mut unseen = vec![false; graph.edges().len()];
+        tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
+        let mut stack = vec![self.network.root];
+        while let Some(tail) = stack.pop() {
+            for next in
+                graph.neighbours(tail).iter().filter(|next| std::mem::take(&mut unseen[next.edge as usize]))
+            {
+                let arc = arc(next.edge, tail, next.vertex);
+                self.values[arc] = f64::from(self.network.alive[arc]);
+                stack.push(next.vertex);
+            }
+        }
+    }
+
+    /// Keeps only the trees with, or without, a vertex.
+    pub fn decide(&mut self, vertex: Vertex, included: bool) {
+        if !included {
+            self.kill(self.network.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect());
+        } else if !std::mem::replace(&mut self.network.required[vertex as usize], true) {
+            self.network.sinks.push(vertex);
+            self.rows.push(Row::new(Kind::Cut(vertex), self.network.incoming(vertex).map(|link| link.1), []));
+        }
+        self.steps.loosen();
+    }
+
+    fn kill(&mut self, arcs: Vec<u32>) {
+        if arcs.is_empty() {
+            return;
+        }
+        for arc in arcs {
+            (self.network.alive[arc as usize], self.values[arc as usize]) = (false, 0.0);
+        }
+        self.network.compact();
+        self.rows.iter_mut().for_each(|row| row.drop_dead_arcs(&self.network.alive));
+    }
+
+    /// Computes the exact bound, and rules out the arcs that no tree of at most `dearest` can use.
+    /// Returns `None` if there is no such tree.
+    pub fn evaluate(&mut self, graph: &Graph, dearest: Cost, effort: &mut Effort) -> Option<ExactDual> {
+        effort.spend(4 * self.size() as u64 + 150 * self.network.edge_count() as u64);
+        let dual = ExactDual::new(graph, &self.network, &self.rows, dearest);
+        self.kill(dual.dear_arcs(&self.network, dual.room(dearest)?));
+        let network = &self.network;
+        network.sinks.iter().all(|&sink| network.incoming(sink).next().is_some()).then_some(dual)
+    }
+
+    /// Adds violated rows, and takes one run of gradient steps.
+    pub fn improve(&mut self, graph: &Graph, effort: &mut Effort) {
+        self.rounds += 1;
+        let (sinks, before) = (self.sinks_from_the_top(), effort.spent());
+        let cuts = separate::violated_cuts(&self.network, &self.values, &sinks, self.creep, effort);
+        self.shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks.len() as f64;
+        if self.rounds > 1 && self.shortfall < CREEP_MARGIN * self.creep {
+            self.creep = (0.3 * self.creep).max(1e-6);
+        }
+        self.rows.extend(cuts);
+        self.rows.extend(violated_at_vertices(&self.network, &self.values, self.feeds));
+        self.purge();
+        let iteration_work = self.size() + 3 * self.network.edge_count() + self.rows.len();
+        let balanced = BALANCE * (effort.spent() - before) as f64 / iteration_work as f64;
+        let count = (balanced as u64).clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
+        self.steps.run(graph, &self.network.alive, &mut self.rows, &mut self.values, count as u32, effort);
+    }
+
+    /// Upstream sinks come first, so that each finds a source close by.
+    fn sinks_from_the_top(&mut self) -> Vec<Vertex> {
+        let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
+        let lengths: Vec<u64> = self.values.iter().map(length).collect();
+        let depth = self.network.distances(&[self.network.root], Direction::Along, &lengths, u64::MAX);
+        let mut sinks = self.network.sinks.clone();
+        sinks.sort_by_key(|&sink| depth[sink as usize]);
+        sinks
+    }
+
+    /// Drops idle rows and merges equal ones.
+    fn purge(&mut self) {
+        let mut places: HashMap<u64, usize> = HashMap::with_capacity(self.rows.len());
+        for mut row in std::mem::take(&mut self.rows) {
+            row.idle = if row.dual == 0.0 && row.slack(&self.values) > 1e-3 { row.idle + 1 } else { 0 };
+            let always_holds = row.minus().len() as i32 + row.least() <= 0;
+            match places.entry(row.fingerprint) {
+                _ if row.idle >= MOST_IDLE || always_holds => {}
+                Entry::Occupied(place) => self.rows[*place.get()].dual += row.dual,
+                Entry::Vacant(place) => {
+                    place.insert(self.rows.len());
+                    self.rows.push(row);
+                }
+            }
+        }
+    }
+
+    /// The number of nonzeros.
+    pub fn size(&self) -> usize {
+        self.rows.iter().map(|row| row.arcs().len()).sum()
+    }
+
+    /// How much of a tree enters the vertex.
+    pub fn inflow(&self, vertex: Vertex) -> f64 {
+        self.network.incoming(vertex).map(|link| self.values[link.1 as usize]).sum()
+    }
+
+    /// A shortest-path tree in which an edge is the cheaper the more the LP uses it.
+    pub fn round(&mut self, graph: &Graph) -> Option<Tree> {
+        let start = graph.terminals()[self.random.random_range(0..graph.terminals().len())];
+        shortest_paths::construct(graph, start, |_, next| {
+            let used = self.values[2 * next.edge as usize] + self.values[2 * next.edge as usize + 1];
+            (next.cost as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
+        })
+    }
+}

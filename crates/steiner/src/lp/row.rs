@@ -1,0 +1,111 @@
+//! The rows of the LP. Each holds for every tree that points away from the root and whose leaves are
+//! terminals of the graph or were branched in.
+
+use super::network::{Arc, Network};
+use crate::graph::Vertex;
+
+/// A row is added once it is violated by this much.
+const VIOLATED: f64 = 1e-4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Some arc enters a set that holds this sink and not the root (Wong 1984).
+    Cut(Vertex),
+    /// As many arcs leave this vertex, which is no sink, as enter it (Koch and Martin 1998).
+    Balance(Vertex),
+    /// This arc's tail is entered from somewhere other than its head.
+    Feed(Arc),
+    /// At most one arc enters this vertex.
+    Single(Vertex),
+}
+
+/// The `plus` arcs, less the `minus` arcs, add up to at least `least`.
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub kind: Kind,
+    /// Shared between the nodes of a search.
+    arcs: std::sync::Arc<[Arc]>,
+    plus_count: u32,
+    /// Equal rows have equal fingerprints.
+    pub(super) fingerprint: u64,
+    pub(super) dual: f64,
+    /// For how many rounds it has not been needed.
+    pub(super) idle: u8,
+}
+
+impl Row {
+    pub fn new(
+        kind: Kind,
+        plus: impl IntoIterator<Item = Arc>,
+        minus: impl IntoIterator<Item = Arc>,
+    ) -> Self {
+        let mut arcs: Vec<Arc> = plus.into_iter().collect();
+        let plus_count = arcs.len() as u32;
+        arcs.extend(minus);
+        let mut row = Self { kind, arcs: arcs.into(), plus_count, fingerprint: 0, dual: 0.0, idle: 0 };
+        let sum = |arcs: &[Arc]| arcs.iter().fold(0u64, |sum, &arc| sum.wrapping_add(scramble(arc)));
+        row.fingerprint =
+            sum(row.plus()).wrapping_sub(sum(row.minus())).wrapping_add_signed(row.least().into());
+        row
+    }
+
+    pub fn arcs(&self) -> &[Arc] {
+        &self.arcs
+    }
+
+    pub fn plus(&self) -> &[Arc] {
+        &self.arcs[..self.plus_count as usize]
+    }
+
+    pub fn minus(&self) -> &[Arc] {
+        &self.arcs[self.plus_count as usize..]
+    }
+
+    pub fn least(&self) -> i32 {
+        match self.kind {
+            Kind::Cut(_) => 1,
+            Kind::Balance(_) | Kind::Feed(_) => 0,
+            Kind::Single(_) => -1,
+        }
+    }
+
+    pub(super) fn slack(&self, values: &[f64]) -> f64 {
+        let sum = |arcs: &[Arc]| arcs.iter().map(|&arc| values[arc as usize]).sum::<f64>();
+        sum(self.plus()) - sum(self.minus()) - f64::from(self.least())
+    }
+
+    pub(super) fn drop_dead_arcs(&mut self, alive: &[bool]) {
+        let lives = |arc: &Arc| alive[*arc as usize];
+        if !self.arcs.iter().all(lives) {
+            let (plus, minus) =
+                (self.plus().iter().copied().filter(lives), self.minus().iter().copied().filter(lives));
+            *self = Self { dual: self.dual, idle: self.idle, ..Self::new(self.kind, plus, minus) };
+        }
+    }
+}
+
+fn scramble(arc: Arc) -> u64 {
+    let mixed = (u64::from(arc) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32)
+}
+
+/// The rows about single vertices that `values` violates.
+pub(super) fn violated_at_vertices(network: &Network, values: &[f64], feeds: bool) -> Vec<Row> {
+    let mut rows = vec![];
+    for vertex in network.vertices().filter(|&vertex| vertex != network.root) {
+        let entering = || network.incoming(vertex).map(|link| link.1);
+        let leaving = || network.outgoing(vertex).map(|link| link.1);
+        let value = |arc: Arc| values[arc as usize];
+        let (inflow, outflow): (f64, f64) = (entering().map(value).sum(), leaving().map(value).sum());
+        if inflow > 1.0 + VIOLATED {
+            rows.push(Row::new(Kind::Single(vertex), [], entering()));
+        }
+        if inflow > outflow + VIOLATED && !network.required[vertex as usize] {
+            rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
+        }
+        for arc in leaving().filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + VIOLATED) {
+            rows.push(Row::new(Kind::Feed(arc), entering().filter(|&other| other != arc ^ 1), [arc]));
+        }
+    }
+    rows
+}
