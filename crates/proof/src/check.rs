@@ -1,0 +1,180 @@
+//! Checks a whole certificate. One thread follows the reductions, and the others take lemmas and fragments.
+//! Memory holds the graph, the refuted frontier and a record or two for each thread.
+
+use crate::format::{Claim, Literal, Move, PieceId, Record, Step};
+use crate::reduce::{Piece, Sequel};
+use crate::rejection::{ensure, rejection};
+use crate::search::{Coverage, Problem, Search};
+use crate::{Cost, Instance, Outline, Rejection, Verdict, frame};
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::sync::mpsc::sync_channel;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proved {
+    Optimum(Cost),
+    Infeasible,
+}
+
+type Job = Box<dyn FnOnce() -> Verdict + Send>;
+
+/// A piece that is searched.
+struct Part {
+    problem: Arc<Problem>,
+    target: Cost,
+    refuted: Mutex<Coverage>,
+}
+
+pub fn check(instance: &Instance, certificate: &mut dyn Read, threads: usize) -> Verdict<Proved> {
+    frame::read_magic(certificate)?;
+    let mut records = Records { input: certificate, count: 0 };
+    let Some(Record::Claim(claim)) = records.next_decoded()? else {
+        return Err(rejection!("the certificate does not start with a claim"));
+    };
+    ensure!(claim.file_hash == instance.hash, "the certificate is for another file");
+    let Some(tree) = &claim.tree else {
+        ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
+        return Ok(Proved::Infeasible);
+    };
+    let cost = instance.cost_of(tree).map_err(|why| why.at("the claim"))?;
+    let (outline, parts) = with_workers(threads, |submit| follow(instance, &claim, &mut records, submit))?;
+    for (id, part) in parts.iter() {
+        let gap = part.refuted.lock().unwrap_or_else(PoisonError::into_inner).gap();
+        if let Some(code) = gap.filter(|_| part.target > 0) {
+            return Err(rejection!("piece {id}: no fragment refutes the node [{}]", describe(&code)));
+        }
+    }
+    let bound = outline.lower_bound(&claim.targets);
+    ensure!(bound >= cost, "the tree costs {cost} units, but the proof shows only {bound}");
+    Ok(Proved::Optimum(cost))
+}
+
+struct Records<'a> {
+    input: &'a mut dyn Read,
+    count: u64,
+}
+
+impl Records<'_> {
+    fn next_packed(&mut self) -> Verdict<Option<Vec<u8>>> {
+        self.count += 1;
+        frame::read(self.input).map_err(|why| why.at(self.place()))
+    }
+
+    fn next_decoded(&mut self) -> Verdict<Option<Record>> {
+        self.next_packed()?.map(|packed| frame::decode(&packed).map_err(|why| why.at(self.place()))).transpose()
+    }
+
+    fn place(&self) -> String {
+        format!("record {}", self.count)
+    }
+}
+
+type Parts = Arc<BTreeMap<PieceId, Part>>;
+
+fn follow(
+    instance: &Instance,
+    claim: &Claim,
+    records: &mut Records,
+    submit: &dyn Fn(Job) -> Verdict,
+) -> Verdict<(Outline, Parts)> {
+    let mut pieces = BTreeMap::from([(0, Piece::whole(instance))]);
+    let first_other = loop {
+        match records.next_decoded()? {
+            Some(Record::Reductions { piece, steps }) => {
+                for (index, step) in steps.into_iter().enumerate() {
+                    let place = || format!("{}, piece {piece}, step {index}", records.place());
+                    reduce(&mut pieces, piece, step, &place, submit)?;
+                }
+            }
+            other => break other,
+        }
+    };
+    let mut parts = BTreeMap::new();
+    for &(id, target) in &claim.targets {
+        let piece = pieces.get(&id).ok_or_else(|| rejection!("the claim: there is no piece {id}"))?;
+        let part = Part { problem: Arc::new(piece.problem()), target, refuted: Mutex::default() };
+        ensure!(parts.insert(id, part).is_none(), "the claim: piece {id} has two targets");
+    }
+    let parts = Arc::new(parts);
+    if let Some(record) = first_other {
+        let (parts, place) = (parts.clone(), records.place());
+        submit(Box::new(move || check_fragment(&parts, record).map_err(|why| why.at(place))))?;
+    }
+    while let Some(packed) = records.next_packed()? {
+        let (parts, place) = (parts.clone(), records.place());
+        let check = move || check_fragment(&parts, frame::decode(&packed)?);
+        submit(Box::new(move || check().map_err(|why| why.at(place))))?;
+    }
+    Ok((Outline(pieces.iter().map(|(&id, piece)| (id, piece.summary())).collect()), parts))
+}
+
+fn reduce(
+    pieces: &mut BTreeMap<PieceId, Piece>,
+    id: PieceId,
+    step: Step,
+    place: &dyn Fn() -> String,
+    submit: &dyn Fn(Job) -> Verdict,
+) -> Verdict {
+    let piece = pieces.get_mut(&id).ok_or_else(|| rejection!("{}: there is no such piece", place()))?;
+    match piece.apply(step).map_err(|why| why.at(place()))? {
+        Sequel::Nothing => {}
+        Sequel::Detached(new) => ensure!(pieces.insert(new.id(), *new).is_none(), "{}: the number is taken", place()),
+        Sequel::Lemma(lemma) => {
+            let place = place();
+            submit(Box::new(move || lemma.check().map_err(|why| why.at(place))))?;
+        }
+    }
+    Ok(())
+}
+
+fn check_fragment(parts: &Parts, record: Record) -> Verdict {
+    let Record::Fragment { piece, moves } = record else { return Err(rejection!("it is out of order")) };
+    let part = parts.get(&piece).ok_or_else(|| rejection!("piece {piece} has no target"))?;
+    let codes = refuted_by(part, &moves).map_err(|why| why.at(format_args!("piece {piece}")))?;
+    let mut refuted = part.refuted.lock().unwrap_or_else(PoisonError::into_inner);
+    codes.into_iter().for_each(|code| refuted.insert(code));
+    Ok(())
+}
+
+/// A fragment may leave a node that is only partly refuted, so what it has shown is noted before each return.
+fn refuted_by(part: &Part, moves: &[Move]) -> Verdict<Vec<Vec<Literal>>> {
+    let mut search = Search::new(part.problem.clone(), part.target);
+    let mut codes = Vec::new();
+    for (index, next) in moves.iter().enumerate() {
+        if *next == Move::Retract && !search.is_refuted() {
+            codes.extend(search.refuted_codes());
+        }
+        search.make(next).map_err(|why| why.at(format_args!("move {index}")))?;
+    }
+    codes.extend(search.refuted_codes());
+    Ok(codes)
+}
+
+/// Runs `body`, and all the jobs that it submits. The first rejection stops everything.
+fn with_workers<T>(threads: usize, body: impl FnOnce(&dyn Fn(Job) -> Verdict) -> Verdict<T>) -> Verdict<T> {
+    if threads <= 1 {
+        return body(&|job| job());
+    }
+    let failure: OnceLock<Rejection> = OnceLock::new();
+    let verdict = || failure.get().cloned().map_or(Ok(()), Err);
+    let (sender, receiver) = sync_channel::<Job>(1);
+    let receiver = Mutex::new(receiver);
+    let next_job = || receiver.lock().unwrap_or_else(PoisonError::into_inner).recv().ok();
+    let outcome = std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                for why in std::iter::from_fn(next_job).filter_map(|job| job().err()) {
+                    failure.get_or_init(|| why);
+                }
+            });
+        }
+        body(&move |job| sender.send(job).map_err(|_| rejection!("the workers are gone")).and(verdict()))
+    });
+    verdict().and(outcome)
+}
+
+fn describe(code: &[Literal]) -> String {
+    let sign = |literal: &Literal| format!("{}{}", if literal.inside { '+' } else { '-' }, literal.vertex);
+    code.iter().map(sign).collect::<Vec<_>>().join(" ")
+}

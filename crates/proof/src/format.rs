@@ -1,0 +1,124 @@
+//! What a certificate says. The order of fields and variants is the wire format.
+
+use crate::{Cost, Vertex};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Graphs are always simple, so an edge is named by its ends.
+pub type Ends = [Vertex; 2];
+
+/// The file's graph is piece 0. A piece's number is higher than that of the piece that it came from.
+pub type PieceId = u32;
+
+/// A certificate is one claim, then reductions, then fragments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Claim(Claim),
+    /// The next steps on one piece.
+    Reductions { piece: PieceId, steps: Vec<Step> },
+    /// Some of the search of a piece, starting from its root. Fragments come in any order and may overlap.
+    Fragment { piece: PieceId, moves: Vec<Move> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// BLAKE3. It only makes for a clear message: the rules are sound without it.
+    pub file_hash: [u8; 32],
+    /// The optimum, or `None` if the terminals cannot be joined.
+    pub tree: Option<Vec<Ends>>,
+    /// The lower bound that the fragments prove for each searched piece.
+    pub targets: Vec<(PieceId, Cost)>,
+}
+
+/// A change to a piece, with the witness that it hides no cheaper tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Deletes an edge. The cases cover every tree that has it.
+    Delete { edge: Ends, cases: Vec<Case> },
+    /// Replaces a non-terminal by edges between these pairs of its neighbours. The cases cover every tree.
+    Bypass { vertex: Vertex, pairs: Vec<Ends>, cases: Vec<Case> },
+    /// Pays for an edge and merges its second end into its first.
+    ///
+    /// Unless the edge is free, `side` is a sorted set of vertices that no other edge leaves for less than the
+    /// cost of `path`, which runs through the edge from a terminal in the set to one outside.
+    Contract { edge: Ends, side: Vec<Vertex>, path: Vec<Vertex> },
+    /// Works out the bottleneck distances between terminals, so that later walks can hop between them.
+    Survey,
+    /// Keeps only these vertices, which no edge leaves, and numbers them in this order.
+    Renumber { vertices: Vec<Vertex> },
+    /// Moves these vertices, which edges leave only from `gate`, to a new piece that numbers them in this order.
+    Detach { piece: PieceId, gate: Vertex, vertices: Vec<Vertex> },
+    /// Deletes edges and adds terminals. The moves show that an optimum below `cap` agrees with that.
+    Prune { cap: Cost, moves: Vec<Move>, edges: Vec<Ends>, terminals: Vec<Vertex> },
+    /// The moves show that no tree of the piece costs less than `cap`.
+    Close { cap: Cost, moves: Vec<Move> },
+}
+
+/// A node of a tree of cases about one optimal tree, written in prefix order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Case {
+    /// Followed by the cases in which the tree has the edge, and then by those in which it does not.
+    Split(Ends),
+    /// The tree can lose these edges and be mended along these walks, at no extra cost.
+    Exchange { remove: Vec<Ends>, walks: Vec<Vec<Vertex>> },
+    /// The tree has at most two edges at the vertex that is being bypassed, and two only as a listed pair.
+    Passes,
+}
+
+/// Whether a vertex is in the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Literal {
+    pub vertex: Vertex,
+    pub inside: bool,
+}
+
+impl Literal {
+    #[must_use]
+    pub fn opposite(self) -> Self {
+        Self { inside: !self.inside, ..self }
+    }
+}
+
+/// A step of a depth-first search.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    /// Enters a child node.
+    Assume(Literal),
+    /// Returns to the parent. If the child was refuted, the parent learns the opposite.
+    Retract,
+    /// Bounds the current node, and drops all that the bound rules out.
+    Bound(Arc<Dual>),
+}
+
+/// Multipliers for the flow relaxation of trees that grow from `root`, in units of cost over `scale`.
+/// Any values give a valid bound.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dual {
+    pub root: Vertex,
+    pub scale: u64,
+    pub layers: Vec<Layer>,
+    pub table: Table,
+    /// Prices on entering a vertex, which a tree does at most once.
+    pub tolls: Vec<(Vertex, i64)>,
+    /// Prices on a non-terminal's having more arcs out than in, of which it never has fewer.
+    pub balances: Vec<(Vertex, u64)>,
+    /// Prices on an arc's being used while its tail is entered by no other edge, which never happens.
+    pub feeds: Vec<(Ends, u64)>,
+}
+
+/// A potential for each vertex, which the way from the root to `sink` must climb. It is 0 where not listed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layer {
+    pub sink: Vertex,
+    /// Plateaus: a potential, and how many of the next `vertices` have it.
+    pub levels: Vec<(u64, u32)>,
+    pub vertices: Vec<Vertex>,
+}
+
+/// More layers, in dense form: a row for each of `vertices`, with a column for each of `sinks`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub sinks: Vec<Vertex>,
+    pub vertices: Vec<Vertex>,
+    pub potentials: Vec<u16>,
+}

@@ -1,0 +1,161 @@
+//! The checker's own reading of a SteinLib or PACE file. It refuses whatever might change the problem.
+
+use crate::format::Ends;
+use crate::rejection::{ensure, rejection};
+use crate::sets::Sets;
+use crate::{Cost, MAX_COST, Verdict, Vertex};
+
+const MAX_VERTICES: usize = 5_000_000;
+const MAX_PLACES: i64 = 30;
+const IGNORED_SECTIONS: &[&str] =
+    &["comment", "comments", "coordinates", "tree", "treedecomposition", "drawing", "presolve", "solutions"];
+
+pub struct Instance {
+    pub(crate) hash: [u8; 32],
+    pub(crate) vertex_count: usize,
+    /// Sorted, lower end first, without loops, and only the cheapest of parallel edges.
+    pub(crate) edges: Vec<(Ends, Cost)>,
+    pub(crate) terminals: Vec<Vertex>,
+    places: i64,
+}
+
+/// The digits, and the power of ten that they are multiplied by.
+type Number = (u64, i64);
+
+#[derive(Default)]
+struct Listing {
+    section: Option<String>,
+    vertex_count: Option<usize>,
+    edge_count: Option<usize>,
+    terminal_count: Option<usize>,
+    edges: Vec<(Ends, Number)>,
+    terminals: Vec<Vertex>,
+}
+
+impl Instance {
+    pub fn parse(file: &[u8]) -> Verdict<Self> {
+        let text = String::from_utf8_lossy(file).to_ascii_lowercase();
+        let text = text.trim_start_matches('\u{feff}').trim_ascii_end();
+        let mut listing = Listing::default();
+        let mut words = Vec::new();
+        for (index, line) in text.split(if text.contains('\n') { '\n' } else { '\r' }).enumerate() {
+            words.clear();
+            words.extend(line.split('#').next().unwrap_or_default().split_ascii_whitespace());
+            if words.first() == Some(&"eof") {
+                break;
+            }
+            listing.read(&words).map_err(|why| why.at(format_args!("line {} of the file", index + 1)))?;
+        }
+        listing.finish(blake3::hash(file).into()).map_err(|why| why.at("the file"))
+    }
+
+    pub fn hash(&self) -> [u8; 32] {
+        self.hash
+    }
+
+    /// Reads a cost that is written in the file's units.
+    pub fn parse_cost(&self, text: &str) -> Verdict<Cost> {
+        in_units(number(&text.to_ascii_lowercase())?, self.places)
+    }
+
+    /// The cost of edges that form one tree with all the terminals.
+    pub fn cost_of(&self, tree: &[Ends]) -> Verdict<Cost> {
+        let mut sets = Sets::new(self.vertex_count);
+        let mut members = self.terminals.clone();
+        let mut total = 0;
+        for &[a, b] in tree {
+            let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
+            let found = self.edges.binary_search_by_key(&[a.min(b), a.max(b)], |&(ends, _)| ends);
+            let index = found.map_err(|_| rejection!("the file has no {}", name()))?;
+            ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
+            members.push(a);
+            total += self.edges[index].1;
+        }
+        ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
+        Ok(total)
+    }
+
+    pub(crate) fn is_feasible(&self) -> bool {
+        let mut sets = Sets::new(self.vertex_count);
+        for &([a, b], _) in &self.edges {
+            sets.join(a, b, 0);
+        }
+        sets.holds_together(&self.terminals)
+    }
+}
+
+impl Listing {
+    fn read(&mut self, words: &[&str]) -> Verdict {
+        match (self.section.as_deref(), words) {
+            (_, []) | (None, ["33d32945", ..]) => {}
+            (None, ["section", name, ..]) => self.section = Some((*name).to_owned()),
+            (Some("graph"), ["nodes", count]) => declare(&mut self.vertex_count, count)?,
+            (Some("graph"), ["edges", count]) => declare(&mut self.edge_count, count)?,
+            (Some("graph"), ["e", a, b, cost]) => self.edges.push(([vertex(a)?, vertex(b)?], number(cost)?)),
+            (Some("terminals"), ["terminals", count]) => declare(&mut self.terminal_count, count)?,
+            (Some("terminals"), ["t", terminal]) => self.terminals.push(vertex(terminal)?),
+            (Some(_), ["end", ..]) => self.section = None,
+            (Some(name), [first, ..]) if IGNORED_SECTIONS.contains(&name) && *first != "section" => {}
+            _ => return Err(rejection!("this is not part of a plain Steiner tree problem")),
+        }
+        Ok(())
+    }
+
+    fn finish(self, hash: [u8; 32]) -> Verdict<Instance> {
+        let vertex_count = self.vertex_count.filter(|&count| count <= MAX_VERTICES);
+        let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
+        ensure!(self.section.is_none(), "a section does not end");
+        ensure!(self.edge_count == Some(self.edges.len()), "the count of edges is wrong");
+        ensure!(self.terminal_count == Some(self.terminals.len()), "the count of terminals is wrong");
+        let mut named = self.edges.iter().flat_map(|(ends, _)| ends).chain(&self.terminals);
+        ensure!(named.all(|&vertex| (vertex as usize) < vertex_count), "a vertex is out of range");
+
+        let places = self.edges.iter().fold(0, |places, &(_, (_, power))| places.max(-power));
+        ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
+        let scaled = |&([a, b], cost): &(Ends, Number)| Ok(([a.min(b), a.max(b)], in_units(cost, places)?));
+        let mut edges = self.edges.iter().map(scaled).collect::<Verdict<Vec<_>>>()?;
+        let total: u128 = edges.iter().map(|&(_, cost)| u128::from(cost)).sum();
+        ensure!(total <= MAX_COST.into(), "the costs add up to too much");
+        edges.retain(|([a, b], _)| a != b);
+        edges.sort_unstable();
+        edges.dedup_by_key(|&mut (ends, _)| ends);
+        Ok(Instance { hash, vertex_count, edges, terminals: self.terminals, places })
+    }
+}
+
+fn declare(slot: &mut Option<usize>, word: &str) -> Verdict {
+    let count = word.parse().map_err(|_| rejection!("a count is malformed"))?;
+    ensure!(slot.replace(count).is_none(), "a count is given twice");
+    Ok(())
+}
+
+fn vertex(word: &str) -> Verdict<Vertex> {
+    word.parse::<Vertex>().ok().and_then(|name| name.checked_sub(1)).ok_or_else(|| rejection!("bad vertex"))
+}
+
+/// Reads `12`, `0.50` or `1.5e3`, and leaves no trailing zero in the digits.
+fn number(word: &str) -> Verdict<Number> {
+    let malformed = || rejection!("a cost is malformed, negative or too large");
+    let (mantissa, exponent) = word.split_once('e').unwrap_or((word, "0"));
+    let exponent: i32 = exponent.parse().map_err(|_| malformed())?;
+    let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = [whole, fraction].concat();
+    if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_digit()) {
+        return Err(malformed());
+    }
+    match digits.trim_end_matches('0') {
+        "" => Ok((0, 0)),
+        _ if mantissa.starts_with('-') => Err(malformed()),
+        kept => {
+            let power = i64::from(exponent) + whole.len() as i64 - kept.len() as i64;
+            Ok((kept.parse().map_err(|_| malformed())?, power))
+        }
+    }
+}
+
+fn in_units((digits, power): Number, places: i64) -> Verdict<Cost> {
+    let factor = u32::try_from(power + places).ok().and_then(|power| 10u128.checked_pow(power));
+    let units = factor.and_then(|factor| Cost::try_from(factor.checked_mul(digits.into())?).ok());
+    units.ok_or_else(|| rejection!("a cost does not fit the file's units"))
+}

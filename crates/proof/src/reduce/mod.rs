@@ -1,0 +1,217 @@
+//! The steps that shrink a piece of the graph. After each, the piece's [`Summary`] still holds.
+
+mod cases;
+mod graph;
+mod survey;
+
+pub use cases::{Goal, Stretch};
+pub use graph::Graph;
+
+use crate::format::{Case, Ends, Move, PieceId, Step};
+use crate::rejection::{ensure, rejection};
+use crate::search::{Problem, Search};
+use crate::{Cost, Instance, MAX_COST, Summary, Verdict, Vertex};
+use std::sync::Arc;
+use survey::Survey;
+
+#[derive(Clone)]
+pub struct Piece {
+    id: PieceId,
+    graph: Graph,
+    survey: Option<Survey>,
+    summary: Summary,
+}
+
+/// What a step leaves to its caller.
+#[must_use]
+pub enum Sequel {
+    Nothing,
+    Detached(Box<Piece>),
+    /// The step counts only if this holds. It can be checked on any thread.
+    Lemma(Lemma),
+}
+
+pub struct Lemma {
+    problem: Problem,
+    cap: Cost,
+    moves: Vec<Move>,
+    /// The edges that go and the vertices that become terminals, or `None` if the piece is closed.
+    conclusion: Option<(Vec<Ends>, Vec<Vertex>)>,
+}
+
+impl Piece {
+    pub fn whole(instance: &Instance) -> Self {
+        let terminals = instance.terminals.iter().copied();
+        Self::new(0, None, Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals))
+    }
+
+    fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
+        Self { id, graph, survey: None, summary: Summary { parent, fixed: 0, cap: Cost::MAX } }
+    }
+
+    pub fn id(&self) -> PieceId {
+        self.id
+    }
+
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    /// Whether hops between terminals are known, and can settle ties.
+    pub fn has_current_survey(&self) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.is_current)
+    }
+
+    /// What is left, for a search.
+    pub fn problem(&self) -> Problem {
+        Problem::new(self.graph.vertex_count(), self.graph.edges(), self.graph.terminals())
+    }
+
+    /// After a rejection the piece must not be used again.
+    pub fn apply(&mut self, step: Step) -> Verdict<Sequel> {
+        match step {
+            Step::Delete { edge, cases } => {
+                self.delete(edge, &cases).map_err(|why| why.at(format_args!("deleting {edge:?}")))?;
+            }
+            Step::Bypass { vertex, pairs, cases } => {
+                self.bypass(vertex, &pairs, &cases).map_err(|why| why.at(format_args!("bypassing {vertex}")))?;
+            }
+            Step::Contract { edge, side, path } => {
+                self.contract(edge, &side, &path).map_err(|why| why.at(format_args!("contracting {edge:?}")))?;
+            }
+            Step::Survey => self.survey = Some(Survey::new(&self.graph).map_err(|why| why.at("surveying"))?),
+            Step::Renumber { vertices } => {
+                self.graph = self.graph.extract(&vertices, None).map_err(|why| why.at("renumbering"))?;
+                self.survey = None;
+            }
+            Step::Detach { piece, gate, vertices } => {
+                let detached = self.detach(piece, gate, &vertices).map_err(|why| why.at("detaching"))?;
+                return Ok(Sequel::Detached(Box::new(detached)));
+            }
+            Step::Prune { cap, moves, edges, terminals } => {
+                let problem = self.limit_to(cap);
+                for &edge in &edges {
+                    self.graph.remove(edge).map_err(|why| why.at("pruning"))?;
+                }
+                terminals.iter().for_each(|&vertex| self.graph.set_terminal(vertex, true));
+                return Ok(Sequel::Lemma(Lemma { problem, cap, moves, conclusion: Some((edges, terminals)) }));
+            }
+            Step::Close { cap, moves } => {
+                let problem = self.limit_to(cap);
+                (self.graph, self.survey, self.summary.fixed) = (Graph::default(), None, Cost::MAX);
+                return Ok(Sequel::Lemma(Lemma { problem, cap, moves, conclusion: None }));
+            }
+        }
+        Ok(Sequel::Nothing)
+    }
+
+    fn delete(&mut self, edge: Ends, cases: &[Case]) -> Verdict {
+        self.check_cases(Goal::Avoid(edge), cases)?;
+        self.graph.remove(edge)?;
+        // A single exchange is a way round the edge, so it lengthens no bottleneck.
+        if cases.len() > 1 {
+            self.outdate_survey();
+        }
+        Ok(())
+    }
+
+    fn bypass(&mut self, vertex: Vertex, pairs: &[Ends], cases: &[Case]) -> Verdict {
+        ensure!(!self.graph.is_terminal(vertex), "it is a terminal");
+        self.check_cases(Goal::PassThrough(vertex, pairs), cases)?;
+        for &[a, b] in pairs {
+            ensure!(a != b, "a pair is a loop");
+            self.graph.offer([a, b], self.graph.existing([a, vertex])? + self.graph.existing([vertex, b])?)?;
+        }
+        self.graph.isolate(vertex);
+        if cases != [Case::Passes] {
+            self.outdate_survey();
+        }
+        Ok(())
+    }
+
+    fn contract(&mut self, edge: Ends, side: &[Vertex], path: &[Vertex]) -> Verdict {
+        let [kept, gone] = edge;
+        let cost = self.graph.existing(edge)?;
+        if cost > 0 {
+            self.check_crossing(edge, side, path)?;
+        }
+        self.summary.fixed += cost;
+        ensure!(self.summary.fixed <= MAX_COST, "the fixed edges cost too much");
+        self.graph.set_terminal(kept, cost > 0 || edge.iter().any(|&end| self.graph.is_terminal(end)));
+        self.graph.set_terminal(gone, false);
+        for (next, cost) in self.graph.isolate(gone).into_iter().filter(|&(next, _)| next != kept) {
+            self.graph.offer([kept, next], cost)?;
+        }
+        Ok(())
+    }
+
+    /// A tree without the edge leaves `side` by another on its way between the path's ends, and can trade
+    /// that one for the path (the nearest special vertex test of Duin and Volgenant 1989).
+    fn check_crossing(&self, edge: Ends, side: &[Vertex], path: &[Vertex]) -> Verdict {
+        let graph = &self.graph;
+        ensure!(side.is_sorted_by(|a, b| a < b), "the side is not sorted");
+        let is_inside = |vertex: Vertex| side.binary_search(&vertex).is_ok();
+        let is_edge = |a: Vertex, b: Vertex| edge == [a, b] || edge == [b, a];
+        let leaving = |&a: &Vertex| graph.links(a).iter().filter(move |&&(b, _)| !is_inside(b) && !is_edge(a, b));
+        let Some(rival) = side.iter().flat_map(leaving).map(|&(_, cost)| cost).min() else {
+            let terminals = side.iter().filter(|&&vertex| graph.is_terminal(vertex)).count();
+            ensure!(0 < terminals && terminals < graph.terminal_count(), "no tree needs to leave the side");
+            return Ok(());
+        };
+        let [first, .., last] = *path else { return Err(rejection!("the path is too short")) };
+        ensure!(graph.is_terminal(first) && graph.is_terminal(last), "the path does not join terminals");
+        ensure!(is_inside(first) && !is_inside(last), "the path does not leave the side");
+        ensure!(path.windows(2).any(|pair| is_edge(pair[0], pair[1])), "the path misses the edge");
+        let costs = path.windows(2).map(|pair| graph.existing([pair[0], pair[1]]).map(u128::from));
+        let length = costs.sum::<Verdict<u128>>()?;
+        ensure!(length <= rival.into(), "the path costs {length}, and another way out only {rival}");
+        Ok(())
+    }
+
+    fn detach(&mut self, id: PieceId, gate: Vertex, vertices: &[Vertex]) -> Verdict<Self> {
+        ensure!(id > self.id, "the new piece's number is too low");
+        let place = vertices.iter().position(|&vertex| vertex == gate);
+        let place = place.ok_or_else(|| rejection!("the gate is not listed"))?;
+        let mut graph = self.graph.extract(vertices, Some(gate))?;
+        if 0 < graph.terminal_count() && graph.terminal_count() < self.graph.terminal_count() {
+            graph.set_terminal(place as Vertex, true);
+            self.graph.set_terminal(gate, true);
+        }
+        for &vertex in vertices.iter().filter(|&&vertex| vertex != gate) {
+            self.graph.isolate(vertex);
+            self.graph.set_terminal(vertex, false);
+        }
+        self.survey = None;
+        Ok(Self::new(id, Some(self.id), graph))
+    }
+
+    /// From here on nothing is shown about trees that cost `cap` or more.
+    fn limit_to(&mut self, cap: Cost) -> Problem {
+        self.summary.cap = self.summary.cap.min(self.summary.fixed.saturating_add(cap));
+        self.outdate_survey();
+        self.problem()
+    }
+
+    fn outdate_survey(&mut self) {
+        if let Some(survey) = &mut self.survey {
+            survey.is_current = false;
+        }
+    }
+}
+
+impl Lemma {
+    pub fn check(self) -> Verdict {
+        let mut search = Search::new(Arc::new(self.problem), self.cap);
+        search.play(&self.moves)?;
+        ensure!(search.depth() == 0, "an assumption is not retracted");
+        match self.conclusion {
+            _ if search.is_refuted() => Ok(()),
+            Some((edges, terminals)) => search.confirm(&edges, &terminals),
+            None => Err(rejection!("the bound is {}, short of {}", search.bound(), self.cap)),
+        }
+    }
+}

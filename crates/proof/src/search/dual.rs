@@ -1,0 +1,184 @@
+//! Evaluates a dual solution exactly, and drops what its reduced costs rule out.
+//!
+//! Direct the tree away from the root. Its path to each sink climbs that sink's potential from the root's
+//! value to the sink's, so charging every arc for all its climbs takes at least the sum of those heights from
+//! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
+//! all give bounds of this form.
+
+use super::Problem;
+use super::node::{Entries, Node};
+use crate::format::{Dual, Layer, Table};
+use crate::rejection::ensure;
+use crate::{Cost, MAX_COST, Verdict, Vertex};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+/// A cost times the dual's scale. Costs and scales are at most 2^60, and a record holds at most 2^30 numbers
+/// of 64 bits, so nothing overflows.
+type Scaled = i128;
+
+/// The tree costs at least `bound` plus the reduced costs of its arcs.
+struct Prices {
+    bound: Scaled,
+    reduced: Vec<Scaled>,
+    /// For each vertex, what the bound gains if the tree does without it.
+    absence: Vec<Scaled>,
+}
+
+/// Returns the node's bound, which is `Cost::MAX` if it holds no tree below the target.
+pub(super) fn apply(problem: &Problem, node: &mut Node, dual: &Dual, target: Cost) -> Verdict<Cost> {
+    ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
+    node.ensure_required(dual.root)?;
+    node.direct_from(dual.root);
+    let entries = node.drop_dead_ends(problem);
+    let unreachable = |vertex: Vertex| vertex != dual.root && !entries.of(vertex).any(|(arc, _)| node.is_open[arc]);
+    let is_lost = |vertex: Vertex| node.is_excluded[vertex as usize] || unreachable(vertex);
+    if node.vertices().any(|vertex| node.is_required[vertex as usize] && is_lost(vertex)) {
+        return Ok(Cost::MAX);
+    }
+    let prices = Prices::new(problem, node, &entries, dual)?;
+    let unit = Scaled::from(dual.scale) * Scaled::from(problem.divisor);
+    let slack = Scaled::from(target.saturating_sub(1) / problem.divisor) * unit - prices.bound;
+    if slack < 0 || !eliminate(problem, node, &entries, dual.root, &prices, slack) {
+        return Ok(Cost::MAX);
+    }
+    Ok(((prices.bound.max(0) + unit - 1) / unit) as Cost * problem.divisor)
+}
+
+impl Prices {
+    fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual) -> Verdict<Self> {
+        let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
+        let vertex_count = node.vertices().len();
+        let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
+        let mut potential = vec![0; vertex_count];
+        for layer in &dual.layers {
+            node.ensure_required(layer.sink)?;
+            prices.charge_layer(entries, dual.root, layer, &mut potential)?;
+        }
+        prices.charge_table(node, dual.root, &dual.table)?;
+        for &(vertex, price) in &dual.balances {
+            ensure!(problem.is_terminal.get(vertex as usize) == Some(&false), "vertex {vertex} may be a leaf");
+            for (arc, _) in entries.of(vertex) {
+                prices.reduced[arc] += Scaled::from(price);
+                prices.reduced[arc ^ 1] -= Scaled::from(price);
+            }
+        }
+        for &([tail, head], price) in &dual.feeds {
+            ensure!((tail as usize) < vertex_count && tail != dual.root, "nothing need enter vertex {tail}");
+            if let Some((back, _)) = entries.of(tail).find(|&(_, from)| from == head) {
+                prices.reduced[back ^ 1] += Scaled::from(price);
+                let others = entries.of(tail).filter(|&(arc, _)| arc != back);
+                others.for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(price));
+            }
+        }
+        let mut tolls = vec![0; vertex_count];
+        for &(vertex, toll) in &dual.tolls {
+            ensure!((vertex as usize) < vertex_count, "a toll is on no vertex");
+            tolls[vertex as usize] = Scaled::from(toll);
+        }
+        for vertex in node.vertices().filter(|&vertex| vertex != dual.root) {
+            prices.charge_toll(node, entries, vertex, tolls[vertex as usize]);
+        }
+        Ok(prices)
+    }
+
+    /// `potential` is all zeros, before and after.
+    fn charge_layer(&mut self, entries: &Entries, root: Vertex, layer: &Layer, potential: &mut [u64]) -> Verdict {
+        let values = layer.levels.iter().flat_map(|&(value, count)| std::iter::repeat_n(value, count as usize));
+        for (&vertex, value) in layer.vertices.iter().zip(values) {
+            ensure!(potential.get(vertex as usize) == Some(&0), "vertex {vertex} is repeated or unknown");
+            potential[vertex as usize] = value;
+        }
+        self.bound += Scaled::from(potential[layer.sink as usize]) - Scaled::from(potential[root as usize]);
+        ensure!(layer.vertices.iter().all(|&vertex| (vertex as usize) < potential.len()), "no such vertex");
+        for &head in &layer.vertices {
+            for (arc, tail) in entries.of(head) {
+                let climb = potential[head as usize].saturating_sub(potential[tail as usize]);
+                self.reduced[arc] -= Scaled::from(climb);
+            }
+        }
+        layer.vertices.iter().for_each(|&vertex| potential[vertex as usize] = 0);
+        Ok(())
+    }
+
+    fn charge_table(&mut self, node: &Node, root: Vertex, table: &Table) -> Verdict {
+        let width = table.sinks.len();
+        ensure!(table.potentials.len() == width * table.vertices.len(), "the table has the wrong size");
+        ensure!(width <= u16::MAX.into(), "the table is too wide");
+        if width == 0 {
+            return Ok(());
+        }
+        let zeros = vec![0; width];
+        let mut rows = vec![&zeros[..]; node.vertices().len()];
+        for (&vertex, row) in table.vertices.iter().zip(table.potentials.chunks_exact(width)) {
+            ensure!((vertex as usize) < rows.len(), "the table has a row for no vertex");
+            rows[vertex as usize] = row;
+        }
+        for (column, &sink) in table.sinks.iter().enumerate() {
+            node.ensure_required(sink)?;
+            self.bound += Scaled::from(rows[sink as usize][column]) - Scaled::from(rows[root as usize][column]);
+        }
+        for (arc, (tail, head, _)) in node.arcs().enumerate().filter(|&(arc, _)| node.is_open[arc]) {
+            let pairs = rows[head as usize].iter().zip(rows[tail as usize]);
+            let climbs: u32 = pairs.map(|(&high, &low)| u32::from(high.saturating_sub(low))).sum();
+            self.reduced[arc] -= Scaled::from(climbs);
+        }
+        Ok(())
+    }
+
+    /// Takes the toll from every way in, after lowering it until none of them is negative.
+    fn charge_toll(&mut self, node: &Node, entries: &Entries, vertex: Vertex, toll: Scaled) {
+        let open = || entries.of(vertex).map(|(arc, _)| arc).filter(|&arc| node.is_open[arc]);
+        let Some(cheapest) = open().map(|arc| self.reduced[arc]).min() else { return };
+        let is_required = node.is_required[vertex as usize];
+        let toll = toll.min(cheapest).min(if is_required { Scaled::MAX } else { 0 });
+        open().for_each(|arc| self.reduced[arc] -= toll);
+        self.bound += toll;
+        self.absence[vertex as usize] = -toll;
+    }
+}
+
+/// Each arc of the tree lies on a path from the root to a terminal, whose reduced cost is at most `slack`.
+/// Returns false if no such path reaches some required vertex.
+fn eliminate(problem: &Problem, node: &mut Node, entries: &Entries, root: Vertex, prices: &Prices, slack: Scaled) -> bool {
+    let leaves = node.vertices().filter(|&vertex| problem.is_terminal[vertex as usize] && vertex != root);
+    let to_leaf = distances(node, entries, prices, leaves, 0, slack + 1);
+    let from_root = distances(node, entries, prices, root..=root, 1, slack + 1);
+    for head in node.vertices() {
+        for (arc, tail) in entries.of(head) {
+            node.is_open[arc] &= from_root[tail as usize] + prices.reduced[arc] + to_leaf[head as usize] <= slack;
+        }
+        node.is_required[head as usize] |= prices.absence[head as usize] > slack;
+    }
+    node.vertices().all(|vertex| !node.is_required[vertex as usize] || from_root[vertex as usize] <= slack)
+}
+
+/// Dijkstra's algorithm against the open arcs, or along them if `flip` is 1. No distance exceeds `cap`.
+fn distances(
+    node: &Node,
+    entries: &Entries,
+    prices: &Prices,
+    sources: impl Iterator<Item = Vertex>,
+    flip: usize,
+    cap: Scaled,
+) -> Vec<Scaled> {
+    let mut distance = vec![cap; node.vertices().len()];
+    // Most reduced costs that matter are zero, and those arcs need no heap.
+    let mut level: Vec<Vertex> = sources.collect();
+    level.iter().for_each(|&source| distance[source as usize] = 0);
+    let mut queue = BinaryHeap::new();
+    loop {
+        while let Some(vertex) = level.pop() {
+            let reached = distance[vertex as usize];
+            for (arc, next) in entries.of(vertex).filter(|&(arc, _)| node.is_open[arc ^ flip]) {
+                let through = reached + prices.reduced[arc ^ flip];
+                if through < distance[next as usize] {
+                    distance[next as usize] = through;
+                    if through == reached { level.push(next) } else { queue.push(Reverse((through, next))) }
+                }
+            }
+        }
+        let Some(Reverse((reached, vertex))) = queue.pop() else { return distance };
+        level.extend((reached == distance[vertex as usize]).then_some(vertex));
+    }
+}

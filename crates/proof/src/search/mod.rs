@@ -1,0 +1,177 @@
+//! Proof by cases that a piece has no tree below a target.
+//!
+//! Suppose that it has, and fix one optimal tree whose leaves are all terminals. Everything here is a
+//! deduction about that one tree, and no tie is ever broken, so deductions from different runs combine.
+
+mod coverage;
+mod dual;
+mod node;
+
+pub use coverage::Coverage;
+
+use crate::format::{Dual, Ends, Literal, Move};
+use crate::rejection::{ensure, rejection};
+use crate::{Cost, Verdict, Vertex};
+use node::Node;
+use std::sync::Arc;
+
+pub const MAX_DEPTH: usize = 1 << 14;
+
+/// A piece that no longer changes.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Problem {
+    /// Sorted, lower end first.
+    edges: Vec<(Ends, Cost)>,
+    is_terminal: Vec<bool>,
+    /// Every tree costs a multiple of this.
+    divisor: Cost,
+}
+
+impl Problem {
+    /// The graph must be simple, with all vertices in range and no cost over [`crate::MAX_COST`].
+    pub fn new(
+        vertex_count: usize,
+        edges: impl Iterator<Item = (Ends, Cost)>,
+        terminals: impl Iterator<Item = Vertex>,
+    ) -> Self {
+        let mut edges: Vec<_> = edges.map(|([a, b], cost)| ([a.min(b), a.max(b)], cost)).collect();
+        edges.sort_unstable();
+        let mut is_terminal = vec![false; vertex_count];
+        terminals.for_each(|terminal| is_terminal[terminal as usize] = true);
+        let divisor = edges.iter().fold(0, |divisor, &(_, cost)| common_divisor(cost, divisor)).max(1);
+        Self { edges, is_terminal, divisor }
+    }
+}
+
+fn common_divisor(a: Cost, b: Cost) -> Cost {
+    if b == 0 { a } else { common_divisor(b, a % b) }
+}
+
+pub struct Search {
+    problem: Arc<Problem>,
+    target: Cost,
+    /// The ancestors of the current node.
+    above: Vec<Frame>,
+    current: Frame,
+    /// What is assumed or learned on the way to the current node, in order.
+    facts: Vec<Literal>,
+}
+
+#[derive(Default)]
+struct Frame {
+    /// Where its facts start: the assumption, unless it is the root, and then what it has learned.
+    first_fact: usize,
+    /// The tree costs at least this if it is here.
+    bound: Cost,
+    /// What is left of the graph, if the node has had a dual, with the number of facts that went into it.
+    node: Option<(Node, usize)>,
+}
+
+impl Search {
+    pub fn new(problem: Arc<Problem>, target: Cost) -> Self {
+        Self { problem, target, above: Vec::new(), current: Frame::default(), facts: Vec::new() }
+    }
+
+    /// What was shown of trees below one target also holds below a lower one.
+    pub fn lower_target(&mut self, target: Cost) {
+        self.target = self.target.min(target);
+    }
+
+    pub fn depth(&self) -> usize {
+        self.above.len()
+    }
+
+    pub fn bound(&self) -> Cost {
+        self.current.bound.min(self.target)
+    }
+
+    pub fn is_refuted(&self) -> bool {
+        self.current.bound >= self.target
+    }
+
+    /// The depth of the highest node on the current path that is refuted.
+    pub fn refuted_depth(&self) -> Option<usize> {
+        self.above.iter().chain([&self.current]).position(|frame| frame.bound >= self.target)
+    }
+
+    pub fn make(&mut self, next: &Move) -> Verdict {
+        match next {
+            Move::Assume(literal) => self.assume(*literal),
+            Move::Retract => self.retract(),
+            Move::Bound(dual) => self.apply(dual),
+        }
+    }
+
+    pub fn play(&mut self, moves: &[Move]) -> Verdict {
+        let make = |(index, next)| self.make(next).map_err(|why| why.at(format_args!("move {index}")));
+        moves.iter().enumerate().try_for_each(make)
+    }
+
+    /// The codes of the refuted nodes on the current path and next to it.
+    pub fn refuted_codes(&self) -> Vec<Vec<Literal>> {
+        let (mut codes, mut code) = (Vec::new(), Vec::new());
+        let ends = self.above.iter().chain([&self.current]).skip(1).map(|frame| frame.first_fact);
+        let frames = self.above.iter().chain([&self.current]).zip(ends.chain([self.facts.len()]));
+        for (depth, (frame, end)) in frames.enumerate() {
+            let (assumption, learned) = self.facts[frame.first_fact..end].split_at(depth.min(1));
+            code.extend(assumption);
+            if frame.bound >= self.target {
+                codes.push(code);
+                break;
+            }
+            codes.extend(learned.iter().map(|fact| [&code[..], &[fact.opposite()]].concat()));
+        }
+        codes
+    }
+
+    /// Checks that the tree, if it is in the current node, has none of the edges and all of the vertices.
+    pub(crate) fn confirm(&mut self, edges: &[Ends], vertices: &[Vertex]) -> Verdict {
+        let mut node = self.take_node();
+        node.drop_dead_ends(&self.problem);
+        if let Some(edge) = edges.iter().find(|&&edge| node.may_have(edge)) {
+            return Err(rejection!("edge {edge:?} is not ruled out"));
+        }
+        vertices.iter().try_for_each(|&vertex| node.ensure_required(vertex))
+    }
+
+    fn assume(&mut self, literal: Literal) -> Verdict {
+        ensure!((literal.vertex as usize) < self.problem.is_terminal.len(), "no such vertex");
+        ensure!(self.depth() < MAX_DEPTH, "the search is too deep");
+        let child = Frame { first_fact: self.facts.len(), bound: self.current.bound, node: None };
+        self.above.push(std::mem::replace(&mut self.current, child));
+        self.facts.push(literal);
+        Ok(())
+    }
+
+    fn retract(&mut self) -> Verdict {
+        let parent = self.above.pop().ok_or_else(|| rejection!("there is nothing to retract"))?;
+        let child = std::mem::replace(&mut self.current, parent);
+        let assumption = self.facts[child.first_fact];
+        self.facts.truncate(child.first_fact);
+        if child.bound >= self.target {
+            if self.facts[self.current.first_fact..].contains(&assumption) {
+                self.current.bound = Cost::MAX;
+            }
+            self.facts.push(assumption.opposite());
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, dual: &Dual) -> Verdict {
+        if !self.is_refuted() {
+            let mut node = self.take_node();
+            let bound = dual::apply(&self.problem, &mut node, dual, self.target)?;
+            self.current.bound = self.current.bound.max(bound);
+            self.current.node = Some((node, self.facts.len()));
+        }
+        Ok(())
+    }
+
+    fn take_node(&mut self) -> Node {
+        let inherited = || self.above.iter().rev().find_map(|frame| frame.node.clone());
+        let known = self.current.node.take().or_else(inherited);
+        let (mut node, applied) = known.unwrap_or_else(|| (Node::new(&self.problem), 0));
+        node.restrict(&self.facts[applied..]);
+        node
+    }
+}
