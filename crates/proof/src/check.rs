@@ -62,7 +62,9 @@ impl Records<'_> {
     }
 
     fn next_decoded(&mut self) -> Verdict<Option<Record>> {
-        self.next_packed()?.map(|packed| frame::decode(&packed).map_err(|why| why.at(self.place()))).transpose()
+        self.next_packed()?
+            .map(|packed| frame::decode(&packed).map_err(|why| why.at(self.place())))
+            .transpose()
     }
 
     fn place(&self) -> String {
@@ -119,7 +121,9 @@ fn reduce(
     let piece = pieces.get_mut(&id).ok_or_else(|| rejection!("{}: there is no such piece", place()))?;
     match piece.apply(step).map_err(|why| why.at(place()))? {
         Sequel::Nothing => {}
-        Sequel::Detached(new) => ensure!(pieces.insert(new.id(), *new).is_none(), "{}: the number is taken", place()),
+        Sequel::Detached(new) => {
+            ensure!(pieces.insert(new.id(), *new).is_none(), "{}: the number is taken", place())
+        }
         Sequel::Lemma(lemma) => {
             let place = place();
             submit(Box::new(move || lemma.check().map_err(|why| why.at(place))))?;

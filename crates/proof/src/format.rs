@@ -15,9 +15,15 @@ pub type PieceId = u32;
 pub enum Record {
     Claim(Claim),
     /// The next steps on one piece.
-    Reductions { piece: PieceId, steps: Vec<Step> },
+    Reductions {
+        piece: PieceId,
+        steps: Vec<Step>,
+    },
     /// Some of the search of a piece, starting from its root. Fragments come in any order and may overlap.
-    Fragment { piece: PieceId, moves: Vec<Move> },
+    Fragment {
+        piece: PieceId,
+        moves: Vec<Move>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,5 +126,7 @@ pub struct Layer {
 pub struct Table {
     pub sinks: Vec<Vertex>,
     pub vertices: Vec<Vertex>,
-    pub potentials: Vec<u16>,
+    /// Each potential is multiplied by this.
+    pub unit: u32,
+    pub potentials: Vec<u32>,
 }

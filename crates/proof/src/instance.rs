@@ -75,7 +75,7 @@ impl Instance {
         Ok(total)
     }
 
-    pub(crate) fn is_feasible(&self) -> bool {
+    pub fn is_feasible(&self) -> bool {
         let mut sets = Sets::new(self.vertex_count);
         for &([a, b], _) in &self.edges {
             sets.join(a, b, 0);

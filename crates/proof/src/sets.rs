@@ -12,7 +12,11 @@ pub(crate) struct Sets {
 
 impl Sets {
     pub fn new(count: usize) -> Self {
-        Self { parent: (0..count as Vertex).collect(), size: vec![1; count], joined_at: vec![Cost::MAX; count] }
+        Self {
+            parent: (0..count as Vertex).collect(),
+            size: vec![1; count],
+            joined_at: vec![Cost::MAX; count],
+        }
     }
 
     pub fn root(&self, mut member: Vertex) -> Vertex {

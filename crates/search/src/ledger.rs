@@ -88,6 +88,9 @@ pub fn assemble<'a>(
     let bytes = plan.assemble(&parts);
     let promised = ledgers.iter().fold(plan.fixed_cost(), |sum, ledger| sum.saturating_add(ledger.best.cost));
     let proved = ledgers.iter().all(|ledger| ledger.trie.is_finished());
+    if proved {
+        plan.confirm(&ledgers.iter().map(|ledger| ledger.best.cost).collect::<Vec<_>>(), promised)?;
+    }
     match instance.cost_of(&bytes) {
         Some(cost) if cost == promised || (cost < promised && !proved) => Ok(Solution { cost, bytes }),
         cost => Err(Failure(format!("the parts add up to {promised}, but their solution costs {cost:?}"))),

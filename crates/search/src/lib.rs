@@ -3,6 +3,7 @@
 //! A [`Problem`] is searched depth first by a [`Walk`], which reports what it finished as a [`Trie`].
 //! A [`Ledger`] merges those reports with the best solution. [`local`] does all that on one machine.
 
+mod archive;
 mod code;
 mod ledger;
 pub mod local;
@@ -12,6 +13,7 @@ mod trie;
 mod trie_codec;
 mod walk;
 
+pub use archive::{Archive, ArchiveError, Fragment};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use problem::{Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution};

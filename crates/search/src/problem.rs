@@ -3,7 +3,7 @@
 //! An [`Instance`] is presolved once into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
-use crate::Decision;
+use crate::{Decision, Fragment};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -53,6 +53,11 @@ pub trait Instance: Send + Sync {
 
     /// Decodes the output of [`Instance::presolve`], from this process or another.
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure>;
+
+    /// A whole certificate that there is no solution.
+    fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
+        Err(no_proofs())
+    }
 }
 
 pub enum Presolved {
@@ -69,6 +74,20 @@ pub trait Plan: Send + Sync {
 
     /// Makes a whole solution from one solution for each part. It costs no more than they and the fixed cost.
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8>;
+
+    /// The last check before `cost` is called optimal, given the optimum of each part.
+    fn confirm(&self, _optima: &[Cost], _cost: Cost) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    /// What comes before the fragments in a certificate that the whole `solution` is optimal.
+    fn preamble(&self, _optima: &[Cost], _solution: &[u8]) -> Result<Vec<u8>, Failure> {
+        Err(no_proofs())
+    }
+}
+
+fn no_proofs() -> Failure {
+    Failure("this kind of problem has no certificates".into())
 }
 
 /// One feasible minimisation problem, searched by branching on yes-or-no variables.
@@ -103,6 +122,12 @@ pub trait Cursor: Send {
 
     /// Moves to the parent. It never goes above the node of the last `jump`.
     fn ascend(&mut self);
+
+    /// The proof of the nodes closed since the last fragment, if a certificate is wanted and there is enough
+    /// of it. A `jump` drops what has not been taken.
+    fn take_fragment(&mut self, _however_small: bool) -> Option<Fragment> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,9 +1,10 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
+use crate::evidence::Dossier;
 use crate::format::{self, ParseError, Scale};
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::tree::DisjointSets;
-use crate::{Settings, bitmap, plan, reduce};
+use crate::{Assurance, Settings, bitmap, plan, reduce};
 use search::{Context, Cost, Failure, Presolved};
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ pub struct Instance {
     scale: Scale,
     coordinates: Vec<(Vertex, [f64; 2])>,
     settings: Settings,
+    /// Kept only for the checker, which reads it for itself.
+    file: Option<Vec<u8>>,
 }
 
 /// Why a list of edges is not a tree of the stated cost.
@@ -36,7 +39,8 @@ impl Instance {
     /// Reads a SteinLib `.stp` or PACE `.gr` file.
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         let format::File { name, graph, scale, coordinates } = format::parse(bytes)?;
-        Ok(Self { name, graph: Arc::new(graph), scale, coordinates, settings })
+        let file = (settings.assurance != Assurance::Plain).then(|| bytes.to_vec());
+        Ok(Self { name, graph: Arc::new(graph), scale, coordinates, settings, file })
     }
 
     /// The name in the file's comment.
@@ -106,6 +110,10 @@ impl Instance {
         first_stray(&mut sets, self.graph.terminals().iter().copied()).is_none()
     }
 
+    fn dossier(&self) -> Result<Option<Arc<Dossier>>, Failure> {
+        self.file.as_ref().map(|file| Dossier::open(file, self.settings.assurance)).transpose()
+    }
+
     fn has_edge(&self, (from, to, cost): FileEdge) -> bool {
         let known = |vertex: u32| (1..=self.graph.vertex_count()).contains(&(vertex as usize));
         if !known(from) || !known(to) {
@@ -129,14 +137,22 @@ impl search::Instance for Instance {
     }
 
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
+        let dossier = self.dossier()?;
         if !self.is_feasible() {
+            dossier.map_or(Ok(()), |dossier| dossier.confirm_infeasible())?;
             return Ok(Presolved::Infeasible);
         }
-        let blueprint = reduce::presolve(&self.graph, self.settings, threads, seed, context)?;
+        let blueprint =
+            reduce::presolve(&self.graph, self.settings, dossier.as_ref(), threads, seed, context)?;
         Ok(Presolved::Plan(blueprint.encode()?))
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
         Ok(Arc::new(plan::Plan::open(self.graph.clone(), plan, &self.settings)?))
+    }
+
+    fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
+        let dossier = self.dossier()?.ok_or_else(plan::no_evidence)?;
+        dossier.conclude()?.preamble(None, Vec::new())
     }
 }

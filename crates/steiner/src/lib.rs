@@ -4,6 +4,7 @@ mod bitmap;
 pub mod bound;
 pub mod branch;
 pub mod effort;
+pub mod evidence;
 mod exact;
 pub mod format;
 pub mod graph;

@@ -1,9 +1,11 @@
 //! Presolve's output: the edges that it fixed, the parts that are left, and the way back to the instance.
 
 use crate::branch::Part;
+use crate::evidence::{Auditor, Evidence};
 use crate::graph::{Edge, EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::{Settings, bitmap};
+use crate::{Assurance, Settings, bitmap};
+use proof::format::PieceId;
 use search::{Cost, Failure, Problem};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -18,6 +20,7 @@ pub(crate) struct Blueprint {
     fixed_cost: Cost,
     fixed: Vec<EdgeId>,
     parts: Vec<PartBlueprint>,
+    evidence: Option<Evidence>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,17 +31,26 @@ pub(crate) struct PartBlueprint {
     pub first_tree: Vec<EdgeId>,
     /// The instance's edges that each edge stands for.
     pub origins: Vec<Vec<EdgeId>>,
+    /// Its name in the proof, if there is one.
+    pub piece: Option<PieceId>,
 }
 
 impl Blueprint {
-    pub fn new(graph: &Graph, fixed: Vec<EdgeId>, mut parts: Vec<PartBlueprint>) -> Self {
+    pub fn new(
+        graph: &Graph,
+        fixed: Vec<EdgeId>,
+        mut parts: Vec<PartBlueprint>,
+        evidence: Option<Evidence>,
+    ) -> Self {
         parts.sort_by_key(|part| Reverse(part.edges.len()));
-        let surplus = parts.split_off(parts.len().min(MAX_PARTS));
+        // The checker has no rule for gluing.
+        let surplus =
+            parts.split_off(if evidence.is_some() { parts.len() } else { parts.len().min(MAX_PARTS) });
         for (index, part) in surplus.into_iter().enumerate() {
             parts[MAX_PARTS - 1 - index % MAX_PARTS].glue(part);
         }
         let Tree { cost: fixed_cost, edges: fixed } = Tree::new(graph, fixed);
-        Self { fixed_cost, fixed, parts }
+        Self { fixed_cost, fixed, parts, evidence }
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
@@ -81,23 +93,38 @@ pub(crate) struct Plan {
     fixed: Vec<EdgeId>,
     parts: Vec<(Arc<Part>, Vec<Vec<EdgeId>>)>,
     problems: Vec<Arc<dyn Problem>>,
+    evidence: Option<Evidence>,
+    pieces: Vec<PieceId>,
 }
 
 impl Plan {
     pub fn open(graph: Arc<Graph>, bytes: &[u8], settings: &Settings) -> Result<Self, Failure> {
-        let Blueprint { fixed_cost, fixed, parts } = postcard::from_bytes(bytes)
+        let Blueprint { fixed_cost, fixed, parts, evidence } = postcard::from_bytes(bytes)
             .map_err(|error| Failure(format!("cannot decode the plan: {error}")))?;
         if !are_edges_of(&graph, &fixed) || !parts.iter().all(|part| part.fits(&graph)) {
             return Err(Failure("the plan is not for this instance".to_owned()));
         }
+        let pieces: Vec<PieceId> = parts.iter().filter_map(|part| part.piece).collect();
+        if (evidence.is_none() || pieces.len() < parts.len()) && settings.assurance != Assurance::Plain {
+            return Err(no_evidence());
+        }
         let open = |part: PartBlueprint| {
             let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
-            (Arc::new(Part::new(graph, part.first_tree, settings)), part.origins)
+            let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));
+            (Arc::new(Part::new(graph, part.first_tree, settings).audited_by(auditor)), part.origins)
         };
         let parts: Vec<_> = parts.into_iter().map(open).collect();
         let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();
-        Ok(Self { graph, fixed_cost, fixed, parts, problems })
+        Ok(Self { graph, fixed_cost, fixed, parts, problems, evidence, pieces })
     }
+
+    fn targets(&self, optima: &[Cost]) -> Vec<(PieceId, Cost)> {
+        self.pieces.iter().copied().zip(optima.iter().copied()).collect()
+    }
+}
+
+pub(crate) fn no_evidence() -> Failure {
+    Failure("the job was presolved without a proof".into())
 }
 
 impl search::Plan for Plan {
@@ -115,5 +142,15 @@ impl search::Plan for Plan {
             edges.extend(part.edges_of(solution).into_iter().flat_map(|edge| &origins[edge as usize]));
         }
         bitmap::pack(&bitmap::reached(&self.graph, &edges))
+    }
+
+    fn confirm(&self, optima: &[Cost], cost: Cost) -> Result<(), Failure> {
+        self.evidence.as_ref().map_or(Ok(()), |evidence| evidence.confirm(&self.targets(optima), cost))
+    }
+
+    fn preamble(&self, optima: &[Cost], solution: &[u8]) -> Result<Vec<u8>, Failure> {
+        let tree = bitmap::tree_of(&self.graph, solution).unwrap_or_default().edges;
+        let tree = tree.iter().map(|&edge| self.graph.edges()[edge as usize].ends).collect();
+        self.evidence.as_ref().ok_or_else(no_evidence)?.preamble(Some(tree), self.targets(optima))
     }
 }

@@ -66,6 +66,20 @@ techniques! {
     ReducedCosts = "reduced-costs",
 }
 
+/// The techniques that the checker can follow. Any other is off when evidence is wanted, never trusted.
+const CHECKABLE: &[Technique] = &[
+    Technique::Heuristics,
+    Technique::Presolve,
+    Technique::Split,
+    Technique::Degree,
+    Technique::Bottleneck,
+    Technique::ShortLinks,
+    Technique::RootBounds,
+    Technique::SmallParts,
+    Technique::DualAscent,
+    Technique::ReducedCosts,
+];
+
 /// How much evidence comes with an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Assurance {
@@ -89,6 +103,7 @@ pub struct Settings {
 impl Settings {
     pub fn uses(&self, technique: Technique) -> bool {
         self.switched_off & (1 << technique as u32) == 0
+            && (self.assurance == Assurance::Plain || CHECKABLE.contains(&technique))
     }
 
     #[must_use]

@@ -70,7 +70,13 @@ impl Piece {
 
     /// Losing the edges breaks the tree up. Every part has an end of one, and the walks join those ends.
     /// The parts can then be joined by one stretch for each walk, no longer than that walk's longest.
-    fn check_exchange(&self, goal: Goal, assumed: &Assumptions, remove: &[Ends], walks: &[Vec<Vertex>]) -> Verdict {
+    fn check_exchange(
+        &self,
+        goal: Goal,
+        assumed: &Assumptions,
+        remove: &[Ends],
+        walks: &[Vec<Vertex>],
+    ) -> Verdict {
         let is_removed = |edge: Ends| remove.iter().any(|&other| same(edge, other));
         let inside = || assumed.iter().filter(|&&(_, inside)| inside).map(|&(edge, _)| edge);
         let mut saved = 0;
@@ -79,7 +85,8 @@ impl Piece {
             ensure!(!remove[..index].iter().any(|&other| same(edge, other)), "an edge is removed twice");
             saved += u128::from(self.graph.existing(edge)?);
         }
-        let vanishes = |vertex| !self.graph.is_terminal(vertex) && self.possible_edges(vertex, assumed).all(is_removed);
+        let vanishes =
+            |vertex| !self.graph.is_terminal(vertex) && self.possible_edges(vertex, assumed).all(is_removed);
         let mut joins: Vec<Ends> = inside().filter(|&edge| !is_removed(edge)).collect();
         let (mut spent, mut is_doubtful) = (0, false);
         for walk in walks {
@@ -131,7 +138,8 @@ impl Piece {
         let survey = self.survey.as_ref().filter(|_| joins_terminals(ends))?;
         let cost = survey.bottleneck(ends[0], ends[1])?;
         // Costs are positive, so a stretch has the edge only if it is longer, or is just that edge.
-        let may_use = |edge| self.graph.cost(edge).is_none_or(|own| cost > own || cost == own && joins_terminals(edge));
+        let may_use =
+            |edge| self.graph.cost(edge).is_none_or(|own| cost > own || cost == own && joins_terminals(edge));
         let is_doubtful = !survey.is_current || matches!(goal, Goal::Avoid(edge) if may_use(edge));
         Some(Stretch { cost, is_doubtful })
     }

@@ -78,10 +78,12 @@ impl Piece {
                 self.delete(edge, &cases).map_err(|why| why.at(format_args!("deleting {edge:?}")))?;
             }
             Step::Bypass { vertex, pairs, cases } => {
-                self.bypass(vertex, &pairs, &cases).map_err(|why| why.at(format_args!("bypassing {vertex}")))?;
+                self.bypass(vertex, &pairs, &cases)
+                    .map_err(|why| why.at(format_args!("bypassing {vertex}")))?;
             }
             Step::Contract { edge, side, path } => {
-                self.contract(edge, &side, &path).map_err(|why| why.at(format_args!("contracting {edge:?}")))?;
+                self.contract(edge, &side, &path)
+                    .map_err(|why| why.at(format_args!("contracting {edge:?}")))?;
             }
             Step::Survey => self.survey = Some(Survey::new(&self.graph).map_err(|why| why.at("surveying"))?),
             Step::Renumber { vertices } => {
@@ -98,7 +100,12 @@ impl Piece {
                     self.graph.remove(edge).map_err(|why| why.at("pruning"))?;
                 }
                 terminals.iter().for_each(|&vertex| self.graph.set_terminal(vertex, true));
-                return Ok(Sequel::Lemma(Lemma { problem, cap, moves, conclusion: Some((edges, terminals)) }));
+                return Ok(Sequel::Lemma(Lemma {
+                    problem,
+                    cap,
+                    moves,
+                    conclusion: Some((edges, terminals)),
+                }));
             }
             Step::Close { cap, moves } => {
                 let problem = self.limit_to(cap);
@@ -124,7 +131,8 @@ impl Piece {
         self.check_cases(Goal::PassThrough(vertex, pairs), cases)?;
         for &[a, b] in pairs {
             ensure!(a != b, "a pair is a loop");
-            self.graph.offer([a, b], self.graph.existing([a, vertex])? + self.graph.existing([vertex, b])?)?;
+            self.graph
+                .offer([a, b], self.graph.existing([a, vertex])? + self.graph.existing([vertex, b])?)?;
         }
         self.graph.isolate(vertex);
         if cases != [Case::Passes] {
@@ -156,7 +164,8 @@ impl Piece {
         ensure!(side.is_sorted_by(|a, b| a < b), "the side is not sorted");
         let is_inside = |vertex: Vertex| side.binary_search(&vertex).is_ok();
         let is_edge = |a: Vertex, b: Vertex| edge == [a, b] || edge == [b, a];
-        let leaving = |&a: &Vertex| graph.links(a).iter().filter(move |&&(b, _)| !is_inside(b) && !is_edge(a, b));
+        let leaving =
+            |&a: &Vertex| graph.links(a).iter().filter(move |&&(b, _)| !is_inside(b) && !is_edge(a, b));
         let Some(rival) = side.iter().flat_map(leaving).map(|&(_, cost)| cost).min() else {
             let terminals = side.iter().filter(|&&vertex| graph.is_terminal(vertex)).count();
             ensure!(0 < terminals && terminals < graph.terminal_count(), "no tree needs to leave the side");

@@ -47,7 +47,9 @@ fn nearest_terminals(graph: &Graph) -> Vec<Option<(Cost, Vertex)>> {
         queue.push(Reverse((0, terminal)));
     }
     while let Some(Reverse((reached, vertex))) = queue.pop() {
-        let Some((_, terminal)) = nearest[vertex as usize].filter(|&(best, _)| best == reached) else { continue };
+        let Some((_, terminal)) = nearest[vertex as usize].filter(|&(best, _)| best == reached) else {
+            continue;
+        };
         for &(next, cost) in graph.links(vertex) {
             if let Some(distance) = Cost::checked_add(reached, cost)
                 && nearest[next as usize].is_none_or(|(best, _)| distance < best)

@@ -31,7 +31,8 @@ pub(super) fn apply(problem: &Problem, node: &mut Node, dual: &Dual, target: Cos
     node.ensure_required(dual.root)?;
     node.direct_from(dual.root);
     let entries = node.drop_dead_ends(problem);
-    let unreachable = |vertex: Vertex| vertex != dual.root && !entries.of(vertex).any(|(arc, _)| node.is_open[arc]);
+    let unreachable =
+        |vertex: Vertex| vertex != dual.root && !entries.of(vertex).any(|(arc, _)| node.is_open[arc]);
     let is_lost = |vertex: Vertex| node.is_excluded[vertex as usize] || unreachable(vertex);
     if node.vertices().any(|vertex| node.is_required[vertex as usize] && is_lost(vertex)) {
         return Ok(Cost::MAX);
@@ -57,7 +58,10 @@ impl Prices {
         }
         prices.charge_table(node, dual.root, &dual.table)?;
         for &(vertex, price) in &dual.balances {
-            ensure!(problem.is_terminal.get(vertex as usize) == Some(&false), "vertex {vertex} may be a leaf");
+            ensure!(
+                problem.is_terminal.get(vertex as usize) == Some(&false),
+                "vertex {vertex} may be a leaf"
+            );
             for (arc, _) in entries.of(vertex) {
                 prices.reduced[arc] += Scaled::from(price);
                 prices.reduced[arc ^ 1] -= Scaled::from(price);
@@ -83,8 +87,15 @@ impl Prices {
     }
 
     /// `potential` is all zeros, before and after.
-    fn charge_layer(&mut self, entries: &Entries, root: Vertex, layer: &Layer, potential: &mut [u64]) -> Verdict {
-        let values = layer.levels.iter().flat_map(|&(value, count)| std::iter::repeat_n(value, count as usize));
+    fn charge_layer(
+        &mut self,
+        entries: &Entries,
+        root: Vertex,
+        layer: &Layer,
+        potential: &mut [u64],
+    ) -> Verdict {
+        let values =
+            layer.levels.iter().flat_map(|&(value, count)| std::iter::repeat_n(value, count as usize));
         for (&vertex, value) in layer.vertices.iter().zip(values) {
             ensure!(potential.get(vertex as usize) == Some(&0), "vertex {vertex} is repeated or unknown");
             potential[vertex as usize] = value;
@@ -104,10 +115,10 @@ impl Prices {
     fn charge_table(&mut self, node: &Node, root: Vertex, table: &Table) -> Verdict {
         let width = table.sinks.len();
         ensure!(table.potentials.len() == width * table.vertices.len(), "the table has the wrong size");
-        ensure!(width <= u16::MAX.into(), "the table is too wide");
         if width == 0 {
             return Ok(());
         }
+        let unit = Scaled::from(table.unit);
         let zeros = vec![0; width];
         let mut rows = vec![&zeros[..]; node.vertices().len()];
         for (&vertex, row) in table.vertices.iter().zip(table.potentials.chunks_exact(width)) {
@@ -116,12 +127,13 @@ impl Prices {
         }
         for (column, &sink) in table.sinks.iter().enumerate() {
             node.ensure_required(sink)?;
-            self.bound += Scaled::from(rows[sink as usize][column]) - Scaled::from(rows[root as usize][column]);
+            let at = |vertex: Vertex| Scaled::from(rows[vertex as usize][column]);
+            self.bound += unit * (at(sink) - at(root));
         }
         for (arc, (tail, head, _)) in node.arcs().enumerate().filter(|&(arc, _)| node.is_open[arc]) {
             let pairs = rows[head as usize].iter().zip(rows[tail as usize]);
-            let climbs: u32 = pairs.map(|(&high, &low)| u32::from(high.saturating_sub(low))).sum();
-            self.reduced[arc] -= Scaled::from(climbs);
+            let climbs: u64 = pairs.map(|(&high, &low)| u64::from(high.saturating_sub(low))).sum();
+            self.reduced[arc] -= unit * Scaled::from(climbs);
         }
         Ok(())
     }
@@ -140,13 +152,21 @@ impl Prices {
 
 /// Each arc of the tree lies on a path from the root to a terminal, whose reduced cost is at most `slack`.
 /// Returns false if no such path reaches some required vertex.
-fn eliminate(problem: &Problem, node: &mut Node, entries: &Entries, root: Vertex, prices: &Prices, slack: Scaled) -> bool {
+fn eliminate(
+    problem: &Problem,
+    node: &mut Node,
+    entries: &Entries,
+    root: Vertex,
+    prices: &Prices,
+    slack: Scaled,
+) -> bool {
     let leaves = node.vertices().filter(|&vertex| problem.is_terminal[vertex as usize] && vertex != root);
     let to_leaf = distances(node, entries, prices, leaves, 0, slack + 1);
     let from_root = distances(node, entries, prices, root..=root, 1, slack + 1);
     for head in node.vertices() {
         for (arc, tail) in entries.of(head) {
-            node.is_open[arc] &= from_root[tail as usize] + prices.reduced[arc] + to_leaf[head as usize] <= slack;
+            node.is_open[arc] &=
+                from_root[tail as usize] + prices.reduced[arc] + to_leaf[head as usize] <= slack;
         }
         node.is_required[head as usize] |= prices.absence[head as usize] > slack;
     }

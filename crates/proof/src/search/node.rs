@@ -50,7 +50,10 @@ impl Node {
     }
 
     pub fn ensure_required(&self, vertex: Vertex) -> Verdict {
-        ensure!(self.is_required.get(vertex as usize) == Some(&true), "the tree need not have vertex {vertex}");
+        ensure!(
+            self.is_required.get(vertex as usize) == Some(&true),
+            "the tree need not have vertex {vertex}"
+        );
         Ok(())
     }
 
@@ -71,7 +74,8 @@ impl Node {
             let open = [self.is_open[2 * edge], self.is_open[2 * edge + 1]];
             self.edges[kept] = self.edges[edge];
             self.is_open[2 * kept..2 * kept + 2].copy_from_slice(&open);
-            kept += usize::from(open != [false; 2] && ends.iter().all(|&end| !self.is_excluded[end as usize]));
+            kept +=
+                usize::from(open != [false; 2] && ends.iter().all(|&end| !self.is_excluded[end as usize]));
         }
         self.edges.truncate(kept);
         self.is_open.truncate(2 * kept);
@@ -94,7 +98,8 @@ impl Node {
         while let Some(vertex) = pending.pop() {
             let is_terminal = problem.is_terminal[vertex as usize];
             let may_start = self.root.map_or(is_terminal, |root| root == vertex);
-            let count = |flip| entries.of(vertex).filter(|&(arc, _)| self.is_open[arc ^ flip]).take(2).count();
+            let count =
+                |flip| entries.of(vertex).filter(|&(arc, _)| self.is_open[arc ^ flip]).take(2).count();
             let (ways_in, ways_out) = (count(0), count(1));
             if (ways_in > 1 || may_start) && (ways_out > 1 || is_terminal) {
                 continue;

@@ -1,8 +1,11 @@
 //! Solves an instance on this machine's threads, with the same walks and ledgers as a fleet.
 
 mod pool;
+mod proving;
 
-use crate::{Context, Cost, Failure, Instance, Presolved, Solution};
+pub use proving::{certify, fill_gaps};
+
+use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
 use pool::Pool;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -49,18 +52,28 @@ pub enum Outcome {
 pub fn solve(
     instance: &dyn Instance,
     options: &Options,
+    watch: impl FnMut(Progress) -> bool,
+) -> Result<Outcome, Failure> {
+    supervise(&Run::new(instance, None), options, watch)
+}
+
+fn panicked() -> Failure {
+    Failure("the solver panicked".into())
+}
+
+fn supervise(
+    run: &Run,
+    options: &Options,
     mut watch: impl FnMut(Progress) -> bool,
 ) -> Result<Outcome, Failure> {
-    let run = Run { instance, stop: AtomicBool::new(false), early: Mutex::default(), pool: OnceLock::new() };
     let started = Instant::now();
     thread::scope(|scope| {
         let (sender, receiver) = channel();
-        let run = &run;
         spawn(scope, move || sender.send(run.solve(options)))?;
         loop {
             match receiver.recv_timeout(WATCH_EVERY) {
                 Ok(outcome) => return outcome,
-                Err(RecvTimeoutError::Disconnected) => return Err(Failure("the solver panicked".into())),
+                Err(RecvTimeoutError::Disconnected) => return Err(panicked()),
                 Err(RecvTimeoutError::Timeout) => {}
             }
             if !watch(run.progress()) || options.time_limit.is_some_and(|limit| started.elapsed() >= limit) {
@@ -74,7 +87,8 @@ struct Run<'a> {
     instance: &'a dyn Instance,
     stop: AtomicBool,
     early: Mutex<Early>,
-    pool: OnceLock<Pool>,
+    archive: Option<&'a Archive>,
+    searching: OnceLock<(Arc<dyn Plan>, Pool<'a>)>,
 }
 
 /// What presolve has said of the whole instance.
@@ -84,18 +98,30 @@ struct Early {
     bound: Cost,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(instance: &'a dyn Instance, archive: Option<&'a Archive>) -> Self {
+        Self {
+            instance,
+            stop: AtomicBool::new(false),
+            early: Mutex::default(),
+            archive,
+            searching: OnceLock::new(),
+        }
+    }
+
     fn solve(&self, options: &Options) -> Result<Outcome, Failure> {
         let threads = options.threads.max(1);
         let plan = match self.instance.presolve(threads, options.seed, &mut &*self)? {
             Presolved::Infeasible => return Ok(Outcome::Infeasible),
             Presolved::Plan(bytes) => self.instance.open(&bytes)?,
         };
-        let pool = self.pool.get_or_init(|| Pool::new(&*plan));
+        let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
+        let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
+        let (plan, pool) = self.searching.get_or_init(|| (plan, pool));
         pool.search(threads, options.seed, &self.stop)?;
 
         let ledgers = pool.ledgers();
-        let found = crate::ledger::assemble(self.instance, &*plan, &ledgers)?;
+        let found = crate::ledger::assemble(self.instance, &**plan, &ledgers)?;
         let Progress { lower_bound, nodes, .. } = self.progress();
         let early = lock(&self.early).best.clone().filter(|early| early.cost < found.cost);
         if !ledgers.iter().all(|ledger| ledger.trie().is_finished()) {
@@ -111,7 +137,7 @@ impl Run<'_> {
     }
 
     fn progress(&self) -> Progress {
-        let standing = self.pool.get().map(Pool::standing);
+        let standing = self.searching.get().map(|(_, pool)| pool.standing());
         let early = lock(&self.early);
         let costs =
             [early.best.as_ref().map(|best| best.cost), standing.map(|standing| standing.upper_bound)];

@@ -1,7 +1,7 @@
 //! Threads that share the open nodes of a plan.
 
 use super::{lock, spawn};
-use crate::{Code, Context, Cost, Cursor, Failure, Ledger, Plan, Solution, Standing, Step, Trie, Walk};
+use crate::{Archive, Code, Context, Cost, Cursor, Failure, Ledger, Solution, Standing, Step, Trie, Walk};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex};
@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 const IDLE_POLL: Duration = Duration::from_millis(20);
 
-pub struct Pool {
+pub struct Pool<'a> {
+    archive: Option<&'a Archive>,
     fixed_cost: Cost,
     parts: Vec<Part>,
     queue: Mutex<VecDeque<(usize, Code)>>,
@@ -40,18 +41,24 @@ impl Drop for StopOthers<'_> {
     }
 }
 
-impl Pool {
-    pub fn new(plan: &dyn Plan) -> Self {
+impl<'a> Pool<'a> {
+    /// It will search what the ledgers leave open.
+    pub fn new(fixed_cost: Cost, ledgers: Vec<Ledger>, archive: Option<&'a Archive>) -> Self {
+        let open = |(part, ledger): (usize, &Ledger)| {
+            ledger.trie().frontier(&[]).into_iter().map(move |code| (part, code))
+        };
+        let queue: VecDeque<_> = ledgers.iter().enumerate().flat_map(open).collect();
         let part = |ledger: Ledger| Part {
             cutoff: ledger.best().cost.into(),
+            at_root: ledger.trie().is_blank().into(),
             ledger: Mutex::new(ledger),
-            at_root: true.into(),
         };
-        let count = plan.parts().len();
+        let count = queue.len();
         Self {
-            fixed_cost: plan.fixed_cost(),
-            parts: plan.parts().iter().cloned().map(Ledger::new).map(part).collect(),
-            queue: Mutex::new((0..count).map(|part| (part, Code::new())).collect()),
+            archive,
+            fixed_cost,
+            parts: ledgers.into_iter().map(part).collect(),
+            queue: Mutex::new(queue),
             queued: count.into(),
             hungry: 0.into(),
             unfinished: count.into(),
@@ -140,7 +147,13 @@ impl Pool {
             if part.at_root.load(Relaxed) {
                 part.at_root.store(false, Relaxed);
             }
-            if step != Step::Expanded || stop.load(Relaxed) {
+            let is_over = step != Step::Expanded || stop.load(Relaxed);
+            if let Some(archive) = self.archive
+                && let Some(fragment) = cursor.take_fragment(is_over)
+            {
+                archive.keep(index, &fragment);
+            }
+            if is_over {
                 part.publish(&walk.progress());
                 return Ok(());
             }

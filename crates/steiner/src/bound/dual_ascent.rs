@@ -2,6 +2,7 @@
 //! Pajor, Uchoa and Werneck (2018).
 
 use super::arc;
+use crate::evidence::{Notes, Raises};
 use crate::graph::{Graph, Vertex};
 use search::Cost;
 use std::cmp::Reverse;
@@ -19,7 +20,18 @@ pub struct Dual {
 /// Raises cuts until arcs of no reduced cost lead from `root`, a terminal, to all the others.
 /// Returns `None` if the terminals are not connected. If `stop` cuts it short, the dual is still valid.
 pub fn dual_ascent(graph: &Graph, root: Vertex, stop: &dyn Fn() -> bool) -> Option<Dual> {
+    noted_dual_ascent(graph, root, stop, &Notes::default())
+}
+
+/// The same, for a dual that something will be deduced from.
+pub fn noted_dual_ascent(
+    graph: &Graph,
+    root: Vertex,
+    stop: &dyn Fn() -> bool,
+    notes: &Notes,
+) -> Option<Dual> {
     let mut ascent = Ascent::new(graph, root);
+    ascent.raises = notes.are_wanted().then(Raises::default);
     let others = graph.terminals().iter().filter(|&&terminal| terminal != root);
     let mut queue: BinaryHeap<_> =
         others.map(|&terminal| Reverse((graph.neighbours(terminal).len(), terminal))).collect();
@@ -32,8 +44,14 @@ pub fn dual_ascent(graph: &Graph, root: Vertex, stop: &dyn Fn() -> bool) -> Opti
         match ascent.grow(terminal, limit) {
             Growth::Joined => ascent.active[terminal as usize] = false,
             Growth::Paused(size) => queue.push(Reverse((size, terminal))),
-            Growth::Isolated => return None,
+            Growth::Isolated => {
+                notes.cut_off(root);
+                return None;
+            }
         }
+    }
+    if let Some(raises) = ascent.raises {
+        notes.dual(|| raises.into_dual(root, graph.vertex_count()));
     }
     Some(ascent.dual)
 }
@@ -57,6 +75,7 @@ struct Ascent<'a> {
     pending: Vec<Vertex>,
     /// The arcs into the component, with their tails.
     cut: Vec<(u32, Vertex)>,
+    raises: Option<Raises>,
 }
 
 impl<'a> Ascent<'a> {
@@ -71,11 +90,13 @@ impl<'a> Ascent<'a> {
             visit: 0,
             pending: Vec::new(),
             cut: Vec::new(),
+            raises: None,
         }
     }
 
     /// Raises the cuts around `terminal` for as long as they have at most `limit` arcs.
     fn grow(&mut self, terminal: Vertex, limit: usize) -> Growth {
+        self.raises.iter_mut().for_each(Raises::start_turn);
         self.visit += 1;
         self.cut.clear();
         self.pending.clear();
@@ -93,6 +114,7 @@ impl<'a> Ascent<'a> {
                 return Growth::Paused(self.cut.len());
             }
             self.dual.bound += step;
+            self.raises.iter_mut().for_each(|raises| raises.raise(terminal, step));
             for &(arc, tail) in &self.cut {
                 let reduced = &mut self.dual.reduced[arc as usize];
                 *reduced -= step;
@@ -110,6 +132,7 @@ impl<'a> Ascent<'a> {
             if head != terminal && self.active[head as usize] {
                 return true;
             }
+            self.raises.iter_mut().for_each(|raises| raises.absorb(head));
             for neighbour in self.graph.neighbours(head) {
                 let tail = neighbour.vertex;
                 if self.mark[tail as usize] == self.visit {

@@ -2,8 +2,9 @@
 
 use super::Part;
 use crate::bound::arc;
-use crate::bound::dual_ascent::{Dual, dual_ascent};
+use crate::bound::dual_ascent::{Dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
+use crate::evidence::Notes;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::settings::Technique;
@@ -21,12 +22,13 @@ pub struct Walk {
     /// those that were branched in are terminals.
     path: Vec<Graph>,
     nodes: u64,
+    notes: Notes,
     random: Pcg64Mcg,
 }
 
 impl Walk {
-    pub fn new(part: Arc<Part>) -> Self {
-        Self { part, path: Vec::new(), nodes: 0, random: Pcg64Mcg::seed_from_u64(0) }
+    pub fn new(part: Arc<Part>, notes: Notes) -> Self {
+        Self { part, path: Vec::new(), nodes: 0, notes, random: Pcg64Mcg::seed_from_u64(0) }
     }
 
     /// Bounds `graph` and shrinks it, for as long as it shrinks fast.
@@ -35,7 +37,9 @@ impl Walk {
         loop {
             let root = graph.terminals()[self.random.random_range(0..graph.terminals().len())];
             let stop = || context.interrupted();
-            let Some(mut dual) = dual_ascent(graph, root, &stop) else { return Expansion::Closed };
+            let Some(mut dual) = noted_dual_ascent(graph, root, &stop, &self.notes) else {
+                return Expansion::Closed;
+            };
             if context.interrupted() {
                 return Expansion::Interrupted;
             }
@@ -61,6 +65,10 @@ impl Walk {
                 _ if shrank_fast => {}
                 Some(vertex) => return Expansion::Split(Decision::new(vertex, true)),
                 None => {
+                    // Only terminals are left, and then the ascent is exact.
+                    if self.notes.are_wanted() {
+                        noted_dual_ascent(graph, root, &|| false, &self.notes);
+                    }
                     part.offer(&Tree::default().vertices(graph), context);
                     return Expansion::Closed;
                 }

@@ -4,6 +4,7 @@ mod cursor;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
+use crate::evidence::{Auditor, Notes};
 use crate::exact;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
@@ -23,6 +24,7 @@ pub struct Part {
     settings: Settings,
     /// Every tree costs a multiple of this.
     divisor: Cost,
+    auditor: Option<Auditor>,
 }
 
 impl Part {
@@ -32,7 +34,20 @@ impl Part {
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
         let divisor = graph.cost_divisor();
-        Self { graph, first, settings: *settings, divisor }
+        Self { graph, first, settings: *settings, divisor, auditor: None }
+    }
+
+    /// Has every node checked from now on.
+    pub(crate) fn audited_by(self, auditor: Option<Auditor>) -> Self {
+        Self { auditor, ..self }
+    }
+
+    /// A cursor that nobody checks, and that leaves its witnesses in `notes`.
+    pub(crate) fn noting_cursor(self: Arc<Self>, notes: Notes) -> Box<dyn Cursor> {
+        if exact::suits_lp(&self.graph, self.settings) {
+            return Box::new(exact::LpCursor::new(self.clone(), self.settings));
+        }
+        Box::new(cursor::Walk::new(self, notes))
     }
 
     pub fn graph(&self) -> &Graph {
@@ -71,10 +86,10 @@ impl Problem for Part {
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
-        if exact::suits_lp(&self.graph, self.settings) {
-            return Box::new(exact::LpCursor::new(self.clone(), self.settings));
+        match self.auditor.clone() {
+            Some(auditor) => auditor.watch(|notes| self.noting_cursor(notes)),
+            None => self.noting_cursor(Notes::default()),
         }
-        Box::new(cursor::Walk::new(self))
     }
 
     fn improve(&self, seed: u64, context: &mut dyn Context) {

@@ -19,6 +19,7 @@ mod small_parts;
 mod split;
 mod terminal_distances;
 
+use crate::evidence::Dossier;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::Tree;
 use crate::plan::Blueprint;
@@ -27,6 +28,7 @@ use network::Network;
 use piece::Piece;
 use rayon::prelude::*;
 use search::{Context, Cost, Failure, Solution};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -55,6 +57,7 @@ enum News {
 pub(crate) fn presolve(
     graph: &Graph,
     settings: Settings,
+    dossier: Option<&Arc<Dossier>>,
     threads: usize,
     seed: u64,
     context: &mut dyn Context,
@@ -69,15 +72,19 @@ pub(crate) fn presolve(
         let pieces = &mut pieces;
         scope.spawn(move |_| {
             let mut best = Cost::MAX;
-            *pieces = reduce(Piece::new(Network::new(graph), seed), run, |pieces| {
-                let upper = pieces.iter().map(|piece| piece.best.cost).sum();
-                if upper < best {
-                    best = upper;
-                    let solution = whole_solution(graph, pieces);
-                    solution.map(|solution| sender.send(News::Solution(solution)));
-                }
-                let _ = sender.send(News::Bound(pieces.iter().map(Piece::lower_bound).sum()));
-            });
+            *pieces = reduce(
+                Piece::new(Network::new(graph, dossier.map(Dossier::first_trail).unwrap_or_default()), seed),
+                run,
+                |pieces| {
+                    let upper = pieces.iter().map(|piece| piece.best.cost).sum();
+                    if upper < best {
+                        best = upper;
+                        let solution = whole_solution(graph, pieces);
+                        solution.map(|solution| sender.send(News::Solution(solution)));
+                    }
+                    let _ = sender.send(News::Bound(pieces.iter().map(Piece::lower_bound).sum()));
+                },
+            );
         });
         loop {
             match news.recv_timeout(POLL_INTERVAL) {
@@ -86,11 +93,16 @@ pub(crate) fn presolve(
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
-            stop.fetch_or(context.interrupted(), Ordering::Relaxed);
+            stop.fetch_or(
+                context.interrupted() || dossier.is_some_and(|dossier| dossier.has_failed()),
+                Ordering::Relaxed,
+            );
         }
     });
     let fixed = pieces.iter().flat_map(|piece| piece.network.history.expand(piece.network.fixed.clone()));
-    Ok(Blueprint::new(graph, fixed.collect(), pieces.iter_mut().filter_map(Piece::blueprint).collect()))
+    let fixed = fixed.collect();
+    let parts = pieces.into_iter().filter_map(|mut piece| piece.blueprint()).collect();
+    Ok(Blueprint::new(graph, fixed, parts, dossier.map(|dossier| dossier.conclude()).transpose()?))
 }
 
 /// Advances all pieces until none can go further, and shows them to `report` after each step.

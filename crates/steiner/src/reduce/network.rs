@@ -4,6 +4,7 @@
 //! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
 
 use super::history::{History, Origin};
+use crate::evidence::Trail;
 use crate::format::MAX_TOTAL_COST;
 use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
 use crate::heuristic::{Tree, shortest_paths};
@@ -52,12 +53,15 @@ pub(crate) struct Network {
     /// Contracted edges, which every solution gets.
     pub fixed: Vec<Origin>,
     pub fixed_cost: Cost,
+    /// Hears of every change, if evidence is wanted.
+    pub trail: Trail,
 }
 
 impl Network {
     /// Drops loops, keeps the cheapest of parallel edges, and contracts every edge that costs nothing.
-    pub fn new(graph: &Graph) -> Self {
+    pub fn new(graph: &Graph, trail: Trail) -> Self {
         let mut network = Self::empty(Arc::new(History::new(graph.edges().len())));
+        network.trail = trail;
         let mut cheapest = vec![NOWHERE; graph.vertex_count()];
         for vertex in 0..graph.vertex_count() as Vertex {
             let links = Vec::with_capacity(graph.neighbours(vertex).len());
@@ -95,6 +99,7 @@ impl Network {
             history,
             fixed: Vec::new(),
             fixed_cost: 0,
+            trail: Trail::default(),
         }
     }
 
@@ -187,14 +192,22 @@ impl Network {
 
     /// Some optimum must do without the edge.
     pub fn delete_edge(&mut self, edge: EdgeId) {
-        self.detach(edge);
+        if let Some(wire) = self.detach(edge) {
+            self.trail.delete(wire.ends);
+        }
     }
 
-    /// Some optimum must do without the vertex.
-    pub fn delete_vertex(&mut self, vertex: Vertex) {
-        while let Some(link) = self.links(vertex).last() {
-            self.delete_edge(link.edge);
+    /// Deletes edges that lead to no terminal, and meet the rest only at `gate`.
+    pub fn delete_block(&mut self, gate: Vertex, edges: &[EdgeId]) {
+        self.trail.detach(gate, ends_of(&self.wires, edges));
+        for &edge in edges {
+            self.detach(edge);
         }
+    }
+
+    /// Like [`Network::extract`], for edges that meet the rest only at `gate`, or in blocks copied before.
+    pub fn copy_block(&mut self, gate: Vertex, edges: &[EdgeId], numbering: &mut Vec<Vertex>) -> Self {
+        Self { trail: self.trail.detach(gate, ends_of(&self.wires, edges)), ..self.extract(edges, numbering) }
     }
 
     /// Some optimum must have the edge. Its ends become one terminal.
@@ -206,6 +219,7 @@ impl Network {
 
     /// Some optimum must either do without the vertex, or pass through it along one of these pairs of its links.
     pub fn replace_vertex(&mut self, vertex: Vertex, pairs: &[[Neighbour; 2]]) {
+        self.trail.bypass(vertex, pairs.iter().map(|pair| pair.map(|link| link.vertex)));
         let mut name = None;
         for &[first, second] in pairs {
             let (ends, cost) = ([first.vertex, second.vertex], first.cost + second.cost);
@@ -219,7 +233,9 @@ impl Network {
                 self.add_edge(ends, cost, origin, passes);
             }
         }
-        self.delete_vertex(vertex);
+        while let Some(link) = self.links(vertex).last() {
+            self.detach(link.edge);
+        }
     }
 
     /// Fixes these edges and drops all else, once the rest is proved needless or handed to other networks.
@@ -279,7 +295,13 @@ impl Network {
             }
         }
         let (fixed, fixed_cost) = (std::mem::take(&mut self.fixed), self.fixed_cost);
-        *self = Self { fixed, fixed_cost, ..self.extract(&edges, &mut Vec::new()) };
+        self.trail.renumber(ends_of(&self.wires, &edges));
+        *self = Self {
+            fixed,
+            fixed_cost,
+            trail: std::mem::take(&mut self.trail),
+            ..self.extract(&edges, &mut Vec::new())
+        };
     }
 
     /// Compacts the network, and returns a graph with the same numbers.
@@ -356,7 +378,7 @@ impl Network {
     fn make_room(&mut self, [a, b]: [Vertex; 2], cost: Cost) -> bool {
         match self.link_between(a, b) {
             Some(rival) if rival.cost <= cost => return false,
-            Some(rival) => self.delete_edge(rival.edge),
+            Some(rival) => _ = self.detach(rival.edge),
             None => {}
         }
         true
@@ -368,6 +390,7 @@ impl Network {
         self.fixed.push(origin);
         self.fixed_cost += cost;
         let (kept, gone) = if self.links(a).len() >= self.links(b).len() { (a, b) } else { (b, a) };
+        self.trail.contract([kept, gone]);
         while let Some(&link) = self.links(gone).last() {
             let wire = self.detach(link.edge)?;
             let ends = [kept, link.vertex];
@@ -382,4 +405,8 @@ impl Network {
         }
         Some(kept)
     }
+}
+
+fn ends_of(wires: &[Option<Wire>], edges: &[EdgeId]) -> impl Iterator<Item = [Vertex; 2]> {
+    edges.iter().filter_map(|&edge| Some(wires[edge as usize].as_ref()?.ends))
 }

@@ -3,6 +3,7 @@
 use super::history::Origin;
 use super::network::Network;
 use super::schedule::Stage;
+use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::plan::PartBlueprint;
@@ -78,8 +79,9 @@ impl Piece {
         }
     }
 
-    /// Ends the piece with `tree`, an optimal tree in the latest snapshot.
-    pub fn settle(&mut self, tree: &Tree) {
+    /// Ends the piece with `tree`, an optimal tree in the latest snapshot, as the notes show.
+    pub fn settle(&mut self, tree: &Tree, notes: &Notes) {
+        self.network.trail.close(tree.cost, notes);
         self.network.keep_only(&tree.edges);
         self.snapshot();
     }
@@ -101,6 +103,7 @@ impl Piece {
     pub fn blueprint(&mut self) -> Option<PartBlueprint> {
         let (graph, tree) = self.snapshot()?;
         Some(PartBlueprint {
+            piece: self.network.trail.hand_over(&graph),
             vertex_count: graph.vertex_count() as u32,
             edges: graph.edges().to_vec(),
             terminals: graph.terminals().to_vec(),

@@ -5,7 +5,7 @@ use super::Run;
 use super::extension::ReducedCosts;
 use super::piece::Piece;
 use crate::Technique;
-use crate::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
+use crate::bound::{dual_ascent::noted_dual_ascent, reduced_cost::Detours};
 use crate::graph::EdgeId;
 use crate::heuristic::{follow_dual, local_search};
 use rand::seq::IndexedRandom;
@@ -18,7 +18,9 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let (graph, mut tree) = piece.snapshot()?;
     let stop = || run.stopped();
     let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ROOTS).collect();
-    let duals: Vec<_> = roots.into_par_iter().filter_map(|&root| dual_ascent(&graph, root, &stop)).collect();
+    let notes = piece.network.trail.notes();
+    let duals: Vec<_> =
+        roots.into_par_iter().filter_map(|&root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();
     if run.settings.uses(Technique::Heuristics) {
         let trees = duals.par_iter().filter_map(|dual| follow_dual(&graph, dual)).chain([tree.clone()]);
         let improved = trees.map(|tree| local_search(&graph, tree, &stop)).min_by_key(|tree| tree.cost);
@@ -28,7 +30,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
     piece.raise_bound(bound);
     if bound == tree.cost {
-        piece.settle(&tree);
+        piece.settle(&tree, &notes);
         return None;
     }
     // What can only tie with the tree may go too, so long as the tree itself stays.
@@ -37,6 +39,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     for &edge in &tree.edges {
         kept[edge as usize] = true;
     }
+    piece.network.trail.start_pruning();
     for dual in &duals {
         let detours = Detours::new(&graph, dual, cutoff);
         for edge in (0..kept.len() as EdgeId).filter(|&edge| !kept[edge as usize]) {
@@ -45,6 +48,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
             }
         }
     }
+    piece.network.trail.finish_pruning(cutoff, &notes);
     let best = duals.iter().max_by_key(|dual| dual.bound);
     best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound()))
 }

@@ -3,6 +3,7 @@
 use super::Run;
 use super::piece::Piece;
 use crate::branch::Part;
+use crate::evidence::Notes;
 use crate::heuristic::Tree;
 use search::{Context, Cost, Cursor, Expansion, Problem, Solution};
 use std::sync::Arc;
@@ -16,20 +17,23 @@ pub(super) fn finish(piece: &mut Piece, run: Run) {
     }
     let Some((graph, tree)) = piece.snapshot() else { return };
     let part = Arc::new(Part::new(graph, tree.edges, &run.settings));
-    let mut search = ShortSearch { best: Arc::new(part.first_solution()), nodes_left: MAX_NODES, run };
-    let mut cursor = part.clone().cursor();
+    let notes = piece.network.trail.notes();
+    let mut search =
+        ShortSearch { best: Arc::new(part.first_solution()), nodes_left: MAX_NODES, notes: &notes, run };
+    let mut cursor = part.clone().noting_cursor(notes.clone());
     cursor.jump(&[]);
     let proved = search.close(&mut *cursor);
     let tree = Tree::new(part.graph(), part.edges_of(&search.best.bytes));
     piece.adopt(part.graph(), &tree);
     if proved {
-        piece.settle(&tree);
+        piece.settle(&tree, &notes);
     }
 }
 
 struct ShortSearch<'a> {
     best: Arc<Solution>,
     nodes_left: u32,
+    notes: &'a Notes,
     run: Run<'a>,
 }
 
@@ -41,9 +45,11 @@ impl ShortSearch<'_> {
         match cursor.expand(self) {
             Ok(Expansion::Closed) => true,
             Ok(Expansion::Split(decision)) => [decision, decision.complement()].into_iter().all(|side| {
+                self.notes.assume(side);
                 cursor.descend(side);
                 self.close(cursor) && {
                     cursor.ascend();
+                    self.notes.retract();
                     true
                 }
             }),

@@ -22,13 +22,14 @@ pub(super) fn split(network: &mut Network) -> Option<Vec<Network>> {
     for Block { top, edges, leads_to_terminal } in blocks(network) {
         if leads_to_terminal {
             network.make_terminal(top);
-            needed.push(edges);
+            needed.push((top, edges));
         } else {
-            edges.into_iter().for_each(|edge| network.delete_edge(edge));
+            network.delete_block(top, &edges);
         }
     }
     let mut numbering = Vec::new();
-    (needed.len() > 1).then(|| needed.iter().map(|edges| network.extract(edges, &mut numbering)).collect())
+    (needed.len() > 1)
+        .then(|| needed.iter().map(|(top, edges)| network.copy_block(*top, edges, &mut numbering)).collect())
 }
 
 struct Block {

@@ -1,0 +1,78 @@
+//! Keeps the fragments of a proof, and knows which nodes they cover.
+//!
+//! A proof is whole when its fragments finish every part's root by themselves. What a ledger says does not
+//! count, since a fragment may have been lost. [`crate::local::fill_gaps`] searches the rest again.
+
+use crate::Trie;
+use std::io::Write;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// A piece of a part's proof that stands by itself, given the plan.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fragment {
+    pub finished: Trie,
+    pub bytes: Vec<u8>,
+}
+
+/// A certificate is a plan's preamble, followed by what an archive without gaps has written.
+pub struct Archive(Mutex<Shelves>);
+
+struct Shelves {
+    output: Box<dyn Write + Send>,
+    room: u64,
+    /// For each part.
+    covered: Vec<Trie>,
+    trouble: Option<ArchiveError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("the proof outgrew its limit on disk")]
+    Full,
+    #[error("the proof could not be written: {0}")]
+    Unwritable(String),
+}
+
+impl Archive {
+    /// It writes at most `limit` bytes. Each fragment is one write, so `output` needs no buffer.
+    pub fn new(output: impl Write + Send + 'static, limit: u64) -> Self {
+        Self(Mutex::new(Shelves {
+            output: Box::new(output),
+            room: limit,
+            covered: Vec::new(),
+            trouble: None,
+        }))
+    }
+
+    /// After an error nothing more is kept, and the search goes on without.
+    pub fn keep(&self, part: usize, fragment: &Fragment) {
+        let mut shelves = self.shelves();
+        if shelves.trouble.is_none() {
+            shelves.trouble = shelves.keep(part, fragment).err();
+        }
+    }
+
+    pub fn covered(&self, part: usize) -> Trie {
+        self.shelves().covered.get(part).cloned().unwrap_or_default()
+    }
+
+    pub fn trouble(&self) -> Option<ArchiveError> {
+        self.shelves().trouble.clone()
+    }
+
+    fn shelves(&self) -> MutexGuard<'_, Shelves> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Shelves {
+    fn keep(&mut self, part: usize, fragment: &Fragment) -> Result<(), ArchiveError> {
+        self.covered.resize(self.covered.len().max(part + 1), Trie::default());
+        if self.covered[part].merge(&fragment.finished) {
+            self.room = self.room.checked_sub(fragment.bytes.len() as u64).ok_or(ArchiveError::Full)?;
+            let written = self.output.write_all(&fragment.bytes);
+            written.map_err(|error| ArchiveError::Unwritable(error.to_string()))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! A cursor whose word is not taken: its nodes close, and their bounds rise, only as far as the checker agrees.
+
+use super::notes::{Notes, literal};
+use super::{Rejection, failure, problem_of};
+use crate::graph::Graph;
+use crate::{Assurance, Settings};
+use proof::format::{Move, PieceId, Record};
+use proof::search::{Problem, Search};
+use search::{
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Solution, Trie,
+};
+use std::sync::Arc;
+
+/// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
+const FRAGMENT_NUMBERS: usize = 1 << 21;
+/// Each fragment repeats the duals of its first node's ancestors. It is cut only once it outweighs them so.
+const NEW_PER_REPEATED: usize = 8;
+
+/// What the audits of one part share.
+#[derive(Clone)]
+pub(crate) struct Auditor {
+    problem: Arc<Problem>,
+    piece: PieceId,
+    keeps_fragments: bool,
+}
+
+struct Audit {
+    solver: Box<dyn Cursor>,
+    notes: Notes,
+    problem: Arc<Problem>,
+    search: Search,
+    code: Code,
+    /// Moves cannot fail, so a rejected one waits for the next `expand`.
+    rejection: Option<Rejection>,
+    draft: Option<Draft>,
+}
+
+/// The fragment that is being written.
+#[derive(Default)]
+struct Draft {
+    piece: PieceId,
+    moves: Vec<Move>,
+    numbers: usize,
+    finished: Trie,
+    /// The moves that lead straight to the current node, and where each node's own begin.
+    path: Vec<Move>,
+    starts: Vec<usize>,
+}
+
+impl Auditor {
+    pub fn new(graph: &Graph, piece: PieceId, settings: &Settings) -> Self {
+        Self {
+            problem: Arc::new(problem_of(graph)),
+            piece,
+            keeps_fragments: settings.assurance == Assurance::Certify,
+        }
+    }
+
+    pub fn watch(self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Box<dyn Cursor> {
+        let Self { problem, piece, keeps_fragments } = self;
+        let (notes, search) = (Notes::new(true), Search::new(problem.clone(), Cost::MAX));
+        let draft = keeps_fragments.then(|| Draft { piece, ..Draft::default() });
+        Box::new(Audit {
+            solver: solver(notes.clone()),
+            notes,
+            problem,
+            search,
+            code: Code::new(),
+            rejection: None,
+            draft,
+        })
+    }
+}
+
+impl Audit {
+    fn make(&mut self, next: Move) {
+        if self.rejection.is_none() {
+            self.rejection = self.search.make(&next).err();
+        }
+        if let Some(draft) = &mut self.draft {
+            draft.numbers += numbers(&next);
+            draft.path.push(next.clone());
+            draft.moves.push(next);
+        }
+    }
+
+    fn enter(&mut self, decision: Decision) {
+        self.code.push(decision);
+        if let Some(draft) = &mut self.draft {
+            draft.starts.push(draft.path.len());
+        }
+        self.make(Move::Assume(literal(decision)));
+    }
+
+    fn judge(&mut self, claim: Expansion) -> Result<Expansion, Rejection> {
+        self.rejection.take().map_or(Ok(()), Err)?;
+        if let Some(depth) = self.search.refuted_depth() {
+            if let Some(draft) = self.draft.as_mut().filter(|_| depth <= MAX_DEPTH) {
+                draft.finished.merge(&Trie::at(&self.code[..depth], Trie::Finished { nodes: 1 }));
+            }
+            return Ok(Expansion::Closed);
+        }
+        match claim {
+            Expansion::Closed => Err(Rejection(format!("closed with a bound of {}", self.search.bound()))),
+            open => Ok(open),
+        }
+    }
+}
+
+impl Cursor for Audit {
+    fn jump(&mut self, code: &[Decision]) {
+        self.notes.take();
+        self.solver.jump(code);
+        (self.search, self.rejection) = (Search::new(self.problem.clone(), Cost::MAX), None);
+        self.code.clear();
+        if let Some(draft) = &mut self.draft {
+            *draft = Draft { piece: draft.piece, ..Draft::default() };
+        }
+        code.iter().for_each(|&decision| self.enter(decision));
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        let claim = self.solver.expand(&mut Unheard(context))?;
+        let cutoff = context.cutoff();
+        self.search.lower_target(cutoff);
+        for next in self.notes.take() {
+            self.make(next);
+        }
+        let verdict = self.judge(claim);
+        let expansion =
+            verdict.map_err(|why| failure(why.at(format_args!("node {:?} below {cutoff}", self.code))))?;
+        context.raise_bound(self.search.bound());
+        Ok(expansion)
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        self.solver.descend(decision);
+        self.enter(decision);
+    }
+
+    fn ascend(&mut self) {
+        self.solver.ascend();
+        self.code.pop();
+        self.make(Move::Retract);
+        if let Some(draft) = &mut self.draft {
+            draft.path.truncate(draft.starts.pop().unwrap_or(0));
+        }
+    }
+
+    fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {
+        let draft = self.draft.as_mut().filter(|draft| however_small || draft.numbers >= FRAGMENT_NUMBERS)?;
+        let repeated: usize = draft.path.iter().map(numbers).sum();
+        if draft.finished.is_blank() || !however_small && draft.numbers < NEW_PER_REPEATED * repeated {
+            return None;
+        }
+        let moves = std::mem::replace(&mut draft.moves, draft.path.clone());
+        draft.numbers = repeated;
+        let finished = std::mem::take(&mut draft.finished);
+        // A fragment that cannot be written is a gap like any other.
+        let bytes = proof::frame::encode(&Record::Fragment { piece: draft.piece, moves }).ok()?;
+        Some(Fragment { finished, bytes })
+    }
+}
+
+pub(super) fn numbers(next: &Move) -> usize {
+    let Move::Bound(dual) = next else { return 1 };
+    let in_layers: usize =
+        dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
+    1 + in_layers + dual.table.potentials.len() + 2 * dual.tolls.len()
+}
+
+/// Drops the solver's own bounds, since a node's bound can finish its children unseen.
+struct Unheard<'a>(&'a mut dyn Context);
+
+impl Context for Unheard<'_> {
+    fn cutoff(&self) -> Cost {
+        self.0.cutoff()
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.0.best()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.0.offer(solution);
+    }
+
+    fn raise_bound(&mut self, _bound: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        self.0.interrupted()
+    }
+}

@@ -1,0 +1,108 @@
+//! What the trails of one presolve add up to, and what of that travels with the plan.
+
+use super::{Trail, failure};
+use crate::Assurance;
+use proof::format::{Claim, Ends, PieceId, Record, Step};
+use proof::reduce::Piece;
+use proof::{Outline, Rejection, Summary, frame};
+use search::{Cost, Failure};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+/// Presolve cannot be repeated, so its proof is part of the plan, and is as safe from crashes as the plan.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    file_hash: [u8; 32],
+    outline: Outline,
+    /// Encoded records. Empty unless a certificate is wanted.
+    #[serde(with = "serde_bytes")]
+    reductions: Vec<u8>,
+}
+
+pub(crate) struct Dossier {
+    pub(super) keeps_steps: bool,
+    file: proof::Instance,
+    last_piece: AtomicU32,
+    evidence: Mutex<Evidence>,
+    rejection: OnceLock<Rejection>,
+}
+
+impl Dossier {
+    /// The chain starts from the checker's own reading of the file.
+    pub fn open(file: &[u8], assurance: Assurance) -> Result<Arc<Self>, Failure> {
+        let file = proof::Instance::parse(file).map_err(failure)?;
+        let evidence = Mutex::new(Evidence { file_hash: file.hash(), ..Evidence::default() });
+        let keeps_steps = assurance == Assurance::Certify;
+        Ok(Arc::new(Self { keeps_steps, file, last_piece: 0.into(), evidence, rejection: OnceLock::new() }))
+    }
+
+    pub fn first_trail(self: &Arc<Self>) -> Trail {
+        Trail::new(Piece::whole(&self.file), self.clone())
+    }
+
+    pub fn confirm_infeasible(&self) -> Result<(), Failure> {
+        if self.file.is_feasible() {
+            Err(failure(Rejection("the terminals can be joined".into())))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.rejection.get().is_some()
+    }
+
+    /// All trails must have been dropped.
+    pub fn conclude(&self) -> Result<Evidence, Failure> {
+        self.rejection
+            .get()
+            .map_or_else(|| Ok(std::mem::take(&mut *self.evidence())), |why| Err(failure(why.clone())))
+    }
+
+    pub(super) fn next_piece(&self) -> PieceId {
+        self.last_piece.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub(super) fn reject(&self, why: Rejection) {
+        self.rejection.get_or_init(|| why);
+    }
+
+    pub(super) fn file_steps(&self, piece: PieceId, steps: Vec<Step>) {
+        match frame::encode(&Record::Reductions { piece, steps }) {
+            Ok(bytes) => self.evidence().reductions.extend(bytes),
+            Err(error) => self.reject(Rejection(error.to_string())),
+        }
+    }
+
+    pub(super) fn file_summary(&self, piece: PieceId, summary: Summary) {
+        self.evidence().outline.0.insert(piece, summary);
+    }
+
+    fn evidence(&self) -> MutexGuard<'_, Evidence> {
+        self.evidence.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Evidence {
+    /// Checks that the searched pieces' optima prove that no tree costs less than `cost`.
+    pub fn confirm(&self, targets: &[(PieceId, Cost)], cost: Cost) -> Result<(), Failure> {
+        match self.outline.lower_bound(targets) {
+            bound if bound >= cost => Ok(()),
+            bound => {
+                Err(failure(Rejection(format!("the tree costs {cost}, but the pieces prove only {bound}"))))
+            }
+        }
+    }
+
+    /// A certificate, up to its fragments. No tree means that there is none.
+    pub fn preamble(
+        &self,
+        tree: Option<Vec<Ends>>,
+        targets: Vec<(PieceId, Cost)>,
+    ) -> Result<Vec<u8>, Failure> {
+        let claim = frame::encode(&Record::Claim(Claim { file_hash: self.file_hash, tree, targets }));
+        let claim = claim.map_err(|error| Failure(format!("cannot write the certificate: {error}")))?;
+        Ok([&frame::MAGIC[..], &claim, &self.reductions].concat())
+    }
+}

@@ -1,0 +1,34 @@
+//! The solver's side of proofs. It watches the solver, and runs each step past the checker as it is taken.
+//!
+//! A `Trail` follows one piece through presolve, and finds a witness for each change to it. Bounds leave their
+//! duals in [`Notes`], and an `Auditor` passes no node as closed until those duals refute it.
+//! With [`crate::Assurance::Plain`] none of this is built.
+
+mod audit;
+mod crossing;
+mod dossier;
+mod layers;
+mod notes;
+mod trail;
+mod walks;
+
+pub(crate) use audit::Auditor;
+pub(crate) use dossier::{Dossier, Evidence};
+pub(crate) use layers::Raises;
+pub use notes::Notes;
+pub(crate) use trail::Trail;
+
+use crate::graph::Graph;
+use proof::Rejection;
+use proof::search::Problem;
+use search::Failure;
+
+/// The graph as the checker sees it.
+fn problem_of(graph: &Graph) -> Problem {
+    let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
+    Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied())
+}
+
+fn failure(why: Rejection) -> Failure {
+    Failure(format!("the checker rejected the solver's work: {why}"))
+}

@@ -1,0 +1,212 @@
+//! Follows one piece through presolve, on the checker's own copy of it.
+//!
+//! Local tests do not explain themselves. The trail is told only what changes, and finds the witness, so a
+//! test can be made faster without a thought for proofs.
+
+use super::audit::numbers;
+use super::walks::Walker;
+use super::{Dossier, Notes, crossing, problem_of};
+use crate::graph::{Graph, Vertex};
+use proof::Rejection;
+use proof::format::{Case, Ends, Move, PieceId, Step};
+use proof::reduce::{Piece, Sequel};
+use search::Cost;
+use std::collections::HashSet;
+use std::sync::Arc;
+
+/// Steps are compressed once they have about this many numbers.
+const RECORD_NUMBERS: usize = 1 << 20;
+const NUMBERS_PER_STEP: usize = 8;
+
+/// The default follows nothing and allows everything. So does a clone, and a trail that has been rejected.
+#[derive(Default)]
+pub(crate) struct Trail(Option<Box<Log>>);
+
+struct Log {
+    piece: Piece,
+    dossier: Arc<Dossier>,
+    walker: Walker,
+    steps: Vec<Step>,
+    numbers: usize,
+    /// While a bound is being used: the edges that it has deleted so far.
+    pruned: Option<Vec<Ends>>,
+    /// Since the last survey, which may then miss shorter hops.
+    has_contracted: bool,
+}
+
+impl Clone for Trail {
+    fn clone(&self) -> Self {
+        Self(None)
+    }
+}
+
+impl Trail {
+    pub(super) fn new(piece: Piece, dossier: Arc<Dossier>) -> Self {
+        Self(Some(Box::new(Log {
+            piece,
+            dossier,
+            walker: Walker::default(),
+            steps: Vec::new(),
+            numbers: 0,
+            pruned: None,
+            has_contracted: false,
+        })))
+    }
+
+    /// Notes that are taken only if this trail can use them.
+    pub fn notes(&self) -> Notes {
+        Notes::new(self.0.is_some())
+    }
+
+    pub fn delete(&mut self, edge: Ends) {
+        self.with_log(|log| {
+            if let Some(pruned) = &mut log.pruned {
+                pruned.push(edge);
+                return Ok(());
+            }
+            let case = log.find_exchange(edge)?;
+            let case = case.ok_or_else(|| Rejection(format!("no walk makes edge {edge:?} needless")))?;
+            log.take(Step::Delete { edge, cases: vec![case] }).map(drop)
+        });
+    }
+
+    pub fn bypass(&mut self, vertex: Vertex, pairs: impl Iterator<Item = Ends>) {
+        self.with_log(|log| {
+            log.take(Step::Bypass { vertex, pairs: pairs.collect(), cases: vec![Case::Passes] }).map(drop)
+        });
+    }
+
+    /// The second end is merged into the first.
+    pub fn contract(&mut self, edge: Ends) {
+        self.with_log(|log| {
+            let (side, path) = crossing::find(log.piece.graph(), &mut log.walker, edge);
+            log.take(Step::Contract { edge, side, path }).map(drop)
+        });
+    }
+
+    /// The vertices are numbered in the order in which they first appear among these edges.
+    pub fn renumber(&mut self, edges: impl Iterator<Item = Ends>) {
+        self.with_log(|log| log.take(Step::Renumber { vertices: in_order(edges) }).map(drop));
+    }
+
+    /// Hands over the edges, which meet the rest only at `gate`, to a new trail. It numbers as `renumber` does.
+    pub fn detach(&mut self, gate: Vertex, edges: impl Iterator<Item = Ends>) -> Self {
+        let mut trail = Self(None);
+        self.with_log(|log| {
+            let step = Step::Detach { piece: log.dossier.next_piece(), gate, vertices: in_order(edges) };
+            if let Some(piece) = log.take(step)?.filter(|piece| piece.graph().terminal_count() > 1) {
+                // The step that makes a piece must be filed before the piece's own.
+                log.flush();
+                trail = Self::new(piece, log.dossier.clone());
+            }
+            Ok(())
+        });
+        trail
+    }
+
+    /// Deletions from now until [`Trail::finish_pruning`] rest on a bound.
+    pub fn start_pruning(&mut self) {
+        if let Some(log) = &mut self.0 {
+            log.pruned = Some(Vec::new());
+        }
+    }
+
+    /// The notes show that no tree below `cap` has any of the deleted edges.
+    pub fn finish_pruning(&mut self, cap: Cost, notes: &Notes) {
+        self.with_log(|log| match log.pruned.take().filter(|edges| !edges.is_empty()) {
+            Some(edges) => {
+                log.take(Step::Prune { cap, moves: notes.take(), edges, terminals: Vec::new() }).map(drop)
+            }
+            None => Ok(()),
+        });
+    }
+
+    /// The notes show that no tree costs less than `cap`. That ends the trail.
+    pub fn close(&mut self, cap: Cost, notes: &Notes) {
+        self.with_log(|log| log.take(Step::Close { cap, moves: notes.take() }).map(drop));
+        self.0 = None;
+    }
+
+    /// Ends the trail, and returns the piece's number if `graph` is what is left of it.
+    pub fn hand_over(&mut self, graph: &Graph) -> Option<PieceId> {
+        self.with_log(|log| match log.piece.problem() == problem_of(graph) {
+            true => Ok(()),
+            false => Err(Rejection("the part is not what the steps have left".into())),
+        });
+        self.0.take().map(|log| log.piece.id())
+    }
+
+    fn with_log(&mut self, act: impl FnOnce(&mut Log) -> Result<(), Rejection>) {
+        if let Some(log) = &mut self.0
+            && let Err(why) = act(log)
+        {
+            log.dossier.reject(why.at(format_args!("presolve, piece {}", log.piece.id())));
+            self.0 = None;
+        }
+    }
+}
+
+impl Log {
+    /// Checks the step, and returns the piece that it detached, if any.
+    fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
+        if self.dossier.keeps_steps {
+            self.numbers += NUMBERS_PER_STEP + moves_of(&step).iter().map(numbers).sum::<usize>();
+            self.steps.push(step.clone());
+            if self.numbers >= RECORD_NUMBERS {
+                self.flush();
+            }
+        }
+        self.has_contracted =
+            matches!(step, Step::Contract { .. }) || self.has_contracted && step != Step::Survey;
+        match self.piece.apply(step)? {
+            Sequel::Nothing => Ok(None),
+            Sequel::Detached(piece) => Ok(Some(*piece)),
+            Sequel::Lemma(lemma) => lemma.check().map(|()| None),
+        }
+    }
+
+    /// Tries the cheap ways first: a dead end, what is already surveyed, and only then a new survey.
+    fn find_exchange(&mut self, edge: Ends) -> Result<Option<Case>, Rejection> {
+        let exchange = |walks| Case::Exchange { remove: vec![edge], walks };
+        let graph = self.piece.graph();
+        if edge.iter().any(|&end| !graph.is_terminal(end) && graph.links(end).len() == 1) {
+            return Ok(Some(exchange(Vec::new())));
+        }
+        if !self.piece.has_current_survey() {
+            self.take(Step::Survey)?;
+        }
+        let mut walk = self.walker.way_round(&self.piece, edge);
+        if walk.is_none() && self.has_contracted {
+            self.take(Step::Survey)?;
+            walk = self.walker.way_round(&self.piece, edge);
+        }
+        let walk = walk.or_else(|| self.walker.long_way_round(&self.piece, edge));
+        Ok(walk.map(|walk| exchange(vec![walk])))
+    }
+
+    fn flush(&mut self) {
+        self.numbers = 0;
+        if !self.steps.is_empty() {
+            self.dossier.file_steps(self.piece.id(), std::mem::take(&mut self.steps));
+        }
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.flush();
+        self.dossier.file_summary(self.piece.id(), self.piece.summary());
+    }
+}
+
+fn moves_of(step: &Step) -> &[Move] {
+    match step {
+        Step::Prune { moves, .. } | Step::Close { moves, .. } => moves,
+        _ => &[],
+    }
+}
+
+fn in_order(edges: impl Iterator<Item = Ends>) -> Vec<Vertex> {
+    let mut seen = HashSet::new();
+    edges.flatten().filter(|&vertex| seen.insert(vertex)).collect()
+}

@@ -1,0 +1,138 @@
+//! Random changes to a proof that keep it well formed, so that they reach the rules and not just the decoder.
+
+use proof::format::{Case, Dual, Ends, Literal, Move, Record, Step, Table};
+use rand::Rng;
+use rand::seq::IndexedMutRandom;
+use rand_pcg::Pcg64Mcg as Random;
+use std::sync::Arc;
+
+pub fn mutate(records: &mut Vec<Record>, random: &mut Random) {
+    if random.random_ratio(1, 10) {
+        return disorder(records, random);
+    }
+    match records.choose_mut(random) {
+        Some(Record::Fragment { moves, .. }) => mutate_moves(moves, random),
+        Some(Record::Reductions { steps, .. }) => match random.random_range(0..4) {
+            0 => disorder(steps, random),
+            1 => steps.insert(random.random_range(0..=steps.len()), false_step(random)),
+            _ => steps.choose_mut(random).into_iter().for_each(|step| mutate_step(step, random)),
+        },
+        _ => {}
+    }
+}
+
+/// Drops, repeats or swaps.
+fn disorder<T: Clone>(items: &mut Vec<T>, random: &mut Random) {
+    if !items.is_empty() {
+        let [a, b] = [0; 2].map(|_| random.random_range(0..items.len()));
+        match random.random_range(0..3) {
+            0 => drop(items.remove(a)),
+            1 => items.insert(a, items[b].clone()),
+            _ => items.swap(a, b),
+        }
+    }
+}
+
+fn vertex(random: &mut Random) -> u32 {
+    if random.random_ratio(1, 30) { u32::MAX } else { random.random_range(0..12) }
+}
+
+fn ends(random: &mut Random) -> Ends {
+    [vertex(random), vertex(random)]
+}
+
+fn inflate(number: &mut u64, random: &mut Random) {
+    *number = match random.random_range(0..8) {
+        0 => u64::MAX,
+        1 => number.saturating_mul(2),
+        2 => number.saturating_sub(1),
+        _ => number.saturating_add(random.random_range(1..4)),
+    };
+}
+
+fn mutate_list(vertices: &mut Vec<u32>, random: &mut Random) {
+    if random.random() { disorder(vertices, random) } else { vertices.push(vertex(random)) }
+}
+
+fn false_step(random: &mut Random) -> Step {
+    let edge = ends(random);
+    let walks = vec![vec![edge[0], vertex(random), edge[1]]; random.random_range(0..2)];
+    match random.random_range(0..7) {
+        0 => Step::Delete { edge, cases: vec![Case::Exchange { remove: vec![edge], walks }] },
+        1 => Step::Bypass { vertex: vertex(random), pairs: vec![edge], cases: vec![Case::Passes] },
+        2 => Step::Contract { edge, side: vec![edge[0]], path: edge.to_vec() },
+        3 => Step::Detach { piece: random.random_range(0..9), gate: edge[0], vertices: edge.to_vec() },
+        4 => Step::Prune { cap: u64::MAX, moves: Vec::new(), edges: vec![edge], terminals: Vec::new() },
+        5 => Step::Prune { cap: u64::MAX, moves: Vec::new(), edges: Vec::new(), terminals: vec![edge[0]] },
+        _ => Step::Close { cap: u64::MAX, moves: Vec::new() },
+    }
+}
+
+fn mutate_step(step: &mut Step, random: &mut Random) {
+    match step {
+        Step::Delete { edge, .. } | Step::Contract { edge, .. } if random.random_ratio(1, 3) => {
+            *edge = ends(random)
+        }
+        Step::Bypass { pairs, .. } if random.random() => disorder(pairs, random),
+        Step::Delete { cases, .. } | Step::Bypass { cases, .. } => match cases.choose_mut(random) {
+            Some(Case::Exchange { remove, walks }) => match walks.choose_mut(random) {
+                Some(walk) if random.random() => mutate_list(walk, random),
+                _ if random.random() => disorder(walks, random),
+                _ => disorder(remove, random),
+            },
+            _ => disorder(cases, random),
+        },
+        Step::Contract { side, path, .. } => mutate_list(if random.random() { side } else { path }, random),
+        Step::Renumber { vertices } | Step::Detach { vertices, .. } => mutate_list(vertices, random),
+        Step::Prune { edges, .. } if random.random_ratio(1, 3) => edges.push(ends(random)),
+        Step::Prune { cap, .. } | Step::Close { cap, .. } if random.random() => inflate(cap, random),
+        Step::Prune { moves, .. } | Step::Close { moves, .. } => mutate_moves(moves, random),
+        Step::Survey => *step = false_step(random),
+    }
+}
+
+fn mutate_moves(moves: &mut Vec<Move>, random: &mut Random) {
+    match moves.choose_mut(random) {
+        Some(Move::Bound(dual)) if random.random_ratio(4, 5) => mutate_dual(Arc::make_mut(dual), random),
+        Some(Move::Assume(literal)) if random.random() => {
+            *literal = Literal { vertex: vertex(random), inside: random.random() };
+        }
+        _ => disorder(moves, random),
+    }
+}
+
+fn mutate_dual(dual: &mut Dual, random: &mut Random) {
+    let mut price = dual.scale;
+    inflate(&mut price, random);
+    match random.random_range(0..12) {
+        0 => dual.root = vertex(random),
+        1 => dual.scale = if random.random() { price } else { dual.scale / 2 },
+        2 => dual.tolls.push((vertex(random), (price as i64).wrapping_mul(random.random_range(-2..3)))),
+        3 => dual.balances.push((vertex(random), price)),
+        4 => dual.feeds.push((ends(random), price)),
+        5 => disorder(&mut dual.layers, random),
+        6 => {
+            let vertices = vec![vertex(random)];
+            dual.table = Table {
+                sinks: vertices.clone(),
+                vertices,
+                unit: price as u32,
+                potentials: vec![price as u32],
+            };
+        }
+        7 => dual
+            .table
+            .potentials
+            .choose_mut(random)
+            .into_iter()
+            .for_each(|value| *value = value.wrapping_add(price as u32)),
+        _ => match dual.layers.choose_mut(random) {
+            Some(layer) if random.random_ratio(1, 5) => layer.sink = vertex(random),
+            Some(layer) if random.random_ratio(1, 4) => mutate_list(&mut layer.vertices, random),
+            Some(layer) => {
+                layer.levels.choose_mut(random).into_iter().for_each(|level| inflate(&mut level.0, random))
+            }
+            None => dual.table.unit = dual.table.unit.wrapping_add(1),
+        },
+    }
+}
