@@ -1,7 +1,8 @@
-//! Whole files against brute force, with presolve's techniques alone and mixed.
+//! Presolve's techniques, each alone against brute force and mixed against the plain search.
 
 use gridwise_steiner::{Instance, Settings, Technique, WrongAnswer};
 use oracle::Case;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
@@ -16,6 +17,15 @@ const REDUCTIONS: &[Technique] = &[
     Technique::Distances,
     Technique::RootBounds,
     Technique::SmallParts,
+];
+
+/// These only strengthen [`Technique::Distances`].
+const AIDS: &[Technique] = &[
+    Technique::Profits,
+    Technique::Replacement,
+    Technique::Conflicts,
+    Technique::Extension,
+    Technique::TieBreaking,
 ];
 
 fn solve(text: &str, settings: Settings, seed: u64) -> (Instance, Option<Solution>) {
@@ -48,11 +58,6 @@ fn agrees_with_brute_force(seed: u64, settings: Settings) {
 }
 
 #[test]
-fn everything_on() {
-    (0..2_000).for_each(|seed| agrees_with_brute_force(seed, Settings::default()));
-}
-
-#[test]
 fn each_reduction_alone() {
     for &kept in REDUCTIONS {
         let others = REDUCTIONS.iter().copied().filter(|&other| other != kept);
@@ -62,12 +67,50 @@ fn each_reduction_alone() {
 }
 
 #[test]
-fn techniques_mixed_at_random() {
-    let mut random = Pcg64Mcg::seed_from_u64(1);
-    for seed in 10_000..13_000 {
-        let switchable = REDUCTIONS.iter().chain(&[Technique::Heuristics]);
-        let off: Vec<_> = switchable.copied().filter(|_| random.random_bool(0.4)).collect();
-        agrees_with_brute_force(seed, Settings::default().without(off));
+fn each_aid_to_the_distance_tests_alone() {
+    let other_reductions = REDUCTIONS.iter().copied().filter(|&other| other != Technique::Distances);
+    let settings = Settings::default().without(other_reductions).without([Technique::Heuristics]);
+    for &kept in AIDS {
+        let settings = settings.without(AIDS.iter().copied().filter(|&other| other != kept));
+        (0..500).for_each(|seed| agrees_with_brute_force(seed, settings));
+    }
+}
+
+/// A grid with some diagonals, too large for brute force, where extensions go deep and pieces split.
+fn town(random: &mut Pcg64Mcg) -> Case {
+    let (rows, columns) = (random.random_range(4..=9), random.random_range(8..=14));
+    let costs = [1..=2, 1..=5, 4..=7, 1..=30, 50..=100, 1..=1_000].choose(random).unwrap().clone();
+    let (diagonals, served) = (random.random_range(0.0..0.6), random.random_range(0.08..0.45));
+    let mut edges = Vec::new();
+    for vertex in 0..rows * columns {
+        let (left, above) = (vertex % columns > 0, vertex >= columns);
+        let diagonal = left && above && random.random_bool(diagonals);
+        for (present, step) in [(left, 1), (above, columns), (diagonal, columns + 1)] {
+            if present {
+                edges.push((vertex, vertex - step, random.random_range(costs.clone())));
+            }
+        }
+    }
+    let terminals = (0..rows * columns).filter(|_| random.random_bool(served)).collect();
+    Case { vertices: (rows * columns) as usize, edges, terminals, decimals: 0 }
+}
+
+#[test]
+fn larger_graphs_agree_with_the_search_alone() {
+    for seed in 0..400 {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let text = town(&mut random).stp();
+        let optimum = |settings| solve(&text, settings, seed).1.unwrap().cost;
+        let expected = optimum(Settings::default().without([Technique::Presolve]));
+        for share_off in [0.0, 0.2, 0.4] {
+            let switchable = REDUCTIONS.iter().chain(AIDS).chain(&[Technique::Heuristics]);
+            let off: Vec<_> = switchable.copied().filter(|_| random.random_bool(share_off)).collect();
+            assert_eq!(
+                optimum(Settings::default().without(off.clone())),
+                expected,
+                "seed {seed} without {off:?}"
+            );
+        }
     }
 }
 
