@@ -6,6 +6,7 @@
 use super::Run;
 use super::network::Network;
 use super::profit::Profits;
+use super::short_links::spanning_tree_cuts;
 use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::graph::Vertex;
@@ -45,12 +46,13 @@ pub(super) struct Distances {
     near: Vec<Vertex>,
     distances: Vec<Distance>,
     terminals: TerminalDistances,
+    implied_terminals: TerminalDistances,
 }
 
 impl Distances {
     pub fn new(network: &Network, width: usize, run: Run) -> Self {
         let profits = if run.settings.uses(Technique::Profits) {
-            Profits::new(network)
+            Profits::new(network, &spanning_tree_cuts(network))
         } else {
             Profits::none(network)
         };
@@ -66,19 +68,27 @@ impl Distances {
                 }
             },
         );
-        Self { width, near, distances, terminals: TerminalDistances::new(network) }
+        let terminals = TerminalDistances::new(network);
+        let entries = near.iter().zip(&distances).enumerate();
+        let shortcuts = entries.filter(|&(_, (&to, _))| network.is_terminal(to));
+        let shortcuts = shortcuts.map(|(index, (&to, distance))| ((index / width) as Vertex, to, distance.implied));
+        let implied_terminals = terminals.with_shortcuts(network, shortcuts);
+        Self { width, near, distances, terminals, implied_terminals }
     }
 
     pub fn between(&self, a: Vertex, b: Vertex) -> Distance {
         let local = self.listed(a, b).min(self.listed(b, a));
         let plain = self.terminals.bottleneck(a, b, FAR, local.plain);
-        Distance { plain, implied: local.implied.min(plain) }
+        if super::knob(1, 1) == 0 { return Distance { plain, implied: local.implied.min(plain) }; } // KNOB
+        Distance { plain, implied: self.implied_terminals.bottleneck(a, b, FAR, local.implied.min(plain)) }
     }
 
     fn listed(&self, from: Vertex, to: Vertex) -> Distance {
         let first = from as usize * self.width;
-        let found = self.near[first..first + self.width].iter().position(|&vertex| vertex == to);
-        found.map_or(Distance::UNKNOWN, |index| self.distances[first + index])
+        // With no early exit, the compiler compares many entries at once.
+        let row = (1u32..).zip(&self.near[first..first + self.width]);
+        let place = row.fold(0, |found, (place, &vertex)| found | if vertex == to { place } else { 0 });
+        if place == 0 || from == to { Distance::UNKNOWN } else { self.distances[first + place as usize - 1] }
     }
 }
 
@@ -92,11 +102,13 @@ struct Label {
     bottleneck: Cost,
     stretch: Cost,
     previous: Vertex,
+    /// Enough to pay for any of its edges to terminals together with the profit that the edge would have earned.
+    cover: Cost,
 }
 
 impl Label {
     const fn unreached(source: Vertex) -> Self {
-        Self { source, is_settled: false, plain: FAR, bottleneck: FAR, stretch: FAR, previous: source }
+        Self { source, is_settled: false, plain: FAR, bottleneck: FAR, stretch: FAR, previous: source, cover: 0 }
     }
 }
 
@@ -104,7 +116,8 @@ struct Search<'a> {
     network: &'a Network,
     profits: &'a Profits,
     labels: Vec<Label>,
-    queue: BinaryHeap<Reverse<(Cost, Vertex)>>,
+    /// A rounded distance above a vertex. The order need not be exact, since any walk gives an upper bound.
+    queue: BinaryHeap<Reverse<u64>>,
 }
 
 impl Search<'_> {
@@ -115,16 +128,18 @@ impl Search<'_> {
             Label { is_settled: true, plain: 0, bottleneck: 0, stretch: 0, ..Label::unreached(source) };
         self.queue.clear();
         let (mut filled, mut followed) = (0, self.follow_edges(source));
-        while let Some(Reverse((_, vertex))) = self.queue.pop() {
+        while let Some(Reverse(entry)) = self.queue.pop() {
+            let vertex = entry as Vertex;
             let label = &mut self.labels[vertex as usize];
             if std::mem::replace(&mut label.is_settled, true) {
                 continue;
             }
             near[filled] = vertex;
             let implied = label.bottleneck.min(label.plain);
-            let ends_at_terminal = self.network.is_terminal(source) || self.network.is_terminal(vertex);
-            distances[filled] =
-                Distance { plain: if ends_at_terminal { label.plain } else { implied }, implied };
+            let plain = label.plain.min(implied.max(label.cover));
+            let ends_at_terminal = self.network.is_terminal(source) || self.network.is_terminal(vertex); // KNOB
+            let plain = if super::knob(14, 1) == 0 && ends_at_terminal { label.plain } else { plain }; // KNOB
+            distances[filled] = Distance { plain, implied };
             filled += 1;
             if filled == near.len() {
                 break;
@@ -150,10 +165,12 @@ impl Search<'_> {
             let bottleneck = from.bottleneck.max(stretch);
             if (bottleneck, stretch) < (to.bottleneck, to.stretch) {
                 (to.bottleneck, to.stretch, to.previous) = (bottleneck, stretch, vertex);
+                let spoiled = self.profits.from(vertex, link.vertex).max(if vertex == from.source { self.profits.from(link.vertex, vertex) } else { 0 });
+                to.cover = from.cover.max(link.cost + spoiled);
             }
             if from.plain + link.cost < to.plain {
                 to.plain = from.plain + link.cost;
-                self.queue.push(Reverse((to.plain, link.vertex)));
+                self.queue.push(Reverse(u64::from((to.plain as i64 as f32).to_bits()) << 32 | u64::from(link.vertex)));
             }
         }
         self.network.links(vertex).len()

@@ -30,7 +30,7 @@ impl Piece {
     pub fn new(network: Network, seed: u64) -> Self {
         let best = Record { cost: Cost::MAX, origins: Vec::new() };
         let mut piece =
-            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), stage: Stage::Shallow };
+            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), stage: Stage::Cheap };
         piece.snapshot();
         piece
     }

@@ -4,22 +4,20 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, small_parts, split};
+use super::{Run, bottleneck, degree, root_bounds, short_links, small_parts, split};
 use crate::Technique;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
-    /// Tests that need no bounds. While a piece is large, the gap between its bounds is too wide to be of use.
+    /// Tests that take about one pass over the edges.
+    Cheap,
+    Light,
+    /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
     Shallow,
     /// Bounds, heuristics and longer extensions.
     Deep,
-    /// The cut LP and dynamic programming.
-    Exact,
     Done,
 }
-
-const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0 };
-const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3 };
 
 /// Takes one step, and returns what became of the piece.
 pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
@@ -29,30 +27,46 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
     if piece.is_finished() || run.stopped() {
         return vec![piece];
     }
-    reduce_cheaply(&mut piece.network, run);
+    let before = piece.network.edge_count();
+    let k = super::knob;
+    let shallow = Reach { width: k(2, 32), depth: k(3, 3) as u32, all_leaves_depth: k(4, 0) as u32 };
+    let deep = Reach { width: k(5, 64), depth: k(6, 4) as u32, all_leaves_depth: k(7, 3) as u32 };
+    let (worthwhile_percent, next) = match piece.stage {
+        Stage::Cheap => {
+            apply(&mut piece.network, run, Technique::Degree, degree::reduce);
+            piece.network.compact();
+            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
+            (k(8, 50), Stage::Light)
+        }
+        Stage::Light => {
+            piece.network.compact();
+            extend(&mut piece, None, Reach { width: k(11, 16), depth: k(12, 2) as u32, all_leaves_depth: 0 }, run);
+            (k(13, 30), Stage::Shallow)
+        }
+        Stage::Shallow => {
+            piece.network.compact();
+            extend(&mut piece, None, shallow, run);
+            (k(9, 7), Stage::Deep)
+        }
+        Stage::Deep | Stage::Done => {
+            let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(&mut piece, run));
+            extend(&mut piece, dual.flatten(), deep, run);
+            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
+            if run.settings.uses(Technique::SmallParts) {
+                small_parts::finish(&mut piece, run);
+            }
+            (k(10, 2), Stage::Done)
+        }
+    };
+    apply(&mut piece.network, run, Technique::ShortLinks, |network| short_links::reduce(network, run));
+    if !shrank(before, &piece.network, worthwhile_percent) {
+        piece.stage = next;
+    }
+    if super::knob(0, 0) == 1 && before > 300 { static T: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now); eprintln!("{:.3} stage {} edges {before} -> {} terms {} gap {}", T.elapsed().as_secs_f64(), piece.stage as u8, piece.network.edge_count(), piece.network.terminal_count(), piece.best.cost - piece.lower_bound()); } // KNOB
     if run.settings.uses(Technique::Split)
         && let Some(blocks) = split::split(&mut piece.network)
     {
         return piece.divide(blocks);
-    }
-    let before = piece.network.edge_count();
-    if piece.stage == Stage::Shallow {
-        extend(&mut piece, None, SHALLOW, run);
-        if !shrank(before, &piece.network, 7) {
-            piece.stage = Stage::Deep;
-        }
-    } else if piece.stage == Stage::Exact {
-        exact_methods::reduce(&mut piece, run);
-        piece.stage = if shrank(before, &piece.network, 15) { Stage::Deep } else { Stage::Done };
-    } else {
-        let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(&mut piece, run));
-        extend(&mut piece, dual.flatten(), DEEP, run);
-        if run.settings.uses(Technique::SmallParts) {
-            small_parts::finish(&mut piece, run);
-        }
-        if !shrank(before, &piece.network, 2) {
-            piece.stage = Stage::Exact;
-        }
     }
     piece.snapshot();
     vec![piece]
@@ -64,19 +78,6 @@ fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnO
         reduce(network);
         if run.settings.uses(Technique::Degree) {
             degree::reduce(network);
-        }
-    }
-}
-
-fn reduce_cheaply(network: &mut Network, run: Run) {
-    apply(network, run, Technique::Degree, degree::reduce);
-    while network.terminal_count() > 1 && !run.stopped() {
-        let before = network.edge_count();
-        network.compact();
-        apply(network, run, Technique::Bottleneck, bottleneck::reduce);
-        apply(network, run, Technique::ShortLinks, short_links::reduce);
-        if !shrank(before, network, 2) {
-            break;
         }
     }
 }

@@ -24,26 +24,49 @@ pub(super) struct Nearby {
 pub(super) struct TerminalDistances {
     nearest: Vec<[Nearby; NEAREST]>,
     bottlenecks: Bottlenecks,
-    /// The edges between regions that a minimum spanning tree of the terminals' distances uses.
-    crossings: Vec<EdgeId>,
+    /// A minimum spanning tree of the terminals' distances.
+    joins: Vec<Join>,
+}
+
+/// A path between two terminals.
+#[derive(Clone, Copy)]
+struct Join {
+    length: Cost,
+    terminals: [Vertex; 2],
+    /// Where it crosses from one's region to the other's.
+    crossing: EdgeId,
 }
 
 impl TerminalDistances {
     pub fn new(network: &Network) -> Self {
         let nearest = nearest_terminals(network, NEAREST);
-        let mut joins: Vec<_> = network
-            .edges()
-            .filter_map(|(edge, wire)| {
-                let [a, b] = wire.ends.map(|end| nearest[end as usize][0]);
-                let length = a.distance + wire.cost + b.distance;
-                (a.terminal != b.terminal).then_some((length, edge, [a.terminal, b.terminal]))
-            })
-            .collect();
-        joins.sort_unstable_by_key(|&(length, ..)| length);
+        let joins = network.edges().filter_map(|(crossing, wire)| {
+            let (a, b) = (nearest[wire.ends[0] as usize][0], nearest[wire.ends[1] as usize][0]);
+            let (length, terminals) = (a.distance + wire.cost + b.distance, [a.terminal, b.terminal]);
+            (a.terminal != b.terminal).then_some(Join { length, terminals, crossing })
+        });
+        let joins = joins.collect();
+        Self::spanning(network, nearest, joins)
+    }
+
+    /// The same, if there were also these ways from vertices to terminals. It has no backbone.
+    pub fn with_shortcuts(&self, network: &Network, ways: impl Iterator<Item = (Vertex, Vertex, Cost)>) -> Self {
+        let (mut nearest, mut joins) = (self.nearest.clone(), self.joins.clone());
+        for (vertex, terminal, distance) in ways {
+            if network.is_terminal(vertex) {
+                joins.push(Join { length: distance, terminals: [vertex, terminal], crossing: NONE });
+            } else {
+                note(&mut nearest[vertex as usize], Nearby { distance, terminal, edge: NONE });
+            }
+        }
+        Self::spanning(network, nearest, joins)
+    }
+
+    fn spanning(network: &Network, nearest: Vec<[Nearby; NEAREST]>, mut joins: Vec<Join>) -> Self {
+        joins.sort_unstable_by_key(|join| join.length);
         let mut sets = DisjointSets::new(network.vertex_limit());
-        joins.retain(|&(.., terminals)| sets.join(terminals));
-        let bottlenecks = Bottlenecks::new(network, joins.iter().map(|&(length, _, ends)| (length, ends)));
-        Self { nearest, bottlenecks, crossings: joins.iter().map(|&(_, edge, _)| edge).collect() }
+        joins.retain(|join| sets.join(join.terminals));
+        Self { nearest, bottlenecks: Bottlenecks::new(network, &joins), joins }
     }
 
     /// The least bottleneck of the known walks from `a` through terminals to `b`, if that is below `limit`,
@@ -66,7 +89,7 @@ impl TerminalDistances {
     pub fn backbone(&self, network: &Network) -> Vec<bool> {
         let mut used = vec![false; network.edge_limit()];
         let ends_of = |edge| network.edge(edge).map(|wire| wire.ends);
-        for &crossing in &self.crossings {
+        for &Join { crossing, .. } in &self.joins {
             used[crossing as usize] = true;
             for mut vertex in ends_of(crossing).into_iter().flatten() {
                 while let edge = self.nearest[vertex as usize][0].edge
@@ -86,32 +109,44 @@ impl TerminalDistances {
 pub(super) fn nearest_terminals(network: &Network, wanted: usize) -> Vec<[Nearby; NEAREST]> {
     let unknown = Nearby { distance: FAR, terminal: NONE, edge: NONE };
     let mut nearest = vec![[unknown; NEAREST]; network.vertex_limit()];
+    // One wide integer compares faster than a tuple.
+    let entry = |vertex: Vertex, near: Nearby| {
+        Reverse(u128::from(near.distance) << 64 | u128::from(vertex) << 32 | u128::from(near.terminal))
+    };
     let mut queue = BinaryHeap::new();
     for terminal in network.terminals() {
         nearest[terminal as usize][0] = Nearby { distance: 0, terminal, edge: NONE };
-        queue.push(Reverse((0, terminal, terminal)));
+        queue.push(entry(terminal, nearest[terminal as usize][0]));
     }
-    while let Some(Reverse((reached, vertex, terminal))) = queue.pop() {
-        if !nearest[vertex as usize].iter().any(|near| near.terminal == terminal && near.distance == reached)
-        {
+    while let Some(Reverse(packed)) = queue.pop() {
+        let (reached, vertex, terminal) = ((packed >> 64) as Cost, (packed >> 32) as Vertex, packed as Vertex);
+        if !nearest[vertex as usize].iter().any(|near| near.terminal == terminal && near.distance == reached) {
             continue;
         }
         for link in network.links(vertex).iter().filter(|link| !network.is_terminal(link.vertex)) {
-            let (known, distance) = (&mut nearest[link.vertex as usize][..wanted], reached + link.cost);
-            let mut slot = known.iter().position(|near| near.terminal == terminal).unwrap_or(wanted - 1);
-            // Ties go to the lower terminal everywhere, so that a first edge leads to the same nearest one.
-            let beats = |other: Nearby| (distance, terminal) < (other.distance, other.terminal);
-            if beats(known[slot]) {
-                while slot > 0 && beats(known[slot - 1]) {
-                    known[slot] = known[slot - 1];
-                    slot -= 1;
-                }
-                known[slot] = Nearby { distance, terminal, edge: link.edge };
-                queue.push(Reverse((distance, link.vertex, terminal)));
+            let near = Nearby { distance: reached + link.cost, terminal, edge: link.edge };
+            if note(&mut nearest[link.vertex as usize][..wanted], near) {
+                queue.push(entry(link.vertex, near));
             }
         }
     }
     nearest
+}
+
+/// Enters a terminal in a sorted list, if that improves the list.
+fn note(known: &mut [Nearby], new: Nearby) -> bool {
+    // Ties go to the lower terminal everywhere, so that a first edge leads to the same nearest one.
+    let beats = |other: Nearby| (new.distance, new.terminal) < (other.distance, other.terminal);
+    let mut slot = known.iter().position(|near| near.terminal == new.terminal).unwrap_or(known.len() - 1);
+    if !beats(known[slot]) {
+        return false;
+    }
+    while slot > 0 && beats(known[slot - 1]) {
+        known[slot] = known[slot - 1];
+        slot -= 1;
+    }
+    known[slot] = new;
+    true
 }
 
 /// The longest edge on the path between two terminals of a spanning tree.
@@ -125,12 +160,12 @@ struct Bottlenecks {
 
 impl Bottlenecks {
     /// The tree's edges come shortest first.
-    fn new(network: &Network, tree: impl Iterator<Item = (Cost, [Vertex; 2])>) -> Self {
+    fn new(network: &Network, tree: &[Join]) -> Self {
         let mut sets = DisjointSets::new(network.vertex_limit());
         let mut last: Vec<Vertex> = network.vertices().collect();
         let mut next = vec![(NONE, FAR); network.vertex_limit()];
-        for (length, ends) in tree {
-            let [a, b] = ends.map(|end| sets.find(end));
+        for &Join { length, terminals, .. } in tree {
+            let [a, b] = terminals.map(|end| sets.find(end));
             sets.join([a, b]);
             next[last[a as usize] as usize] = (b, length);
             last[a as usize] = last[b as usize];
