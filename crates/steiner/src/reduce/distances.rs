@@ -6,7 +6,6 @@
 use super::Run;
 use super::network::Network;
 use super::profit::Profits;
-use super::short_links::spanning_tree_cuts;
 use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::graph::Vertex;
@@ -52,7 +51,7 @@ pub(super) struct Distances {
 impl Distances {
     pub fn new(network: &Network, width: usize, run: Run) -> Self {
         let profits = if run.settings.uses(Technique::Profits) {
-            Profits::new(network, &spanning_tree_cuts(network))
+            Profits::new(network)
         } else {
             Profits::none(network)
         };
@@ -70,7 +69,7 @@ impl Distances {
         );
         let terminals = TerminalDistances::new(network);
         let entries = near.iter().zip(&distances).enumerate();
-        let shortcuts = entries.filter(|&(_, (&to, _))| network.is_terminal(to));
+        let shortcuts = entries.filter(|&(_, (&to, distance))| distance.implied < distance.plain && network.is_terminal(to));
         let shortcuts = shortcuts.map(|(index, (&to, distance))| ((index / width) as Vertex, to, distance.implied));
         let implied_terminals = terminals.with_shortcuts(network, shortcuts);
         Self { width, near, distances, terminals, implied_terminals }
@@ -79,7 +78,6 @@ impl Distances {
     pub fn between(&self, a: Vertex, b: Vertex) -> Distance {
         let local = self.listed(a, b).min(self.listed(b, a));
         let plain = self.terminals.bottleneck(a, b, FAR, local.plain);
-        if super::knob(1, 1) == 0 { return Distance { plain, implied: local.implied.min(plain) }; } // KNOB
         Distance { plain, implied: self.implied_terminals.bottleneck(a, b, FAR, local.implied.min(plain)) }
     }
 
@@ -102,13 +100,11 @@ struct Label {
     bottleneck: Cost,
     stretch: Cost,
     previous: Vertex,
-    /// Enough to pay for any of its edges to terminals together with the profit that the edge would have earned.
-    cover: Cost,
 }
 
 impl Label {
     const fn unreached(source: Vertex) -> Self {
-        Self { source, is_settled: false, plain: FAR, bottleneck: FAR, stretch: FAR, previous: source, cover: 0 }
+        Self { source, is_settled: false, plain: FAR, bottleneck: FAR, stretch: FAR, previous: source }
     }
 }
 
@@ -136,10 +132,8 @@ impl Search<'_> {
             }
             near[filled] = vertex;
             let implied = label.bottleneck.min(label.plain);
-            let plain = label.plain.min(implied.max(label.cover));
-            let ends_at_terminal = self.network.is_terminal(source) || self.network.is_terminal(vertex); // KNOB
-            let plain = if super::knob(14, 1) == 0 && ends_at_terminal { label.plain } else { plain }; // KNOB
-            distances[filled] = Distance { plain, implied };
+            let ends_at_terminal = self.network.is_terminal(source) || self.network.is_terminal(vertex);
+            distances[filled] = Distance { plain: if ends_at_terminal { label.plain } else { implied }, implied };
             filled += 1;
             if filled == near.len() {
                 break;
@@ -165,8 +159,6 @@ impl Search<'_> {
             let bottleneck = from.bottleneck.max(stretch);
             if (bottleneck, stretch) < (to.bottleneck, to.stretch) {
                 (to.bottleneck, to.stretch, to.previous) = (bottleneck, stretch, vertex);
-                let spoiled = self.profits.from(vertex, link.vertex).max(if vertex == from.source { self.profits.from(link.vertex, vertex) } else { 0 });
-                to.cover = from.cover.max(link.cost + spoiled);
             }
             if from.plain + link.cost < to.plain {
                 to.plain = from.plain + link.cost;

@@ -4,7 +4,7 @@
 //! can add that edge and drop another of the cut, so a path through the vertex earns the difference.
 
 use super::network::Network;
-use super::short_links::Cut;
+use super::short_links::spanning_tree_cuts;
 use crate::graph::Vertex;
 use search::Cost;
 
@@ -22,9 +22,9 @@ impl Profits {
         Self(vec![Default::default(); network.vertex_limit()])
     }
 
-    pub fn new(network: &Network, cuts: &[Cut]) -> Self {
+    pub fn new(network: &Network) -> Self {
         let mut profits = Self::none(network);
-        for &Cut { edge, second_cheapest } in cuts {
+        for (edge, second_cheapest) in spanning_tree_cuts(network) {
             let Some(wire) = network.edge(edge) else { continue };
             for [vertex, source] in [wire.ends, [wire.ends[1], wire.ends[0]]] {
                 let known = &mut profits.0[vertex as usize];
@@ -36,11 +36,6 @@ impl Profits {
             }
         }
         profits
-    }
-
-    /// What a path through `vertex` may earn from `terminal`.
-    pub fn from(&self, vertex: Vertex, terminal: Vertex) -> Cost {
-        self.0[vertex as usize].iter().find(|profit| profit.source == terminal).map_or(0, |profit| profit.amount)
     }
 
     /// What a path earns at `vertex` between these two neighbours. An edge of the path itself earns nothing.

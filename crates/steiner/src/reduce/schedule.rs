@@ -58,7 +58,7 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
             (k(10, 2), Stage::Done)
         }
     };
-    apply(&mut piece.network, run, Technique::ShortLinks, |network| short_links::reduce(network, run));
+    apply(&mut piece.network, run, Technique::ShortLinks, short_links::reduce);
     if !shrank(before, &piece.network, worthwhile_percent) {
         piece.stage = next;
     }
