@@ -29,7 +29,6 @@ impl search::Instance for Watched {
             self.1.elapsed().as_secs_f64(),
             plan.parts().len()
         );
-        if std::env::var("X").is_ok() { println!(); std::process::exit(0); } // KNOB
         Ok(plan)
     }
 }

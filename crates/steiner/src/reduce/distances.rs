@@ -69,8 +69,10 @@ impl Distances {
         );
         let terminals = TerminalDistances::new(network);
         let entries = near.iter().zip(&distances).enumerate();
-        let shortcuts = entries.filter(|&(_, (&to, distance))| distance.implied < distance.plain && network.is_terminal(to));
-        let shortcuts = shortcuts.map(|(index, (&to, distance))| ((index / width) as Vertex, to, distance.implied));
+        let shortcuts = entries
+            .filter(|&(_, (&to, distance))| distance.implied < distance.plain && network.is_terminal(to));
+        let shortcuts =
+            shortcuts.map(|(index, (&to, distance))| ((index / width) as Vertex, to, distance.implied));
         let implied_terminals = terminals.with_shortcuts(network, shortcuts);
         Self { width, near, distances, terminals, implied_terminals }
     }
@@ -133,7 +135,8 @@ impl Search<'_> {
             near[filled] = vertex;
             let implied = label.bottleneck.min(label.plain);
             let ends_at_terminal = self.network.is_terminal(source) || self.network.is_terminal(vertex);
-            distances[filled] = Distance { plain: if ends_at_terminal { label.plain } else { implied }, implied };
+            distances[filled] =
+                Distance { plain: if ends_at_terminal { label.plain } else { implied }, implied };
             filled += 1;
             if filled == near.len() {
                 break;
@@ -162,7 +165,9 @@ impl Search<'_> {
             }
             if from.plain + link.cost < to.plain {
                 to.plain = from.plain + link.cost;
-                self.queue.push(Reverse(u64::from((to.plain as i64 as f32).to_bits()) << 32 | u64::from(link.vertex)));
+                self.queue.push(Reverse(
+                    u64::from((to.plain as i64 as f32).to_bits()) << 32 | u64::from(link.vertex),
+                ));
             }
         }
         self.network.links(vertex).len()

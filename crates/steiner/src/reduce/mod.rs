@@ -129,8 +129,3 @@ fn whole_solution(graph: &Graph, pieces: &[Piece]) -> Option<Solution> {
     let tree = Tree::spanning(graph, &bitmap::reached(graph, &best_edges(pieces)))?;
     Some(Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) })
 }
-
-pub(crate) fn knob(index: usize, default: usize) -> usize { // KNOB
-    static KNOBS: std::sync::LazyLock<Vec<Option<usize>>> = std::sync::LazyLock::new(|| { let mut knobs = vec![None; 40]; for pair in std::env::var("K").unwrap_or_default().split(',').filter_map(|pair| pair.split_once('=')) { knobs[pair.0.parse::<usize>().unwrap()] = pair.1.parse().ok(); } knobs }); // KNOB
-    KNOBS[index].unwrap_or(default) // KNOB
-} // KNOB

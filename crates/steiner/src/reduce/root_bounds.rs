@@ -11,7 +11,7 @@ use crate::heuristic::{follow_dual, local_search};
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
-const ROOTS: usize = 4;
+const ROOTS: usize = 2;
 
 /// Returns the best bound's reduced costs, which fit the network until it is next compacted.
 pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {

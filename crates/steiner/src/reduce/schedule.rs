@@ -4,19 +4,40 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, root_bounds, short_links, small_parts, split};
+use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, small_parts, split};
 use crate::Technique;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
     /// Tests that take about one pass over the edges.
     Cheap,
-    Light,
     /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
+    Light,
     Shallow,
     /// Bounds, heuristics and longer extensions.
     Deep,
+    /// The cut LP and dynamic programming.
+    Exact,
     Done,
+}
+
+const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0 };
+const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0 };
+const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3 };
+
+impl Stage {
+    /// The stage after a step that took this share of the edges away.
+    fn next(self, removed: f64) -> Self {
+        match self {
+            Self::Cheap if removed < 0.5 => Self::Light,
+            Self::Light if removed < 0.3 => Self::Shallow,
+            Self::Shallow if removed < 0.12 => Self::Deep,
+            Self::Deep if removed < 0.2 => Self::Exact,
+            Self::Exact if removed < 0.15 => Self::Done,
+            Self::Exact => Self::Deep,
+            same => same,
+        }
+    }
 }
 
 /// Takes one step, and returns what became of the piece.
@@ -28,41 +49,9 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
         return vec![piece];
     }
     let before = piece.network.edge_count();
-    let k = super::knob;
-    let shallow = Reach { width: k(2, 32), depth: k(3, 3) as u32, all_leaves_depth: k(4, 0) as u32 };
-    let deep = Reach { width: k(5, 64), depth: k(6, 4) as u32, all_leaves_depth: k(7, 3) as u32 };
-    let (worthwhile_percent, next) = match piece.stage {
-        Stage::Cheap => {
-            apply(&mut piece.network, run, Technique::Degree, degree::reduce);
-            piece.network.compact();
-            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
-            (k(8, 50), Stage::Light)
-        }
-        Stage::Light => {
-            piece.network.compact();
-            extend(&mut piece, None, Reach { width: k(11, 16), depth: k(12, 2) as u32, all_leaves_depth: 0 }, run);
-            (k(13, 30), Stage::Shallow)
-        }
-        Stage::Shallow => {
-            piece.network.compact();
-            extend(&mut piece, None, shallow, run);
-            (k(9, 7), Stage::Deep)
-        }
-        Stage::Deep | Stage::Done => {
-            let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(&mut piece, run));
-            extend(&mut piece, dual.flatten(), deep, run);
-            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
-            if run.settings.uses(Technique::SmallParts) {
-                small_parts::finish(&mut piece, run);
-            }
-            (k(10, 2), Stage::Done)
-        }
-    };
+    run_stage(&mut piece, run);
     apply(&mut piece.network, run, Technique::ShortLinks, short_links::reduce);
-    if !shrank(before, &piece.network, worthwhile_percent) {
-        piece.stage = next;
-    }
-    if super::knob(0, 0) == 1 && before > 300 { static T: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now); eprintln!("{:.3} stage {} edges {before} -> {} terms {} gap {}", T.elapsed().as_secs_f64(), piece.stage as u8, piece.network.edge_count(), piece.network.terminal_count(), piece.best.cost - piece.lower_bound()); } // KNOB
+    piece.stage = piece.stage.next(1.0 - piece.network.edge_count() as f64 / before as f64);
     if run.settings.uses(Technique::Split)
         && let Some(blocks) = split::split(&mut piece.network)
     {
@@ -70,6 +59,27 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
     }
     piece.snapshot();
     vec![piece]
+}
+
+fn run_stage(piece: &mut Piece, run: Run) {
+    match piece.stage {
+        Stage::Cheap => {
+            apply(&mut piece.network, run, Technique::Degree, degree::reduce);
+            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
+        }
+        Stage::Light => extend(piece, None, LIGHT, run),
+        Stage::Shallow => extend(piece, None, SHALLOW, run),
+        Stage::Deep => {
+            let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(piece, run));
+            extend(piece, dual.flatten(), DEEP, run);
+            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
+            if run.settings.uses(Technique::SmallParts) {
+                small_parts::finish(piece, run);
+            }
+        }
+        Stage::Exact => exact_methods::reduce(piece, run),
+        Stage::Done => {}
+    }
 }
 
 /// Runs one technique, and then the degree tests on what it changed.

@@ -50,7 +50,11 @@ impl TerminalDistances {
     }
 
     /// The same, if there were also these ways from vertices to terminals. It has no backbone.
-    pub fn with_shortcuts(&self, network: &Network, ways: impl Iterator<Item = (Vertex, Vertex, Cost)>) -> Self {
+    pub fn with_shortcuts(
+        &self,
+        network: &Network,
+        ways: impl Iterator<Item = (Vertex, Vertex, Cost)>,
+    ) -> Self {
         let (mut nearest, mut joins) = (self.nearest.clone(), self.joins.clone());
         for (vertex, terminal, distance) in ways {
             if network.is_terminal(vertex) {
@@ -119,8 +123,10 @@ pub(super) fn nearest_terminals(network: &Network, wanted: usize) -> Vec<[Nearby
         queue.push(entry(terminal, nearest[terminal as usize][0]));
     }
     while let Some(Reverse(packed)) = queue.pop() {
-        let (reached, vertex, terminal) = ((packed >> 64) as Cost, (packed >> 32) as Vertex, packed as Vertex);
-        if !nearest[vertex as usize].iter().any(|near| near.terminal == terminal && near.distance == reached) {
+        let (reached, vertex, terminal) =
+            ((packed >> 64) as Cost, (packed >> 32) as Vertex, packed as Vertex);
+        if !nearest[vertex as usize].iter().any(|near| near.terminal == terminal && near.distance == reached)
+        {
             continue;
         }
         for link in network.links(vertex).iter().filter(|link| !network.is_terminal(link.vertex)) {
