@@ -76,6 +76,8 @@ const CHECKABLE: &[Technique] = &[
     Technique::ShortLinks,
     Technique::RootBounds,
     Technique::SmallParts,
+    Technique::CutLp,
+    Technique::FeedRows,
     Technique::DualAscent,
     Technique::ReducedCosts,
 ];

@@ -45,7 +45,7 @@ impl Part {
     /// A cursor that nobody checks, and that leaves its witnesses in `notes`.
     pub(crate) fn noting_cursor(self: Arc<Self>, notes: Notes) -> Box<dyn Cursor> {
         if exact::suits_lp(&self.graph, self.settings) {
-            return Box::new(exact::LpCursor::new(self.clone(), self.settings));
+            return Box::new(exact::LpCursor::new(self.clone(), self.settings, notes));
         }
         Box::new(cursor::Walk::new(self, notes))
     }

@@ -1,8 +1,10 @@
 //! Where bounds leave their witnesses.
 
+use crate::bound::dual_ascent::noted_dual_ascent;
+use crate::graph::{EdgeId, Graph, Vertex};
 use proof::format::{Dual, Literal, Move};
 use search::Decision;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A shared list of moves. The default takes no notes, and never runs the closure that would make one.
 #[derive(Clone, Default)]
@@ -23,8 +25,35 @@ impl Notes {
     }
 
     /// Notes that the node is closed because `root` no longer reaches all that the tree must hold.
-    pub fn cut_off(&self, root: proof::Vertex) {
+    pub fn cut_off(&self, root: Vertex) {
         self.dual(|| Dual { root, scale: 1, ..Dual::default() });
+    }
+
+    /// Notes that the node is closed because only required vertices have edges left. An ascent is exact then.
+    pub fn spanning_tree(
+        &self,
+        graph: &Graph,
+        is_alive: impl Fn(EdgeId) -> bool,
+        required: &[bool],
+        root: Vertex,
+    ) {
+        if self.are_wanted() {
+            let edges =
+                (0..).zip(graph.edges()).filter(|&(id, _)| is_alive(id)).map(|(_, &edge)| edge).collect();
+            let terminals =
+                (0..).zip(required).filter(|&(_, &wanted)| wanted).map(|(vertex, _)| vertex).collect();
+            noted_dual_ascent(&Graph::new(graph.vertex_count(), edges, terminals), root, &|| false, self);
+        }
+    }
+
+    /// Keeps what `attempt` notes only if it succeeds.
+    pub fn only_if(&self, attempt: impl FnOnce() -> bool) -> bool {
+        let before = self.list().map_or(0, |list| list.len());
+        let succeeded = attempt();
+        if let Some(mut list) = self.list().filter(|_| !succeeded) {
+            list.truncate(before);
+        }
+        succeeded
     }
 
     pub fn assume(&self, decision: Decision) {
@@ -36,16 +65,18 @@ impl Notes {
     }
 
     pub fn take(&self) -> Vec<Move> {
-        let take =
-            |list: &Arc<Mutex<_>>| std::mem::take(&mut *list.lock().unwrap_or_else(PoisonError::into_inner));
-        self.0.as_ref().map(take).unwrap_or_default()
+        self.list().map(|mut list| std::mem::take(&mut *list)).unwrap_or_default()
     }
 
     fn push(&self, make: impl FnOnce() -> Move) {
-        if let Some(list) = &self.0 {
+        if self.are_wanted() {
             let next = make();
-            list.lock().unwrap_or_else(PoisonError::into_inner).push(next);
+            self.list().into_iter().for_each(|mut list| list.push(next.clone()));
         }
+    }
+
+    fn list(&self) -> Option<MutexGuard<'_, Vec<Move>>> {
+        self.0.as_ref().map(|list| list.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 

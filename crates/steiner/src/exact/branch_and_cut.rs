@@ -6,6 +6,7 @@
 use super::Incumbent;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::lp::exact_dual::ExactDual;
@@ -38,11 +39,12 @@ pub(crate) struct BranchAndCut {
     /// The decisions of the last jump, until its node is built.
     code: Vec<Decision>,
     path: Vec<Node>,
+    notes: Notes,
 }
 
 impl BranchAndCut {
-    pub fn new(graph: &Graph, settings: Settings) -> Self {
-        Self { settings, divisor: graph.cost_divisor(), code: vec![], path: vec![] }
+    pub fn new(graph: &Graph, settings: Settings, notes: Notes) -> Self {
+        Self { settings, divisor: graph.cost_divisor(), code: vec![], path: vec![], notes }
     }
 
     pub fn jump(&mut self, code: &[Decision]) {
@@ -86,6 +88,7 @@ impl BranchAndCut {
         effort: &mut Effort,
     ) -> bool {
         [decision, decision.complement()].into_iter().all(|side| {
+            self.notes.assume(side);
             self.descend(side);
             let closed = match self.expand(graph, held, effort) {
                 Expansion::Closed => true,
@@ -93,6 +96,7 @@ impl BranchAndCut {
                 Expansion::Interrupted => false,
             };
             self.ascend();
+            self.notes.retract();
             closed
         })
     }
@@ -132,6 +136,9 @@ impl BranchAndCut {
                 Tree::spanning(graph, &relaxation.network.required)
                     .into_iter()
                     .for_each(|tree| held.offer(tree));
+                let network = &relaxation.network;
+                let is_alive = |edge| network.edge_alive(edge as usize);
+                self.notes.spanning_tree(graph, is_alive, &network.required, network.root);
                 break;
             };
             if relaxation.rounds > inherited_rounds {
@@ -156,7 +163,7 @@ impl BranchAndCut {
         effort: &mut Effort,
     ) -> Option<ExactDual> {
         let dearest = cutoff.checked_sub(1)? / self.divisor * self.divisor;
-        let dual = node.relaxation.evaluate(graph, dearest, effort)?;
+        let dual = node.relaxation.evaluate(graph, dearest, &self.notes, effort)?;
         node.bound = node.bound.max(dual.bound().next_multiple_of(self.divisor));
         Some(dual)
     }

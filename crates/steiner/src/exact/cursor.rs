@@ -4,6 +4,7 @@ use super::{BranchAndCut, Incumbent};
 use crate::Settings;
 use crate::branch::Part;
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::heuristic::Tree;
 use search::{Context, Cost, Cursor, Decision, Expansion, Failure};
 use std::cell::RefCell;
@@ -35,8 +36,8 @@ impl Incumbent for Held<'_, '_> {
 }
 
 impl LpCursor {
-    pub fn new(part: Arc<Part>, settings: Settings) -> Self {
-        Self { search: BranchAndCut::new(part.graph(), settings), part }
+    pub fn new(part: Arc<Part>, settings: Settings, notes: Notes) -> Self {
+        Self { search: BranchAndCut::new(part.graph(), settings, notes), part }
     }
 }
 

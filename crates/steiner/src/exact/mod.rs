@@ -7,6 +7,7 @@ use branch_and_cut::BranchAndCut;
 pub(crate) use cursor::LpCursor;
 
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::{Settings, Technique};
@@ -54,12 +55,18 @@ pub(crate) fn suits_lp(graph: &Graph, settings: Settings) -> bool {
 }
 
 /// Improves `tree`, and tries to prove it optimal with work in proportion to that of one bound.
-pub(crate) fn attack(graph: &Graph, tree: &mut Tree, settings: Settings, effort: &mut Effort) -> Verdict {
+pub(crate) fn attack(
+    graph: &Graph,
+    tree: &mut Tree,
+    settings: Settings,
+    notes: &Notes,
+    effort: &mut Effort,
+) -> Verdict {
     let mut verdict = Verdict { bound: 0, useful: vec![true; graph.edges().len()] };
     if !suits_lp(graph, settings) {
         return verdict;
     }
-    let mut search = BranchAndCut::new(graph, settings);
+    let mut search = BranchAndCut::new(graph, settings, notes.clone());
     let expansion = search.expand(graph, tree, effort);
     if let Some(network) = search.network() {
         verdict.useful = (0..graph.edges().len()).map(|edge| network.edge_alive(edge)).collect();
@@ -70,7 +77,7 @@ pub(crate) fn attack(graph: &Graph, tree: &mut Tree, settings: Settings, effort:
         Expansion::Closed => true,
         Expansion::Split(decision) if left > WORTH_REDUCING => effort
             .within(SEARCH_SHARE * effort.spent(), |effort| {
-                search.close_children(graph, decision, tree, effort)
+                notes.only_if(|| search.close_children(graph, decision, tree, effort))
             }),
         _ => false,
     };

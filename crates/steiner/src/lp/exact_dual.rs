@@ -2,7 +2,7 @@
 
 use super::network::{Arc, Direction, Network};
 use super::row::{Kind, Row};
-use crate::graph::Graph;
+use crate::graph::{Graph, Vertex};
 use search::Cost;
 
 /// Every tree of live arcs costs at least `scaled_bound` plus the `reduced` costs of its arcs.
@@ -14,6 +14,8 @@ pub struct ExactDual {
     pub reduced: Vec<u64>,
     /// One for each row. Those of `Single` rows are zero, since the best ones follow from the others.
     pub multipliers: Vec<u64>,
+    /// What entering a vertex costs, where that is positive.
+    pub entries: Vec<(Vertex, i64)>,
 }
 
 impl ExactDual {
@@ -36,14 +38,16 @@ impl ExactDual {
             row.minus().iter().for_each(|&arc| left[arc as usize] += multiplier);
         }
         let mut reduced = vec![u64::MAX; left.len()];
+        let mut entries = Vec::new();
         for vertex in network.vertices() {
             let arcs = || network.incoming(vertex).map(|link| link.1 as usize);
             let cheapest = arcs().map(|arc| left[arc]).min().unwrap_or(0);
             let entry = if network.required[vertex as usize] { cheapest } else { cheapest.min(0) };
             scaled_bound += entry;
+            entries.extend((entry > 0).then(|| (vertex, entry.try_into().unwrap_or(i64::MAX))));
             arcs().for_each(|arc| reduced[arc] = (left[arc] - entry).try_into().unwrap_or(u64::MAX));
         }
-        Self { shift, scaled_bound, reduced, multipliers }
+        Self { shift, scaled_bound, reduced, multipliers, entries }
     }
 
     pub fn bound(&self) -> Cost {

@@ -11,5 +11,6 @@ pub mod network;
 mod relaxation;
 pub mod row;
 mod separate;
+mod witness;
 
 pub use relaxation::{Progress, Relaxation};

@@ -4,9 +4,11 @@ use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::network::{Direction, Network};
 use super::row::{Kind, Row, violated_at_vertices};
+use super::witness::witness;
 use super::{ascent, separate};
 use crate::bound::arc;
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::{Tree, shortest_paths};
 use rand::{Rng, SeedableRng};
@@ -110,12 +112,26 @@ impl Relaxation {
 
     /// Computes the exact bound, and rules out the arcs that no tree of at most `dearest` can use.
     /// Returns `None` if there is no such tree.
-    pub fn evaluate(&mut self, graph: &Graph, dearest: Cost, effort: &mut Effort) -> Option<ExactDual> {
+    pub fn evaluate(
+        &mut self,
+        graph: &Graph,
+        dearest: Cost,
+        notes: &Notes,
+        effort: &mut Effort,
+    ) -> Option<ExactDual> {
         effort.spend(4 * self.size() as u64 + 150 * self.network.edge_count() as u64);
         let dual = ExactDual::new(graph, &self.network, &self.rows, dearest);
-        self.kill(dual.dear_arcs(&self.network, dual.room(dearest)?));
+        let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.network, room));
+        if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
+            notes.dual(|| witness(graph, &self.network, &self.rows, &dual));
+        }
+        self.kill(dear?);
         let network = &self.network;
-        network.sinks.iter().all(|&sink| network.incoming(sink).next().is_some()).then_some(dual)
+        if network.sinks.iter().any(|&sink| network.incoming(sink).next().is_none()) {
+            notes.cut_off(network.root);
+            return None;
+        }
+        Some(dual)
     }
 
     /// Adds violated rows, and takes one run of gradient steps.

@@ -9,14 +9,17 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) {
     let Some((graph, mut tree)) = piece.snapshot() else { return };
     let stop = || run.stopped();
     let notes = piece.network.trail.notes();
-    let mut verdict = exact::attack(&graph, &mut tree, run.settings, &mut Effort::new(u64::MAX, &stop));
+    let mut verdict =
+        exact::attack(&graph, &mut tree, run.settings, &notes, &mut Effort::new(u64::MAX, &stop));
     piece.adopt(&graph, &tree);
     piece.raise_bound(verdict.bound);
     if verdict.bound == tree.cost {
         return piece.settle(&tree, &notes);
     }
     tree.edges.iter().for_each(|&edge| verdict.useful[edge as usize] = true);
+    piece.network.trail.start_pruning();
     for (edge, _) in (0..).zip(verdict.useful).filter(|&(_, useful)| !useful) {
         piece.network.delete_edge(edge);
     }
+    piece.network.trail.finish_pruning(tree.cost, &notes);
 }
