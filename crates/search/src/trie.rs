@@ -4,13 +4,14 @@
 //! nodes explored. Tries merge in any order, any number of times.
 
 use crate::{Code, Cost, Decision};
+use std::cmp::Reverse;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Trie {
     /// `nodes` is the size of the subtree that proved it. It is a statistic, and steers [`Trie::split`].
     Finished { nodes: u64 },
     /// Nothing wanted below here costs less than `bound`, or than the bound of any ancestor.
-    /// `splits` is sorted by variable. It has several entries only where two runs branched differently.
+    /// There are several `splits` only where two runs branched differently. The one to follow comes first.
     Open { bound: Cost, splits: Vec<Split> },
 }
 
@@ -48,12 +49,18 @@ impl Trie {
         Self::Open { bound, splits: Vec::new() }
     }
 
+    /// An open node of which nothing is known.
+    pub fn blank() -> &'static Self {
+        static BLANK: Trie = Trie::Open { bound: 0, splits: Vec::new() };
+        &BLANK
+    }
+
     /// The parent of `child`, which `decision` leads to, and of its sibling.
     pub fn parent(bound: Cost, decision: Decision, child: Self, sibling: Self) -> Self {
         let children = if decision.included() { [sibling, child] } else { [child, sibling] };
         let mut parent =
             Self::Open { bound, splits: vec![Split { variable: decision.variable(), children }] };
-        parent.collapse();
+        parent.settle();
         parent
     }
 
@@ -86,29 +93,33 @@ impl Trie {
         *bound = (*bound).max(*other_bound);
         let inherited = inherited.max(*bound);
         for theirs in other_splits {
-            match splits.binary_search_by_key(&theirs.variable, |split| split.variable) {
-                Ok(index) => {
+            match splits.iter().position(|split| split.variable == theirs.variable) {
+                Some(index) => {
                     for (mine, theirs) in splits[index].children.iter_mut().zip(&theirs.children) {
                         news |= mine.merge_below(inherited, theirs);
                     }
                 }
-                Err(index) => {
+                None => {
                     splits.reserve_exact(1);
-                    splits.insert(index, theirs.clone());
+                    splits.push(theirs.clone());
                     news = true;
                 }
             }
         }
-        self.collapse();
+        self.settle();
         news
     }
 
-    /// Only true complements collapse: the two children of one split (rule 1).
-    pub(crate) fn collapse(&mut self) {
-        if let Self::Open { splits, .. } = self
-            && let Some(split) = splits.iter().find(|split| split.is_finished())
-        {
+    /// Collapses true complements, the two children of one split (rule 1), and ranks rival splits.
+    ///
+    /// The split with more work behind it wins. Work is compared by its order of magnitude, so that two peers
+    /// whose counts are a little out of date still agree.
+    pub(crate) fn settle(&mut self) {
+        let Self::Open { splits, .. } = self else { return };
+        if let Some(split) = splits.iter().find(|split| split.is_finished()) {
             *self = Self::Finished { nodes: split.nodes() };
+        } else if splits.len() > 1 {
+            splits.sort_by_cached_key(|split| (Reverse(split.nodes().ilog(4)), split.variable));
         }
     }
 
@@ -134,27 +145,22 @@ impl Trie {
     }
 
     /// The split that work under this node should follow.
-    ///
-    /// Of rival splits it is the one with more work behind it. Work is compared by its order of magnitude,
-    /// so that two peers whose counts are a little out of date still agree.
     pub fn split(&self) -> Option<&Split> {
         match self {
             Self::Finished { .. } => None,
-            Self::Open { splits, .. } if splits.len() < 2 => splits.first(),
-            Self::Open { splits, .. } => splits.iter().max_by_key(|split| split.nodes().ilog(4)),
+            Self::Open { splits, .. } => splits.first(),
         }
     }
 
     /// What is known below `code`, or `None` if no work is wanted there: it is finished, or on a losing split.
     pub fn wanted(&self, code: &[Decision]) -> Option<&Self> {
-        static UNKNOWN: Trie = Trie::Open { bound: 0, splits: Vec::new() };
         let mut node = self;
         for decision in code {
             match node.split() {
                 Some(split) if split.variable == decision.variable() => {
                     node = &split.children[usize::from(decision.included())];
                 }
-                None if !node.is_finished() => return Some(&UNKNOWN),
+                None if !node.is_finished() => return Some(Self::blank()),
                 _ => return None,
             }
         }

@@ -4,7 +4,6 @@
 //! over its parent's if `raised`, then each split's variable and two children.
 
 use crate::{Cost, Decision, MAX_DEPTH, Split, Trie};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Trie {
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -47,16 +46,14 @@ impl Trie {
         let mut splits: Vec<Split> = Vec::with_capacity(usize::from(head >= 4));
         for _ in 0..head / 4 {
             let variable = u32::try_from(read_number(bytes)?).ok()?;
-            if variable > Decision::MAX_VARIABLE
-                || splits.last().is_some_and(|last| last.variable >= variable)
-            {
+            if variable > Decision::MAX_VARIABLE || splits.iter().any(|split| split.variable == variable) {
                 return None;
             }
             let children = [Self::read(bytes, bound, depth + 1)?, Self::read(bytes, bound, depth + 1)?];
             splits.push(Split { variable, children });
         }
         let mut node = Self::Open { bound, splits };
-        node.collapse();
+        node.settle();
         Some(node)
     }
 }
@@ -79,17 +76,4 @@ fn read_number(bytes: &mut &[u8]) -> Option<u64> {
         }
     }
     None
-}
-
-impl Serialize for Trie {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.to_bytes())
-    }
-}
-
-impl<'de> Deserialize<'de> for Trie {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = serde_bytes::ByteBuf::deserialize(deserializer)?;
-        Self::from_bytes(&bytes).ok_or_else(|| D::Error::custom("malformed trie"))
-    }
 }

@@ -1,0 +1,108 @@
+//! What a client may ask of any peer, and what it gets back.
+
+use crate::{Bytes, JobId, JobOptions, PeerId, Ticket};
+use search::{Cost, Solution};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub enum Request {
+    /// The first step of a submission. With the same ticket and file, a retry at any peer is the same job.
+    /// The host must make sure that a ticket comes back unaltered.
+    Ticket,
+    /// Answered once the job is acknowledged. The host has already checked that the file loads.
+    Submit {
+        ticket: Ticket,
+        options: JobOptions,
+        file: Bytes,
+    },
+    /// `seen` is the best cost that this client was ever told. It is never told a worse one (rule 9).
+    Status {
+        job: JobId,
+        seen: Option<Cost>,
+    },
+    Cancel {
+        job: JobId,
+    },
+    /// Deletes an ended job's files from every peer. A small tombstone stays.
+    Forget {
+        job: JobId,
+    },
+    /// The jobs that this peer has heard of, oldest first.
+    List,
+    /// The submitted file, to turn a solution into edges.
+    File {
+        job: JobId,
+    },
+    Fleet,
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Ticket(Ticket),
+    /// The answer to `Submit`, `Status`, `Cancel` and `Forget`.
+    Job(Box<JobView>),
+    List(Vec<(JobId, JobOptions)>),
+    File(JobOptions, Bytes),
+    Fleet(Vec<MemberView>),
+    /// This peer cannot be sure, for this reason. Another peer, or this one later, may be.
+    Unavailable(String),
+    /// The request can never succeed as it stands.
+    Refused(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// Accepted, and not yet presolved.
+    Queued,
+    Running,
+    /// The search is over, but no second site has stored the answer.
+    AwaitingSecondSite,
+    Optimal,
+    Infeasible,
+    /// Stopped unproved, at the job's time limit or gap.
+    TimeLimit,
+    Cancelled,
+    Failed,
+    Forgotten,
+}
+
+/// How an answer was acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Acknowledged {
+    /// Two sites have stored it, but no quorum of the job's keepers could be reached (rule 9's last resort).
+    WithoutQuorum,
+    /// A quorum of keepers has stored it. That spans two sites, unless the fleet is configured with one.
+    ByQuorum,
+}
+
+#[derive(Clone, Debug)]
+pub struct JobView {
+    pub job: JobId,
+    pub options: JobOptions,
+    pub status: Status,
+    /// Only ever an acknowledged solution. `AwaitingSecondSite` withholds any but the optimum.
+    pub best: Option<Arc<Solution>>,
+    /// `None` with `AwaitingSecondSite`.
+    pub acknowledged: Option<Acknowledged>,
+    pub lower_bound: Cost,
+    /// The size of the search tree so far, without repeated work.
+    pub nodes: u64,
+    /// An estimate.
+    pub share_done: f64,
+    /// From submission until now, or until the search ended. It does not run during a blackout.
+    pub elapsed: Duration,
+    /// Why the job failed.
+    pub failure: Option<String>,
+}
+
+/// A hint, some seconds old.
+#[derive(Clone, Copy, Debug)]
+pub struct MemberView {
+    pub peer: PeerId,
+    pub alive: bool,
+    pub threads: u16,
+    pub busy: u16,
+}

@@ -1,0 +1,7 @@
+//! Who is alive, and who talks to whom. All of it is hints.
+
+mod overlay;
+mod roster;
+
+pub use overlay::{Attachment, Audience, Overlay};
+pub use roster::{Roster, RosterEntry};

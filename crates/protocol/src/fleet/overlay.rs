@@ -1,0 +1,303 @@
+//! A bounded overlay, derived from a hash of the peers that look alive (rule 10).
+//!
+//! In each site the two peers of lowest rank are gateways, the next few are relays, and the rest are leaves.
+//! A peer attaches to two peers of the level above, and a gateway to its counterpart in each other site.
+//! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
+//! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
+
+use super::{Roster, RosterEntry};
+use crate::job::Catalog;
+use crate::message::{Beat, Body};
+use crate::names::mix;
+use crate::outbox::Outbox;
+use crate::{PeerId, Site, Time};
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const GATEWAYS: usize = 2;
+/// A site of up to this many peers needs no relays.
+const FLAT_SITE: usize = 16;
+/// This many of another site's first members are kept fresh everywhere, to serve as keepers and gateways.
+const FRONT: usize = 8;
+const WHOLE_ROSTER_EVERY_BEATS: u64 = 10;
+/// A fleet of up to this many peers spreads the news of an arrival at once.
+const SMALL_FLEET: usize = 100;
+const MOST_ATTACHED: usize = 4096;
+
+/// What the sender of a beat wants of its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Attachment {
+    /// Nothing: this is an answer.
+    None,
+    /// One answer, with the whole roster.
+    Probe,
+    /// The sender is shutting down.
+    Leaving,
+    /// Beats, solutions and news of jobs.
+    Backup,
+    /// Those, and ledgers too.
+    Primary,
+}
+
+/// Who gets which ledger traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    Parents,
+    Children,
+    Abroad,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    attachment: Attachment,
+    heard: Time,
+}
+
+#[derive(Default)]
+pub struct Overlay {
+    pub roster: Roster,
+    /// For each site, the peers that look alive and reachable, in order of rank.
+    usable: Vec<Vec<PeerId>>,
+    chosen: BTreeMap<PeerId, Link>,
+    attached: BTreeMap<PeerId, Link>,
+    /// Peers that did not answer, and until when they are passed over.
+    silent: BTreeMap<PeerId, Time>,
+    place: usize,
+    gateway_since: Option<Time>,
+    beats: u64,
+    last_greeting: Time,
+}
+
+impl Overlay {
+    /// This peer's place in its site's order. 0 is the first gateway.
+    pub fn place(&self) -> usize {
+        self.place
+    }
+
+    pub fn gateway_since(&self) -> Option<Time> {
+        self.gateway_since
+    }
+
+    pub fn usable(&self, site: Site) -> &[PeerId] {
+        self.usable.get(usize::from(site)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = PeerId> {
+        let only_attached = self.attached.keys().filter(|peer| !self.chosen.contains_key(peer));
+        self.chosen.keys().chain(only_attached).copied()
+    }
+
+    pub fn is_parent(&self, peer: PeerId, out: &Outbox) -> bool {
+        !out.is_abroad(peer) && self.chosen.contains_key(&peer)
+    }
+
+    pub fn audience(&self, audience: Audience, out: &Outbox) -> Vec<PeerId> {
+        let primary = |links: &BTreeMap<PeerId, Link>, peer| {
+            links.get(&peer).is_some_and(|link| link.attachment == Attachment::Primary)
+        };
+        let belongs = |&peer: &PeerId| match audience {
+            Audience::Parents => self.is_parent(peer, out),
+            Audience::Children => !out.is_abroad(peer) && primary(&self.attached, peer),
+            Audience::Abroad => {
+                out.is_abroad(peer) && (primary(&self.chosen, peer) || primary(&self.attached, peer))
+            }
+        };
+        self.links().filter(belongs).collect()
+    }
+
+    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) {
+        self.roster.merge(&beat.members, out);
+        self.silent.remove(&from);
+        if let Some(link) = self.chosen.get_mut(&from) {
+            link.heard = out.now;
+        }
+        let answer = match beat.attachment {
+            Attachment::None => {
+                self.attached.remove(&from);
+                false
+            }
+            Attachment::Probe => true,
+            Attachment::Leaving => {
+                self.attached.remove(&from);
+                self.pass_over(from, out);
+                self.choose(catalog, out);
+                false
+            }
+            attachment => {
+                let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
+                room && self.attached.insert(from, Link { attachment, heard: out.now }).is_none()
+            }
+        };
+        if answer {
+            self.send_beat([from], self.attachment_to(from), Extent::Fleet, catalog, out);
+        }
+    }
+
+    /// Acts on arrivals without waiting for the next beat.
+    pub fn greet_arrivals(&mut self, catalog: impl FnOnce() -> Catalog, out: &mut Outbox) {
+        if self.roster.last_arrival >= self.last_greeting
+            && out.is_due(self.last_greeting + out.timing.moment())
+        {
+            let catalog = catalog();
+            self.choose(catalog, out);
+            if self.roster.len() <= SMALL_FLEET {
+                self.beat_links(true, catalog, out);
+            }
+            self.last_greeting = out.now + std::time::Duration::from_nanos(1);
+        }
+    }
+
+    pub fn beat(&mut self, catalog: Catalog, out: &mut Outbox) {
+        let quiet = |link: &Link, out: &Outbox| out.since(link.heard) > out.timing.silence();
+        self.attached.retain(|_, link| !quiet(link, out));
+        self.silent.retain(|_, until| *until > out.now);
+        let unanswered: Vec<PeerId> =
+            self.chosen.iter().filter(|(_, link)| quiet(link, out)).map(|(&peer, _)| peer).collect();
+        unanswered.into_iter().for_each(|peer| self.pass_over(peer, out));
+        self.choose(catalog, out);
+        let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
+        self.beat_links(whole, catalog, out);
+        self.probe(catalog, out);
+        self.beats += 1;
+    }
+
+    pub fn leave(&mut self, catalog: Catalog, out: &mut Outbox) {
+        self.send_beat(self.links(), Attachment::Leaving, Extent::Me, catalog, out);
+    }
+
+    fn pass_over(&mut self, peer: PeerId, out: &Outbox) {
+        self.chosen.remove(&peer);
+        self.silent.insert(peer, out.now + out.timing.fresh() + out.timing.silence());
+    }
+
+    fn choose(&mut self, catalog: Catalog, out: &mut Outbox) {
+        self.roster.refresh_me(out);
+        let usable = |site| {
+            let fresh =
+                self.roster.site(site).filter(|member| member.is_fresh(out)).map(|member| member.peer);
+            fresh.filter(|peer| !self.silent.contains_key(peer)).collect()
+        };
+        self.usable = (0..out.config.sites).map(usable).collect();
+        let me = out.me();
+        self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
+        self.gateway_since = (self.place < GATEWAYS).then(|| self.gateway_since.unwrap_or(out.now));
+
+        let wanted = self.wanted_links(me);
+        let before = std::mem::take(&mut self.chosen);
+        for (peer, attachment) in wanted {
+            let known = before.get(&peer);
+            self.chosen.insert(peer, Link { attachment, heard: known.map_or(out.now, |link| link.heard) });
+            if known.is_none_or(|link| link.attachment != attachment) {
+                self.send_beat([peer], attachment, Extent::Fleet, catalog, out);
+            }
+        }
+    }
+
+    fn wanted_links(&self, me: PeerId) -> Vec<(PeerId, Attachment)> {
+        let home = self.usable(me.site);
+        let relays = if home.len() <= FLAT_SITE { home.len() } else { home.len().isqrt() };
+        let parents = if self.place < GATEWAYS + relays {
+            home[..self.place.min(GATEWAYS)].to_vec()
+        } else {
+            let mut relays = home[GATEWAYS..GATEWAYS + relays].to_vec();
+            relays.sort_by_key(|relay| mix(relay.rank() ^ me.rank()));
+            relays
+        };
+        let mut links: Vec<_> = parents.into_iter().zip([Attachment::Primary, Attachment::Backup]).collect();
+        if self.place < GATEWAYS {
+            let attachment = if self.place == 0 { Attachment::Primary } else { Attachment::Backup };
+            let abroad = self.usable.iter().filter_map(|site| site.get(self.place).or(site.first()));
+            links.extend(abroad.filter(|peer| peer.site != me.site).map(|&peer| (peer, attachment)));
+        }
+        links
+    }
+
+    fn attachment_to(&self, peer: PeerId) -> Attachment {
+        self.chosen.get(&peer).map_or(Attachment::None, |link| link.attachment)
+    }
+
+    fn beat_links(&self, whole: bool, catalog: Catalog, out: &mut Outbox) {
+        let mut groups = BTreeMap::<(Attachment, Extent), Vec<PeerId>>::new();
+        for peer in self.links() {
+            let mine = self.attachment_to(peer);
+            let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
+            let primary = mine.max(theirs) == Attachment::Primary;
+            let extent = match (primary, out.is_abroad(peer)) {
+                (true, _) if whole => Extent::Fleet,
+                (true, true) => Extent::Site,
+                (false, true) => Extent::Me,
+                _ if theirs == Attachment::Primary => Extent::SiteAndFronts,
+                _ if mine != Attachment::None && !self.attached.is_empty() => Extent::Site,
+                _ => Extent::Me,
+            };
+            groups.entry((mine, extent)).or_default().push(peer);
+        }
+        for ((attachment, extent), peers) in groups {
+            self.send_beat(peers, attachment, extent, catalog, out);
+        }
+    }
+
+    /// Looks for the rest of the fleet: after a boot, a partition, or the death of every neighbour.
+    fn probe(&self, catalog: Catalog, out: &mut Outbox) {
+        let mut addresses = Vec::new();
+        if self.place == 0 {
+            let stale: Vec<_> = self.roster.all().filter(|member| !member.is_fresh(out)).collect();
+            let some = stale.choose_multiple(&mut out.rng, 2 + stale.len() / 32);
+            addresses.extend(some.map(|member| member.peer.address));
+        }
+        // A seed that stays dead must not be dialled by 900 peers at every beat.
+        if self.place == 0 || self.beats.is_power_of_two() || self.beats.is_multiple_of(256) {
+            let is_new = |seed: &&_| self.roster.all().all(|member| member.peer.address != **seed);
+            let seeds: Vec<_> = out.config.join.iter().filter(is_new).copied().collect();
+            addresses.extend(seeds.choose_multiple(&mut out.rng, 8));
+        }
+        if !addresses.is_empty() {
+            let beat =
+                Beat { attachment: Attachment::Probe, members: self.entries(Extent::Me, out), catalog };
+            out.send_to_addresses(addresses.into_iter(), Body::Beat(beat));
+        }
+    }
+
+    fn send_beat(
+        &self,
+        to: impl IntoIterator<Item = PeerId>,
+        attachment: Attachment,
+        extent: Extent,
+        catalog: Catalog,
+        out: &mut Outbox,
+    ) {
+        out.multicast(to, Body::Beat(Beat { attachment, members: self.entries(extent, out), catalog }));
+    }
+
+    fn entries(&self, extent: Extent, out: &Outbox) -> Vec<RosterEntry> {
+        let mut entries = Vec::new();
+        for site in 0..out.config.sites {
+            let members = self.roster.site(site);
+            let entry = |member: &super::roster::Member| member.entry(out);
+            match (extent, site == out.me().site) {
+                (Extent::Fleet, _) => {
+                    entries.extend(members.filter(|member| !member.is_lost(out)).map(entry))
+                }
+                (Extent::Me, true) => {
+                    entries.extend(members.filter(|member| member.peer == out.me()).map(entry))
+                }
+                (_, true) => entries.extend(members.filter(|member| member.is_fresh(out)).map(entry)),
+                (Extent::SiteAndFronts, false) => {
+                    entries.extend(members.filter(|member| member.is_fresh(out)).take(FRONT).map(entry));
+                }
+                _ => {}
+            }
+        }
+        entries
+    }
+}
+
+/// How much of the roster a beat carries.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Extent {
+    Me,
+    Site,
+    SiteAndFronts,
+    Fleet,
+}

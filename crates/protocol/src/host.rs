@@ -1,0 +1,133 @@
+//! The contract between a peer and whatever hosts it: a process or the simulator.
+
+use crate::{Chore, ChoreDone, JobId, Key, Order, PeerId, Reply, Report, Request, Task};
+use search::Cost;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Monotonic time since some fixed moment. Peers never compare clocks, and no promise rests on one.
+pub type Time = Duration;
+
+pub type Bytes = Arc<[u8]>;
+
+/// Chosen by the host, to match a reply with its request.
+pub type RequestId = u64;
+
+/// Names one run of one task. It is never used again in this boot.
+pub type WorkerId = u64;
+
+pub type WriteId = u64;
+
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+/// The largest file or plan.
+pub const MAX_BLOB_BYTES: usize = 256 << 20;
+
+pub enum Event {
+    /// A whole message from an authenticated peer of this fleet.
+    Received(Bytes),
+    /// Every request gets exactly one [`Effect::Reply`], within a few seconds.
+    Request(RequestId, Request),
+    /// The write is on the disk and synced, or it failed with this message.
+    Written(WriteId, Result<(), String>),
+    /// What the disk holds under the key. It may be old or damaged.
+    Read(Key, Option<Bytes>),
+    /// A worker's reports arrive in the order that it made them.
+    Report(WorkerId, Report),
+    ChoreDone(ChoreDone),
+    /// One more address to join by, from a name that resolved late or has moved.
+    Contact(SocketAddr),
+    /// The process is about to stop: publish all progress and hand the work on. See [`Peer::has_left`].
+    ///
+    /// [`Peer::has_left`]: crate::Peer::has_left
+    Leave,
+}
+
+pub enum Effect {
+    /// Best effort. A message may be lost, repeated or overtaken, but not altered.
+    Send {
+        to: SocketAddr,
+        lane: Lane,
+        message: Bytes,
+    },
+    Reply(RequestId, Reply),
+    /// Replaces the key's value, syncs, and answers with [`Event::Written`].
+    /// Writes, reads and deletes of one key happen in order.
+    Write(WriteId, Key, Bytes),
+    /// Answered with [`Event::Read`].
+    Read(Key),
+    Delete(Key),
+    /// Runs a task on a [`Worker`](crate::Worker) thread. Up to [`Config::most_workers`] run at once.
+    ///
+    /// [`Config::most_workers`]: crate::Config::most_workers
+    Start(WorkerId, Task),
+    /// An order for a worker that has ended is dropped.
+    Order(WorkerId, Order),
+    /// Runs the chore off the protocol's thread, and answers with [`Event::ChoreDone`].
+    Chore(Chore),
+    Note(Note),
+}
+
+/// Where messages compete for a link, earlier lanes go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Solutions, steals, votes and heartbeats.
+    Urgent,
+    /// Ledgers. A newer one makes up for any that is lost.
+    Gossip,
+    /// Pieces of files.
+    Bulk,
+}
+
+/// Something worth logging or counting. Nothing depends on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum Note {
+    /// The peer prunes with this solution from now on. `found` says that one of its own workers found it.
+    Solution { job: String, part: u32, cost: Cost, found: bool },
+    /// The peer received work that it had asked for.
+    Stole { job: String, from: PeerId, across_sites: bool, subtrees: usize },
+    /// The peer queued orphaned work, last claimed by these peers.
+    Rescued { job: String, subtrees: usize, holders: Vec<PeerId> },
+    /// The peer dropped work that is finished, or that another peer holds.
+    Yielded { job: String },
+    /// The peer learned that the job's search is over.
+    Ended { job: String, status: crate::Status },
+    /// A solver's or a disk's error.
+    Trouble { job: Option<String>, message: String },
+}
+
+impl Note {
+    pub(crate) fn trouble(job: JobId, message: impl ToString) -> Self {
+        Self::Trouble { job: Some(job.to_string()), message: message.to_string() }
+    }
+}
+
+/// A peer's counters since it booted, and its gauges.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    pub threads: usize,
+    /// Workers that are searching or presolving.
+    pub busy: usize,
+    /// Worker time spent searching or presolving, up to now.
+    pub busy_micros: u64,
+    /// As reported by the workers, about once a second.
+    pub nodes: u64,
+    pub queued: usize,
+    pub running_jobs: usize,
+    /// The encoded size of the largest job's ledgers: now, and at its largest.
+    pub ledger_bytes: usize,
+    pub ledger_bytes_max: usize,
+    pub steal_requests: u64,
+    pub steals: u64,
+    pub steals_across_sites: u64,
+    pub rescued: u64,
+    pub messages_sent: u64,
+    pub bytes_sent: u64,
+    pub bytes_sent_across_sites: u64,
+    pub messages_refused: u64,
+    /// The disk's last error, until a write succeeds.
+    pub disk_error: Option<String>,
+}

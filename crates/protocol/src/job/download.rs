@@ -1,0 +1,141 @@
+//! Files and plans are pulled in chunks.
+//!
+//! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
+//! Less than the link's bandwidth times its delay is ever in flight, so no queue builds up in front of
+//! solutions.
+
+use crate::fleet::Overlay;
+use crate::message::Body;
+use crate::outbox::Outbox;
+use crate::{BlobId, Bytes, JobId, PeerId, Time};
+use std::collections::{BTreeMap, VecDeque};
+
+const CHUNK_BYTES: usize = 32 << 10;
+const IN_FLIGHT_ABROAD: usize = 8;
+const IN_FLIGHT_AT_HOME: usize = 16;
+const MOST_SOURCES: usize = 8;
+
+#[derive(Default)]
+pub struct Downloads {
+    active: BTreeMap<(JobId, BlobId), Download>,
+}
+
+struct Download {
+    since: Time,
+    sources: VecDeque<PeerId>,
+    chunks: BTreeMap<u32, Vec<u8>>,
+    in_flight: BTreeMap<u32, (PeerId, Time)>,
+    /// Chunks below this have all been asked for, unless they are in `lost`.
+    next: u32,
+    lost: Vec<u32>,
+}
+
+/// An empty blob is one empty chunk.
+fn chunk_count(blob: BlobId) -> u32 {
+    blob.length.div_ceil(CHUNK_BYTES as u32).max(1)
+}
+
+impl Downloads {
+    pub fn serve(to: PeerId, job: JobId, blob: BlobId, index: u32, bytes: &[u8], out: &mut Outbox) {
+        if index < chunk_count(blob) {
+            let chunk = bytes.chunks(CHUNK_BYTES).nth(index as usize).unwrap_or_default();
+            out.send(to, Body::Chunk { job, blob, index, bytes: chunk.to_vec().into() });
+        }
+    }
+
+    /// `source` has a blob that this peer wants.
+    pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
+        let download = self.active.entry((job, blob)).or_insert_with(|| Download::new(out.now));
+        if source != out.me() && !download.sources.contains(&source) {
+            download.sources.truncate(MOST_SOURCES - 1);
+            download.sources.push_back(source);
+        }
+    }
+
+    pub fn cancel(&mut self, job: JobId, blob: BlobId) {
+        self.active.remove(&(job, blob));
+    }
+
+    pub fn keep_only(&mut self, job: JobId, blobs: [Option<BlobId>; 2]) {
+        self.active.retain(|&(other, blob), _| other != job || blobs.contains(&Some(blob)));
+    }
+
+    /// Returns the blob once it is whole and matches its digest.
+    pub fn on_chunk(&mut self, job: JobId, blob: BlobId, index: u32, bytes: Vec<u8>) -> Option<Bytes> {
+        let download = self.active.get_mut(&(job, blob)).filter(|download| index < download.next)?;
+        if bytes.len() <= CHUNK_BYTES {
+            download.in_flight.remove(&index);
+            download.lost.retain(|&lost| lost != index);
+            download.chunks.insert(index, bytes);
+        }
+        if download.chunks.len() < chunk_count(blob) as usize {
+            return None;
+        }
+        let whole: Bytes =
+            self.active.remove(&(job, blob))?.chunks.into_values().collect::<Vec<_>>().concat().into();
+        (BlobId::of(&whole) == blob).then_some(whole)
+    }
+
+    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) {
+        let mut in_flight = [0, 0];
+        for download in self.active.values_mut() {
+            download.give_up_on_slow_sources(out);
+            download
+                .in_flight
+                .values()
+                .for_each(|&(source, _)| in_flight[usize::from(out.is_abroad(source))] += 1);
+        }
+        // Smallest first, so that an easy job does not wait behind a large file.
+        let mut queue: Vec<_> = self.active.iter_mut().collect();
+        queue.sort_by_key(|((_, blob), _)| blob.length);
+        for (&(job, blob), download) in queue {
+            let Some(source) = download.source(blob, overlay, out) else { continue };
+            let abroad = out.is_abroad(source);
+            let count = &mut in_flight[usize::from(abroad)];
+            while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
+                && let Some(index) = download.next_chunk(blob)
+            {
+                *count += 1;
+                download.in_flight.insert(index, (source, out.timer(out.timing.beat * 2)));
+                out.send(source, Body::WantChunk { job, blob, index });
+            }
+        }
+    }
+}
+
+impl Download {
+    fn new(since: Time) -> Self {
+        let (sources, chunks, in_flight, lost) = Default::default();
+        Self { since, sources, chunks, in_flight, next: 0, lost }
+    }
+
+    /// A source that is dropped comes back with its next offer, if it is alive.
+    fn give_up_on_slow_sources(&mut self, out: &mut Outbox) {
+        self.in_flight.retain(|&index, &mut (source, deadline)| {
+            let late = out.is_due(deadline);
+            if late {
+                self.lost.push(index);
+                self.sources.retain(|&other| other != source);
+            }
+            !late
+        });
+    }
+
+    fn source(&self, blob: BlobId, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
+        let at_home = self.sources.iter().find(|&&source| !out.is_abroad(source));
+        let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
+        let patience = out.timing.beat * (1 + (blob.length >> 20));
+        at_home
+            .or_else(|| self.sources.front().filter(|_| at_once || out.is_due(self.since + patience)))
+            .copied()
+    }
+
+    fn next_chunk(&mut self, blob: BlobId) -> Option<u32> {
+        self.lost.pop().or_else(|| {
+            (self.next < chunk_count(blob)).then(|| {
+                self.next += 1;
+                self.next - 1
+            })
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! A job's file: from the disk or from another peer, then loaded, and let go once the job is over.
+
+use super::{Downloads, Job};
+use crate::chore::{Chore, Input};
+use crate::outbox::Outbox;
+use crate::{BlobId, Bytes, Effect, Key, PeerId, Reply, RequestId, Time};
+use search::Instance;
+use std::sync::Arc;
+
+/// An ended job's file and instance stay in memory for this long after they were last needed.
+const LINGER_BEATS: u32 = 10;
+
+pub struct File {
+    pub bytes: Option<Bytes>,
+    pub instance: Option<Arc<dyn Instance>>,
+    pub on_disk: OnDisk,
+    pub loading: bool,
+    bytes_needed_until: Time,
+    instance_needed_until: Time,
+    pub requests: Vec<(RequestId, Time)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnDisk {
+    /// The job's record was there at boot, but the file has not been looked at.
+    Perhaps,
+    Reading,
+    No,
+    Yes,
+}
+
+impl File {
+    pub fn new(was_on_disk: bool) -> Self {
+        Self {
+            bytes: None,
+            instance: None,
+            on_disk: if was_on_disk { OnDisk::Perhaps } else { OnDisk::No },
+            loading: false,
+            bytes_needed_until: Time::ZERO,
+            instance_needed_until: Time::ZERO,
+            requests: Vec::new(),
+        }
+    }
+
+    /// Whether other peers may ask for it.
+    pub fn is_held(&self) -> bool {
+        self.bytes.is_some() || self.on_disk != OnDisk::No
+    }
+
+    pub fn need_bytes(&mut self, out: &Outbox) {
+        self.bytes_needed_until = out.now + out.timing.beat * LINGER_BEATS;
+    }
+
+    pub fn need_instance(&mut self, out: &Outbox) {
+        self.need_bytes(out);
+        self.instance_needed_until = self.bytes_needed_until;
+    }
+}
+
+impl Job {
+    pub fn serve_chunk(&mut self, to: PeerId, blob: BlobId, index: u32, out: &mut Outbox) {
+        let bytes = if blob == self.spec.file {
+            self.file.need_bytes(out);
+            self.file.bytes.as_ref()
+        } else {
+            self.search.as_ref().filter(|search| search.offer.id == blob).map(|search| &search.bytes)
+        };
+        if let Some(bytes) = bytes {
+            Downloads::serve(to, self.id, blob, index, bytes, out);
+        }
+    }
+
+    pub fn on_downloaded(&mut self, blob: BlobId, bytes: Bytes) {
+        if blob == self.spec.file {
+            self.file.bytes = Some(bytes.clone());
+        }
+        self.on_plan_bytes(blob, bytes);
+    }
+
+    pub fn on_file_read(&mut self, bytes: Option<Bytes>) {
+        if self.file.on_disk == OnDisk::Reading {
+            let intact = bytes.filter(|bytes| BlobId::of(bytes) == self.spec.file);
+            self.file.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };
+            self.file.bytes = self.file.bytes.take().or(intact);
+            self.disk.file.forget();
+        }
+    }
+
+    /// Returns whether anything is still in memory or on its way.
+    pub(super) fn advance_file(&mut self, downloads: &mut Downloads, out: &mut Outbox) -> bool {
+        if self.is_running() {
+            self.file.need_instance(out);
+        }
+        if self.verdict.mark().is_forgotten() {
+            let requests = std::mem::take(&mut self.file.requests);
+            self.file = File { requests, ..File::new(false) };
+        }
+        let file = &mut self.file;
+        if file.is_held() || self.verdict.mark().is_forgotten() {
+            downloads.cancel(self.id, self.spec.file);
+        }
+        let needed = out.now < file.bytes_needed_until;
+        match (&file.bytes, file.on_disk) {
+            (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
+                file.on_disk = OnDisk::Reading;
+                out.effects.push(Effect::Read(Key::File(self.id)));
+            }
+            (Some(_), OnDisk::Yes) if !needed => file.bytes = None,
+            _ => {}
+        }
+        if out.now >= file.instance_needed_until {
+            file.instance = None;
+        } else if let (Some(bytes), None, false) = (&file.bytes, &file.instance, file.loading) {
+            file.loading = true;
+            let input = Input::File { bytes: bytes.clone(), settings: self.spec.options.settings.clone() };
+            out.effects.push(Effect::Chore(Chore { job: self.id, input }));
+        }
+        file.requests.retain(|&(request, deadline)| {
+            let reply = match &file.bytes {
+                Some(bytes) => Reply::File(self.spec.options.clone(), bytes.clone()),
+                None if out.is_due(deadline) => {
+                    Reply::Unavailable("this peer does not have the job's file".into())
+                }
+                None => return true,
+            };
+            out.effects.push(Effect::Reply(request, reply));
+            false
+        });
+        needed || file.bytes.is_some() || !file.requests.is_empty()
+    }
+}

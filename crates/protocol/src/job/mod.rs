@@ -1,0 +1,265 @@
+//! Everything that a peer holds of one job.
+
+mod acknowledge;
+mod catalog;
+mod download;
+mod file;
+mod gossip;
+mod plan;
+mod save;
+mod search;
+
+pub use self::search::Search;
+pub use acknowledge::Waiter;
+pub use catalog::{Catalog, Jobs};
+pub use download::Downloads;
+pub use plan::PlanOffer;
+
+use crate::fleet::Overlay;
+use crate::outbox::{EPOCH, Outbox};
+use crate::register::{End, EndKind, Keeper, Mark, Verdict};
+use crate::work::{Claims, Subtree};
+use crate::{Acknowledged, Digest, JobId, JobView, Note, Spec, Status, Time};
+use ::search::{Cost, Failure, Instance, Solution, Standing, Trie};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Job {
+    pub id: JobId,
+    pub spec: Spec,
+    pub file: file::File,
+    pub verdict: Verdict,
+    pub search: Option<Search>,
+    pub presolve_claims: Claims,
+    pub presolve_bound: Cost,
+    /// When this peer first could have seen claims on the job's present stage.
+    pub watched_since: Time,
+    /// When a worker here last started on it. Zero if none has.
+    pub last_served: Time,
+    /// Whether other peers' ledgers or claims have come in since this peer's workers were last reviewed.
+    pub disturbed: bool,
+    pub submitted: Time,
+    keeper: Keeper,
+    reading: acknowledge::Reading,
+    adoption: plan::Adoption,
+    cadence: gossip::Cadence,
+    disk: save::Disk,
+    announcements: catalog::Announcements,
+}
+
+impl Job {
+    fn new(spec: Spec, was_on_disk: bool, out: &mut Outbox) -> Self {
+        Self {
+            id: spec.id(),
+            file: file::File::new(was_on_disk),
+            verdict: Verdict::default(),
+            search: None,
+            presolve_claims: Claims::default(),
+            presolve_bound: 0,
+            watched_since: out.now,
+            last_served: Time::ZERO,
+            disturbed: false,
+            submitted: out.now,
+            keeper: Keeper::new(&spec.ticket, was_on_disk, out),
+            reading: Default::default(),
+            adoption: Default::default(),
+            cadence: Default::default(),
+            disk: Default::default(),
+            announcements: Default::default(),
+            spec,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.verdict.end.is_none()
+    }
+
+    /// Whether this peer could start a worker on it.
+    pub fn is_ready(&self) -> bool {
+        self.is_running() && self.file.instance.is_some()
+    }
+
+    pub fn plan(&self) -> Option<Digest> {
+        self.search.as_ref().map(|search| search.offer.id.digest)
+    }
+
+    /// The job's share of the fleet, against other jobs'.
+    pub fn weight(&self) -> f64 {
+        2f64.powi(self.spec.options.priority.into())
+    }
+
+    pub fn claims(&self, part: Option<u32>) -> Option<&Claims> {
+        match (&self.search, part) {
+            (None, None) => Some(&self.presolve_claims),
+            (Some(search), Some(part)) => search.parts.get(part as usize).map(|part| &part.claims),
+            _ => None,
+        }
+    }
+
+    /// Presolve has a trie too, so that it can be claimed and rescued like any subtree. It is a bare root.
+    pub fn trie(&self, part: Option<u32>) -> Option<&Trie> {
+        match (&self.search, part) {
+            (None, None) => Some(Trie::blank()),
+            (Some(search), Some(part)) => search.trie(part),
+            _ => None,
+        }
+    }
+
+    /// Adds what this peer's own worker proved. Its solutions came first, so the ledger holds one as good.
+    pub fn add_progress(&mut self, part: u32, trie: &Trie, cutoff: Cost) {
+        if let Some(search) = &mut self.search {
+            _ = search.merge(part, trie, cutoff, true);
+        }
+    }
+
+    pub fn drop_claims_expired_before(&mut self, moment: Time) {
+        let parts = self.search.iter_mut().flat_map(|search| &mut search.parts).map(|part| &mut part.claims);
+        parts.chain([&mut self.presolve_claims]).for_each(|claims| claims.drop_expired_before(moment));
+    }
+
+    pub fn all_claims(&self) -> impl Iterator<Item = &Claims> {
+        let parts = self.search.iter().flat_map(|search| &search.parts).map(|part| &part.claims);
+        parts.chain(self.search.is_none().then_some(&self.presolve_claims))
+    }
+
+    /// Claims the subtree for this peer, or renews the claim.
+    pub fn claim(&mut self, subtree: &Subtree, generation: u32, out: &Outbox) {
+        match (&mut self.search, subtree.part) {
+            (None, None) => self.presolve_claims.claim(&[], generation, out),
+            (Some(search), Some(part)) => search.claim(part, &subtree.code, generation, out),
+            _ => {}
+        }
+    }
+
+    pub fn elapsed(&self, out: &Outbox) -> Duration {
+        self.verdict.end.as_ref().map_or(out.since(self.submitted), |end| end.elapsed)
+    }
+
+    fn was_submitted_ago(&mut self, elapsed: Duration, out: &Outbox) {
+        self.submitted = self.submitted.min(out.now - elapsed.min(EPOCH));
+    }
+
+    /// Does whatever is due. Returns whether there is more to wait for.
+    pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) -> bool {
+        self.conclude_if_proved(out);
+        let loading = self.advance_file(downloads, out);
+        self.advance_plan(downloads, out);
+        let saving = self.save(out);
+        let voting = self.advance_register(overlay, out);
+        let fetching = self.announce(overlay, out);
+        self.is_running() || loading || saving || voting || fetching
+    }
+
+    /// A whole solution from this peer's own presolve.
+    pub fn found_whole(&mut self, best: Arc<Solution>, out: &mut Outbox) {
+        self.merge(&Verdict { best: Some(best), end: None }, out);
+        self.reading.write_through = true;
+    }
+
+    /// Merges a verdict, and returns whether all of it could be verified.
+    pub fn merge(&mut self, other: &Verdict, out: &mut Outbox) -> bool {
+        if self.is_running() && other.end.is_some() {
+            self.assemble_best(out);
+        }
+        let before = self.verdict.mark();
+        self.verdict.merge(other, self.file.instance.as_deref());
+        let after = self.verdict.mark();
+        if let Some(end) = after.end.filter(|_| after.end != before.end) {
+            self.search = None;
+            self.presolve_claims = Claims::default();
+            out.note(Note::Ended { job: self.id.to_string(), status: end.status() });
+        }
+        let complete = after.covers(other.mark());
+        if !complete {
+            self.file.need_instance(out);
+        }
+        complete
+    }
+
+    pub fn end(&mut self, kind: EndKind, failure: Option<String>, out: &mut Outbox) {
+        let Standing { lower_bound, nodes, .. } = self.standing();
+        let end = End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure };
+        self.merge(&Verdict { best: self.verdict.best.clone(), end: Some(end) }, out);
+        self.reading.write_through = true;
+    }
+
+    pub fn fail(&mut self, failure: Failure, out: &mut Outbox) {
+        out.note(Note::trouble(self.id, &failure));
+        self.end(EndKind::Failed, Some(failure.0), out);
+    }
+
+    /// The only way to `optimal`: every part's root is finished (rule 5).
+    fn conclude_if_proved(&mut self, out: &mut Outbox) {
+        let (Some(search), Some(instance)) = (&self.search, self.file.instance.clone()) else { return };
+        if !search.is_finished() {
+            return;
+        }
+        match search.assemble(&*instance) {
+            Ok(best) if best.cost <= self.verdict.mark().cost => {
+                self.merge(&Verdict { best: Some(Arc::new(best)), end: None }, out);
+                self.end(EndKind::Optimal, None, out);
+            }
+            Ok(best) => {
+                self.fail(Failure(format!("proved {}, but holds a cheaper solution", best.cost)), out)
+            }
+            Err(failure) => self.fail(failure, out),
+        }
+    }
+
+    pub fn stop_at_limits(&mut self, out: &mut Outbox) {
+        let options = &self.spec.options;
+        let out_of_time = options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
+        let close_enough = options.gap_ppm.filter(|_| self.search.is_some()).is_some_and(|gap| {
+            let Standing { lower_bound, upper_bound, .. } = self.standing();
+            u128::from(upper_bound.saturating_sub(lower_bound)) * 1_000_000
+                <= u128::from(upper_bound) * u128::from(gap)
+        });
+        if self.is_running() && (out_of_time || close_enough) {
+            self.end(EndKind::Stopped, None, out);
+        }
+    }
+
+    /// Brings the verdict up to date with the parts' best solutions. It is done only when someone will look.
+    fn assemble_best(&mut self, out: &mut Outbox) {
+        let (Some(search), Some(instance)) = (&mut self.search, &self.file.instance) else { return };
+        if std::mem::take(&mut search.improved) {
+            let instance: &dyn Instance = &**instance;
+            match search.assemble(instance) {
+                Ok(best) => {
+                    self.verdict.merge(&Verdict { best: Some(Arc::new(best)), end: None }, Some(instance))
+                }
+                Err(failure) => out.note(Note::trouble(self.id, failure)),
+            }
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let mut standing = self.search.as_ref().map(Search::standing).unwrap_or_default();
+        standing.lower_bound = standing.lower_bound.max(self.presolve_bound);
+        standing
+    }
+
+    fn view(&self, shown: &Verdict, acknowledged: Option<Acknowledged>, out: &Outbox) -> JobView {
+        let Mark { cost, end } = shown.mark();
+        let figures = shown.end.as_ref().or(self.verdict.end.as_ref());
+        let standing = match figures {
+            Some(&End { lower_bound, nodes, .. }) => Standing { lower_bound, nodes, ..Standing::default() },
+            None => self.standing(),
+        };
+        let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
+        let unended =
+            if self.search.is_some() || figures.is_some() { Status::Running } else { Status::Queued };
+        JobView {
+            job: self.id,
+            options: self.spec.options.clone(),
+            status: end.map_or(unended, EndKind::status),
+            best: shown.best.clone(),
+            acknowledged,
+            lower_bound: standing.lower_bound.min(cost),
+            nodes: standing.nodes.max(proved.into()),
+            share_done: if proved { 1.0 } else { standing.share_done },
+            elapsed: self.elapsed(out),
+            failure: shown.end.as_ref().and_then(|end| end.failure.clone()),
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Keeps the disk up to date with a job, with at most one write of each record in flight.
+
+use super::file::OnDisk;
+use super::{Job, PlanOffer, Search};
+use crate::outbox::Outbox;
+use crate::record::{seal, unseal};
+use crate::register::{Mark, Verdict};
+use crate::{Acknowledged, BlobId, Bytes, Effect, JobId, Key, Spec, Time};
+use search::{Solution, Trie};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Serialize, Deserialize)]
+struct JobRecord {
+    spec: Spec,
+    verdict: Verdict,
+    settled: Option<Acknowledged>,
+}
+
+/// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    job: JobId,
+    pub plan: PlanOffer,
+    elapsed: Duration,
+    parts: Vec<(Arc<Solution>, ByteBuf)>,
+}
+
+impl Checkpoint {
+    pub fn restore(self, search: &mut Search) {
+        for (index, (best, trie)) in (0..).zip(self.parts) {
+            search.offer(index, &best);
+            if let Some(trie) = Trie::from_bytes(&trie) {
+                _ = search.merge(index, &trie, best.cost, false);
+            }
+        }
+    }
+}
+
+/// Tracks which version of one record is on the disk.
+pub struct Slot<Version> {
+    stored: Option<Version>,
+    writing: Option<Version>,
+    not_before: Time,
+}
+
+impl<Version> Default for Slot<Version> {
+    fn default() -> Self {
+        Self { stored: None, writing: None, not_before: Time::ZERO }
+    }
+}
+
+impl<Version: Copy + PartialEq> Slot<Version> {
+    /// Writes `version` when it can. Returns whether it is not yet on the disk.
+    fn keep(&mut self, version: Version, key: Key, bytes: impl FnOnce() -> Bytes, out: &mut Outbox) -> bool {
+        if self.stored != Some(version) && self.writing.is_none() && out.is_due(self.not_before) {
+            self.writing = Some(version);
+            out.write(key, bytes());
+        }
+        self.stored != Some(version) || self.writing.is_some()
+    }
+
+    fn written(&mut self, synced: bool, out: &Outbox) {
+        match self.writing.take() {
+            Some(version) if synced => self.stored = Some(version),
+            _ => self.not_before = out.now + out.timing.beat,
+        }
+    }
+
+    pub fn forget(&mut self) {
+        self.stored = None;
+    }
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub file: Slot<()>,
+    record: Slot<(Mark, Option<Acknowledged>)>,
+    plan: Slot<BlobId>,
+    ledgers: Slot<u64>,
+    checkpoints: u64,
+    next_checkpoint: Time,
+    /// The verdict for which leftovers were last deleted.
+    tidied: Option<Mark>,
+}
+
+impl Job {
+    pub(super) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
+        let JobRecord { spec, verdict, settled } = unseal(bytes)?;
+        if Key::Job(spec.id()) != key || !spec.is_valid(out) {
+            return None;
+        }
+        let mut job = Self::new(spec, true, out);
+        job.disk.record.stored = Some((verdict.mark(), settled));
+        if let Some(how) = settled {
+            job.reading.record(verdict.mark(), how);
+            job.disk.tidied = Some(verdict.mark()).filter(|mark| !mark.is_forgotten());
+        }
+        job.verdict = verdict;
+        if job.is_running() {
+            job.adoption.reading_disk = true;
+            out.effects.push(Effect::Read(Key::Ledgers(job.id)));
+        }
+        Some(job)
+    }
+
+    /// The verdict that is synced to this peer's disk, along with the file.
+    pub(super) fn stored(&self) -> Option<Mark> {
+        let (mark, _) = self.disk.record.stored?;
+        (self.file.on_disk == OnDisk::Yes || mark.is_forgotten()).then_some(mark)
+    }
+
+    pub fn on_read(&mut self, key: Key, bytes: Option<Bytes>, out: &mut Outbox) {
+        match key {
+            Key::File(_) => self.on_file_read(bytes),
+            Key::Ledgers(_) => {
+                let checkpoint = bytes.and_then(|bytes| unseal::<Checkpoint>(&bytes));
+                let checkpoint = checkpoint.filter(|checkpoint| checkpoint.job == self.id);
+                self.was_submitted_ago(
+                    checkpoint.as_ref().map_or(Duration::ZERO, |saved| saved.elapsed),
+                    out,
+                );
+                self.on_checkpoint(checkpoint, out);
+            }
+            Key::Plan(_) => {
+                self.adoption.reading_disk = false;
+                if let Some(bytes) = bytes {
+                    self.on_plan_bytes(BlobId::of(&bytes), bytes);
+                }
+            }
+            Key::Job(_) | Key::Roster => {}
+        }
+    }
+
+    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
+        match key {
+            Key::Job(_) => self.disk.record.written(synced, out),
+            Key::Plan(_) => self.disk.plan.written(synced, out),
+            Key::Ledgers(_) => self.disk.ledgers.written(synced, out),
+            Key::File(_) => {
+                self.disk.file.written(synced, out);
+                if synced && self.file.on_disk == OnDisk::No {
+                    self.file.on_disk = OnDisk::Yes;
+                }
+            }
+            Key::Roster => {}
+        }
+    }
+
+    pub fn checkpoint_now(&mut self, out: &mut Outbox) {
+        self.disk.next_checkpoint = Time::ZERO;
+        self.checkpoint(out);
+    }
+
+    /// Returns whether anything is still unsaved.
+    pub(super) fn save(&mut self, out: &mut Outbox) -> bool {
+        let (id, mark, settled) = (self.id, self.verdict.mark(), self.settled());
+        let record = || seal(&JobRecord { spec: self.spec.clone(), verdict: self.verdict.clone(), settled });
+        let mut unsaved = self.disk.record.keep((mark, settled), Key::Job(id), record, out);
+        if let (Some(bytes), OnDisk::No) = (&self.file.bytes, self.file.on_disk) {
+            unsaved |= self.disk.file.keep((), Key::File(id), || bytes.clone(), out);
+        }
+        self.checkpoint(out);
+        // On a full disk, deleting is what makes room for the record.
+        let may_tidy = !unsaved || out.stats.disk_error.is_some();
+        if mark.end.is_some() && may_tidy && self.disk.tidied.map(|tidied| tidied.end) != Some(mark.end) {
+            self.disk.tidied = Some(mark);
+            out.effects.extend([Key::Plan(id), Key::Ledgers(id)].map(Effect::Delete));
+            out.effects.extend(mark.is_forgotten().then_some(Effect::Delete(Key::File(id))));
+        }
+        unsaved
+    }
+
+    /// Jobs that end within a beat never write their plans.
+    fn checkpoint(&mut self, out: &mut Outbox) {
+        let (id, elapsed, disk) = (self.id, out.since(self.submitted), &mut self.disk);
+        let Some(search) = self.search.as_mut().filter(|_| elapsed >= out.timing.beat) else { return };
+        if disk.plan.keep(search.offer.id, Key::Plan(id), || search.bytes.clone(), out) {
+            return;
+        }
+        if out.now >= disk.next_checkpoint && std::mem::take(&mut search.unsaved) {
+            disk.checkpoints += 1;
+            disk.next_checkpoint = out.now + out.timing.checkpoint();
+            let nodes = search.ledgers().fold(1u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
+            search.offer.work = search.offer.work.max(nodes.ilog(16) as u8);
+        }
+        let mut size = None;
+        let checkpoint = || {
+            let parts =
+                search.ledgers().map(|ledger| (ledger.best().clone(), ledger.trie().to_bytes().into()));
+            let bytes = seal(&Checkpoint { job: id, plan: search.offer, elapsed, parts: parts.collect() });
+            size = Some(bytes.len());
+            bytes
+        };
+        disk.ledgers.keep(disk.checkpoints, Key::Ledgers(id), checkpoint, out);
+        if let Some(size) = size {
+            self.cadence.measured(size, out);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! A peer as a pure state machine: events and the time go in, ordered effects come out.
+//! It knows nothing of sockets, clocks, threads or Steiner trees.
+//!
+//! Truth and scheduling are kept apart. `job` and `register` hold what must be right. `fleet` and `work`
+//! hold hints about who is alive and who does what, and a wrong hint costs only time.
+
+mod chore;
+mod client;
+mod codec;
+mod config;
+mod fleet;
+mod host;
+mod job;
+mod message;
+mod names;
+mod outbox;
+mod peer;
+mod record;
+mod register;
+mod requests;
+mod spec;
+mod work;
+
+pub use chore::{Chore, ChoreDone, Loader};
+pub use client::{Acknowledged, JobView, MemberView, Reply, Request, Status};
+pub use config::{Config, Timing};
+pub use host::{
+    Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Note, RequestId, Stats, Time, WorkerId,
+    WriteId,
+};
+pub use names::{BadDigest, Digest, Incarnation, JobId, PeerId, Site};
+pub use peer::Peer;
+pub use record::Key;
+pub use spec::{BlobId, JobOptions, Spec, Ticket};
+pub use work::worker::{Ending, Line, Order, Progress, Report, Task, Worker};
+
+/// Peers of different versions refuse each other.
+pub const VERSION: u32 = 1;

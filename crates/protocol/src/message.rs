@@ -1,0 +1,156 @@
+//! Everything that peers say to each other. Any message may be lost, repeated or late.
+
+use crate::fleet::{Attachment, RosterEntry};
+use crate::job::{Catalog, PlanOffer};
+use crate::register::{KeeperState, Mark, Verdict};
+use crate::work::{Subtree, WireLease};
+use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
+use search::{Cost, Solution};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: PeerId,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    // Who is alive, and which jobs exist.
+    Beat(Beat),
+    Summaries(Vec<Summary>),
+    WantChunk { job: JobId, blob: BlobId, index: u32 },
+    Chunk { job: JobId, blob: BlobId, index: u32, bytes: ByteBuf },
+
+    // The ledger.
+    Solution(PartId, Arc<Solution>),
+    WantSolution(PartId),
+    Gossip(Vec<JobGossip>),
+
+    // The register.
+    Verdict(JobId, Verdict),
+    WantVerdict(JobId),
+    Keep(Box<Keep>),
+    Vote(Vote),
+
+    // Stealing.
+    Steal(Steal),
+    Gift(Gift),
+    NothingToGive,
+    NoLongerHungry,
+}
+
+impl Body {
+    /// The one job that the message is about, which the receiver must already know.
+    pub fn job(&self) -> Option<JobId> {
+        match self {
+            Self::WantChunk { job, .. } | Self::Chunk { job, .. } | Self::Vote(Vote { job, .. }) => {
+                Some(*job)
+            }
+            Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
+            Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
+            _ => None,
+        }
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Chunk { .. } => Lane::Bulk,
+            Self::Gossip(_) => Lane::Gossip,
+            _ => Lane::Urgent,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Beat {
+    pub attachment: Attachment,
+    pub members: Vec<RosterEntry>,
+    pub catalog: Catalog,
+}
+
+/// What the sender has of a job, so that the receiver can ask for what it lacks.
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub spec: Spec,
+    pub elapsed: Duration,
+    pub has_file: bool,
+    pub plan: Option<PlanOffer>,
+    /// The sender's verdict, once the job has ended.
+    pub ended: Option<Mark>,
+    /// Set once that verdict is final and acknowledged.
+    pub settled: Option<Acknowledged>,
+}
+
+/// Ledgers of different plans never merge (rule 3), so every fact names its plan.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PartId {
+    pub job: JobId,
+    pub plan: Digest,
+    pub part: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JobGossip {
+    pub job: JobId,
+    pub plan: Option<Digest>,
+    /// The whole ledger, and not only the news from below.
+    pub whole: bool,
+    /// A task has ended, and it may have been the last.
+    pub hurry: bool,
+    pub presolve_bound: Cost,
+    pub presolve_claims: Vec<WireLease>,
+    pub parts: Vec<PartGossip>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PartGossip {
+    pub part: u32,
+    /// The cost of the sender's solution. The trie means nothing without one as good (rule 2).
+    pub cutoff: Cost,
+    pub trie: ByteBuf,
+    pub claims: Vec<WireLease>,
+}
+
+/// Reads a copy of a job's register, and writes to it if `verdict` is set.
+#[derive(Serialize, Deserialize)]
+pub struct Keep {
+    pub spec: Spec,
+    pub has_file: bool,
+    pub round: u64,
+    /// The sender needs no verdict that this covers, and wants to hear when this is stored.
+    pub mark: Mark,
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Vote {
+    pub job: JobId,
+    pub round: u64,
+    pub incarnation: Incarnation,
+    pub state: KeeperState,
+    /// Set if the voter knows more than the asker.
+    pub verdict: Option<Verdict>,
+    /// What the voter has synced to its disk, along with the job's file.
+    pub stored: Option<Mark>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Steal {
+    /// The jobs that the thief can work on, each with its plan if it has one.
+    pub ready: Vec<(JobId, Option<Digest>)>,
+    pub want: u16,
+    /// A lifeline is remembered for a few beats, even by a peer with nothing to give.
+    pub lifeline: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Gift {
+    pub job: JobId,
+    pub plan: Option<Digest>,
+    /// Each with the generation of its claim.
+    pub subtrees: Vec<(Subtree, u32)>,
+}

@@ -1,0 +1,78 @@
+//! What peers, jobs and files are called.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+/// An index into the fleet's configured sites.
+pub type Site = u8;
+
+/// Random, and fresh at every boot (rule 7).
+pub type Incarnation = u64;
+
+/// A peer's name. It outlives a boot and a disk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerId {
+    pub site: Site,
+    pub address: SocketAddr,
+}
+
+impl PeerId {
+    /// The hash that roles are derived from (rule 10). Smaller ranks come first.
+    pub fn rank(self) -> u64 {
+        let (high, low) = match self.address.ip() {
+            std::net::IpAddr::V4(ip) => (0, ip.to_bits().into()),
+            std::net::IpAddr::V6(ip) => ((ip.to_bits() >> 64) as u64, ip.to_bits() as u64),
+        };
+        mix(mix(mix(high) ^ low) ^ u64::from(self.address.port()))
+    }
+}
+
+impl fmt::Debug for PeerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.site, self.address)
+    }
+}
+
+pub(crate) use search::synthetic::mix;
+
+/// The first 128 bits of a BLAKE3 hash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 16]);
+
+/// The digest of a job's [`Spec`](crate::Spec).
+pub type JobId = Digest;
+
+impl Digest {
+    pub fn of(bytes: &[u8]) -> Self {
+        let mut digest = [0; 16];
+        blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut digest);
+        Self(digest)
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.to_string()[..8])
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("an id is 32 hexadecimal digits")]
+pub struct BadDigest;
+
+impl FromStr for Digest {
+    type Err = BadDigest;
+
+    fn from_str(text: &str) -> Result<Self, BadDigest> {
+        let number = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
+        Ok(Self(number.ok_or(BadDigest)?.to_be_bytes()))
+    }
+}

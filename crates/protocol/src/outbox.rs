@@ -1,0 +1,113 @@
+//! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
+
+use crate::message::{Body, Envelope};
+use crate::{Bytes, Config, Effect, Key, Note, PeerId, Stats, Time, Timing, WriteId, codec};
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Added to the host's time, so that moments before the boot can be named, and `Time::ZERO` is long ago.
+pub const EPOCH: Duration = Duration::from_secs(365 * 24 * 3600);
+
+pub struct Outbox {
+    pub config: Config,
+    pub timing: Timing,
+    pub now: Time,
+    pub rng: Pcg64Mcg,
+    pub stats: Stats,
+    pub effects: Vec<Effect>,
+    /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
+    pub to_self: VecDeque<Body>,
+    pub next_tick: Time,
+    pub writes: BTreeMap<WriteId, Key>,
+    last_write: WriteId,
+}
+
+impl Outbox {
+    pub fn new(config: Config, now: Time) -> Self {
+        Self {
+            timing: config.timing,
+            now,
+            rng: Pcg64Mcg::seed_from_u64(config.incarnation),
+            stats: Stats { threads: config.threads, ..Stats::default() },
+            effects: Vec::new(),
+            to_self: VecDeque::new(),
+            next_tick: now,
+            writes: BTreeMap::new(),
+            last_write: 0,
+            config,
+        }
+    }
+
+    pub fn me(&self) -> PeerId {
+        self.config.me
+    }
+
+    pub fn is_abroad(&self, peer: PeerId) -> bool {
+        peer.site != self.me().site
+    }
+
+    /// How many sites must store what is acknowledged (rule 8).
+    pub fn sites_to_store(&self) -> usize {
+        usize::from(self.config.sites).min(2)
+    }
+
+    pub fn since(&self, moment: Time) -> Duration {
+        self.now.saturating_sub(moment)
+    }
+
+    /// Whether `moment` has come. If not, the peer is woken then.
+    pub fn is_due(&mut self, moment: Time) -> bool {
+        if moment > self.now {
+            self.next_tick = self.next_tick.min(moment);
+        }
+        moment <= self.now
+    }
+
+    /// The moment `wait` from now, at which the peer is woken.
+    pub fn timer(&mut self, wait: Duration) -> Time {
+        self.is_due(self.now + wait);
+        self.now + wait
+    }
+
+    pub fn send(&mut self, to: PeerId, body: Body) {
+        if to == self.me() {
+            self.to_self.push_back(body);
+        } else {
+            self.multicast([to], body);
+        }
+    }
+
+    /// Encodes once for all receivers, none of which may be this peer. Returns the message's size.
+    pub fn multicast(&mut self, to: impl IntoIterator<Item = PeerId>, body: Body) -> usize {
+        let to: Vec<PeerId> = to.into_iter().collect();
+        let abroad = to.iter().filter(|&&peer| self.is_abroad(peer)).count();
+        let size = self.send_to_addresses(to.iter().map(|peer| peer.address), body);
+        self.stats.bytes_sent_across_sites += (size * abroad) as u64;
+        size
+    }
+
+    pub fn send_to_addresses(&mut self, to: impl ExactSizeIterator<Item = SocketAddr>, body: Body) -> usize {
+        if to.len() == 0 {
+            return 0;
+        }
+        let lane = body.lane();
+        let message: Bytes = codec::encode(&Envelope { from: self.me(), body }).into();
+        self.stats.messages_sent += to.len() as u64;
+        self.stats.bytes_sent += (message.len() * to.len()) as u64;
+        self.effects.extend(to.map(|to| Effect::Send { to, lane, message: message.clone() }));
+        message.len()
+    }
+
+    pub fn write(&mut self, key: Key, bytes: Bytes) {
+        self.last_write += 1;
+        self.writes.insert(self.last_write, key);
+        self.effects.push(Effect::Write(self.last_write, key, bytes));
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.effects.push(Effect::Note(note));
+    }
+}

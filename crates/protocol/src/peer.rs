@@ -1,0 +1,248 @@
+//! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
+
+use crate::fleet::Overlay;
+use crate::job::{Downloads, Jobs};
+use crate::message::{Body, Envelope};
+use crate::outbox::{EPOCH, Outbox};
+use crate::record::{seal, unseal};
+use crate::requests::Requests;
+use crate::work::{Crew, Giver, Thief, rescue};
+use crate::{BlobId, Bytes, Config, Effect, Event, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec};
+use search::Ledger;
+
+const MOST_SEEDS: usize = 1024;
+
+/// One peer of a fleet.
+///
+/// The host calls [`handle`](Self::handle) with each event and [`tick`](Self::tick) at
+/// [`next_tick`](Self::next_tick). After either it carries out [`take_effects`](Self::take_effects) in order.
+pub struct Peer {
+    out: Outbox,
+    overlay: Overlay,
+    jobs: Jobs,
+    downloads: Downloads,
+    crew: Crew,
+    thief: Thief,
+    giver: Giver,
+    requests: Requests,
+    next_beat: Time,
+    has_left: bool,
+}
+
+impl Peer {
+    /// `records` are the disk's values for the keys that [are read at boot](Key::is_read_at_boot).
+    pub fn boot(config: Config, now: Time, records: Vec<(Key, Bytes)>) -> Self {
+        let mut out = Outbox::new(config, now + EPOCH);
+        let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
+        for (key, bytes) in records {
+            match key {
+                Key::Roster => overlay.roster.remember(unseal(&bytes).unwrap_or_default(), &out),
+                _ => jobs.restore(key, &bytes, &mut out),
+            }
+        }
+        let (downloads, crew, thief, giver, requests) = Default::default();
+        let next_beat = out.now;
+        let mut peer =
+            Self { out, overlay, jobs, downloads, crew, thief, giver, requests, next_beat, has_left: false };
+        peer.tick(now);
+        peer
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        self.set_time(now);
+        let Self { out, overlay, jobs, crew, .. } = self;
+        match event {
+            Event::Received(bytes) => match codec::decode(&bytes) {
+                Some(Envelope { from, body }) if from.site < out.config.sites && from != out.me() => {
+                    self.receive(from, body);
+                }
+                _ => out.stats.messages_refused += 1,
+            },
+            Event::Request(id, request) => self.requests.add(id, request, out),
+            Event::Written(id, result) => self.on_written(id, result),
+            Event::Read(key, bytes) => {
+                if let Some(job) = key.job().and_then(|job| jobs.wake(job)) {
+                    job.on_read(key, bytes, out);
+                }
+            }
+            Event::Report(worker, report) => crew.on_report(worker, report, jobs, overlay, out),
+            Event::ChoreDone(done) => {
+                if let Some(job) = jobs.wake(done.job) {
+                    job.on_chore_done(done.output, out);
+                }
+            }
+            Event::Contact(address) => {
+                if !out.config.join.contains(&address) && out.config.join.len() < MOST_SEEDS {
+                    out.config.join.push(address);
+                }
+            }
+            Event::Leave => crew.leave(out),
+        }
+        self.advance(false);
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.set_time(now);
+        self.out.next_tick = Time::MAX;
+        let on_beat = self.out.is_due(self.next_beat) && !self.has_left;
+        if on_beat {
+            self.next_beat = self.out.timer(self.out.timing.beat);
+            self.beat();
+        }
+        self.out.timer(self.out.timing.beat);
+        self.advance(on_beat);
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.out.next_tick - EPOCH
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.out.effects)
+    }
+
+    /// After [`Event::Leave`]: whether the work is handed on and the disk is up to date.
+    pub fn has_left(&self) -> bool {
+        self.has_left && self.out.writes.is_empty()
+    }
+
+    pub fn stats(&self, now: Time) -> Stats {
+        let mut stats = self.out.stats.clone();
+        stats.busy_micros += self.busy_micros_until(now + EPOCH);
+        stats.queued = self.crew.queue.len();
+        stats.running_jobs = self.jobs.running().count();
+        stats.ledger_bytes = self.jobs.running().map(|job| job.ledger_bytes()).max().unwrap_or(0);
+        stats
+    }
+
+    /// The plan that this peer is searching for a job, and its parts' ledgers.
+    pub fn ledgers(&self, job: JobId) -> Option<(BlobId, Vec<&Ledger>)> {
+        let search = self.jobs.get(job)?.search.as_ref()?;
+        Some((search.offer.id, search.ledgers().collect()))
+    }
+
+    fn set_time(&mut self, now: Time) {
+        let now = self.out.now.max(now + EPOCH);
+        self.out.stats.busy_micros += self.busy_micros_until(now);
+        self.out.now = now;
+    }
+
+    fn busy_micros_until(&self, now: Time) -> u64 {
+        now.saturating_sub(self.out.now).as_micros() as u64 * self.out.stats.busy as u64
+    }
+
+    fn beat(&mut self) {
+        let Self { out, overlay, jobs, crew, .. } = self;
+        overlay.beat(jobs.catalog(), out);
+        crew.renew_claims(jobs, out);
+        rescue(crew, jobs, overlay, out);
+        crew.even_out(jobs, out);
+        Thief::rebalance(crew, jobs, overlay, out);
+        if overlay.gateway_since().is_some() {
+            jobs.for_each_running(|job| job.stop_at_limits(out));
+        }
+        if !out.writes.values().any(|&key| key == Key::Roster) && std::mem::take(&mut overlay.roster.unsaved)
+        {
+            out.write(Key::Roster, seal(&overlay.roster.addresses()));
+        }
+    }
+
+    fn advance(&mut self, on_beat: bool) {
+        loop {
+            let Self { out, overlay, jobs, crew, downloads, .. } = self;
+            if !self.has_left {
+                overlay.greet_arrivals(|| jobs.catalog(), out);
+            }
+            self.requests.advance(jobs, crew, overlay, out);
+            jobs.advance(overlay, downloads, out);
+            let Some(body) = out.to_self.pop_front() else { break };
+            self.receive(self.out.me(), body);
+        }
+        let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        downloads.advance(overlay, out);
+        crew.review(jobs, out);
+        crew.schedule(jobs, out);
+        self.giver.feed(crew, jobs, out);
+        self.thief.advance(crew, jobs, overlay, out);
+        crew.improve_while_idle(jobs, out);
+        out.stats.busy = crew.busy().min(out.config.threads);
+        let is_leaving_now = crew.leaving && crew.busy() == 0 && !self.has_left;
+        if crew.leaving {
+            Giver::hand_over(crew, jobs, overlay, out);
+        }
+        jobs.gossip(on_beat, is_leaving_now, overlay, out);
+        if is_leaving_now {
+            self.has_left = true;
+            overlay.leave(jobs.catalog(), out);
+            jobs.for_each_running(|job| job.checkpoint_now(out));
+        }
+    }
+
+    fn receive(&mut self, from: PeerId, body: Body) {
+        let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        match body {
+            Body::Beat(_) if self.has_left => {}
+            Body::Beat(beat) => {
+                let catalog = jobs.catalog();
+                overlay.on_beat(from, &beat, catalog, out);
+                jobs.repair(from, catalog, beat.catalog, out);
+            }
+            Body::Summaries(summaries) => {
+                summaries.into_iter().for_each(|summary| jobs.on_summary(from, summary, downloads, out));
+            }
+            Body::Gossip(batch) => {
+                for gossip in batch {
+                    if let Some(job) = jobs.wake(gossip.job).filter(|job| job.is_running()) {
+                        job.on_gossip(from, gossip, overlay, out);
+                    }
+                }
+            }
+            Body::Keep(keep) => {
+                if let Some(job) = jobs.learn(keep.spec.clone(), out) {
+                    job.on_keep(from, &keep, downloads, out);
+                }
+            }
+            Body::Steal(steal) => self.giver.on_steal(from, steal, crew, jobs, out),
+            Body::NoLongerHungry => self.giver.forget(from),
+            Body::Gift(gift) => self.thief.on_gift(from, gift, crew, jobs, out),
+            Body::NothingToGive => self.thief.on_refusal(from, out),
+            body => self.receive_about_job(from, body),
+        }
+    }
+
+    fn receive_about_job(&mut self, from: PeerId, body: Body) {
+        let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        let Some(job) = body.job().and_then(|job| jobs.wake(job)) else { return };
+        match body {
+            Body::WantChunk { blob, index, .. } => job.serve_chunk(from, blob, index, out),
+            Body::Chunk { blob, index, bytes, .. } => {
+                if let Some(whole) = downloads.on_chunk(job.id, blob, index, bytes.into_vec()) {
+                    job.on_downloaded(blob, whole);
+                }
+            }
+            Body::Solution(id, solution) => {
+                crew.spread_solution(Some(from), id, &solution, job, overlay, out)
+            }
+            Body::WantSolution(id) => job.send_solution(from, id, out),
+            Body::Verdict(_, verdict) => _ = job.merge(&verdict, out),
+            Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict.clone())),
+            Body::Vote(vote) => job.on_vote(from, &vote, out),
+            _ => {}
+        }
+    }
+
+    fn on_written(&mut self, id: WriteId, result: Result<(), String>) {
+        let out = &mut self.out;
+        let Some(key) = out.writes.remove(&id) else { return };
+        match key.job() {
+            Some(job) => {
+                self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
+            }
+            None => self.overlay.roster.unsaved |= result.is_err(),
+        }
+        if let (Err(error), None) = (&result, &out.stats.disk_error) {
+            out.note(Note::Trouble { job: None, message: format!("cannot write to the disk: {error}") });
+        }
+        out.stats.disk_error = result.err();
+    }
+}

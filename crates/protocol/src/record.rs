@@ -1,0 +1,80 @@
+//! What a peer keeps on its disk. The disk may be old, torn or empty (rule 7), so the protocol checks
+//! everything that it reads back, and the host's store need not.
+
+use crate::{Bytes, Digest, JobId, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fmt;
+use std::str::FromStr;
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key {
+    /// The addresses of other peers.
+    Roster,
+    /// The spec and the register. Losing this or the file loses what was acknowledged.
+    Job(JobId),
+    File(JobId),
+    /// This and the ledgers can be computed again.
+    Plan(JobId),
+    Ledgers(JobId),
+}
+
+impl Key {
+    pub fn job(self) -> Option<JobId> {
+        match self {
+            Self::Roster => None,
+            Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) => Some(job),
+        }
+    }
+
+    /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
+    pub fn is_read_at_boot(self) -> bool {
+        matches!(self, Self::Roster | Self::Job(_))
+    }
+}
+
+/// Safe as a file name.
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Roster => write!(f, "roster"),
+            Self::Job(job) => write!(f, "{job}.job"),
+            Self::File(job) => write!(f, "{job}.file"),
+            Self::Plan(job) => write!(f, "{job}.plan"),
+            Self::Ledgers(job) => write!(f, "{job}.ledgers"),
+        }
+    }
+}
+
+impl FromStr for Key {
+    type Err = ();
+
+    fn from_str(name: &str) -> Result<Self, ()> {
+        let Some((job, kind)) = name.split_once('.') else {
+            return (name == "roster").then_some(Self::Roster).ok_or(());
+        };
+        let job = job.parse().map_err(drop)?;
+        match kind {
+            "job" => Ok(Self::Job(job)),
+            "file" => Ok(Self::File(job)),
+            "plan" => Ok(Self::Plan(job)),
+            "ledgers" => Ok(Self::Ledgers(job)),
+            _ => Err(()),
+        }
+    }
+}
+
+/// Adds the format and a checksum. Files and plans need neither, since they are named by their digests.
+pub(crate) fn seal(value: &impl Serialize) -> Bytes {
+    let mut bytes = codec::encode(&(FORMAT, value));
+    bytes.extend(Digest::of(&bytes).0);
+    bytes.into()
+}
+
+pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    let (&format, value) = body.split_first()?;
+    (Digest::of(body).0 == *checksum && format == FORMAT).then(|| codec::decode(value))?
+}

@@ -1,0 +1,98 @@
+//! The register's value: the best whole solution, and how the job ended.
+
+use crate::Status;
+use search::{Cost, Instance, Solution};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verdict {
+    pub best: Option<Arc<Solution>>,
+    pub end: Option<End>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct End {
+    pub kind: EndKind,
+    pub lower_bound: Cost,
+    pub nodes: u64,
+    pub elapsed: Duration,
+    pub failure: Option<String>,
+}
+
+/// Later kinds beat earlier ones (rule 7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum EndKind {
+    Stopped,
+    Failed,
+    Cancelled,
+    Infeasible,
+    Optimal,
+    Forgotten,
+}
+
+impl EndKind {
+    pub fn status(self) -> Status {
+        match self {
+            Self::Stopped => Status::TimeLimit,
+            Self::Failed => Status::Failed,
+            Self::Cancelled => Status::Cancelled,
+            Self::Infeasible => Status::Infeasible,
+            Self::Optimal => Status::Optimal,
+            Self::Forgotten => Status::Forgotten,
+        }
+    }
+}
+
+/// A verdict's place in the order of verdicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub cost: Cost,
+    pub end: Option<EndKind>,
+}
+
+impl Mark {
+    /// Whether this says at least as much as `other`.
+    pub fn covers(self, other: Self) -> bool {
+        self.is_forgotten() || (self.cost <= other.cost && self.end >= other.end)
+    }
+
+    /// No search can change it.
+    pub fn is_final(self) -> bool {
+        self.end >= Some(EndKind::Infeasible)
+    }
+
+    pub fn is_forgotten(self) -> bool {
+        self.end == Some(EndKind::Forgotten)
+    }
+}
+
+impl Verdict {
+    pub fn mark(&self) -> Mark {
+        let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
+        Mark { cost, end: self.end.as_ref().map(|end| end.kind) }
+    }
+
+    /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2).
+    pub fn merge(&mut self, other: &Self, instance: Option<&dyn Instance>) {
+        if let Some(best) = &other.best
+            && best.cost < self.mark().cost
+            && instance.is_some_and(|instance| instance.cost_of(&best.bytes) == Some(best.cost))
+        {
+            self.best = Some(best.clone());
+        }
+        let (mine, theirs) = (self.mark(), other.mark());
+        let supported = match theirs.end {
+            Some(EndKind::Optimal) => self.best.is_some() && mine.cost == theirs.cost,
+            Some(EndKind::Infeasible) => self.best.is_none(),
+            _ => true,
+        };
+        if theirs.end > mine.end && supported {
+            self.end.clone_from(&other.end);
+        }
+        if self.mark().is_forgotten() {
+            self.best = None;
+        }
+    }
+}

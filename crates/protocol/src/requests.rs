@@ -1,0 +1,150 @@
+//! Clients' requests.
+
+use crate::fleet::Overlay;
+use crate::job::{Jobs, Waiter};
+use crate::outbox::Outbox;
+use crate::register::{EndKind, choose_keepers};
+use crate::work::{Crew, Subtree};
+use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Ticket, Time};
+use rand::Rng;
+
+const MOST_WAITING: usize = 4096;
+const MOST_RUNNING_JOBS: usize = 1000;
+
+/// Requests that wait for news from the fleet: of other sites, or of a job.
+#[derive(Default)]
+pub struct Requests {
+    waiting: Vec<(RequestId, Request, Time)>,
+}
+
+/// What became of a request.
+enum Handled {
+    Replied(Reply),
+    /// The job will reply.
+    Passed,
+    NotYet(Request, &'static str),
+}
+
+impl Requests {
+    pub fn add(&mut self, id: RequestId, request: Request, out: &mut Outbox) {
+        if self.waiting.len() < MOST_WAITING {
+            self.waiting.push((id, request, out.now + out.timing.request));
+        } else {
+            out.effects.push(Effect::Reply(id, overloaded()));
+        }
+    }
+
+    pub fn advance(&mut self, jobs: &mut Jobs, crew: &mut Crew, overlay: &Overlay, out: &mut Outbox) {
+        for (id, request, deadline) in std::mem::take(&mut self.waiting) {
+            let handled = match request {
+                Request::Ticket => ticket(deadline, overlay, out),
+                Request::Submit { ticket, options, file } => {
+                    submit(id, ticket, options, file, jobs, crew, out)
+                }
+                Request::List => Handled::Replied(list(jobs, out)),
+                Request::Fleet => Handled::Replied(Reply::Fleet(overlay.roster.view(out))),
+                Request::Status { job, .. }
+                | Request::Cancel { job }
+                | Request::Forget { job }
+                | Request::File { job } => about_job(id, job, request, deadline, jobs, out),
+            };
+            match handled {
+                Handled::Replied(reply) => out.effects.push(Effect::Reply(id, reply)),
+                Handled::Passed => {}
+                Handled::NotYet(_, why) if out.is_due(deadline) => {
+                    out.effects.push(Effect::Reply(id, Reply::Unavailable(why.into())));
+                }
+                Handled::NotYet(request, _) => self.waiting.push((id, request, deadline)),
+            }
+        }
+    }
+}
+
+fn overloaded() -> Reply {
+    Reply::Unavailable("too many requests are waiting at this peer".into())
+}
+
+/// Keepers are named for good, so a peer that is still meeting the fleet waits a moment for more of it.
+fn ticket(deadline: Time, overlay: &Overlay, out: &mut Outbox) -> Handled {
+    let ticket = Ticket { nonce: out.rng.random(), keepers: choose_keepers(overlay, out) };
+    let all_sites = ticket.sites() == usize::from(out.config.sites);
+    let calm = if all_sites { out.timing.beat / 4 } else { out.timing.beat * 2 };
+    if !ticket.is_valid(out) {
+        Handled::NotYet(
+            Request::Ticket,
+            "a job must be stored at two sites, and no second site can be reached",
+        )
+    } else if out.is_due((overlay.roster.last_arrival + calm).min(deadline - out.timing.beat)) {
+        Handled::Replied(Reply::Ticket(ticket))
+    } else {
+        Handled::NotYet(Request::Ticket, "this peer is still joining the fleet")
+    }
+}
+
+fn submit(
+    id: RequestId,
+    ticket: Ticket,
+    options: JobOptions,
+    file: Bytes,
+    jobs: &mut Jobs,
+    crew: &mut Crew,
+    out: &mut Outbox,
+) -> Handled {
+    let spec = Spec { ticket, options, file: BlobId::of(&file) };
+    let is_new = jobs.get(spec.id()).is_none();
+    if is_new && jobs.running().count() >= MOST_RUNNING_JOBS {
+        return Handled::Replied(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
+    }
+    let deadline = out.now + out.timing.request + out.timing.beat * (spec.file.length >> 20);
+    let Some(job) = jobs.learn(spec, out) else {
+        return Handled::Replied(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
+    };
+    if job.waiters() >= MOST_WAITING {
+        return Handled::Replied(overloaded());
+    }
+    job.file.bytes.get_or_insert(file);
+    if is_new {
+        crew.queue.push(job, Subtree::default(), 0, out);
+        job.hurry();
+    }
+    job.wait(Waiter::new(id, None, deadline));
+    Handled::Passed
+}
+
+fn list(jobs: &Jobs, out: &Outbox) -> Reply {
+    let mut listed: Vec<_> = jobs.all().filter(|job| !job.verdict.mark().is_forgotten()).collect();
+    listed.sort_by_key(|job| std::cmp::Reverse(out.since(job.submitted)));
+    Reply::List(listed.into_iter().map(|job| (job.id, job.spec.options.clone())).collect())
+}
+
+fn about_job(
+    id: RequestId,
+    job: JobId,
+    request: Request,
+    deadline: Time,
+    jobs: &mut Jobs,
+    out: &mut Outbox,
+) -> Handled {
+    // A peer cannot tell a job that does not exist from one that it has not heard of.
+    let Some(job) = jobs.wake(job) else { return Handled::NotYet(request, "this peer knows of no such job") };
+    if job.waiters() >= MOST_WAITING {
+        return Handled::Replied(overloaded());
+    }
+    let mut seen = None;
+    match request {
+        Request::Status { seen: cost, .. } => seen = cost,
+        Request::Cancel { .. } if job.is_running() => job.end(EndKind::Cancelled, None, out),
+        Request::Forget { .. } if job.is_running() => {
+            return Handled::Replied(Reply::Refused("the job is still running: cancel it first".into()));
+        }
+        Request::Forget { .. } => job.end(EndKind::Forgotten, None, out),
+        Request::File { .. } => {
+            job.file.need_bytes(out);
+            job.file.requests.push((id, deadline));
+            return Handled::Passed;
+        }
+        _ => {}
+    }
+    job.wait(Waiter::new(id, seen, deadline));
+    Handled::Passed
+}

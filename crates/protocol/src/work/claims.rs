@@ -1,0 +1,149 @@
+//! Leases on subtrees.
+//!
+//! A worker gives away its shallowest open node, so all that it has left is under one code. Its claim moves
+//! down to that code, and the old claim simply runs out, having covered the gift until the thief's claim is
+//! known. So a claim under another is normal, and only one at or under a worker's own means double work.
+
+use crate::outbox::Outbox;
+use crate::{Incarnation, Site, Time};
+use search::{Code, Decision, MAX_DEPTH, Trie};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+const MOST_LEASES: usize = 100_000;
+
+/// Names one boot of one peer, briefly. A boot restores no claims (rule 7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    pub site: Site,
+    tag: [u8; 4],
+}
+
+impl Holder {
+    pub fn new(site: Site, incarnation: Incarnation) -> Self {
+        Self { site, tag: (crate::names::mix(incarnation) as u32).to_le_bytes() }
+    }
+
+    pub fn me(out: &Outbox) -> Self {
+        Self::new(out.me().site, out.config.incarnation)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Lease {
+    pub holder: Holder,
+    /// Grows when the subtree changes hands. Of two claims on one code the later generation wins.
+    pub generation: u32,
+    pub expires: Time,
+    /// Whether this peer's parents have yet to be told.
+    is_news: bool,
+}
+
+impl Lease {
+    fn precedence(&self) -> (u32, Reverse<Holder>, Time) {
+        (self.generation, Reverse(self.holder), self.expires)
+    }
+}
+
+/// Leases are sent in order, each code as the end of the one before it, which makes the list a trie.
+#[derive(Serialize, Deserialize)]
+pub struct WireLease {
+    shared: u16,
+    rest: Code,
+    holder: Holder,
+    generation: u32,
+    tolls_left: u8,
+}
+
+#[derive(Default)]
+pub struct Claims {
+    leases: BTreeMap<Code, Lease>,
+}
+
+impl Claims {
+    pub fn claim(&mut self, code: &[Decision], generation: u32, out: &Outbox) {
+        let expires = out.now + out.timing.lease();
+        self.add(code, Lease { holder: Holder::me(out), generation, expires, is_news: true }, out);
+    }
+
+    fn add(&mut self, code: &[Decision], lease: Lease, out: &Outbox) {
+        let room = self.leases.len() < MOST_LEASES;
+        match self.leases.get_mut(code) {
+            Some(known) if known.expires <= out.now || lease.precedence() > known.precedence() => {
+                *known = lease
+            }
+            None if room => _ = self.leases.insert(code.to_vec(), lease),
+            _ => {}
+        }
+    }
+
+    pub fn merge(&mut self, leases: &[WireLease], is_news: bool, out: &Outbox) {
+        let mut code = Code::new();
+        for &WireLease { shared, ref rest, holder, generation, tolls_left } in leases {
+            if usize::from(shared) > code.len() || usize::from(shared) + rest.len() > MAX_DEPTH {
+                return;
+            }
+            code.truncate(shared.into());
+            code.extend(rest);
+            if tolls_left > 1 && holder.site < out.config.sites {
+                let expires =
+                    out.now + (out.timing.toll() * u32::from(tolls_left - 1)).min(out.timing.lease());
+                self.add(&code, Lease { holder, generation, expires, is_news }, out);
+            }
+        }
+    }
+
+    pub fn all_for_sending(&self, out: &Outbox) -> Vec<WireLease> {
+        to_wire(self.live(out), out)
+    }
+
+    pub fn take_news(&mut self, out: &Outbox) -> Vec<WireLease> {
+        let news = to_wire(self.live(out).filter(|(_, lease)| lease.is_news), out);
+        self.leases.values_mut().for_each(|lease| lease.is_news = false);
+        news
+    }
+
+    pub fn live(&self, out: &Outbox) -> impl Iterator<Item = (&Code, &Lease)> + use<'_> {
+        let now = out.now;
+        self.leases.iter().filter(move |(_, lease)| lease.expires > now)
+    }
+
+    /// The leases at or under `code`, expired ones included.
+    pub fn under<'a>(&'a self, code: &'a [Decision]) -> impl Iterator<Item = (&'a Code, &'a Lease)> {
+        let from = self.leases.range::<[Decision], _>((Bound::Included(code), Bound::Unbounded));
+        from.take_while(move |(other, _)| other.starts_with(code))
+    }
+
+    /// The codes at or under `code` that other peers are working on.
+    pub fn rivals<'a>(
+        &'a self,
+        code: &'a [Decision],
+        trie: &'a Trie,
+        out: &Outbox,
+    ) -> impl Iterator<Item = &'a Code> {
+        let (me, now) = (Holder::me(out), out.now);
+        let foreign = self.under(code).filter(move |(_, lease)| lease.holder != me && lease.expires > now);
+        foreign.map(|(code, _)| code).filter(|code| trie.wanted(code).is_some())
+    }
+
+    pub fn drop_expired_before(&mut self, moment: Time) {
+        self.leases.retain(|_, lease| lease.expires > moment);
+    }
+
+    pub fn drop_unwanted(&mut self, trie: &Trie) {
+        self.leases.retain(|code, _| trie.wanted(code).is_some());
+    }
+}
+
+fn to_wire<'a>(leases: impl Iterator<Item = (&'a Code, &'a Lease)>, out: &Outbox) -> Vec<WireLease> {
+    let mut last: &[Decision] = &[];
+    let encode = |(code, &Lease { holder, generation, expires, .. }): (&'a Code, &Lease)| {
+        let shared = last.iter().zip(code).take_while(|(a, b)| a == b).count();
+        last = code;
+        let tolls_left = (expires - out.now).div_duration_f32(out.timing.toll()) as u8;
+        WireLease { shared: shared as u16, rest: code[shared..].to_vec(), holder, generation, tolls_left }
+    };
+    leases.map(encode).collect()
+}

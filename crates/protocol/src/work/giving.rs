@@ -1,0 +1,106 @@
+//! The victim's side of stealing: thieves wait here until a worker has a node for them.
+
+use super::Crew;
+use super::queue::End;
+use crate::fleet::Overlay;
+use crate::job::{Job, Jobs};
+use crate::message::{Body, Gift, Steal};
+use crate::outbox::Outbox;
+use crate::{JobId, PeerId, Time};
+use rand::seq::IndexedRandom;
+use std::time::Duration;
+
+const MOST_WAITING: usize = 64;
+
+#[derive(Default)]
+pub struct Giver {
+    waiting: Vec<Waiting>,
+}
+
+struct Waiting {
+    thief: PeerId,
+    steal: Steal,
+    until: Time,
+}
+
+impl Steal {
+    fn suits(&self, job: &Job) -> bool {
+        self.ready.contains(&(job.id, job.plan()))
+    }
+}
+
+impl Giver {
+    pub fn on_steal(&mut self, thief: PeerId, steal: Steal, crew: &Crew, jobs: &Jobs, out: &mut Outbox) {
+        let has_work = jobs.running().any(|job| steal.suits(job) && crew.holds(job.id));
+        if !steal.lifeline && !has_work {
+            return out.send(thief, Body::NothingToGive);
+        }
+        self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.lifeline != steal.lifeline);
+        let until = out.now + if steal.lifeline { out.timing.lifeline() } else { out.timing.steal() };
+        if self.waiting.len() < MOST_WAITING {
+            self.waiting.push(Waiting { thief, steal, until });
+        }
+    }
+
+    pub fn forget(&mut self, thief: PeerId) {
+        self.waiting.retain(|waiting| waiting.thief != thief);
+    }
+
+    pub fn feed(&mut self, crew: &mut Crew, jobs: &mut Jobs, out: &mut Outbox) {
+        self.waiting.retain(|waiting| waiting.until > out.now);
+        let mut fed = Vec::new();
+        let mut shares_due = if self.waiting.is_empty() { 0 } else { crew.shares_due(out) };
+        for Waiting { thief, steal, .. } in &self.waiting {
+            let suits = |job: JobId| jobs.get(job).is_some_and(|job| steal.suits(job));
+            let queued = crew.queue.jobs().find(|&job| suits(job));
+            if fed.contains(thief) {
+                continue;
+            } else if let Some(job) = queued.and_then(|job| jobs.wake(job)) {
+                let count = usize::from(steal.want).min(crew.queue.len_of(job.id).div_ceil(2));
+                fed.extend(give(*thief, job, count, crew, out).then_some(*thief));
+            } else if shares_due > 0 {
+                shares_due -= 1;
+            } else {
+                let suits = |job: JobId| jobs.get(job).is_some_and(|job| steal.suits(job));
+                crew.ask_to_share(suits, worth_moving(*thief, out), out);
+            }
+        }
+        self.waiting.retain(|waiting| !fed.contains(&waiting.thief));
+    }
+
+    /// Passes all queued work to other peers, before this one stops.
+    pub fn hand_over(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        if crew.queue.len() == 0 {
+            return;
+        }
+        let me = out.me();
+        let mut sites = [me.site].into_iter().chain(0..out.config.sites);
+        let others =
+            |site| overlay.usable(site).iter().copied().filter(|&peer| peer != me).collect::<Vec<_>>();
+        let Some(heirs) = sites.find_map(|site| Some(others(site)).filter(|peers| !peers.is_empty())) else {
+            return;
+        };
+        jobs.for_each_running(|job| {
+            while let Some(&heir) = heirs.choose(&mut out.rng)
+                && give(heir, job, 4, crew, out)
+            {}
+        });
+    }
+}
+
+/// A task younger than this is likely to end before a share of it could repay the move.
+fn worth_moving(thief: PeerId, out: &Outbox) -> Duration {
+    if out.is_abroad(thief) { out.timing.beat / 5 } else { out.timing.beat / 50 }
+}
+
+/// The gift stays under this peer's last claim until that runs out, and is not finished by being given (rule 5).
+fn give(thief: PeerId, job: &mut Job, count: usize, crew: &mut Crew, out: &mut Outbox) -> bool {
+    let popped = std::iter::from_fn(|| crew.queue.pop(job, End::Shallowest, out)).take(count);
+    let subtrees: Vec<_> =
+        popped.map(|(subtree, generation)| (subtree, generation.saturating_add(1))).collect();
+    let any = !subtrees.is_empty();
+    if any {
+        out.send(thief, Body::Gift(Gift { job: job.id, plan: job.plan(), subtrees }));
+    }
+    any
+}

@@ -1,0 +1,16 @@
+//! Who searches what. All of it is hints, apart from what workers report as finished.
+
+mod claims;
+mod crew;
+mod giving;
+mod queue;
+mod rescue;
+mod stealing;
+pub mod worker;
+
+pub use claims::{Claims, Holder, WireLease};
+pub use crew::Crew;
+pub use giving::Giver;
+pub use queue::Subtree;
+pub use rescue::rescue;
+pub use stealing::Thief;

@@ -1,0 +1,116 @@
+//! What is neither finished nor claimed is an orphan, whatever the cause.
+//!
+//! Gateways have the freshest ledgers, so they rescue. The first gateway of the last holder's site acts as the
+//! lease runs out, and every other gateway a few beats later, in a fixed order. Since any peer becomes a gateway
+//! when those before it are gone, one survivor is enough. A double rescue ends when one of the two yields.
+
+use super::claims::{Claims, Lease};
+use super::{Crew, Subtree};
+use crate::fleet::Overlay;
+use crate::job::{Job, Jobs};
+use crate::outbox::Outbox;
+use crate::{Note, Site, Time};
+use search::{Code, Trie};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const SECOND_GATEWAY_WAITS_BEATS: u32 = 2;
+const NEXT_SITE_WAITS_BEATS: u32 = 4;
+
+pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let waits: Vec<Duration> = (0..out.config.sites).map(|site| wait_for(site, overlay, out)).collect();
+    let longest =
+        waits.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
+    jobs.for_each_running(|job| {
+        if let Some(since) = overlay.gateway_since().filter(|_| !crew.leaving) {
+            // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
+            let wait = waits[usize::from(job.id.0[1]) % waits.len()];
+            let watched = out.since(since.max(job.watched_since));
+            if watched >= out.timing.lease()
+                && job.is_ready()
+                && !job.awaits_plan()
+                && !job.is_said_to_have_ended()
+            {
+                rescue_job(job, &waits, watched >= out.timing.lease() + wait, crew, overlay, out);
+            }
+        }
+        job.drop_claims_expired_before(out.now - longest - out.timing.beat * 2);
+    });
+}
+
+/// How long after its lease runs out this peer waits to rescue the work of a peer in `site`.
+fn wait_for(site: Site, overlay: &Overlay, out: &Outbox) -> Duration {
+    let order = (site..out.config.sites).chain(0..site).take_while(|&site| site != out.me().site);
+    let sites_before = order.filter(|&site| !overlay.usable(site).is_empty()).count() as u32;
+    let second = u32::from(overlay.place() > 0);
+    out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
+}
+
+fn rescue_job(
+    job: &mut Job,
+    waits: &[Duration],
+    unclaimed_too: bool,
+    crew: &mut Crew,
+    overlay: &Overlay,
+    out: &mut Outbox,
+) {
+    let parts = job.search.as_ref().map(|search| search.parts.len() as u32);
+    let parts: Vec<Option<u32>> = parts.map_or(vec![None], |count| (0..count).map(Some).collect());
+    let (mut subtrees, mut holders) = (0, BTreeSet::new());
+    for part in parts {
+        let Some((trie, claims)) = job.trie(part).zip(job.claims(part)) else { continue };
+        let mut scan = Scan { claims, trie, waits, now: out.now, orphans: Vec::new() };
+        scan.visit(trie, &mut Code::new(), None);
+        for (code, lease) in scan.orphans.into_iter().filter(|(_, lease)| lease.is_some() || unclaimed_too) {
+            subtrees += 1;
+            holders.extend(lease.and_then(|lease| overlay.roster.peer_of(lease.holder)));
+            let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
+            crew.queue.push(job, Subtree { part, code }, generation, out);
+        }
+    }
+    if subtrees > 0 {
+        job.hurry();
+        out.stats.rescued += subtrees as u64;
+        out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders: holders.into_iter().collect() });
+    }
+}
+
+struct Scan<'a> {
+    claims: &'a Claims,
+    trie: &'a Trie,
+    waits: &'a [Duration],
+    now: Time,
+    /// Each with the last lease that covered it.
+    orphans: Vec<(Code, Option<Lease>)>,
+}
+
+impl Scan<'_> {
+    fn visit(&mut self, node: &Trie, code: &mut Code, mut last: Option<Lease>) {
+        if node.is_finished() {
+            return;
+        }
+        let covers = |lease: &Lease| lease.expires + self.waits[usize::from(lease.holder.site)] > self.now;
+        let mut leases =
+            self.claims.under(code).filter(|(under, _)| self.trie.wanted(under).is_some()).peekable();
+        if let Some((_, lease)) = leases.next_if(|(under, _)| under.len() == code.len()) {
+            if covers(lease) {
+                return;
+            }
+            last = Some(*lease);
+        }
+        let deeper = leases.peek().is_some();
+        match node.split() {
+            Some(split) if deeper => {
+                drop(leases);
+                for (decision, child) in split.branches() {
+                    code.push(decision);
+                    self.visit(child, code, last);
+                    code.pop();
+                }
+            }
+            // A claim may be known a moment before the splits that lead to it.
+            _ if leases.any(|(_, lease)| covers(lease)) => {}
+            _ => self.orphans.push((code.clone(), last)),
+        }
+    }
+}

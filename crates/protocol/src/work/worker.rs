@@ -1,0 +1,247 @@
+//! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
+
+use crate::{BlobId, Bytes, MAX_BLOB_BYTES, Time};
+use search::{
+    Code, Context, Cost, Cursor, Failure, Instance, Plan, Presolved, Problem, Solution, Step, Trie, Walk,
+};
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Task {
+    pub(crate) work: Work,
+    pub(crate) best: Option<Arc<Solution>>,
+    pub(crate) report_every: Duration,
+}
+
+pub(crate) enum Work {
+    Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
+    Search { problem: Arc<dyn Problem>, code: Code },
+    Improve { problem: Arc<dyn Problem>, seed: u64 },
+}
+
+pub enum Order {
+    /// Prune with this from now on.
+    Solution(Arc<Solution>),
+    /// Give away one open node, as soon as there is one.
+    Share,
+    /// Stop after the current node.
+    Yield,
+    /// Stop at once.
+    Abort,
+}
+
+pub enum Report {
+    /// Always comes before any progress that rests on it.
+    Found(Arc<Solution>),
+    /// A bound on the whole part, or during presolve on the whole instance.
+    Bound(Cost),
+    Progress(Progress),
+    /// The worker is in a long computation, and not wedged.
+    Alive,
+    /// The task is over, and this is its last report. A host whose worker panics reports a failure.
+    Ended(Result<Ending, Failure>),
+}
+
+pub enum Ending {
+    Searched(Progress),
+    Planned(BlobId, Bytes, Arc<dyn Plan>),
+    Infeasible,
+    Nothing,
+}
+
+pub struct Progress {
+    pub trie: Trie,
+    /// The cost of the solution that the trie rests on (rule 2).
+    pub cutoff: Cost,
+    /// The subtree that holds all that the walk has yet to do.
+    pub remaining: Option<Code>,
+    pub gift: Option<Code>,
+    /// Expanded since the last report.
+    pub nodes: u64,
+}
+
+/// A worker's connection to its peer.
+pub trait Line {
+    fn now(&self) -> Time;
+    /// The next order, without waiting. It is called very often.
+    fn order(&self) -> Option<Order>;
+    fn report(&self, report: Report);
+}
+
+/// One search thread's state. Keeping it between tasks saves rebuilding the cursor.
+#[derive(Default)]
+pub struct Worker {
+    task: Option<Running>,
+    cursor: Option<(Arc<dyn Problem>, Box<dyn Cursor>)>,
+}
+
+struct Running {
+    work: Work,
+    inbox: Inbox,
+    walk: Option<Walk>,
+    reported: Option<Time>,
+    nodes: u64,
+}
+
+/// What the peer has ordered so far. Solvers read it through shared references.
+#[derive(Default)]
+struct Inbox {
+    best: RefCell<Option<Arc<Solution>>>,
+    shares: Cell<u32>,
+    yielding: Cell<bool>,
+    aborted: Cell<bool>,
+    report_every: Duration,
+    said_alive: Cell<Option<Time>>,
+}
+
+impl Worker {
+    pub fn start(&mut self, Task { work, best, report_every }: Task) {
+        let inbox = Inbox { best: RefCell::new(best), report_every, ..Inbox::default() };
+        self.task = Some(Running { work, inbox, walk: None, reported: None, nodes: 0 });
+    }
+
+    /// Expands one node, or presolves. Returns false once the task has ended.
+    pub fn step(&mut self, line: &dyn Line) -> bool {
+        let Some(task) = &mut self.task else { return false };
+        let ending = match &task.work {
+            Work::Presolve { instance, threads, seed } => {
+                let mut context =
+                    Window { line, inbox: &task.inbox, cost_of: &|bytes| instance.cost_of(bytes) };
+                presolve(&**instance, *threads, *seed, &mut context)
+            }
+            Work::Improve { problem, seed } => {
+                let mut context =
+                    Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
+                problem.improve(*seed, &mut context);
+                Ok(Ending::Nothing)
+            }
+            Work::Search { problem, code } => {
+                let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
+                let fresh = || (problem.clone(), problem.clone().cursor());
+                let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
+                let walk = task.walk.get_or_insert_with(|| Walk::new(code.clone()));
+                let mut context =
+                    Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
+                match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, line)) {
+                    Ok(None) => return true,
+                    Ok(Some(progress)) => Ok(Ending::Searched(progress)),
+                    Err(failure) => Err(failure),
+                }
+            }
+        };
+        line.report(Report::Ended(ending));
+        self.task = None;
+        false
+    }
+}
+
+impl Running {
+    /// Reports what is due after a step. Returns the last progress if the task is over.
+    fn after(&mut self, step: Step, line: &dyn Line) -> Option<Progress> {
+        let (walk, inbox) = (self.walk.as_mut()?, &self.inbox);
+        self.nodes += u64::from(step != Step::Interrupted);
+        inbox.collect(line);
+        let mut progress = |walk: &Walk, gift| Progress {
+            trie: walk.progress(),
+            cutoff: inbox.cutoff(),
+            remaining: walk.remaining().map(<[_]>::to_vec),
+            gift,
+            nodes: std::mem::take(&mut self.nodes),
+        };
+        if step != Step::Expanded || inbox.yielding.get() || inbox.aborted.get() {
+            return Some(progress(walk, None));
+        }
+        while inbox.shares.get() > 0
+            && let Some(gift) = walk.give_away()
+        {
+            inbox.shares.set(inbox.shares.get() - 1);
+            line.report(Report::Progress(progress(walk, Some(gift))));
+        }
+        let now = line.now();
+        if now >= *self.reported.get_or_insert(now) + inbox.report_every {
+            self.reported = Some(now);
+            line.report(Report::Progress(progress(walk, None)));
+        }
+        None
+    }
+}
+
+fn presolve(
+    instance: &dyn Instance,
+    threads: usize,
+    seed: u64,
+    window: &mut Window,
+) -> Result<Ending, Failure> {
+    match instance.presolve(threads, seed, window)? {
+        Presolved::Infeasible => Ok(Ending::Infeasible),
+        Presolved::Plan(_) if window.inbox.aborted.get() => Ok(Ending::Nothing),
+        Presolved::Plan(bytes) if bytes.len() > MAX_BLOB_BYTES => {
+            Err(Failure("the plan is too large".into()))
+        }
+        Presolved::Plan(bytes) => {
+            let plan = instance.open(&bytes)?;
+            Ok(Ending::Planned(BlobId::of(&bytes), bytes.into(), plan))
+        }
+    }
+}
+
+impl Inbox {
+    fn collect(&self, line: &dyn Line) {
+        while let Some(order) = line.order() {
+            match order {
+                Order::Solution(best) if best.cost < self.cutoff() => *self.best.borrow_mut() = Some(best),
+                Order::Solution(_) => {}
+                Order::Share => self.shares.set(self.shares.get().saturating_add(1)),
+                Order::Yield => self.yielding.set(true),
+                Order::Abort => self.aborted.set(true),
+            }
+        }
+    }
+
+    fn cutoff(&self) -> Cost {
+        self.best.borrow().as_ref().map_or(Cost::MAX, |best| best.cost)
+    }
+}
+
+/// The solver's view of the peer.
+struct Window<'a> {
+    line: &'a dyn Line,
+    inbox: &'a Inbox,
+    cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>,
+}
+
+impl Context for Window<'_> {
+    fn cutoff(&self) -> Cost {
+        self.inbox.collect(self.line);
+        self.inbox.cutoff()
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.inbox.collect(self.line);
+        self.inbox.best.borrow().clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        if solution.cost < self.cutoff() && (self.cost_of)(&solution.bytes) == Some(solution.cost) {
+            let solution = Arc::new(solution);
+            *self.inbox.best.borrow_mut() = Some(solution.clone());
+            self.line.report(Report::Found(solution));
+        }
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.line.report(Report::Bound(bound.min(self.inbox.cutoff())));
+    }
+
+    fn interrupted(&self) -> bool {
+        let (now, said) = (self.line.now(), &self.inbox.said_alive);
+        if said.get().is_none_or(|said| now >= said + self.inbox.report_every)
+            && said.replace(Some(now)).is_some()
+        {
+            self.line.report(Report::Alive);
+        }
+        self.inbox.collect(self.line);
+        self.inbox.aborted.get()
+    }
+}
