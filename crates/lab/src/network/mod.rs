@@ -1,0 +1,50 @@
+//! The lab's network: a namespace for each site, joined by links that are shaped outside the peers.
+
+mod link;
+mod measure;
+mod namespace;
+mod relay;
+mod site;
+
+pub use link::{Link, Shape};
+pub use measure::Measured;
+pub use namespace::gain_rights;
+pub use site::Site;
+
+use anyhow::{Context, Result};
+use relay::Relay;
+use std::sync::Arc;
+
+const NO_NAMESPACES: &str = "cannot shape links, since this machine does not allow the network namespaces that \
+    it takes (allow unprivileged user namespaces and install iproute2, or pass --unshaped)";
+
+pub struct Network {
+    pub sites: Vec<Site>,
+    relay: Option<Relay>,
+}
+
+impl Network {
+    /// Without a shape, all sites share this machine's loopback. With one, call [`gain_rights`] first.
+    pub fn new(sites: usize, shape: Option<Shape>) -> Result<Self> {
+        let Some(shape) = shape else {
+            return Ok(Self { sites: (0..sites).map(|_| Site::on_loopback()).collect::<Result<_>>()?, relay: None });
+        };
+        let isolated = (0..sites).map(Site::isolated).collect::<Result<Vec<_>>>().context(NO_NAMESPACES)?;
+        let (sites, wires) = isolated.into_iter().unzip();
+        Ok(Self { sites, relay: Some(Relay::start(wires, shape)) })
+    }
+
+    pub fn is_shaped(&self) -> bool {
+        self.relay.is_some()
+    }
+
+    /// One for each direction between each two sites, or none if the network is not shaped.
+    pub fn links(&self) -> &[Arc<Link>] {
+        self.relay.as_ref().map_or(&[], |relay| &relay.links)
+    }
+
+    /// Times and floods every link. It takes two seconds, and should not compete with peers.
+    pub fn measure(&self) -> Result<Vec<Measured>> {
+        measure::all(self)
+    }
+}

@@ -1,0 +1,70 @@
+//! A thread that lives in a site's namespace, and does there whatever the lab needs done.
+
+use super::namespace;
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::{io, thread};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+type Errand = Box<dyn FnOnce() + Send>;
+
+pub struct Site {
+    /// Where the other sites reach this one.
+    pub address: IpAddr,
+    errands: mpsc::UnboundedSender<Errand>,
+}
+
+impl Site {
+    pub(super) fn on_loopback() -> Result<Self> {
+        let (errands, mut queue) = mpsc::unbounded_channel::<Errand>();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        thread::spawn(move || {
+            runtime.block_on(async {
+                while let Some(errand) = queue.recv().await {
+                    errand();
+                }
+            });
+        });
+        Ok(Self { address: Ipv4Addr::LOCALHOST.into(), errands })
+    }
+
+    pub(super) fn isolated(index: usize) -> Result<(Self, File)> {
+        let site = Self { address: namespace::address(index).into(), ..Self::on_loopback()? };
+        let wire = site.inside(move || namespace::enter(index))??;
+        Ok((site, wire))
+    }
+
+    /// Sockets and processes that `errand` makes belong to the site. The thread lives as long as the site.
+    pub fn inside<T: Send + 'static>(&self, errand: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+        let (done, result) = std::sync::mpsc::channel();
+        self.errands.send(Box::new(move || drop(done.send(errand())))).ok();
+        result.recv().context("a site's thread has ended")
+    }
+
+    /// Makes a loopback address inside the site reachable from outside, under the same name and past any cut.
+    pub fn expose(&self, address: SocketAddr) -> Result<()> {
+        let listener = std::net::TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
+        listener.set_nonblocking(true)?;
+        self.inside(move || {
+            let listener = TcpListener::from_std(listener)?;
+            tokio::spawn(async move {
+                loop {
+                    match listener.accept().await {
+                        Ok((outside, _)) => drop(tokio::spawn(forward(outside, address))),
+                        Err(_) => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
+                    }
+                }
+            });
+            Ok(())
+        })?
+    }
+}
+
+async fn forward(mut outside: TcpStream, address: SocketAddr) -> io::Result<()> {
+    let mut inside = TcpStream::connect(address).await?;
+    outside.set_nodelay(true)?;
+    inside.set_nodelay(true)?;
+    tokio::io::copy_bidirectional(&mut outside, &mut inside).await.map(drop)
+}
