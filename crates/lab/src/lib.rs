@@ -1,1 +1,22 @@
-pub mod network;
+//! Real peer processes behind shaped links: faults, reports and benchmarks.
+//!
+//! The lab never knows a peer's insides. It drives `gridwise` processes, their API and their traces.
+//! A command that shapes links must be run while the process still has a single thread.
+
+mod bench;
+mod fleet;
+mod network;
+mod process;
+mod up;
+
+pub use bench::Bench;
+pub use up::Up;
+
+use std::time::Duration;
+
+/// Up to a year, so that adding it to the clock cannot overflow.
+fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    let time = Duration::try_from_secs_f64(text.parse()?)?;
+    anyhow::ensure!(time.as_secs() < 366 * 24 * 3600, "{text} seconds is too long");
+    Ok(time)
+}

@@ -20,8 +20,12 @@ macro_rules! commands {
     };
 }
 
+mod bench;
 mod completions;
+mod lab;
 
 commands! {
+    Lab => lab,
+    Bench => bench,
     Completions => completions,
 }

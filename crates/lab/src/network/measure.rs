@@ -34,10 +34,15 @@ pub fn all(network: &Network) -> Result<Vec<Measured>> {
     let round_trips = on_every_link(network, |_, near, far| round_trip_ms(near, far))?;
     let rates = on_every_link(network, mbit)?;
     let measured = network.links().iter().zip(round_trips).zip(rates);
-    Ok(measured.map(|((link, round_trip_ms), mbit)| Measured { from: link.from, to: link.to, round_trip_ms, mbit }).collect())
+    Ok(measured
+        .map(|((link, round_trip_ms), mbit)| Measured { from: link.from, to: link.to, round_trip_ms, mbit })
+        .collect())
 }
 
-fn on_every_link(network: &Network, probe: fn(&Link, &UdpSocket, &UdpSocket) -> Result<f64>) -> Result<Vec<f64>> {
+fn on_every_link(
+    network: &Network,
+    probe: fn(&Link, &UdpSocket, &UdpSocket) -> Result<f64>,
+) -> Result<Vec<f64>> {
     let socket_in = |site: usize, link: &Link| -> Result<UdpSocket> {
         let address = network.sites[site].address;
         let socket = network.sites[site].inside(move || UdpSocket::bind((address, 0)))??;
@@ -49,7 +54,8 @@ fn on_every_link(network: &Network, probe: fn(&Link, &UdpSocket, &UdpSocket) -> 
         let (near, far) = (socket_in(link.from, link)?, socket_in(link.to, link)?);
         near.connect(far.local_addr()?)?;
         far.connect(near.local_addr()?)?;
-        probe(link, &near, &far).with_context(|| format!("measuring the link from {} to {}", link.from, link.to))
+        probe(link, &near, &far)
+            .with_context(|| format!("measuring the link from {} to {}", link.from, link.to))
     };
     thread::scope(|scope| {
         let probes: Vec<_> = network.links().iter().map(|link| scope.spawn(|| measure(link))).collect();

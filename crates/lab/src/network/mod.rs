@@ -16,7 +16,7 @@ use relay::Relay;
 use std::sync::Arc;
 
 const NO_NAMESPACES: &str = "cannot shape links, since this machine does not allow the network namespaces that \
-    it takes (allow unprivileged user namespaces and install iproute2, or pass --unshaped)";
+    it takes (allow unprivileged user namespaces and install iproute2, or run unshaped)";
 
 pub struct Network {
     pub sites: Vec<Site>,
@@ -27,7 +27,10 @@ impl Network {
     /// Without a shape, all sites share this machine's loopback. With one, call [`gain_rights`] first.
     pub fn new(sites: usize, shape: Option<Shape>) -> Result<Self> {
         let Some(shape) = shape else {
-            return Ok(Self { sites: (0..sites).map(|_| Site::on_loopback()).collect::<Result<_>>()?, relay: None });
+            return Ok(Self {
+                sites: (0..sites).map(|_| Site::on_loopback()).collect::<Result<_>>()?,
+                relay: None,
+            });
         };
         let isolated = (0..sites).map(Site::isolated).collect::<Result<Vec<_>>>().context(NO_NAMESPACES)?;
         let (sites, wires) = isolated.into_iter().unzip();

@@ -48,7 +48,8 @@ pub fn gain_rights() -> Result<()> {
 fn has_rights() -> bool {
     const NET_ADMIN_NET_RAW_SYS_ADMIN: u64 = 1 << 12 | 1 << 13 | 1 << 21;
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let held = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("CapEff:")?.trim(), 16).ok());
+    let held =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("CapEff:")?.trim(), 16).ok());
     held.is_some_and(|held| held & NET_ADMIN_NET_RAW_SYS_ADMIN == NET_ADMIN_NET_RAW_SYS_ADMIN)
 }
 
@@ -67,13 +68,15 @@ pub fn enter(site: usize) -> Result<File> {
 fn ip(arguments: &str) -> Result<()> {
     // An ordinary user's path often lacks the administrator's folders.
     let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
-    let output = Command::new("ip").env("PATH", path).args(arguments.split(' ')).output().context("running `ip`")?;
+    let output =
+        Command::new("ip").env("PATH", path).args(arguments.split(' ')).output().context("running `ip`")?;
     ensure!(output.status.success(), "`ip {arguments}`: {}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(())
 }
 
 fn open_wire() -> Result<File> {
-    let wire = socket::socket(AddressFamily::Packet, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::EthIp)?;
+    let wire =
+        socket::socket(AddressFamily::Packet, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::EthIp)?;
     let mut interfaces = nix::ifaddrs::getifaddrs()?.filter(|interface| interface.interface_name == "wire");
     let address = interfaces.find_map(|interface| interface.address?.as_link_addr().copied());
     keep_offload_headers(&wire)?;

@@ -56,7 +56,7 @@ fn deliver(link: Arc<Link>, wire: Arc<File>) -> UnderWay {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             if link.arrives(due) {
                 // A frame that the far site has no room for is lost, as on any network.
-                (&*wire).write(&frame).ok();
+                (&*wire).write_all(&frame).ok();
             }
         }
     });

@@ -45,7 +45,8 @@ impl Site {
 
     /// Makes a loopback address inside the site reachable from outside, under the same name and past any cut.
     pub fn expose(&self, address: SocketAddr) -> Result<()> {
-        let listener = std::net::TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
+        let listener =
+            std::net::TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
         listener.set_nonblocking(true)?;
         self.inside(move || {
             let listener = TcpListener::from_std(listener)?;

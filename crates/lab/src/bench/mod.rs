@@ -1,0 +1,222 @@
+//! `gridwise bench`: times a table of instances, and checks every answer.
+
+mod attempt;
+mod table;
+
+use crate::fleet::Layout;
+use crate::process::{self, Binary};
+use anyhow::{Context, Result, ensure};
+use attempt::{ANSWER, Attempt, ERRORS};
+use history::Answer;
+use serde::Serialize;
+use serde_json::json;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use std::{fs, thread};
+use table::Row;
+
+/// Time a table of instances on one machine or on a local fleet, and check every answer
+#[derive(clap::Args)]
+pub struct Bench {
+    /// A CSV file with the column `file`, and any of `suite`, `optimum`, `known_lower`, `known_upper`, `rival_seconds`
+    table: PathBuf,
+    /// Only these suites
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    suite: Vec<String>,
+    /// Only files whose names contain one of these
+    #[arg(long, value_delimiter = ',', value_name = "TEXT")]
+    only: Vec<String>,
+    /// For each instance. One that is not proved in time counts as this long
+    #[arg(long, default_value = "60", value_name = "SECONDS", value_parser = crate::parse_seconds)]
+    time_limit: Duration,
+    /// Search threads, for each peer if on a fleet
+    #[arg(long, default_value = "1", value_name = "N")]
+    threads: NonZeroUsize,
+    /// Instances to run side by side
+    #[arg(long, default_value = "1", value_name = "N")]
+    parallel: NonZeroUsize,
+    /// Run each instance on a fresh local fleet of this size, such as 3x3
+    #[arg(long = "local-fleet", value_name = "SITESxPEERS", value_parser = parse_size)]
+    size: Option<(usize, usize)>,
+    /// Put a 60 ms round trip and 50 Mbit/s between the sites
+    #[arg(long, requires = "size")]
+    shaped: bool,
+    /// Kill up to this many peers in each run, first the one submitted to. Each restarts at the next one's turn
+    #[arg(long, default_value_t = 0, value_name = "N", requires = "size")]
+    kills: usize,
+    #[arg(long, default_value = "2", value_name = "SECONDS", value_parser = crate::parse_seconds)]
+    kill_every: Duration,
+    /// Killed peers lose their disks
+    #[arg(long, requires = "size")]
+    wipe: bool,
+    /// One JSON object for each instance, and one to sum up
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    binary: Binary,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    file: String,
+    proved: bool,
+    seconds: f64,
+    cost: Option<history::Cost>,
+    lower_bound: Option<history::Cost>,
+    nodes: Option<u64>,
+    kills: usize,
+    rival_seconds: Option<f64>,
+    /// A wrong answer, or none where one was due.
+    wrong: Option<String>,
+}
+
+impl Bench {
+    /// Returns whether every answer was right. One that was not proved in time is not wrong.
+    pub fn run(self) -> Result<bool> {
+        if self.shaped {
+            crate::network::gain_rights()?;
+        }
+        let mut rows = table::read(&self.table)?;
+        rows.retain(|row| self.suite.is_empty() || self.suite.contains(&row.suite));
+        rows.retain(|row| self.only.is_empty() || self.only.iter().any(|text| row.file.contains(text)));
+        ensure!(!rows.is_empty(), "{} has no such instance", self.table.display());
+        for file in rows.iter().map(|row| self.path(row)) {
+            ensure!(file.is_file(), "{} is missing", file.display());
+        }
+        let next = AtomicUsize::new(0);
+        let work = || -> Result<Vec<_>> {
+            let rows = std::iter::from_fn(|| rows.get(next.fetch_add(1, Ordering::Relaxed)));
+            rows.map(|row| self.measure(row).inspect(|outcome| self.print(outcome))).collect()
+        };
+        let outcomes = thread::scope(|scope| {
+            let workers: Vec<_> =
+                (0..self.parallel.get().min(rows.len())).map(|_| scope.spawn(work)).collect();
+            workers
+                .into_iter()
+                .map(|worker| worker.join().expect("a worker panicked"))
+                .collect::<Result<Vec<_>>>()
+        })?;
+        Ok(self.sum_up(&outcomes.into_iter().flatten().collect::<Vec<_>>()))
+    }
+
+    fn path(&self, row: &Row) -> PathBuf {
+        self.table.with_file_name(&row.file)
+    }
+
+    fn measure(&self, row: &Row) -> Result<Outcome> {
+        let (file, dir) = (self.path(row), tempfile::Builder::new().prefix("gridwise-bench-").tempdir()?);
+        let attempt = match self.size {
+            None => attempt::alone(self, &file, dir.path()),
+            Some((sites, peers_per_site)) => {
+                let layout =
+                    Layout { sites, peers_per_site, spares_per_site: 0, threads: self.threads.get() };
+                attempt::on_fleet(self, layout, &file, dir.path())
+            }
+        };
+        let Attempt { time, cut_off, kills } = attempt.with_context(|| row.file.clone())?;
+        let answer = Answer::parse(&fs::read_to_string(dir.path().join(ANSWER))?).ok();
+        let wrong = match &answer {
+            Some(answer) => self.fault(row, answer, dir.path()),
+            None if cut_off => None,
+            None => Some(format!("no answer: {}", last_error(dir.path()))),
+        };
+        let proved = answer.as_ref().is_some_and(|answer| answer.status.is_proved());
+        Ok(Outcome {
+            file: row.file.clone(),
+            proved: proved && wrong.is_none() && time <= self.time_limit,
+            seconds: time.as_secs_f64(),
+            cost: answer.as_ref().and_then(Answer::cost),
+            lower_bound: answer.as_ref().and_then(Answer::lower_bound),
+            nodes: answer.and_then(|answer| answer.nodes),
+            kills,
+            rival_seconds: row.rival_seconds,
+            wrong,
+        })
+    }
+
+    fn fault(&self, row: &Row, answer: &Answer, dir: &Path) -> Option<String> {
+        if answer.status == history::Status::Failed {
+            return Some(format!("the job failed: {}", last_error(dir)));
+        }
+        row.contradiction(answer).or_else(|| {
+            answer.cost()?;
+            let checked =
+                process::succeed(self.binary.command("check").arg(self.path(row)).arg(dir.join(ANSWER)));
+            checked.err().map(|error| format!("{error:#}"))
+        })
+    }
+
+    fn print(&self, outcome: &Outcome) {
+        if self.json {
+            return println!("{}", json!(outcome));
+        }
+        let shown = |value: Option<String>| value.unwrap_or_else(|| "-".into());
+        let cost = shown(outcome.cost.map(|cost| cost.to_string()));
+        let nodes = shown(outcome.nodes.map(|nodes| nodes.to_string()));
+        let rival = shown(outcome.rival_seconds.map(|seconds| format!("{seconds:.2} s")));
+        let verdict = match &outcome.wrong {
+            Some(fault) => format!("WRONG: {fault}"),
+            None if outcome.proved => "proved".into(),
+            None => format!("unproved, bound {}", shown(outcome.lower_bound.map(|bound| bound.to_string()))),
+        };
+        let kills = if self.kills > 0 { format!("{:>3} kills  ", outcome.kills) } else { String::new() };
+        let Outcome { file, seconds, .. } = outcome;
+        println!(
+            "{file:32} {seconds:8.2} s  rival {rival:>9}  cost {cost:>11}  {nodes:>9} nodes  {kills}{verdict}"
+        );
+    }
+
+    fn sum_up(&self, outcomes: &[Outcome]) -> bool {
+        let limit = self.time_limit.as_secs_f64();
+        let ours = outcomes.iter().map(|outcome| outcome.proved.then_some(outcome.seconds));
+        let (proved, mean) = score(ours, limit);
+        let (rival_proved, rival_mean) = score(outcomes.iter().map(|outcome| outcome.rival_seconds), limit);
+        let (instances, wrong) =
+            (outcomes.len(), outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count());
+        if self.json {
+            println!(
+                "{}",
+                json!({"instances": instances, "proved": proved, "wrong": wrong, "mean_seconds": mean})
+            );
+        } else {
+            if rival_proved > 0 {
+                println!("the table's rival: {rival_proved} within {limit} s, mean {rival_mean:.3} s");
+            }
+            println!("proved {proved} of {instances}, {wrong} wrong, shifted geometric mean {mean:.3} s");
+        }
+        wrong == 0
+    }
+}
+
+/// The number proved within the limit, and the geometric mean shifted by 1 s, with the others counted as the limit.
+fn score(times: impl Iterator<Item = Option<f64>>, limit: f64) -> (usize, f64) {
+    let times: Vec<_> = times.map(|time| time.filter(|&time| time <= limit)).collect();
+    let logarithms: f64 = times.iter().map(|time| time.unwrap_or(limit).ln_1p()).sum();
+    (times.iter().flatten().count(), (logarithms / times.len() as f64).exp_m1())
+}
+
+fn last_error(dir: &Path) -> String {
+    fs::read_to_string(dir.join(ERRORS))
+        .unwrap_or_default()
+        .lines()
+        .last()
+        .unwrap_or("nothing was printed")
+        .into()
+}
+
+fn parse_size(text: &str) -> Result<(usize, usize)> {
+    let (sites, peers) = text.split_once('x').context("write it like 3x3")?;
+    Ok((sites.parse()?, peers.parse()?))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn late_and_unproved_runs_count_as_the_limit() {
+        let (proved, mean) = super::score([Some(0.0), Some(9.0), None].into_iter(), 7.0);
+        assert_eq!(proved, 1);
+        assert!((mean - 3.0).abs() < 1e-9, "{mean}");
+    }
+}

@@ -1,0 +1,185 @@
+//! A fleet of real `gridwise peer` processes on this machine.
+
+mod machine;
+mod ports;
+
+pub use machine::Machine;
+
+use crate::network::{Network, Shape};
+use crate::process::{self, Binary};
+use anyhow::{Context, Result, bail, ensure};
+use ports::Ports;
+use rand::seq::IteratorRandom;
+use serde::Deserialize;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// How many of each site's first peers, and how many running ones, a peer is told to join.
+const CONTACTS: usize = 3;
+const BOOTING: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Layout {
+    pub sites: usize,
+    pub peers_per_site: usize,
+    /// Empty machines that stay off until a fault starts them.
+    pub spares_per_site: usize,
+    /// Search threads in each peer.
+    pub threads: usize,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self { sites: 3, peers_per_site: 3, spares_per_site: 0, threads: 1 }
+    }
+}
+
+impl Layout {
+    pub fn check(&self) -> Result<()> {
+        ensure!((1..=8).contains(&self.sites), "a lab has 1 to 8 sites");
+        ensure!((1..=2000).contains(&self.peers_per_site), "a site has 1 to 2,000 peers");
+        ensure!(self.spares_per_site <= 2000, "a site has at most 2,000 spares");
+        ensure!(self.threads > 0, "a peer needs a thread");
+        Ok(())
+    }
+
+    /// Peers are numbered round the sites, so peer 0 is in `a`, peer 1 in `b`. The spares come last.
+    pub fn peers(&self) -> usize {
+        self.sites * self.peers_per_site
+    }
+
+    pub fn machines(&self) -> usize {
+        self.peers() + self.sites * self.spares_per_site
+    }
+
+    pub fn site_names(&self) -> Vec<String> {
+        ('a'..).take(self.sites).map(String::from).collect()
+    }
+}
+
+/// Dropping it kills every peer.
+pub struct Fleet {
+    pub layout: Layout,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    /// Whether peers write traces, which grow for as long as they run.
+    pub traced: bool,
+    binary: Binary,
+    dir: PathBuf,
+}
+
+impl Fleet {
+    /// Lays out the network, the credentials and the disks under `dir`, and starts nothing.
+    pub fn new(layout: Layout, shape: Option<Shape>, binary: &Binary, dir: &Path) -> Result<Self> {
+        layout.check()?;
+        process::allow_many_files()?;
+        let network = Network::new(layout.sites, shape)?;
+        for folder in ["data", "logs", "traces"] {
+            fs::create_dir_all(dir.join(folder)).with_context(|| format!("creating {}", dir.display()))?;
+        }
+        let dir = dir.canonicalize()?;
+        if !dir.join("fleet.toml").exists() {
+            process::succeed(
+                binary.command("init").arg(&dir).args(["--sites", &layout.site_names().join(",")]),
+            )?;
+        }
+        let mut machines = Vec::new();
+        for (index, ports) in Ports::claim(layout.machines())?.into_iter().enumerate() {
+            let site = index % layout.sites;
+            machines.push(Machine::new(index, site, network.sites[site].address, ports, &dir));
+            if network.is_shaped() {
+                network.sites[site].expose(machines[index].api)?;
+            }
+        }
+        Ok(Self { layout, machines, network, traced: false, binary: binary.clone(), dir })
+    }
+
+    pub fn client_file(&self) -> PathBuf {
+        self.dir.join("client.toml")
+    }
+
+    /// Every peer's API, as `--peer` takes them.
+    pub fn apis(&self) -> String {
+        let apis = self.machines[..self.layout.peers()].iter().map(|machine| machine.api.to_string());
+        apis.collect::<Vec<_>>().join(",")
+    }
+
+    pub fn site_name(&self, peer: usize) -> String {
+        self.layout.site_names().swap_remove(self.machines[peer].site)
+    }
+
+    /// Starts every peer but the spares, and waits until each can take jobs.
+    pub fn boot(&self) -> Result<()> {
+        for peer in 0..self.layout.peers() {
+            self.start(peer)?;
+            // Hundreds of handshakes at once would starve each other.
+            thread::sleep(Duration::from_millis(5));
+        }
+        let deadline = Instant::now() + BOOTING;
+        (0..self.layout.peers()).try_for_each(|peer| self.await_ready(peer, deadline))
+    }
+
+    /// Does nothing to a peer that is up.
+    pub fn start(&self, peer: usize) -> Result<()> {
+        let (machine, mut command) = (&self.machines[peer], self.peer_command(peer)?);
+        let mut state = machine.state();
+        if state.process.is_none() {
+            let spawned = self.network.sites[machine.site].inside(move || command.spawn())?;
+            state.process = Some(spawned.with_context(|| format!("starting peer {peer}"))?);
+        }
+        Ok(())
+    }
+
+    pub fn kill(&self, peers: &[usize]) {
+        Machine::kill_all(peers.iter().map(|&peer| &self.machines[peer]));
+    }
+
+    fn peer_command(&self, peer: usize) -> Result<Command> {
+        let machine = &self.machines[peer];
+        let log = File::options().create(true).append(true).open(&machine.log)?;
+        let mut command = self.binary.command("peer");
+        command.arg("--fleet").arg(self.dir.join("fleet.toml")).arg("--data").arg(&machine.data);
+        command.args(["--site", &self.site_name(peer), "--threads", &self.layout.threads.to_string()]);
+        command.args(["--listen", &machine.listen.to_string(), "--api", &machine.api.to_string()]);
+        command.args(["--join", &self.contacts()]).stdout(log.try_clone()?).stderr(log);
+        if self.traced {
+            command.arg("--trace").arg(&machine.trace);
+        }
+        Ok(command)
+    }
+
+    fn contacts(&self) -> String {
+        let (first, others) = self.machines.split_at(self.layout.peers().min(CONTACTS * self.layout.sites));
+        let running =
+            others.iter().filter(|machine| machine.is_running()).choose_multiple(&mut rand::rng(), CONTACTS);
+        first.iter().chain(running).map(|machine| machine.listen.to_string()).collect::<Vec<_>>().join(",")
+    }
+
+    fn await_ready(&self, peer: usize, deadline: Instant) -> Result<()> {
+        let machine = &self.machines[peer];
+        let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(5)));
+        let agent = agent.build().new_agent();
+        while let Err(error) = agent.get(format!("http://{}/readyz", machine.api)).call() {
+            if let Some(status) = machine.reap() {
+                bail!("peer {peer} did not start ({status}): {}", machine.last_words());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "peer {peer} never became ready ({error}): {}",
+                machine.last_words()
+            );
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        Machine::kill_all(self.machines.iter());
+    }
+}
