@@ -4,12 +4,18 @@
 //! A command that shapes links must be run while the process still has a single thread.
 
 mod bench;
+mod evidence;
 mod fleet;
 mod network;
 mod process;
+mod report;
+mod run;
+mod scenario;
 mod up;
 
 pub use bench::Bench;
+pub use report::Report;
+pub use run::{Record, Run};
 pub use up::Up;
 
 use std::time::Duration;

@@ -10,10 +10,17 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     Up(lab::Up),
+    Run(lab::Run),
+    Record(lab::Record),
+    Report(lab::Report),
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    match args.command {
-        Command::Up(up) => up.run().map(|()| Exit::Done),
-    }
+    let passed = match args.command {
+        Command::Up(up) => up.run().map(|()| true),
+        Command::Run(run) => run.run(),
+        Command::Record(record) => record.run().map(|()| true),
+        Command::Report(report) => report.run(),
+    };
+    Ok(if passed? { Exit::Done } else { Exit::CheckFailed })
 }

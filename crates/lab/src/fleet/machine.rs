@@ -20,7 +20,6 @@ pub struct Machine {
     pub api: SocketAddr,
     pub data: PathBuf,
     pub log: PathBuf,
-    pub trace: PathBuf,
     state: Mutex<State>,
     _ports: Ports,
 }
@@ -39,7 +38,6 @@ impl Machine {
             api: (Ipv4Addr::LOCALHOST, ports.api).into(),
             data: dir.join(format!("data/{index}")),
             log: dir.join(format!("logs/{index}.log")),
-            trace: dir.join(format!("traces/{index}.jsonl")),
             state: Mutex::default(),
             _ports: ports,
         }

@@ -5,7 +5,7 @@ mod ports;
 
 pub use machine::Machine;
 
-use crate::network::{Network, Shape};
+use crate::network::{Network, Shape, site_name};
 use crate::process::{self, Binary};
 use anyhow::{Context, Result, bail, ensure};
 use ports::Ports;
@@ -57,7 +57,7 @@ impl Layout {
     }
 
     pub fn site_names(&self) -> Vec<String> {
-        ('a'..).take(self.sites).map(String::from).collect()
+        (0..self.sites).map(site_name).collect()
     }
 }
 
@@ -66,8 +66,8 @@ pub struct Fleet {
     pub layout: Layout,
     pub machines: Vec<Machine>,
     pub network: Network,
-    /// Whether peers write traces, which grow for as long as they run.
-    pub traced: bool,
+    /// Where peers write traces, if they do. Traces grow for as long as peers run.
+    pub traces: Option<PathBuf>,
     binary: Binary,
     dir: PathBuf,
 }
@@ -78,7 +78,7 @@ impl Fleet {
         layout.check()?;
         process::allow_many_files()?;
         let network = Network::new(layout.sites, shape)?;
-        for folder in ["data", "logs", "traces"] {
+        for folder in ["data", "logs"] {
             fs::create_dir_all(dir.join(folder)).with_context(|| format!("creating {}", dir.display()))?;
         }
         let dir = dir.canonicalize()?;
@@ -95,7 +95,7 @@ impl Fleet {
                 network.sites[site].expose(machines[index].api)?;
             }
         }
-        Ok(Self { layout, machines, network, traced: false, binary: binary.clone(), dir })
+        Ok(Self { layout, machines, network, traces: None, binary: binary.clone(), dir })
     }
 
     pub fn client_file(&self) -> PathBuf {
@@ -109,7 +109,7 @@ impl Fleet {
     }
 
     pub fn site_name(&self, peer: usize) -> String {
-        self.layout.site_names().swap_remove(self.machines[peer].site)
+        site_name(self.machines[peer].site)
     }
 
     /// Starts every peer but the spares, and waits until each can take jobs.
@@ -146,8 +146,9 @@ impl Fleet {
         command.args(["--site", &self.site_name(peer), "--threads", &self.layout.threads.to_string()]);
         command.args(["--listen", &machine.listen.to_string(), "--api", &machine.api.to_string()]);
         command.args(["--join", &self.contacts()]).stdout(log.try_clone()?).stderr(log);
-        if self.traced {
-            command.arg("--trace").arg(&machine.trace);
+        if let Some(traces) = &self.traces {
+            fs::create_dir_all(traces)?;
+            command.arg("--trace").arg(traces.join(format!("{peer}.jsonl")));
         }
         Ok(command)
     }

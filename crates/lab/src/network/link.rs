@@ -61,10 +61,6 @@ impl Link {
         self.state().cut = cut;
     }
 
-    pub fn is_cut(&self) -> bool {
-        self.state().cut
-    }
-
     pub fn traffic(&self) -> Traffic {
         self.state().traffic
     }

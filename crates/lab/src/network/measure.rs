@@ -23,10 +23,16 @@ pub struct Measured {
     pub mbit: f64,
 }
 
+impl Measured {
+    pub fn name(&self) -> String {
+        format!("{} to {}", super::site_name(self.from), super::site_name(self.to))
+    }
+}
+
 impl fmt::Display for Measured {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { from, to, round_trip_ms, mbit } = self;
-        write!(f, "link {from} to {to}: a round trip of {round_trip_ms:.1} ms, {mbit:.1} Mbit/s")
+        let Self { round_trip_ms, mbit, .. } = self;
+        write!(f, "the link from {} has a round trip of {round_trip_ms:.1} ms and carries {mbit:.1} Mbit/s", self.name())
     }
 }
 

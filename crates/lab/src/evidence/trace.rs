@@ -1,0 +1,149 @@
+//! Reads peers' traces, as `docs/api.md` describes them.
+
+use anyhow::{Context, Result};
+use history::{Event, History, Record, Seconds};
+use serde::Deserialize;
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+/// One life of one peer.
+#[derive(Debug, Default)]
+pub struct Boot {
+    pub peer: usize,
+    /// What other peers' notes call it.
+    pub address: String,
+    /// When the process was started, which is a little before its trace begins.
+    pub started: Seconds,
+    /// From the first line of its trace until its death, or its last line.
+    pub life: Range<Seconds>,
+    pub killed: bool,
+    pub pauses: Vec<Range<Seconds>>,
+    /// The first is all zeros, at the boot.
+    pub stats: Vec<(Seconds, Stats)>,
+    pub notes: Vec<(Seconds, Note)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Stats {
+    pub threads: usize,
+    pub busy: usize,
+    pub busy_micros: u64,
+    pub nodes: u64,
+    pub ledger_bytes: u64,
+    pub ledger_bytes_max: u64,
+    pub steal_requests: u64,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum Note {
+    Boot { peer: Name, threads: usize },
+    Stats(Stats),
+    Solution { job: String, part: u32, cost: u64, found: bool },
+    Stole { job: String, across_sites: bool },
+    Rescued { holders: Vec<Name> },
+    Ended { job: String },
+    Trouble { message: String },
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Name {
+    pub address: String,
+}
+
+#[derive(Deserialize)]
+struct Line {
+    t: u64,
+    #[serde(flatten)]
+    note: Note,
+}
+
+/// Reads every `PEER.jsonl` in the folder, if there is such a folder.
+pub fn read_all(folder: &Path, epoch: f64, history: &History) -> Result<Vec<Boot>> {
+    let faults: Vec<_> = history.records.iter().filter(|record| !matches!(record.event, Event::Call(_))).collect();
+    let mut boots = Vec::new();
+    for entry in fs::read_dir(folder).into_iter().flatten() {
+        let path = entry?.path();
+        let peer = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        let peer = peer.with_context(|| format!("{} is not named after a peer's number", path.display()))?;
+        let mut lives = parse(peer, &fs::read(&path)?, epoch);
+        let mut next_boot = f64::INFINITY;
+        for boot in lives.iter_mut().rev() {
+            boot.apply(&faults, next_boot);
+            next_boot = boot.life.start;
+        }
+        boots.extend(lives);
+    }
+    Ok(boots)
+}
+
+/// Skips lines that are torn, or of no use here.
+fn parse(peer: usize, trace: &[u8], epoch: f64) -> Vec<Boot> {
+    let mut boots: Vec<Boot> = Vec::new();
+    for Line { t, note } in trace.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()) {
+        let at = t as f64 / 1e6 - epoch;
+        match (note, boots.last_mut()) {
+            (Note::Boot { peer: Name { address }, threads }, _) => {
+                let stats = vec![(at, Stats { threads, ..Stats::default() })];
+                boots.push(Boot { peer, address, started: at, life: at..at, stats, ..Boot::default() });
+            }
+            (Note::Stats(stats), Some(boot)) => {
+                boot.life.end = at;
+                boot.stats.push((at, stats));
+            }
+            (note, Some(boot)) => boot.notes.push((at, note)),
+            (_, None) => {}
+        }
+    }
+    boots
+}
+
+impl Boot {
+    fn apply(&mut self, faults: &[&Record], next_boot: Seconds) {
+        for &&Record { at, ref event } in faults.iter().take_while(|record| record.at < next_boot) {
+            match event {
+                Event::Started { peer, .. } if *peer == self.peer && at <= self.life.start => self.started = at,
+                _ if at <= self.life.start => {}
+                Event::Paused { peers } if peers.contains(&self.peer) => self.pauses.push(at..f64::INFINITY),
+                Event::Resumed { peers } if peers.contains(&self.peer) => {
+                    self.pauses.last_mut().into_iter().for_each(|pause| pause.end = at);
+                }
+                Event::Killed { peers } if peers.contains(&self.peer) => {
+                    (self.life.end, self.killed) = (at, true);
+                    return;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// If the peer is live at this time, when it next dies or is paused.
+    pub fn live_until(&self, at: Seconds) -> Option<Seconds> {
+        let live = self.life.contains(&at) && !self.pauses.iter().any(|pause| pause.contains(&at));
+        let pauses = self.pauses.iter().map(|pause| pause.start).filter(|&start| start > at);
+        live.then(|| pauses.fold(self.life.end, f64::min))
+    }
+
+    /// Each two successive counters, unless the peer was paused between them.
+    pub fn stretches(&self) -> impl Iterator<Item = (Range<Seconds>, &Stats, &Stats)> {
+        let stretches = self.stats.windows(2).map(|pair| (pair[0].0..pair[1].0, &pair[0].1, &pair[1].1));
+        stretches.filter(|(time, ..)| {
+            time.start < time.end && !self.pauses.iter().any(|pause| pause.start < time.end && time.start < pause.end)
+        })
+    }
+
+    pub fn last_stats(&self) -> Stats {
+        self.stats.last().map(|&(_, stats)| stats).unwrap_or_default()
+    }
+
+    /// For the checker, about once a second.
+    pub(super) fn work(&self) -> impl Iterator<Item = Record> {
+        let seconds = self.stats.chunk_by(|one, other| one.0.floor() == other.0.floor());
+        seconds.map(|second| second[0]).filter(|&(at, _)| at >= 0.0).map(|(at, stats)| Record {
+            at,
+            event: Event::Work { peer: self.peer, nodes: stats.nodes, workers: stats.threads },
+        })
+    }
+}

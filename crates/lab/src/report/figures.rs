@@ -1,0 +1,153 @@
+//! A run's report. `docs/lab.md` says how each figure is measured. One that was not is `None`.
+
+use super::jobs::{self, JobSummary};
+use super::recovery::{self, Aftermath};
+use super::samples::Samples;
+use super::timeline::Timeline;
+use super::{largest, percentile, ratio, spread};
+use crate::evidence::{Boot, Evidence, Note};
+use crate::network::Measured;
+use history::{Event, Seconds};
+use serde::Serialize;
+use std::collections::{BTreeSet, HashSet};
+
+#[derive(Default, Serialize)]
+pub struct Figures {
+    pub scenario: String,
+    pub seed: u64,
+    pub peers: usize,
+    pub seconds: Option<Seconds>,
+    pub nodes: Option<u64>,
+    pub promises_broken: Vec<String>,
+    pub busy_fraction: Option<f64>,
+    pub repeated_fraction: Option<f64>,
+    pub cross_site_steal_fraction: Option<f64>,
+    pub bound_spread_ms: Option<f64>,
+    pub ledger_bytes_max: Option<u64>,
+    pub link_mbit_mean: Option<f64>,
+    pub link_mbit_peak: Option<f64>,
+    pub recovery_seconds_max: Option<Seconds>,
+    pub tail_seconds: Option<Seconds>,
+
+    pub nodes_estimated_at_deaths: Option<u64>,
+    pub nodes_per_worker_second: Option<f64>,
+    pub steals: Option<usize>,
+    pub steal_requests: Option<u64>,
+    pub solutions: Option<usize>,
+    pub bound_spread_ms_median: Option<f64>,
+    pub deaths: usize,
+    pub unattributed_deaths: Option<usize>,
+    pub rescue_seconds_max: Option<Seconds>,
+    pub restart_seconds_max: Option<Seconds>,
+    pub throughput_recovery_seconds_max: Option<Seconds>,
+    pub peer_cpu_mean: Option<f64>,
+    pub peer_cpu_peak: Option<f64>,
+    pub peer_mib_mean: Option<f64>,
+    pub peer_mib_max: Option<f64>,
+    pub machine_busy_fraction: Option<f64>,
+    pub frames_overflowed: Option<u64>,
+    pub frames_late_fraction: Option<f64>,
+
+    pub shaped: bool,
+    pub links: Vec<Measured>,
+    pub jobs: Vec<JobSummary>,
+    pub load_jobs: usize,
+    pub faults: Vec<Aftermath>,
+    /// How much the checker had to go on.
+    pub checked: serde_json::Value,
+    pub troubles: BTreeSet<String>,
+    pub failures: Vec<String>,
+    pub targets_missed: Vec<String>,
+}
+
+impl Figures {
+    /// What the history alone tells. Also returns the timeline, for the plots.
+    pub fn new(evidence: &Evidence) -> (Self, Timeline) {
+        let Evidence { manifest, history, boots } = evidence;
+        let mut jobs = jobs::summarise(history);
+        let (distinct_nodes, all_jobs) = (jobs::distinct_nodes(&jobs), jobs.len());
+        jobs.retain(|job| !job.load);
+        let start = jobs.iter().map(|job| job.submitted).reduce(f64::min).unwrap_or(manifest.began);
+        let proved = jobs.iter().map(JobSummary::proved_at).collect::<Option<Vec<_>>>().and_then(largest);
+        let timeline = Timeline::new(boots, start..proved.unwrap_or(manifest.ended).max(start));
+        let verdict = history::check(history);
+        let mut figures = Self {
+            scenario: manifest.scenario.clone(),
+            seed: manifest.seed,
+            seconds: proved.map(|end| end - start),
+            promises_broken: verdict.broken.iter().map(ToString::to_string).collect(),
+            throughput_recovery_seconds_max: verdict.throughput_recovery_seconds_max,
+            checked: serde_json::json!(verdict.checked),
+            shaped: !manifest.links.is_empty(),
+            links: manifest.links.clone(),
+            load_jobs: all_jobs - jobs.len(),
+            jobs,
+            faults: recovery::aftermaths(history, &timeline),
+            failures: manifest.failures.clone(),
+            ..Self::default()
+        };
+        let mut peers = HashSet::new();
+        for record in &history.records {
+            match &record.event {
+                Event::Started { peer, .. } => drop(peers.insert(*peer)),
+                Event::Killed { peers } => figures.deaths += peers.len(),
+                _ => {}
+            }
+        }
+        figures.peers = peers.len();
+        figures.add_samples(&Samples::covering(&manifest.samples, &timeline.span));
+        if !boots.is_empty() {
+            figures.add_notes(boots, &timeline);
+            let every_peer_traced = boots.iter().map(|boot| boot.peer).collect::<HashSet<_>>() == peers;
+            figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| every_peer_traced));
+        }
+        (figures, timeline)
+    }
+
+    fn add_counters(&mut self, boots: &[Boot], timeline: &Timeline, distinct_nodes: Option<u64>) {
+        let totals = || boots.iter().map(Boot::last_stats);
+        let uncounted = boots.iter().map(jobs::uncounted_nodes).sum();
+        let nodes = totals().map(|stats| stats.nodes).sum::<u64>() + uncounted;
+        (self.nodes, self.nodes_estimated_at_deaths) = (Some(nodes), Some(uncounted));
+        self.repeated_fraction = distinct_nodes.and_then(|distinct| ratio(nodes as f64 - distinct as f64, nodes as f64));
+        self.ledger_bytes_max = totals().map(|stats| stats.ledger_bytes_max).max();
+        self.steal_requests = Some(totals().map(|stats| stats.steal_requests).sum());
+        self.busy_fraction = timeline.busy_fraction();
+        self.tail_seconds = timeline.tail_seconds().filter(|_| self.seconds.is_some());
+        self.nodes_per_worker_second = timeline.throughput(timeline.span.clone());
+    }
+
+    fn add_notes(&mut self, boots: &[Boot], timeline: &Timeline) {
+        let ids: HashSet<_> = self.jobs.iter().filter_map(|job| job.id.as_deref()).collect();
+        let (mut steals, mut across) = (0, 0);
+        for (_, note) in boots.iter().flat_map(|boot| &boot.notes) {
+            match note {
+                Note::Stole { job, across_sites } if ids.contains(job.as_str()) => {
+                    steals += 1;
+                    across += usize::from(*across_sites);
+                }
+                Note::Trouble { message } => drop(self.troubles.insert(message.clone())),
+                _ => {}
+            }
+        }
+        (self.steals, self.cross_site_steal_fraction) = (Some(steals), ratio(across as f64, steals as f64));
+        let spreads = spread::spreads(boots, &ids);
+        self.solutions = Some(spreads.len());
+        self.bound_spread_ms_median = percentile(spreads.clone(), 0.5);
+        self.bound_spread_ms = percentile(spreads, 0.99);
+        let recovery = recovery::measure(boots, &timeline.span);
+        self.unattributed_deaths = Some(recovery.unattributed_deaths);
+        (self.rescue_seconds_max, self.restart_seconds_max) = (largest(recovery.rescues), largest(recovery.restarts));
+        self.recovery_seconds_max = largest(self.rescue_seconds_max.into_iter().chain(self.restart_seconds_max));
+    }
+
+    fn add_samples(&mut self, samples: &Samples) {
+        (self.link_mbit_mean, self.link_mbit_peak) = (samples.link_mbit_mean(), samples.link_mbit_peak());
+        (self.peer_cpu_mean, self.peer_cpu_peak) = (samples.peer_cpu(), samples.peer_cpu_peak());
+        (self.peer_mib_mean, self.peer_mib_max) = (samples.peer_mib_mean(), samples.peer_mib_max());
+        self.machine_busy_fraction = samples.machine_busy_fraction();
+        self.frames_overflowed = samples.on_links(|traffic| traffic.overflowed);
+        let late = samples.on_links(|traffic| traffic.late).zip(samples.on_links(|traffic| traffic.frames));
+        self.frames_late_fraction = late.and_then(|(late, frames)| ratio(late as f64, frames as f64));
+    }
+}

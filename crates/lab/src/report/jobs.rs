@@ -1,0 +1,96 @@
+//! What the clients saw of each job, and how many nodes the fleet spent on them.
+
+use crate::evidence::Boot;
+use history::{Answer, Cost, Event, History, Job, Seconds, Status};
+use search::synthetic::Synthetic;
+use serde::Serialize;
+use std::collections::HashMap;
+
+#[derive(Serialize)]
+pub struct JobSummary {
+    pub name: String,
+    pub id: Option<String>,
+    pub status: Option<Status>,
+    pub cost: Option<Cost>,
+    /// From the first attempt to submit it until a client held its proven answer.
+    pub seconds: Option<Seconds>,
+    /// The size of the proof's tree, as the fleet reports it.
+    pub tree_nodes: Option<u64>,
+    /// The size of a synthetic tree.
+    pub known_nodes: Option<u64>,
+    #[serde(skip)]
+    pub load: bool,
+    #[serde(skip)]
+    pub submitted: Seconds,
+    /// The acknowledged cost and the lower bound, each time that a client was told them.
+    #[serde(skip)]
+    pub bounds: Vec<(Seconds, Option<Cost>, Option<Cost>)>,
+}
+
+pub fn summarise(history: &History) -> Vec<JobSummary> {
+    let (mut jobs, mut index_of) = (Vec::new(), HashMap::new());
+    for record in &history.records {
+        match &record.event {
+            Event::Job(job) => {
+                index_of.insert(&job.name, jobs.len());
+                jobs.push(JobSummary::new(job, record.at));
+            }
+            Event::Call(call) => {
+                if let (Some(&index), Some(Ok(answer))) = (index_of.get(&call.job), call.answer()) {
+                    jobs[index].observe(answer, record.at);
+                }
+            }
+            _ => {}
+        }
+    }
+    jobs
+}
+
+impl JobSummary {
+    fn new(job: &Job, submitted: Seconds) -> Self {
+        Self {
+            name: job.name.clone(),
+            id: None,
+            status: None,
+            cost: None,
+            seconds: None,
+            tree_nodes: None,
+            known_nodes: Synthetic::parse(job.file.as_bytes()).ok().map(|tree| tree.nodes),
+            load: job.load,
+            submitted,
+            bounds: Vec::new(),
+        }
+    }
+
+    fn observe(&mut self, answer: Answer, at: Seconds) {
+        if self.seconds.is_none() {
+            self.seconds = answer.status.is_proved().then_some(at - self.submitted);
+            self.bounds.push((at, answer.cost(), answer.lower_bound()));
+            (self.status, self.cost, self.tree_nodes) = (Some(answer.status), answer.cost(), answer.nodes);
+            self.id = Some(answer.id);
+        }
+    }
+
+    pub fn proved_at(&self) -> Option<Seconds> {
+        Some(self.submitted + self.seconds?)
+    }
+}
+
+/// The nodes that would have been expanded with no repeats. Side jobs count, since peers' counters include them.
+pub fn distinct_nodes(jobs: &[JobSummary]) -> Option<u64> {
+    let nodes = |job: &JobSummary| match job.seconds {
+        Some(_) => job.known_nodes.or(job.tree_nodes),
+        None => job.load.then_some(job.tree_nodes.unwrap_or(0)),
+    };
+    jobs.iter().map(nodes).sum()
+}
+
+/// What a peer expanded between its last count and its death, at the rate that it had kept until then.
+/// Those nodes are all repeated, and leaving them out would flatter the fleet.
+pub fn uncounted_nodes(boot: &Boot) -> u64 {
+    let last = boot.last_stats();
+    let counted = boot.stats.iter().find(|(_, stats)| stats.nodes == last.nodes).map_or(boot.life.end, |&(at, _)| at);
+    let Some(until) = boot.live_until(counted).filter(|_| boot.killed) else { return 0 };
+    let rate = super::ratio(last.nodes as f64, last.busy_micros as f64 / 1e6).unwrap_or(0.0);
+    (rate * last.busy as f64 * (until - counted)) as u64
+}

@@ -1,0 +1,230 @@
+//! Plays fault scripts on a fleet, and records each fault in the history.
+
+use super::session::{Play, time_until};
+use crate::fleet::Fleet;
+use crate::scenario::{Action, Choice, Fault, Group, Step};
+use anyhow::{Context, Result, ensure};
+use history::{Event, Moment, Recorder, Seconds, Status};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+pub struct Stage<'a> {
+    pub fleet: &'a Fleet,
+    pub recorder: &'a Recorder,
+    pub play: &'a Play,
+    pub first_job: &'a str,
+    pub jobs_ended: AtomicBool,
+    /// Held from a fault until its record, so that the history has the faults in their true order.
+    pub turn: Mutex<()>,
+}
+
+impl Stage<'_> {
+    /// Returns why scripts could not be played to their ends.
+    pub fn play_all(&self, faults: &[Fault], seed: u64) -> Vec<String> {
+        let mut random = Pcg64::seed_from_u64(!seed);
+        let mut plays = Vec::new();
+        for fault in faults {
+            for period in 0..fault.times.unwrap_or(1) {
+                let at = fault.at.0 + fault.every.0.mul_f64(f64::from(period) + random.random::<f64>());
+                plays.push((at, fault, Pcg64::from_rng(&mut random)));
+            }
+        }
+        plays.sort_by_key(|&(at, ..)| at);
+        thread::scope(|scope| {
+            let due = plays.into_iter().filter(|&(at, fault, _)| self.await_turn(at, fault));
+            let scripts: Vec<_> =
+                due.map(|(_, fault, random)| scope.spawn(|| Script::new(self, random).play(&fault.steps))).collect();
+            let errors = scripts.into_iter().filter_map(|script| script.join().expect("a script panicked").err());
+            errors.map(|error| format!("{error:#}")).collect()
+        })
+    }
+
+    /// Whether the play is still wanted when its time comes.
+    fn await_turn(&self, at: Duration, fault: &Fault) -> bool {
+        let wanted = || fault.times.is_none() || !self.jobs_ended.load(Ordering::Relaxed);
+        while wanted() && self.play.began.elapsed() < at {
+            thread::sleep(time_until(self.play.began + at).min(Duration::from_millis(100)));
+        }
+        wanted()
+    }
+
+    fn record(&self, event: Event) {
+        eprintln!("{:7.2} s  {}", self.play.began.elapsed().as_secs_f64(), crate::evidence::describe(&event));
+        self.recorder.record(event);
+    }
+}
+
+pub fn started(fleet: &Fleet, peer: usize) -> Event {
+    Event::Started { peer, site: fleet.site_name(peer), api: fleet.machines[peer].api.to_string() }
+}
+
+struct Script<'a> {
+    stage: &'a Stage<'a>,
+    random: Pcg64,
+    picked: BTreeSet<usize>,
+    witness: Option<usize>,
+    backed_up: Option<Seconds>,
+    cut: Vec<(usize, usize)>,
+}
+
+impl<'a> Script<'a> {
+    fn new(stage: &'a Stage<'a>, random: Pcg64) -> Self {
+        Self { stage, random, picked: BTreeSet::new(), witness: None, backed_up: None, cut: Vec::new() }
+    }
+
+    fn play(mut self, steps: &[Step]) -> Result<()> {
+        let mut steps = steps.iter().zip(1..);
+        steps.try_for_each(|(step, number)| self.take(step).with_context(|| format!("step {number} of a fault")))
+    }
+
+    fn take(&mut self, step: &Step) -> Result<()> {
+        let Stage { recorder, play, first_job, .. } = *self.stage;
+        match step {
+            Step::Wait(time) => thread::sleep(*time),
+            Step::Until(moment, job) => {
+                let job = job.as_deref().unwrap_or(first_job);
+                let sighting = recorder.wait_for(job, *moment, time_until(play.deadline));
+                self.witness = Some(sighting.with_context(|| format!("no client saw {moment:?} of {job}"))?.peer);
+            }
+            Step::ExpectRunning(job) => {
+                let job = job.as_deref().unwrap_or(first_job);
+                let seen = |moment| recorder.wait_for(job, moment, Duration::ZERO).is_some();
+                let over = seen(Moment::Ended) || seen(Moment::Status(Status::AwaitingSecondSite));
+                ensure!(!over, "the search of {job} was over too soon");
+            }
+            Step::Pick(choice) => {
+                self.picked.clear();
+                self.picked = self.choose(*choice)?;
+            }
+            Step::Add(choice) => self.picked = &self.choose(*choice)? | &self.picked,
+            Step::Except(choice) => self.picked = &self.picked.clone() - &self.choose_among(*choice, true)?,
+            Step::Act(action) => self.act(*action)?,
+            Step::Cut(links) => {
+                self.set_cut(links, true)?;
+                self.stage.record(Event::Cut { links: self.names(links) });
+                self.cut.extend(links);
+            }
+            Step::Heal => {
+                let links = std::mem::take(&mut self.cut);
+                self.stage.record(Event::Healed { links: self.names(&links) });
+                self.set_cut(&links, false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn choose(&mut self, choice: Choice) -> Result<BTreeSet<usize>> {
+        self.choose_among(choice, false)
+    }
+
+    /// Chooses among the peers that are picked, or among those that are not.
+    fn choose_among(&mut self, Choice { count, group }: Choice, picked: bool) -> Result<BTreeSet<usize>> {
+        let mut peers = self.members(group)?;
+        // Shuffling first keeps the victims the same from run to run, as far as they are running.
+        peers.shuffle(&mut self.random);
+        peers.retain(|peer| self.picked.contains(peer) == picked);
+        let running = |&peer: &usize| self.stage.fleet.machines[peer].is_running();
+        Ok(match count {
+            Some(count) => peers.into_iter().filter(running).take(count).collect(),
+            None => peers.into_iter().collect(),
+        })
+    }
+
+    fn members(&self, group: Group) -> Result<Vec<usize>> {
+        let Fleet { machines, layout, .. } = self.stage.fleet;
+        let witness = || self.witness.context("there is no witness before an `until`");
+        let spare = |peer: usize| peer >= layout.peers() && !machines[peer].log.exists();
+        let all = 0..machines.len();
+        Ok(match group {
+            Group::All => all.filter(|&peer| !spare(peer)).collect(),
+            Group::Site(site) => all.filter(|&peer| !spare(peer) && machines[peer].site == site).collect(),
+            Group::Spares(site) => all.filter(|&peer| spare(peer) && machines[peer].site == site).collect(),
+            Group::Peer(peer) => vec![peer],
+            Group::Witness => vec![witness()?],
+            Group::WitnessSite => self.members(Group::Site(machines[witness()?].site))?,
+        })
+    }
+
+    /// Faults are recorded once they hold, and repairs before they begin, as the history's format asks.
+    fn act(&mut self, action: Action) -> Result<()> {
+        let (stage, fleet) = (self.stage, self.stage.fleet);
+        let turn = stage.turn.lock().unwrap_or_else(PoisonError::into_inner);
+        let peers: Vec<_> = self.picked.iter().copied().filter(|&peer| self.applies(action, peer)).collect();
+        let mut machines = peers.clone().into_iter().map(|peer| &fleet.machines[peer]);
+        match action {
+            _ if peers.is_empty() => {}
+            Action::Stop => {
+                drop(turn);
+                peers.into_iter().try_for_each(|peer| self.stop(peer))?;
+            }
+            Action::Kill => {
+                fleet.kill(&peers);
+                stage.record(Event::Killed { peers });
+            }
+            Action::Start => peers.into_iter().try_for_each(|peer| {
+                stage.record(started(fleet, peer));
+                fleet.start(peer)
+            })?,
+            Action::Pause => {
+                machines.for_each(|machine| machine.set_paused(true));
+                stage.record(Event::Paused { peers });
+            }
+            Action::Resume => {
+                stage.record(Event::Resumed { peers });
+                machines.for_each(|machine| machine.set_paused(false));
+            }
+            Action::Wipe => {
+                machines.try_for_each(|machine| machine.wipe())?;
+                stage.record(Event::Wiped { peers });
+            }
+            Action::BackUp => {
+                self.backed_up = Some(stage.recorder.now());
+                machines.try_for_each(|machine| machine.back_up())?;
+            }
+            Action::Restore => {
+                let to = self.backed_up.context("there is nothing to restore before a `back up`")?;
+                machines.try_for_each(|machine| machine.restore())?;
+                stage.record(Event::RolledBack { peers, to });
+            }
+        }
+        Ok(())
+    }
+
+    fn applies(&self, action: Action, peer: usize) -> bool {
+        let machine = &self.stage.fleet.machines[peer];
+        match action {
+            Action::Kill | Action::Stop => machine.pid().is_some(),
+            Action::Start => machine.pid().is_none(),
+            Action::Pause => machine.is_running(),
+            Action::Resume => machine.pid().is_some() && !machine.is_running(),
+            Action::Wipe | Action::BackUp | Action::Restore => true,
+        }
+    }
+
+    /// Leaving takes a while, so other scripts go on meanwhile.
+    fn stop(&self, peer: usize) -> Result<()> {
+        self.stage.record(Event::Note { text: format!("peer {peer} is asked to leave") });
+        let left = self.stage.fleet.machines[peer].stop();
+        self.stage.record(Event::Killed { peers: vec![peer] });
+        left
+    }
+
+    fn set_cut(&self, links: &[(usize, usize)], cut: bool) -> Result<()> {
+        let network = &self.stage.fleet.network;
+        ensure!(network.is_shaped(), "an unshaped network has no links to cut");
+        let named = network.links().iter().filter(|link| links.contains(&(link.from, link.to)));
+        named.for_each(|link| link.set_cut(cut));
+        Ok(())
+    }
+
+    fn names(&self, links: &[(usize, usize)]) -> Vec<(String, String)> {
+        let names = self.stage.fleet.layout.site_names();
+        links.iter().map(|&(from, to)| (names[from].clone(), names[to].clone())).collect()
+    }
+}

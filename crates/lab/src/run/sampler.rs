@@ -1,0 +1,52 @@
+//! Once a second, reads the links' counters and what `/proc` says of each peer.
+
+use crate::evidence::{Sample, Usage};
+use crate::fleet::Fleet;
+use history::{Event, Recorder};
+use nix::unistd::{SysconfVar, sysconf};
+use std::collections::HashMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+/// Runs until `stop` hangs up. Also returns what is known of peers that died with no fault aimed at them.
+pub fn watch(fleet: &Fleet, recorder: &Recorder, stop: Receiver<()>) -> (Vec<Sample>, Vec<String>) {
+    let (mut samples, mut crashes, mut cpu_by_pid) = (Vec::new(), Vec::new(), HashMap::new());
+    while stop.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+        for (peer, machine) in fleet.machines.iter().enumerate() {
+            if let Some(status) = machine.reap() {
+                recorder.record(Event::Killed { peers: vec![peer] });
+                crashes.push(format!("peer {peer} died by itself ({status}): {}", machine.last_words()));
+            }
+        }
+        let links = fleet.network.links().iter().map(|link| link.traffic()).collect();
+        let mut sample = Sample { at: recorder.now(), links, machine_ticks: machine_ticks(), ..Sample::default() };
+        for pid in fleet.machines.iter().filter_map(|machine| machine.pid()) {
+            if let Some(usage) = usage(pid) {
+                let earlier = cpu_by_pid.insert(pid, usage.cpu_seconds).filter(|&cpu| cpu <= usage.cpu_seconds);
+                sample.add(Usage { cpu_seconds: usage.cpu_seconds - earlier.unwrap_or(0.0), ..usage });
+            }
+        }
+        samples.push(sample);
+    }
+    (samples, crashes)
+}
+
+fn usage(pid: u32) -> Option<Usage> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The name, which is field 2, may hold spaces.
+    let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    let field = |number: usize| fields.get(number - 3)?.parse::<f64>().ok();
+    let (user_ticks, kernel_ticks, resident_pages) = (field(14)?, field(15)?, field(24)?);
+    Some(Usage {
+        cpu_seconds: (user_ticks + kernel_ticks) / sysconf(SysconfVar::CLK_TCK).ok()?? as f64,
+        resident_mib: resident_pages * sysconf(SysconfVar::PAGE_SIZE).ok()?? as f64 / f64::from(1 << 20),
+    })
+}
+
+/// The whole machine's busy and total ticks.
+fn machine_ticks() -> Option<(u64, u64)> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let ticks: Vec<u64> = stat.split_whitespace().skip(1).take(8).map(|word| word.parse().ok()).collect::<Option<_>>()?;
+    let (total, idle) = (ticks.iter().sum::<u64>(), ticks.get(3)? + ticks.get(4)?);
+    Some((total - idle, total))
+}

@@ -1,0 +1,104 @@
+//! Turns a scenario's `[[jobs]]` into files to submit.
+
+use super::Seconds;
+use anyhow::{Context, Result, bail, ensure};
+use history::{Job, Optimum};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use search::synthetic::Synthetic;
+use serde::Deserialize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Jobs {
+    name: String,
+    /// Makes it a batch, named `name-1`, `name-2` and so on.
+    count: Option<u16>,
+    #[serde(default)]
+    at: Seconds,
+    #[serde(default)]
+    priority: i8,
+    /// The peer that is tried first.
+    #[serde(default)]
+    via: usize,
+    /// Relative to the scenario.
+    file: Option<PathBuf>,
+    synthetic: Option<Tree>,
+    optimum: Option<u64>,
+}
+
+/// The fields of [`Synthetic`], and two more.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Tree {
+    nodes: u64,
+    /// A batch's sizes fall in equal ratios from `nodes` to this.
+    fewest_nodes: Option<u64>,
+    pace_us: u64,
+    improvements: u64,
+    solution_bytes: u64,
+    plan_bytes: u64,
+    /// Pads the file so that it cannot be compressed below this size.
+    ballast_bytes: u32,
+}
+
+pub struct Submission {
+    pub at: Duration,
+    pub via: usize,
+    pub job: Job,
+}
+
+pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Submission>> {
+    let mut random = Pcg64::seed_from_u64(seed);
+    let mut submissions: Vec<Submission> = Vec::new();
+    for group in groups {
+        let count = group.count.unwrap_or(1);
+        let mut ranks: Vec<_> = (0..count).map(|rank| f64::from(rank) / f64::from(count.max(2) - 1)).collect();
+        ranks.shuffle(&mut random);
+        for (index, rank) in ranks.into_iter().enumerate() {
+            let name = group.count.map_or(group.name.clone(), |_| format!("{}-{}", group.name, index + 1));
+            ensure!(submissions.iter().all(|other| other.job.name != name), "two jobs are named {name}");
+            let file = group.file(folder, rank, &mut random).with_context(|| format!("job {name}"))?;
+            let job = Job { priority: group.priority, ..Job::new(name, file, group.optimum()) };
+            submissions.push(Submission { at: group.at.0, via: group.via, job });
+        }
+    }
+    submissions.sort_by_key(|submission| submission.at);
+    Ok(submissions)
+}
+
+impl Jobs {
+    fn file(&self, folder: &Path, rank: f64, random: &mut Pcg64) -> Result<String> {
+        match (&self.file, &self.synthetic) {
+            (Some(file), None) => std::fs::read_to_string(folder.join(file)).with_context(|| file.display().to_string()),
+            (None, Some(tree)) => tree.file(rank, random),
+            _ => bail!("give either `file` or `synthetic`"),
+        }
+    }
+
+    fn optimum(&self) -> Optimum {
+        // A tree with improvements reaches its floor only by luck, so there the scenario has to say.
+        let planted = self.synthetic.as_ref().filter(|tree| tree.improvements == 0).map(|_| Synthetic::OPTIMUM);
+        self.optimum.or(planted).map_or(Optimum::Unknown, |cost| Optimum::Cost(cost.into()))
+    }
+}
+
+impl Tree {
+    /// `rank` runs from 0, for a batch's largest tree, to 1.
+    fn file(&self, rank: f64, random: &mut Pcg64) -> Result<String> {
+        let &Self { nodes, pace_us, improvements, solution_bytes, plan_bytes, .. } = self;
+        ensure!(nodes > 0, "a synthetic tree needs `nodes`");
+        let shrink = |fewest: u64| (nodes as f64 * (fewest as f64 / nodes as f64).powf(rank)).round() as u64;
+        let nodes = self.fewest_nodes.map_or(nodes, shrink) | 1;
+        let tree = Synthetic { nodes, seed: random.random(), pace_us, improvements, solution_bytes, plan_bytes };
+        let mut file = tree.to_string();
+        Synthetic::parse(file.as_bytes())?;
+        // A history holds its files as text, and a printable character carries 6.5 bits.
+        let characters = u64::from(self.ballast_bytes) * 16 / 13;
+        file.extend((0..characters).map(|_| random.random_range('!'..='~')));
+        Ok(file)
+    }
+}

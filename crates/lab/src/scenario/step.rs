@@ -1,0 +1,151 @@
+//! The steps of a fault script, each a short sentence such as `pick 2 of site b` or `until ended`.
+
+use crate::fleet::Layout;
+use crate::network::site_name;
+use anyhow::{Context, Result, bail, ensure};
+use history::{Moment, Status};
+use serde::Deserialize;
+use std::time::Duration;
+
+/// Without a name, a step means the scenario's first job.
+type JobName = Option<String>;
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Step {
+    Wait(Duration),
+    /// Waits until some client sees the moment.
+    Until(Moment, JobName),
+    /// Fails the scenario if the job's search is over, since the faults before this step would have tested little.
+    ExpectRunning(JobName),
+    /// Replaces the picked peers.
+    Pick(Choice),
+    Add(Choice),
+    Except(Choice),
+    /// Acts on the picked peers.
+    Act(Action),
+    /// One-way links, by their sites.
+    Cut(Vec<(usize, usize)>),
+    /// Mends the links that this script has cut.
+    Heal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Kill,
+    Stop,
+    Start,
+    Pause,
+    Resume,
+    Wipe,
+    BackUp,
+    Restore,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Choice {
+    /// Draw this many running peers at random, and not the whole group.
+    pub count: Option<usize>,
+    pub group: Group,
+}
+
+/// Only `Peer` and `Spares` name spare machines that never ran.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Group {
+    All,
+    Site(usize),
+    Peer(usize),
+    Spares(usize),
+    /// The peer whose answer ended the last `until`.
+    Witness,
+    WitnessSite,
+}
+
+impl TryFrom<String> for Step {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        Self::parse(&text.split_whitespace().collect::<Vec<_>>()).map_err(|error| format!("`{text}`: {error:#}"))
+    }
+}
+
+impl Step {
+    fn parse(words: &[&str]) -> Result<Self> {
+        let job = |rest: &[&str]| (!rest.is_empty()).then(|| rest.join(" "));
+        Ok(match *words {
+            ["wait", seconds] => Self::Wait(crate::parse_seconds(seconds)?),
+            ["until", name, ref rest @ ..] => Self::Until(moment(name)?, job(rest)),
+            ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),
+            ["pick", ref rest @ ..] => Self::Pick(choice(rest)?),
+            ["add", ref rest @ ..] => Self::Add(choice(rest)?),
+            ["except", ref rest @ ..] => Self::Except(choice(rest)?),
+            ["kill"] => Self::Act(Action::Kill),
+            ["stop"] => Self::Act(Action::Stop),
+            ["start"] => Self::Act(Action::Start),
+            ["pause"] => Self::Act(Action::Pause),
+            ["resume"] => Self::Act(Action::Resume),
+            ["wipe"] => Self::Act(Action::Wipe),
+            ["back", "up"] => Self::Act(Action::BackUp),
+            ["restore"] => Self::Act(Action::Restore),
+            ["cut", from, "to", to] => Self::Cut(vec![(site(from)?, site(to)?)]),
+            ["cut", one, other] => Self::Cut(vec![(site(one)?, site(other)?), (site(other)?, site(one)?)]),
+            ["heal"] => Self::Heal,
+            _ => bail!("not a step (docs/lab.md lists them)"),
+        })
+    }
+
+    /// Whether all that it names exists.
+    pub(super) fn check(&self, layout: &Layout, jobs: &[&str]) -> Result<()> {
+        let has_site = |site: usize| {
+            ensure!(site < layout.sites, "there is no site {}", site_name(site));
+            Ok(())
+        };
+        match self {
+            Self::Until(_, job) | Self::ExpectRunning(job) => {
+                let name = job.as_deref().or(jobs.first().copied()).unwrap_or("to wait for");
+                ensure!(jobs.contains(&name), "there is no job {name}");
+            }
+            Self::Pick(choice) | Self::Add(choice) | Self::Except(choice) => match choice.group {
+                Group::Site(site) | Group::Spares(site) => has_site(site)?,
+                Group::Peer(peer) => ensure!(peer < layout.machines(), "there is no peer {peer}"),
+                Group::All | Group::Witness | Group::WitnessSite => {}
+            },
+            Self::Cut(links) => links.iter().try_for_each(|&(from, to)| {
+                ensure!(from != to, "a link joins two different sites");
+                has_site(from.max(to))
+            })?,
+            Self::Wait(_) | Self::Act(_) | Self::Heal => {}
+        }
+        Ok(())
+    }
+}
+
+fn moment(name: &str) -> Result<Moment> {
+    Ok(match name {
+        "job_acknowledged" => Moment::JobAcknowledged,
+        "solution_acknowledged" => Moment::SolutionAcknowledged,
+        "ended" => Moment::Ended,
+        status => Moment::Status(serde_json::from_value::<Status>(status.into())?),
+    })
+}
+
+fn choice(words: &[&str]) -> Result<Choice> {
+    let (count, words) = match *words {
+        [count, "of", ref rest @ ..] => (Some(count.parse()?), rest),
+        _ => (None, words),
+    };
+    let group = match *words {
+        ["all"] => Group::All,
+        ["site", name] => Group::Site(site(name)?),
+        ["peer", number] => Group::Peer(number.parse()?),
+        ["spares", "in", name] => Group::Spares(site(name)?),
+        ["witness"] => Group::Witness,
+        ["witness's", "site"] => Group::WitnessSite,
+        _ => bail!("not a group of peers"),
+    };
+    Ok(Choice { count, group })
+}
+
+fn site(name: &str) -> Result<usize> {
+    (0..26).find(|&site| site_name(site) == name).context("sites are named a, b, c and so on")
+}
