@@ -12,7 +12,9 @@ pub fn read(path: &Path, epoch: f64, history: &History) -> Result<Vec<Record>> {
     }
     let text = std::fs::read_to_string(path)?;
     let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
-    let parse = |(line, number)| parse(line, epoch, history).with_context(|| format!("{}, line {number}", path.display()));
+    let parse = |(line, number)| {
+        parse(line, epoch, history).with_context(|| format!("{}, line {number}", path.display()))
+    };
     lines.map(parse).collect()
 }
 

@@ -6,7 +6,7 @@ mod faults;
 mod trace;
 
 pub use faults::describe;
-pub use trace::{Boot, Note, Stats};
+pub use trace::{Boot, Note};
 
 use crate::network::{Measured, Traffic};
 use anyhow::{Context, Result};

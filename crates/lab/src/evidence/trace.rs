@@ -62,7 +62,8 @@ struct Line {
 
 /// Reads every `PEER.jsonl` in the folder, if there is such a folder.
 pub fn read_all(folder: &Path, epoch: f64, history: &History) -> Result<Vec<Boot>> {
-    let faults: Vec<_> = history.records.iter().filter(|record| !matches!(record.event, Event::Call(_))).collect();
+    let faults: Vec<_> =
+        history.records.iter().filter(|record| !matches!(record.event, Event::Call(_))).collect();
     let mut boots = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten() {
         let path = entry?.path();
@@ -82,7 +83,9 @@ pub fn read_all(folder: &Path, epoch: f64, history: &History) -> Result<Vec<Boot
 /// Skips lines that are torn, or of no use here.
 fn parse(peer: usize, trace: &[u8], epoch: f64) -> Vec<Boot> {
     let mut boots: Vec<Boot> = Vec::new();
-    for Line { t, note } in trace.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()) {
+    for Line { t, note } in
+        trace.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok())
+    {
         let at = t as f64 / 1e6 - epoch;
         match (note, boots.last_mut()) {
             (Note::Boot { peer: Name { address }, threads }, _) => {
@@ -104,7 +107,9 @@ impl Boot {
     fn apply(&mut self, faults: &[&Record], next_boot: Seconds) {
         for &&Record { at, ref event } in faults.iter().take_while(|record| record.at < next_boot) {
             match event {
-                Event::Started { peer, .. } if *peer == self.peer && at <= self.life.start => self.started = at,
+                Event::Started { peer, .. } if *peer == self.peer && at <= self.life.start => {
+                    self.started = at
+                }
                 _ if at <= self.life.start => {}
                 Event::Paused { peers } if peers.contains(&self.peer) => self.pauses.push(at..f64::INFINITY),
                 Event::Resumed { peers } if peers.contains(&self.peer) => {
@@ -130,7 +135,8 @@ impl Boot {
     pub fn stretches(&self) -> impl Iterator<Item = (Range<Seconds>, &Stats, &Stats)> {
         let stretches = self.stats.windows(2).map(|pair| (pair[0].0..pair[1].0, &pair[0].1, &pair[1].1));
         stretches.filter(|(time, ..)| {
-            time.start < time.end && !self.pauses.iter().any(|pause| pause.start < time.end && time.start < pause.end)
+            time.start < time.end
+                && !self.pauses.iter().any(|pause| pause.start < time.end && time.start < pause.end)
         })
     }
 

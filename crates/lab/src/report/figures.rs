@@ -9,7 +9,7 @@ use crate::evidence::{Boot, Evidence, Note};
 use crate::network::Measured;
 use history::{Event, Seconds};
 use serde::Serialize;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 #[derive(Default, Serialize)]
 pub struct Figures {
@@ -53,8 +53,9 @@ pub struct Figures {
     pub jobs: Vec<JobSummary>,
     pub load_jobs: usize,
     pub faults: Vec<Aftermath>,
-    /// How much the checker had to go on.
-    pub checked: serde_json::Value,
+    /// How many cases each check judged, and how many more it let pass because of a documented limit.
+    pub checked: BTreeMap<&'static str, usize>,
+    pub excused: BTreeMap<&'static str, usize>,
     pub troubles: BTreeSet<String>,
     pub failures: Vec<String>,
     pub targets_missed: Vec<String>,
@@ -77,7 +78,8 @@ impl Figures {
             seconds: proved.map(|end| end - start),
             promises_broken: verdict.broken.iter().map(ToString::to_string).collect(),
             throughput_recovery_seconds_max: verdict.throughput_recovery_seconds_max,
-            checked: serde_json::json!(verdict.checked),
+            checked: verdict.checked,
+            excused: verdict.excused,
             shaped: !manifest.links.is_empty(),
             links: manifest.links.clone(),
             load_jobs: all_jobs - jobs.len(),
@@ -109,7 +111,8 @@ impl Figures {
         let uncounted = boots.iter().map(jobs::uncounted_nodes).sum();
         let nodes = totals().map(|stats| stats.nodes).sum::<u64>() + uncounted;
         (self.nodes, self.nodes_estimated_at_deaths) = (Some(nodes), Some(uncounted));
-        self.repeated_fraction = distinct_nodes.and_then(|distinct| ratio(nodes as f64 - distinct as f64, nodes as f64));
+        self.repeated_fraction =
+            distinct_nodes.and_then(|distinct| ratio(nodes as f64 - distinct as f64, nodes as f64));
         self.ledger_bytes_max = totals().map(|stats| stats.ledger_bytes_max).max();
         self.steal_requests = Some(totals().map(|stats| stats.steal_requests).sum());
         self.busy_fraction = timeline.busy_fraction();
@@ -137,8 +140,10 @@ impl Figures {
         self.bound_spread_ms = percentile(spreads, 0.99);
         let recovery = recovery::measure(boots, &timeline.span);
         self.unattributed_deaths = Some(recovery.unattributed_deaths);
-        (self.rescue_seconds_max, self.restart_seconds_max) = (largest(recovery.rescues), largest(recovery.restarts));
-        self.recovery_seconds_max = largest(self.rescue_seconds_max.into_iter().chain(self.restart_seconds_max));
+        (self.rescue_seconds_max, self.restart_seconds_max) =
+            (largest(recovery.rescues), largest(recovery.restarts));
+        self.recovery_seconds_max =
+            largest(self.rescue_seconds_max.into_iter().chain(self.restart_seconds_max));
     }
 
     fn add_samples(&mut self, samples: &Samples) {

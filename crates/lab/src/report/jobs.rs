@@ -89,7 +89,8 @@ pub fn distinct_nodes(jobs: &[JobSummary]) -> Option<u64> {
 /// Those nodes are all repeated, and leaving them out would flatter the fleet.
 pub fn uncounted_nodes(boot: &Boot) -> u64 {
     let last = boot.last_stats();
-    let counted = boot.stats.iter().find(|(_, stats)| stats.nodes == last.nodes).map_or(boot.life.end, |&(at, _)| at);
+    let counted =
+        boot.stats.iter().find(|(_, stats)| stats.nodes == last.nodes).map_or(boot.life.end, |&(at, _)| at);
     let Some(until) = boot.live_until(counted).filter(|_| boot.killed) else { return 0 };
     let rate = super::ratio(last.nodes as f64, last.busy_micros as f64 / 1e6).unwrap_or(0.0);
     (rate * last.busy as f64 * (until - counted)) as u64

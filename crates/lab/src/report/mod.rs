@@ -6,6 +6,8 @@ mod plots;
 mod recovery;
 mod samples;
 mod spread;
+#[cfg(test)]
+mod tests;
 mod text;
 mod timeline;
 
@@ -39,9 +41,13 @@ impl Report {
             plots.work()?;
         }
         plots.links(&figures.links, &Samples::covering(&evidence.manifest.samples, &timeline.span))?;
-        let longest = figures.jobs.iter().max_by_key(|job| job.seconds.map_or(u64::MAX, |seconds| seconds as u64));
+        let longest =
+            figures.jobs.iter().max_by_key(|job| job.seconds.map_or(u64::MAX, |seconds| seconds as u64));
         longest.map_or(Ok(()), |job| plots.bound(job))?;
-        println!("{}", if self.json { serde_json::to_string(&figures)? } else { text::render(&figures, &self.dir)? });
+        println!(
+            "{}",
+            if self.json { serde_json::to_string(&figures)? } else { text::render(&figures, &self.dir)? }
+        );
         Ok(figures.promises_broken.is_empty() && figures.failures.is_empty())
     }
 }
@@ -51,7 +57,9 @@ fn missed_targets(figures: &serde_json::Value, manifest: &Manifest) -> Vec<Strin
     let floors = manifest.at_least.iter().map(|(key, &least)| (key, "least", least, least..=f64::INFINITY));
     let missed = ceilings.chain(floors).filter_map(|(key, side, target, allowed)| {
         // `easy.seconds` is the `seconds` of the job named `easy`.
-        let job = |(name, key): (&str, &str)| Some(&figures["jobs"].as_array()?.iter().find(|job| job["name"] == name)?[key]);
+        let job = |(name, key): (&str, &str)| {
+            Some(&figures["jobs"].as_array()?.iter().find(|job| job["name"] == name)?[key])
+        };
         let figure = key.rsplit_once('.').and_then(job).unwrap_or(&figures[key]);
         let met = figure.as_f64().is_some_and(|figure| allowed.contains(&figure));
         (!met).then(|| format!("{key} is {}, and should be at {side} {target}", text::value(figure)))

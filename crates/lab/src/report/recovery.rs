@@ -22,13 +22,16 @@ pub struct Recovery {
 pub fn measure(boots: &[Boot], span: &Range<Seconds>) -> Recovery {
     let notes = boots.iter().flat_map(|boot| &boot.notes);
     let rescues: Vec<_> = notes
-        .filter_map(|(at, note)| if let Note::Rescued { holders } = note { Some((*at, holders)) } else { None })
+        .filter_map(
+            |(at, note)| if let Note::Rescued { holders } = note { Some((*at, holders)) } else { None },
+        )
         .collect();
     let mut recovery = Recovery::default();
     for boot in boots.iter().filter(|boot| boot.killed && span.contains(&boot.life.end)) {
         let death = boot.life.end;
         let later = boots.iter().filter(|other| other.peer == boot.peer && other.life.start > death);
-        let next_fault = later.filter_map(|other| other.live_until(other.life.start)).fold(span.end, f64::min);
+        let next_fault =
+            later.filter_map(|other| other.live_until(other.life.start)).fold(span.end, f64::min);
         let own = rescues.iter().filter(|(at, holders)| {
             (death..next_fault).contains(at) && holders.iter().any(|holder| holder.address == boot.address)
         });
@@ -65,9 +68,13 @@ pub fn aftermaths(history: &History, timeline: &Timeline) -> Vec<Aftermath> {
     let usual = super::percentile(windows_from(timeline.span.start).map(|(_, rate)| rate).collect(), 0.5);
     let is_fault = |event: &Event| {
         use Event::{Cut, Healed, Killed, Paused, Resumed, Started};
-        matches!(event, Started { .. } | Killed { .. } | Paused { .. } | Resumed { .. } | Cut { .. } | Healed { .. })
+        matches!(
+            event,
+            Started { .. } | Killed { .. } | Paused { .. } | Resumed { .. } | Cut { .. } | Healed { .. }
+        )
     };
-    let faults = history.records.iter().filter(|record| timeline.span.contains(&record.at) && is_fault(&record.event));
+    let faults =
+        history.records.iter().filter(|record| timeline.span.contains(&record.at) && is_fault(&record.event));
     let aftermath = |&history::Record { at, ref event }| Aftermath {
         at: at - timeline.span.start,
         event: evidence::describe(event),

@@ -24,20 +24,23 @@ impl<'a> Samples<'a> {
 
     /// A run that is shorter than the peak's 10 s has its mean for a peak.
     pub fn link_mbit_peak(&self) -> Option<f64> {
-        let windows = self.0.iter().filter_map(|from| Some((from, self.0.iter().find(|to| to.at - from.at >= PEAK)?)));
+        let windows =
+            self.0.iter().filter_map(|from| Some((from, self.0.iter().find(|to| to.at - from.at >= PEAK)?)));
         largest(windows.flat_map(|(from, to)| mbit(from, to))).or(self.link_mbit_mean())
     }
 
     /// How much a counter grew, over all links.
     pub fn on_links(&self, counter: fn(&Traffic) -> u64) -> Option<u64> {
         let (first, last) = (self.0.first()?, self.0.last()?);
-        let growths = first.links.iter().zip(&last.links).map(|(from, to)| counter(to).saturating_sub(counter(from)));
+        let growths =
+            first.links.iter().zip(&last.links).map(|(from, to)| counter(to).saturating_sub(counter(from)));
         growths.reduce(|sum, growth| sum + growth)
     }
 
     /// The mean peer's share of a core.
     pub fn peer_cpu(&self) -> Option<f64> {
-        let peer_seconds = self.0.windows(2).map(|pair| (pair[1].at - pair[0].at) * pair[1].peers as f64).sum();
+        let peer_seconds =
+            self.0.windows(2).map(|pair| (pair[1].at - pair[0].at) * pair[1].peers as f64).sum();
         ratio(self.0.iter().skip(1).map(|sample| sample.total.cpu_seconds).sum(), peer_seconds)
     }
 
@@ -63,6 +66,7 @@ impl<'a> Samples<'a> {
 
 /// Each link's rate between two samples.
 pub fn mbit(from: &Sample, to: &Sample) -> impl Iterator<Item = f64> {
-    let bytes = from.links.iter().zip(&to.links).map(|(before, after)| after.bytes.saturating_sub(before.bytes));
+    let bytes =
+        from.links.iter().zip(&to.links).map(|(before, after)| after.bytes.saturating_sub(before.bytes));
     bytes.filter_map(|bytes| ratio(bytes as f64 * 8e-6, to.at - from.at))
 }

@@ -18,16 +18,23 @@ pub fn render(figures: &Figures, dir: &Path) -> Result<String> {
     let mut lines: Vec<_> = scalars.collect();
     let mut list = |title: &str, items: Vec<String>| {
         lines.extend(items.iter().take(LONGEST_LIST).map(|item| format!("{title}: {item}")));
-        lines.extend((items.len() > LONGEST_LIST).then(|| format!("{title}: {} more", items.len() - LONGEST_LIST)));
+        lines.extend(
+            (items.len() > LONGEST_LIST).then(|| format!("{title}: {} more", items.len() - LONGEST_LIST)),
+        );
     };
     list("measured", figures.links.iter().map(ToString::to_string).collect());
     let jobs = figures.jobs.iter().map(|job| {
         let [status, cost, seconds, nodes] =
-            [json!(job.status), json!(job.cost), json!(job.seconds), json!(job.tree_nodes)].map(|field| value(&field));
+            [json!(job.status), json!(job.cost), json!(job.seconds), json!(job.tree_nodes)]
+                .map(|field| value(&field));
         let known = job.known_nodes.map(|known| format!(" of a known {known}")).unwrap_or_default();
         format!("{} is {status} at {cost} after {seconds} s, with {nodes} nodes{known}", job.name)
     });
     list("job", jobs.collect());
+    for (title, counts) in [("cases checked", &figures.checked), ("cases excused", &figures.excused)] {
+        let counts: Vec<_> = counts.iter().map(|(check, count)| format!("{check} {count}")).collect();
+        list(title, Vec::from_iter((!counts.is_empty()).then(|| counts.join(", "))));
+    }
     list("trouble", figures.troubles.iter().cloned().collect());
     list("target missed", figures.targets_missed.clone());
     list("SCENARIO FAILED", figures.failures.clone());

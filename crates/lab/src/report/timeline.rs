@@ -33,7 +33,8 @@ impl Timeline {
             let busy = (after.busy_micros.saturating_sub(before.busy_micros) as f64 / 1e6).min(live);
             let nodes = after.nodes.saturating_sub(before.nodes) as f64;
             for index in timeline.index(time.start)..=timeline.index(time.end) {
-                let overlap = time.end.min(timeline.start_of(index + 1)) - time.start.max(timeline.start_of(index));
+                let overlap =
+                    time.end.min(timeline.start_of(index + 1)) - time.start.max(timeline.start_of(index));
                 let (slot, share) = (&mut timeline.slots[index], overlap / length);
                 if share > 0.0 {
                     slot.live += live * share;
@@ -70,7 +71,8 @@ impl Timeline {
     /// Nodes a second for each live worker.
     pub fn throughput(&self, time: Range<Seconds>) -> Option<f64> {
         let overlaps = time.start < self.span.end && self.span.start < time.end;
-        per_live_second(&self.slots[self.index(time.start)..=self.index(time.end)], |slot| slot.nodes).filter(|_| overlaps)
+        per_live_second(&self.slots[self.index(time.start)..=self.index(time.end)], |slot| slot.nodes)
+            .filter(|_| overlaps)
     }
 }
 

@@ -38,9 +38,11 @@ impl Stage<'_> {
         plays.sort_by_key(|&(at, ..)| at);
         thread::scope(|scope| {
             let due = plays.into_iter().filter(|&(at, fault, _)| self.await_turn(at, fault));
-            let scripts: Vec<_> =
-                due.map(|(_, fault, random)| scope.spawn(|| Script::new(self, random).play(&fault.steps))).collect();
-            let errors = scripts.into_iter().filter_map(|script| script.join().expect("a script panicked").err());
+            let scripts: Vec<_> = due
+                .map(|(_, fault, random)| scope.spawn(|| Script::new(self, random).play(&fault.steps)))
+                .collect();
+            let errors =
+                scripts.into_iter().filter_map(|script| script.join().expect("a script panicked").err());
             errors.map(|error| format!("{error:#}")).collect()
         })
     }
@@ -80,7 +82,9 @@ impl<'a> Script<'a> {
 
     fn play(mut self, steps: &[Step]) -> Result<()> {
         let mut steps = steps.iter().zip(1..);
-        steps.try_for_each(|(step, number)| self.take(step).with_context(|| format!("step {number} of a fault")))
+        steps.try_for_each(|(step, number)| {
+            self.take(step).with_context(|| format!("step {number} of a fault"))
+        })
     }
 
     fn take(&mut self, step: &Step) -> Result<()> {
@@ -90,7 +94,8 @@ impl<'a> Script<'a> {
             Step::Until(moment, job) => {
                 let job = job.as_deref().unwrap_or(first_job);
                 let sighting = recorder.wait_for(job, *moment, time_until(play.deadline));
-                self.witness = Some(sighting.with_context(|| format!("no client saw {moment:?} of {job}"))?.peer);
+                self.witness =
+                    Some(sighting.with_context(|| format!("no client saw {moment:?} of {job}"))?.peer);
             }
             Step::ExpectRunning(job) => {
                 let job = job.as_deref().unwrap_or(first_job);

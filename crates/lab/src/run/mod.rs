@@ -44,7 +44,11 @@ impl Run {
     pub fn run(self) -> Result<bool> {
         let (scenario, submissions) = Scenario::read(&self.options.scenario, self.options.seed)?;
         if self.unshaped {
-            let cuts = scenario.faults.iter().flat_map(|fault| &fault.steps).any(|step| matches!(step, Step::Cut(_)));
+            let cuts = scenario
+                .faults
+                .iter()
+                .flat_map(|fault| &fault.steps)
+                .any(|step| matches!(step, Step::Cut(_)));
             ensure!(!cuts, "this scenario cuts links, and an unshaped network has none");
         } else {
             network::gain_rights()?;
@@ -88,9 +92,22 @@ impl Run {
 }
 
 /// Plays the jobs and the faults side by side, and returns why scripts failed.
-fn perform(scenario: &Scenario, submissions: &[Submission], fleet: &Fleet, session: &Session, play: &Play) -> Vec<String> {
+fn perform(
+    scenario: &Scenario,
+    submissions: &[Submission],
+    fleet: &Fleet,
+    session: &Session,
+    play: &Play,
+) -> Vec<String> {
     let first_job = submissions.first().map_or("", |submission| &submission.job.name);
-    let stage = Stage { fleet, recorder: &session.recorder, play, first_job, jobs_ended: false.into(), turn: ().into() };
+    let stage = Stage {
+        fleet,
+        recorder: &session.recorder,
+        play,
+        first_job,
+        jobs_ended: false.into(),
+        turn: ().into(),
+    };
     thread::scope(|scope| {
         scope.spawn(|| {
             play.jobs(submissions, &session.recorder);

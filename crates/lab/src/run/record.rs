@@ -22,7 +22,10 @@ pub struct Record {
 impl Record {
     pub fn run(self) -> Result<()> {
         let (scenario, submissions) = Scenario::read(&self.options.scenario, self.options.seed)?;
-        ensure!(scenario.faults.is_empty(), "`lab record` cannot play faults: make them yourself, and log them");
+        ensure!(
+            scenario.faults.is_empty(),
+            "`lab record` cannot play faults: make them yourself, and log them"
+        );
         ensure!(submissions.iter().all(|job| job.via < self.peer.len()), "a job's `via` names no peer");
         let mut sites: Vec<_> = self.peer.iter().map(|(site, _)| site.clone()).collect();
         sites.sort();
@@ -34,7 +37,10 @@ impl Record {
         let play = session.start_clients(&scenario, &self.client)?;
         play.jobs(&submissions, &session.recorder);
         session.close(play)?;
-        eprintln!("add traces/PEER.jsonl and faults.jsonl, then run: gridwise lab report {}", session.dir.display());
+        eprintln!(
+            "add traces/PEER.jsonl and faults.jsonl, then run: gridwise lab report {}",
+            session.dir.display()
+        );
         Ok(())
     }
 }

@@ -19,10 +19,12 @@ pub fn watch(fleet: &Fleet, recorder: &Recorder, stop: Receiver<()>) -> (Vec<Sam
             }
         }
         let links = fleet.network.links().iter().map(|link| link.traffic()).collect();
-        let mut sample = Sample { at: recorder.now(), links, machine_ticks: machine_ticks(), ..Sample::default() };
+        let mut sample =
+            Sample { at: recorder.now(), links, machine_ticks: machine_ticks(), ..Sample::default() };
         for pid in fleet.machines.iter().filter_map(|machine| machine.pid()) {
             if let Some(usage) = usage(pid) {
-                let earlier = cpu_by_pid.insert(pid, usage.cpu_seconds).filter(|&cpu| cpu <= usage.cpu_seconds);
+                let earlier =
+                    cpu_by_pid.insert(pid, usage.cpu_seconds).filter(|&cpu| cpu <= usage.cpu_seconds);
                 sample.add(Usage { cpu_seconds: usage.cpu_seconds - earlier.unwrap_or(0.0), ..usage });
             }
         }
@@ -46,7 +48,8 @@ fn usage(pid: u32) -> Option<Usage> {
 /// The whole machine's busy and total ticks.
 fn machine_ticks() -> Option<(u64, u64)> {
     let stat = std::fs::read_to_string("/proc/stat").ok()?;
-    let ticks: Vec<u64> = stat.split_whitespace().skip(1).take(8).map(|word| word.parse().ok()).collect::<Option<_>>()?;
+    let ticks: Vec<u64> =
+        stat.split_whitespace().skip(1).take(8).map(|word| word.parse().ok()).collect::<Option<_>>()?;
     let (total, idle) = (ticks.iter().sum::<u64>(), ticks.get(3)? + ticks.get(4)?);
     Some((total - idle, total))
 }

@@ -56,13 +56,15 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
     let mut submissions: Vec<Submission> = Vec::new();
     for group in groups {
         let count = group.count.unwrap_or(1);
-        let mut ranks: Vec<_> = (0..count).map(|rank| f64::from(rank) / f64::from(count.max(2) - 1)).collect();
+        let mut ranks: Vec<_> =
+            (0..count).map(|rank| f64::from(rank) / f64::from(count.max(2) - 1)).collect();
         ranks.shuffle(&mut random);
         for (index, rank) in ranks.into_iter().enumerate() {
             let name = group.count.map_or(group.name.clone(), |_| format!("{}-{}", group.name, index + 1));
             ensure!(submissions.iter().all(|other| other.job.name != name), "two jobs are named {name}");
             let file = group.file(folder, rank, &mut random).with_context(|| format!("job {name}"))?;
-            let job = Job { priority: group.priority, ..Job::new(name, file, group.optimum()) };
+            let mut job = Job::new(name, file, group.optimum());
+            job.parameters.push(("priority".into(), group.priority.to_string()));
             submissions.push(Submission { at: group.at.0, via: group.via, job });
         }
     }
@@ -73,7 +75,9 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
 impl Jobs {
     fn file(&self, folder: &Path, rank: f64, random: &mut Pcg64) -> Result<String> {
         match (&self.file, &self.synthetic) {
-            (Some(file), None) => std::fs::read_to_string(folder.join(file)).with_context(|| file.display().to_string()),
+            (Some(file), None) => {
+                std::fs::read_to_string(folder.join(file)).with_context(|| file.display().to_string())
+            }
             (None, Some(tree)) => tree.file(rank, random),
             _ => bail!("give either `file` or `synthetic`"),
         }
@@ -81,7 +85,8 @@ impl Jobs {
 
     fn optimum(&self) -> Optimum {
         // A tree with improvements reaches its floor only by luck, so there the scenario has to say.
-        let planted = self.synthetic.as_ref().filter(|tree| tree.improvements == 0).map(|_| Synthetic::OPTIMUM);
+        let planted =
+            self.synthetic.as_ref().filter(|tree| tree.improvements == 0).map(|_| Synthetic::OPTIMUM);
         self.optimum.or(planted).map_or(Optimum::Unknown, |cost| Optimum::Cost(cost.into()))
     }
 }
@@ -93,7 +98,8 @@ impl Tree {
         ensure!(nodes > 0, "a synthetic tree needs `nodes`");
         let shrink = |fewest: u64| (nodes as f64 * (fewest as f64 / nodes as f64).powf(rank)).round() as u64;
         let nodes = self.fewest_nodes.map_or(nodes, shrink) | 1;
-        let tree = Synthetic { nodes, seed: random.random(), pace_us, improvements, solution_bytes, plan_bytes };
+        let tree =
+            Synthetic { nodes, seed: random.random(), pace_us, improvements, solution_bytes, plan_bytes };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;
         // A history holds its files as text, and a printable character carries 6.5 bits.

@@ -65,7 +65,8 @@ impl TryFrom<String> for Step {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        Self::parse(&text.split_whitespace().collect::<Vec<_>>()).map_err(|error| format!("`{text}`: {error:#}"))
+        Self::parse(&text.split_whitespace().collect::<Vec<_>>())
+            .map_err(|error| format!("`{text}`: {error:#}"))
     }
 }
 

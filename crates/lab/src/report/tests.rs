@@ -1,0 +1,126 @@
+//! A small run, written by hand, whose figures can be worked out on paper.
+
+use super::figures::Figures;
+use crate::evidence::{self, Evidence, Manifest, Sample};
+use crate::network::Traffic;
+use history::{Call, Event, Job, Optimum, Record, Reply, Request};
+use serde_json::{Value, json};
+use std::fs;
+use std::path::Path;
+
+const EPOCH: f64 = 1_000.0;
+
+fn write_lines(path: &Path, lines: impl IntoIterator<Item = Value>) {
+    fs::write(path, lines.into_iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
+}
+
+fn timed(at: f64, mut line: Value) -> Value {
+    line["t"] = (((EPOCH + at) * 1e6).round() as u64).into();
+    line
+}
+
+/// A peer that expands 100 nodes a second until `busy_until`, and is last heard of at `last`.
+fn life(address: &str, boot: u32, busy_until: u32, last: u32) -> Vec<Value> {
+    let stats = (boot + 1..=last).map(|at| {
+        let worked = at.min(busy_until) - boot;
+        let stats = json!({"note": "stats", "threads": 1, "busy": u32::from(at < busy_until), "nodes": worked * 100,
+                           "busy_micros": worked * 1_000_000, "ledger_bytes_max": at * 10});
+        timed(at.into(), stats)
+    });
+    let boot = timed(boot.into(), json!({"note": "boot", "peer": {"address": address}, "threads": 1}));
+    [boot].into_iter().chain(stats).collect()
+}
+
+/// The job runs from 0 to 20 s. Peer 1 dies at 8.5 s, is rescued at 12 s, restarts at 13.5 s and idles from 16 s.
+fn write_run(dir: &Path) {
+    let answer = r#"{"job": "j", "status": "optimal", "cost": 1000000, "nodes": 3001}"#;
+    let request = Request::Read { id: "j".into(), seen: None, edges: false };
+    let reply = Reply::Http { code: 200, body: answer.into() };
+    let started = |peer, site: &str| Event::Started { peer, site: site.into(), api: site.into() };
+    let history = [
+        (0.0, Event::Fleet { sites: vec!["a".into(), "b".into()] }),
+        (0.0, started(0, "a")),
+        (0.0, started(1, "b")),
+        (0.0, Event::Job(Job::new("main", "SYNTHETIC nodes=3001", Optimum::Unknown))),
+        (20.0, Event::Call(Call { invoked: 19.0, client: 0, peer: 0, job: "main".into(), request, reply })),
+    ];
+    write_lines(&dir.join(evidence::HISTORY), history.map(|(at, event)| json!(Record { at, event })));
+    let faults =
+        [(8.5, json!({"event": "killed", "peers": [1]})), (13.5, json!({"event": "started", "peer": 1}))];
+    write_lines(&dir.join("faults.jsonl"), faults.map(|(at, fault)| timed(at, fault)));
+
+    let solution = |at, cost, found| {
+        timed(at, json!({"note": "solution", "job": "j", "part": 0, "cost": cost, "found": found}))
+    };
+    let stole = |across| timed(1.0, json!({"note": "stole", "job": "j", "across_sites": across}));
+    let rescued = timed(12.0, json!({"note": "rescued", "holders": [{"address": "one"}]}));
+    // The first solution never reaches peer 1, which learns the second. The third is found while it is dead.
+    let found = [solution(2.0, 9, true), solution(2.1, 8, true), solution(10.0, 7, true)];
+    let notes = [stole(true), stole(false), stole(false), stole(false), rescued];
+    let traces = dir.join(evidence::TRACES);
+    fs::create_dir(&traces).unwrap();
+    write_lines(&traces.join("0.jsonl"), [life("zero", 0, 20, 21), found.into(), notes.into()].concat());
+    let second =
+        [life("one", 0, 99, 8), vec![solution(2.15, 8, false), "torn".into()], life("one", 14, 16, 21)];
+    write_lines(&traces.join("1.jsonl"), second.concat());
+
+    // One link carries 1 Mbit/s, and 10 Mbit more in the fifth second.
+    let sample = |second: u64| {
+        let bytes = 125_000 * (second + if second >= 5 { 10 } else { 0 });
+        Sample {
+            at: second as f64,
+            links: vec![Traffic::default(), Traffic { bytes, ..Traffic::default() }],
+            ..Sample::default()
+        }
+    };
+    Manifest { epoch: EPOCH, ended: 20.0, samples: (0..25).map(sample).collect(), ..Manifest::default() }
+        .write(dir)
+        .unwrap();
+}
+
+fn figures(dir: &Path) -> Value {
+    json!(Figures::new(&Evidence::read(dir).unwrap()).0)
+}
+
+#[test]
+fn the_figures_match_those_worked_out_on_paper() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    let figures = figures(dir.path());
+    for (key, expected) in [
+        ("peers", 2.0),
+        ("seconds", 20.0),
+        ("nodes", 2000.0 + 800.0 + 50.0 + 200.0),
+        ("repeated_fraction", 49.0 / 3050.0),
+        ("busy_fraction", 30.0 / 34.0),
+        ("cross_site_steal_fraction", 0.25),
+        ("bound_spread_ms", 150.0),
+        ("bound_spread_ms_median", 50.0),
+        ("ledger_bytes_max", 210.0),
+        ("link_mbit_mean", 1.5),
+        ("link_mbit_peak", 2.0),
+        ("recovery_seconds_max", 3.5),
+        ("restart_seconds_max", 1.5),
+        ("tail_seconds", 4.0),
+    ] {
+        assert!((figures[key].as_f64().unwrap() - expected).abs() < 1e-6, "{key} is {}", figures[key]);
+    }
+}
+
+#[test]
+fn what_was_not_measured_is_null() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    fs::remove_file(dir.path().join("traces/1.jsonl")).unwrap();
+    assert!(figures(dir.path())["repeated_fraction"].is_null());
+
+    fs::remove_dir_all(dir.path().join("traces")).unwrap();
+    Manifest::default().write(dir.path()).unwrap();
+    let figures = figures(dir.path());
+    assert_eq!((&figures["shaped"], &figures["seconds"]), (&json!(false), &json!(20.0)));
+    for key in
+        ["nodes", "busy_fraction", "bound_spread_ms", "ledger_bytes_max", "link_mbit_peak", "tail_seconds"]
+    {
+        assert!(figures[key].is_null(), "{key} is {}", figures[key]);
+    }
+}
