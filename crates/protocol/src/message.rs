@@ -121,8 +121,10 @@ pub struct Keep {
     pub spec: Spec,
     pub has_file: bool,
     pub round: u64,
-    /// The sender needs no verdict that this covers, and wants to hear when this is stored.
+    /// The sender wants to hear when this is stored.
     pub mark: Mark,
+    /// Whether it also wants any verdict that the mark does not cover.
+    pub read: bool,
     pub verdict: Option<Verdict>,
 }
 
@@ -132,7 +134,7 @@ pub struct Vote {
     pub round: u64,
     pub incarnation: Incarnation,
     pub state: KeeperState,
-    /// Set if the voter knows more than the asker.
+    /// Set if the voter was read, and knows more than the asker.
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file.
     pub stored: Option<Mark>,

@@ -77,10 +77,16 @@ impl Job {
         if let Some(verdict) = &keep.verdict {
             self.merge(verdict, out);
         }
+        self.assemble_if_short_of(keep.mark, out);
         if self.file.on_disk == OnDisk::Perhaps {
             self.file.need_bytes(out);
         }
-        let asker = Asker { round: keep.round, mark: keep.mark, until: out.now + out.timing.request };
+        let asker = Asker {
+            round: keep.round,
+            mark: keep.mark,
+            read: keep.read,
+            until: out.now + out.timing.request,
+        };
         self.vote(from, asker, out);
         if !self.can_vouch_for(asker.mark) && self.keeper.askers.len() < MOST_ASKERS {
             self.keeper.askers.insert(from, asker);
@@ -99,12 +105,19 @@ impl Job {
         }
     }
 
+    /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
+    fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
+        if mark.cost < self.verdict.mark().cost {
+            self.assemble_best(out);
+        }
+    }
+
     fn can_vouch_for(&self, mark: Mark) -> bool {
         !self.keeper.is_catching_up() && self.stored().is_some_and(|stored| stored.covers(mark))
     }
 
-    fn vote(&self, to: PeerId, Asker { round, mark, .. }: Asker, out: &mut Outbox) {
-        let verdict = (!mark.covers(self.verdict.mark())).then(|| self.verdict.clone());
+    fn vote(&self, to: PeerId, Asker { round, mark, read, .. }: Asker, out: &mut Outbox) {
+        let verdict = (read && !mark.covers(self.verdict.mark())).then(|| self.verdict.clone());
         let (incarnation, state) = (out.config.incarnation, self.keeper.state);
         out.send(
             to,
@@ -112,10 +125,10 @@ impl Job {
         );
     }
 
-    fn ask(&self, to: PeerId, round: u64, value: &Verdict, write: bool, out: &mut Outbox) {
+    fn ask(&self, to: PeerId, round: u64, value: &Verdict, read: bool, write: bool, out: &mut Outbox) {
         let (spec, has_file, verdict) =
             (self.spec.clone(), self.file.is_held(), write.then(|| value.clone()));
-        out.send(to, Body::Keep(Box::new(Keep { spec, has_file, round, mark: value.mark(), verdict })));
+        out.send(to, Body::Keep(Box::new(Keep { spec, has_file, round, mark: value.mark(), read, verdict })));
     }
 
     /// Returns whether there is more to wait for.
@@ -145,10 +158,11 @@ impl Job {
             self.keeper.is_catching_up() && (self.settled().is_none() || !self.keeper.askers.is_empty());
         if catching_up {
             for keeper in self.keeper.catch_up(&self.spec.ticket, out) {
-                self.ask(keeper, self.keeper.round, &self.verdict, false, out);
+                self.ask(keeper, self.keeper.round, &self.verdict, true, false, out);
             }
         }
         for (peer, asker) in std::mem::take(&mut self.keeper.askers) {
+            self.assemble_if_short_of(asker.mark, out);
             if self.can_vouch_for(asker.mark) {
                 self.vote(peer, asker, out);
             } else if out.now < asker.until {
@@ -208,9 +222,11 @@ impl Job {
         }
         let is_news =
             !self.reading.written_to_quorum().is_some_and(|written| written.covers(poll.value.mark()));
+        let keepers_can_build_it = self.search.is_some() && age < out.timing.retry();
+        let must_send = poll.value.end.is_some() || (is_news && !keepers_can_build_it);
         for peer in peers {
-            let write = (is_news || poll.value.end.is_some()) && !poll.is_stored_at(peer);
-            self.ask(peer, poll.round(), &poll.value, write, out);
+            let write = must_send && !poll.is_stored_at(peer);
+            self.ask(peer, poll.round(), &poll.value, poll.is_reading(), write, out);
         }
     }
 

@@ -39,6 +39,7 @@ pub struct Keeper {
 pub struct Asker {
     pub round: u64,
     pub mark: Mark,
+    pub read: bool,
     pub until: Time,
 }
 

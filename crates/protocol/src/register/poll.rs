@@ -46,6 +46,10 @@ impl Poll {
         Self { started, value, next_send: started, first_round: round, round, phase: Phase::Reading, copies }
     }
 
+    pub fn is_reading(&self) -> bool {
+        matches!(self.phase, Phase::Reading)
+    }
+
     pub fn round(&self) -> u64 {
         self.round
     }
@@ -69,6 +73,7 @@ impl Poll {
                 if vote.verdict.as_ref().is_some_and(|theirs| !self.value.mark().covers(theirs.mark())) =>
             {
                 self.value = merged.clone();
+                self.next_send = out.now;
             }
             Phase::Confirming(holders) if vote.round == self.round => {
                 if let Some((held_in, confirmed)) = holders.get_mut(&from) {
@@ -82,7 +87,7 @@ impl Poll {
     /// Moves on as far as the votes allow. Returns whether the value may now be shown.
     /// `written` is a mark that an earlier poll wrote to a quorum.
     pub fn advance(&mut self, ticket: &Ticket, written: Option<Mark>, out: &mut Outbox) -> bool {
-        if matches!(self.phase, Phase::Reading) {
+        if self.is_reading() {
             if !ticket.is_quorum(|peer| self.copies.get(&peer).is_some_and(|copy| copy.voting)) {
                 return false;
             }
@@ -90,7 +95,6 @@ impl Poll {
                 return true;
             }
             self.phase = Phase::Writing;
-            self.next_send = out.now;
         }
         let holders: BTreeMap<PeerId, (Incarnation, bool)> = self
             .holders()
