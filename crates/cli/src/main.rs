@@ -3,9 +3,15 @@
 mod commands;
 mod exit;
 mod flags;
+mod input;
+mod progress;
+mod remote;
+mod seen;
+mod show;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use exit::Exit;
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -23,7 +29,10 @@ struct Cli {
 
 fn main() -> ExitCode {
     let exit = run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // A reader such as `head` has seen enough.
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+            eprintln!("error: {error:#}");
+        }
         Exit::of(&error)
     });
     ExitCode::from(exit as u8)

@@ -63,6 +63,10 @@ impl Instance {
         Some(edges.map(|edge| (edge.ends[0] + 1, edge.ends[1] + 1, edge.cost)).collect())
     }
 
+    pub fn scale(&self) -> Scale {
+        self.scale
+    }
+
     /// In the file's units, exactly, and valid as a JSON number.
     pub fn format_cost(&self, cost: Cost) -> String {
         self.scale.format(cost)

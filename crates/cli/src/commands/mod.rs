@@ -21,10 +21,28 @@ macro_rules! commands {
 }
 
 mod bench;
+mod cancel;
+mod check;
 mod completions;
+mod forget;
+mod init;
 mod lab;
+mod peer;
+mod result;
+mod solve;
+mod status;
+mod submit;
 
 commands! {
+    Solve => solve,
+    Check => check,
+    Init => init,
+    Peer => peer,
+    Submit => submit,
+    Status => status,
+    Result => result,
+    Cancel => cancel,
+    Forget => forget,
     Lab => lab,
     Bench => bench,
     Completions => completions,

@@ -1,0 +1,70 @@
+use crate::exit::Exit;
+use crate::input::Input;
+use anyhow::{Context, Result, bail, ensure};
+use api::{Decimal, Edge, Status};
+use peer::loader::Loaded;
+use std::path::PathBuf;
+use steiner::{Instance, Settings};
+
+/// Check that an answer is a tree of the file, joins its terminals and costs what it says
+#[derive(clap::Args)]
+pub struct Args {
+    /// The instance
+    file: PathBuf,
+
+    /// What `solve`, `submit` or `result` printed with --json
+    #[arg(value_name = "ANSWER.json")]
+    answer: PathBuf,
+}
+
+/// The part of an answer that can be checked. Another solver's answer may have no more.
+#[derive(serde::Deserialize)]
+struct Claim {
+    status: Option<Status>,
+    cost: Option<Decimal>,
+    lower_bound: Option<Decimal>,
+    edges: Option<Vec<Edge>>,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    let Loaded::Steiner(instance) = Input::read(&args.file, Settings::default())?.loaded else {
+        bail!("{}: a synthetic tree has no edges to check", args.file.display());
+    };
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&args.answer)?)?);
+    let claim = read().with_context(|| args.answer.display().to_string())?;
+    match judge(&instance, &claim) {
+        Ok(finding) => {
+            println!("valid: {finding}");
+            Ok(Exit::Done)
+        }
+        Err(fault) => {
+            eprintln!("wrong: {fault}");
+            Ok(Exit::CheckFailed)
+        }
+    }
+}
+
+fn judge(instance: &Instance, claim: &Claim) -> Result<String> {
+    if claim.status == Some(Status::Infeasible) {
+        ensure!(!instance.is_feasible(), "the answer says infeasible, but the terminals can be joined");
+        ensure!(claim.cost.is_none(), "the answer says infeasible, but has a cost");
+        return Ok("the terminals cannot be joined".into());
+    }
+    let (Some(stated), Some(edges)) = (&claim.cost, &claim.edges) else { bail!("the answer has no tree") };
+    let units = |cost: &Decimal| {
+        instance.parse_cost(cost.as_str()).with_context(|| format!("nothing in the file can cost {cost}"))
+    };
+    let edges =
+        edges.iter().map(|(from, to, cost)| Ok((*from, *to, units(cost)?))).collect::<Result<Vec<_>>>()?;
+    let cost = units(stated)?;
+    instance.check(&edges, cost)?;
+    if let Some(bound) = &claim.lower_bound {
+        ensure!(units(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
+        let is_closed = units(bound)? == cost;
+        ensure!(
+            is_closed || claim.status != Some(Status::Optimal),
+            "it says optimal, with a lower bound of {bound}"
+        );
+    }
+    Ok(format!("a tree of {} edges joins every terminal at a cost of {stated}", edges.len()))
+}

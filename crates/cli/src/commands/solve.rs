@@ -1,0 +1,128 @@
+use crate::exit::Exit;
+use crate::input::{Input, Solving, all_cores};
+use crate::progress::Line;
+use crate::show;
+use anyhow::Result;
+use api::{Answer, Status};
+use indicatif::MultiProgress;
+use peer::loader::gap;
+use search::local::{Options, Outcome, Progress};
+use search::{Failure, Solution};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+/// Prove an instance's optimum on this machine
+///
+/// At the time limit or on Ctrl-C it prints the best tree so far and a valid lower bound.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A SteinLib .stp or PACE .gr file
+    file: PathBuf,
+
+    /// [default: all cores]
+    #[arg(long, value_name = "N", env = "GRIDWISE_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+
+    #[command(flatten)]
+    solving: Solving,
+
+    /// Seeds the heuristics
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+
+    /// Print the answer as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    let started = Instant::now();
+    let interrupted = catch_interrupts()?;
+    let input = Input::read(&args.file, args.solving.settings().solver()?)?;
+    let run = Run { id: blake3::hash(&input.bytes).to_hex()[..32].to_owned(), input, started };
+    let options = Options {
+        threads: args.threads.map_or_else(all_cores, usize::from),
+        seed: args.seed,
+        time_limit: args.solving.time_limit.map(|limit| limit.saturating_sub(started.elapsed())),
+    };
+
+    let line = Line::new(&MultiProgress::new(), &run.input.name);
+    let mut last = Progress::default();
+    let outcome = search::local::solve(&*run.input.loaded.instance(), &options, |progress| {
+        last = progress;
+        let answer = run.answer(Status::Running, progress);
+        line.update(show::summary(&answer));
+        let is_close =
+            args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
+        !is_close && !interrupted.load(Ordering::Relaxed)
+    });
+    drop(line);
+
+    let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
+    let answer = outcome.and_then(|outcome| run.conclude(outcome, stopped, last)).unwrap_or_else(|failure| {
+        Answer { failure: Some(failure.0), ..run.answer(Status::Failed, Progress::default()) }
+    });
+    if args.json { show::json(&answer) } else { show::answer(&answer) }?;
+    Ok(Exit::after(answer.status))
+}
+
+/// A second signal does no more than the first, since `timeout` and shells often send two.
+fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(SIGTERM, interrupted.clone())?;
+    signal_hook::flag::register(SIGINT, interrupted.clone())?;
+    Ok(interrupted)
+}
+
+struct Run {
+    id: String,
+    input: Input,
+    started: Instant,
+}
+
+impl Run {
+    fn conclude(&self, outcome: Outcome, stopped: Status, last: Progress) -> Result<Answer, Failure> {
+        match outcome {
+            Outcome::Optimal { best, nodes } => {
+                let progress =
+                    Progress { best: Some(best.cost), lower_bound: best.cost, nodes, share_done: 1.0 };
+                self.with_tree(self.answer(Status::Optimal, progress), &best)
+            }
+            Outcome::Stopped { best, lower_bound, nodes } => {
+                let progress = Progress { best: Some(best.cost), lower_bound, nodes, ..last };
+                self.with_tree(self.answer(stopped, progress), &best)
+            }
+            Outcome::Infeasible => {
+                let progress = Progress { share_done: 1.0, ..Progress::default() };
+                Ok(Answer { lower_bound: None, ..self.answer(Status::Infeasible, progress) })
+            }
+        }
+    }
+
+    fn with_tree(&self, answer: Answer, best: &Solution) -> Result<Answer, Failure> {
+        let edges = self.input.loaded.edges(best).ok_or(Failure("the solver's tree is not valid".into()))?;
+        Ok(Answer { edges: Some(edges), ..answer })
+    }
+
+    fn answer(&self, status: Status, progress: Progress) -> Answer {
+        let units = self.input.loaded.units();
+        Answer {
+            job: self.id.clone(),
+            name: self.input.name.clone(),
+            status,
+            cost: progress.best.map(|cost| units.format(cost)),
+            lower_bound: Some(units.format(progress.lower_bound)),
+            edges: None,
+            nodes: progress.nodes,
+            seconds: self.started.elapsed().as_micros() as f64 / 1e6,
+            gap: progress.best.map(|cost| gap(cost, progress.lower_bound)),
+            share_done: progress.share_done,
+            priority: 0,
+            acknowledged: None,
+            failure: None,
+        }
+    }
+}

@@ -1,0 +1,125 @@
+use crate::exit::Exit;
+use crate::input::{Input, Solving};
+use crate::progress::Line;
+use crate::remote::{Remote, Session};
+use crate::{seen, show};
+use anyhow::{Context, Result};
+use api::{Answer, Assurance, SubmitParameters, Upload};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use indicatif::MultiProgress;
+use std::path::PathBuf;
+use tokio::sync::Semaphore;
+
+const UPLOADS_AT_ONCE: usize = 16;
+
+/// Hand instances to a fleet
+///
+/// If any file is bad, none is submitted. Answers are printed in the order of the files.
+#[derive(clap::Args)]
+pub struct Args {
+    /// SteinLib .stp or PACE .gr files
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+
+    #[command(flatten)]
+    remote: Remote,
+
+    /// Follow the jobs until they end. They go on if this command is stopped
+    #[arg(long)]
+    wait: bool,
+
+    /// Each step up doubles a job's share of the fleet
+    #[arg(long, default_value_t = 0, allow_negative_numbers = true, value_parser = clap::value_parser!(i8).range(-8..=8))]
+    priority: i8,
+
+    #[command(flatten)]
+    solving: Solving,
+
+    /// Keep a proof, for `result --certificate`
+    #[arg(long)]
+    certify: bool,
+}
+
+struct Submission {
+    name: String,
+    file: Upload,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    let Some(submissions) = read_all(&args)? else { return Ok(Exit::BadInput) };
+    args.remote.session(async |session| {
+        let (screen, uploads) = (MultiProgress::new(), Semaphore::new(UPLOADS_AT_ONCE));
+        let lines: Vec<_> = submissions.iter().map(|job| Line::new(&screen, &job.name)).collect();
+        let jobs = submissions
+            .into_iter()
+            .zip(&lines)
+            .map(|(job, line)| see_through(&args, session, &uploads, job, line));
+        let mut jobs: FuturesOrdered<_> = jobs.collect();
+
+        let (mut answers, mut exit) = (Vec::new(), Exit::Done);
+        while let Some(outcome) = jobs.next().await {
+            match outcome {
+                Ok(answer) => {
+                    if args.remote.json {
+                        screen.suspend(|| show::json(&answer))?;
+                    }
+                    exit = exit.max(if args.wait { Exit::after(answer.status) } else { Exit::Done });
+                    answers.push(answer);
+                }
+                Err(error) => {
+                    screen.suspend(|| eprintln!("error: {error:#}"));
+                    exit = exit.max(Exit::of(&error));
+                }
+            }
+        }
+        drop(jobs);
+        drop(lines);
+        if !args.remote.json && !answers.is_empty() {
+            show::jobs(&answers)?;
+        }
+        Ok(exit)
+    })
+}
+
+/// Prints the fault of every bad file, and returns `None` if there was one.
+fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
+    let settings = args.solving.settings().solver()?;
+    let read = |path: &PathBuf| {
+        let input = Input::read(path, settings)?;
+        anyhow::Ok(Submission { file: Upload::new(&input.bytes)?, name: input.name })
+    };
+    let read =
+        args.files.iter().map(|path| read(path).inspect_err(|error| eprintln!("error: {error:#}")).ok());
+    Ok(read.collect::<Vec<_>>().into_iter().collect())
+}
+
+async fn see_through(
+    args: &Args,
+    session: &Session,
+    uploads: &Semaphore,
+    job: Submission,
+    line: &Line,
+) -> Result<Answer> {
+    let parameters = SubmitParameters {
+        ticket: None,
+        name: Some(job.name.clone()),
+        priority: Some(args.priority),
+        time_limit: args.solving.time_limit.map(|limit| limit.as_secs_f64()),
+        gap: args.solving.gap,
+        without: Some(args.solving.without.join(",")),
+        assurance: Some(if args.certify { Assurance::Certify } else { args.solving.settings().assurance }),
+    };
+    let turn = uploads.acquire().await?;
+    let answer = session.client.submit(&parameters, &job.file).await.context(job.name.clone())?;
+    drop((turn, job.file));
+    seen::remember(&answer);
+    if !args.wait {
+        return Ok(answer);
+    }
+    line.announce(format!("acknowledged as job {}", answer.job));
+    let lost = format!("{}: job {} goes on, but cannot be followed", job.name, answer.job);
+    let answer = session.wait(&answer.job, Some(&answer), line).await.context(lost)?;
+    line.announce(show::summary(&answer));
+    Ok(answer)
+}

@@ -1,0 +1,41 @@
+//! Progress on standard error: a live line for each job on a terminal, and an occasional one in a log.
+
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use std::cell::Cell;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+const FIRST_LOG_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_LOG_PAUSE: Duration = Duration::from_secs(30);
+
+pub struct Line {
+    bar: ProgressBar,
+    /// When the last line was logged, and how long to wait for the next.
+    logged: Cell<(Instant, Duration)>,
+}
+
+impl Line {
+    pub fn new(screen: &MultiProgress, name: &str) -> Self {
+        let style = ProgressStyle::with_template("{prefix}: {wide_msg}").expect("the template is valid");
+        let bar = screen.add(ProgressBar::no_length().with_style(style).with_prefix(name.to_owned()));
+        Self { bar, logged: Cell::new((Instant::now(), FIRST_LOG_PAUSE)) }
+    }
+
+    /// May be skipped, if the last was recent.
+    pub fn update(&self, text: String) {
+        let (last, pause) = self.logged.get();
+        if !self.bar.is_hidden() {
+            self.bar.set_message(text);
+        } else if last.elapsed() >= pause {
+            self.logged.set((Instant::now(), LONGEST_LOG_PAUSE.min(pause * 5 / 4)));
+            self.announce(text);
+        }
+    }
+
+    pub fn announce(&self, text: String) {
+        if self.bar.is_hidden() {
+            let _ = writeln!(std::io::stderr(), "{}: {text}", self.bar.prefix());
+        }
+        self.bar.set_message(text);
+    }
+}

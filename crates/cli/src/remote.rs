@@ -1,0 +1,122 @@
+//! What the commands that talk to a fleet share.
+
+use crate::progress::Line;
+use crate::{input, seen, show};
+use anyhow::{Result, bail};
+use api::{Answer, Client, Credential, Edges, ErrorKind, ReadParameters};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A wait should outlast the restart of a whole fleet.
+const PATIENCE_WHILE_WAITING: Duration = Duration::from_secs(600);
+const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Remote {
+    /// The planners' credential, from `gridwise init`
+    #[arg(long, value_name = "FILE", env = "GRIDWISE_CLIENT")]
+    client: PathBuf,
+
+    /// Peers' --api addresses. Any that answers will do
+    #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_PEER", value_delimiter = ',', required = true, value_parser = address)]
+    peer: Vec<String>,
+
+    /// Give up once no peer has been available for this long [default: 10, or 600 during a wait]
+    #[arg(long, value_name = "SECONDS", env = "GRIDWISE_PATIENCE", value_parser = input::seconds)]
+    patience: Option<Duration>,
+
+    /// Print JSON, one object a line
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub struct Session {
+    pub client: Client,
+    patience_while_waiting: Duration,
+}
+
+impl Remote {
+    pub fn session<T>(&self, body: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
+        let client = Client::new(&Credential::read(&self.client)?, self.peer.clone())?;
+        let session = Session {
+            client: client.patience(self.patience.unwrap_or(PATIENCE)),
+            patience_while_waiting: self.patience.unwrap_or(PATIENCE_WHILE_WAITING),
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcome = runtime.block_on(body(&session));
+        // A look-up of a dead peer's name may still be under way.
+        runtime.shutdown_background();
+        outcome
+    }
+
+    /// Prints an answer as JSON, or else as one line.
+    pub fn report(&self, answer: &Answer) -> std::io::Result<()> {
+        if self.json { show::json(answer) } else { show::answer(&Answer { edges: None, ..answer.clone() }) }
+    }
+}
+
+impl Session {
+    /// A job may be given by its id, the start of its id, or its name.
+    pub async fn find(&self, wanted: &str) -> Result<String> {
+        if seen::is_job_id(wanted) {
+            return Ok(wanted.to_lowercase());
+        }
+        let mut jobs = self.client.jobs().await?.jobs;
+        jobs.retain(|entry| entry.name == wanted || (wanted.len() >= 4 && entry.job.starts_with(wanted)));
+        match jobs.as_slice() {
+            [only] => Ok(only.job.clone()),
+            [] => bail!("no known job is called `{wanted}`, or has an id that starts so"),
+            several => {
+                let ids: Vec<_> = several.iter().map(|entry| entry.job.as_str()).collect();
+                bail!("`{wanted}` could be any of {}", ids.join(", "))
+            }
+        }
+    }
+
+    pub async fn read(&self, job: &str, edges: Edges) -> Result<Answer, api::Error> {
+        self.client.status(job, &reading(job, edges)).await.inspect(seen::remember)
+    }
+
+    /// Follows a job until it ends. `known` is its latest answer, if there has been one.
+    pub async fn wait(&self, job: &str, known: Option<&Answer>, line: &Line) -> Result<Answer, api::Error> {
+        let client = self.client.clone().patience(Duration::ZERO);
+        let mut parameters = reading(job, Edges::OnceEnded);
+        parameters.wait = Some(PROGRESS_EVERY.as_secs_f64());
+        let mut latest = known.cloned();
+        let mut heard = Instant::now();
+        loop {
+            if let Some(answer) = latest.take() {
+                seen::remember(&answer);
+                if answer.status.has_ended() {
+                    return Ok(answer);
+                }
+                line.update(show::summary(&answer));
+                parameters.seen = answer.cost.map(|cost| cost.to_string());
+                heard = Instant::now();
+            }
+            match client.status(job, &parameters).await {
+                Ok(answer) => latest = Some(answer),
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && heard.elapsed() < self.patience_while_waiting =>
+                {
+                    line.update(error.message);
+                    tokio::time::sleep(PROGRESS_EVERY / 5).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+pub fn reading(job: &str, edges: Edges) -> ReadParameters {
+    ReadParameters { seen: seen::recall(job).map(|cost| cost.to_string()), wait: None, edges: Some(edges) }
+}
+
+pub fn address(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
+    let (host, port) = text.rsplit_once(':').ok_or("expected HOST:PORT")?;
+    let is_valid = !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok();
+    is_valid.then(|| text.to_owned()).ok_or("expected HOST:PORT")
+}

@@ -1,0 +1,96 @@
+//! Answers on standard output, for people or as JSON.
+
+use api::{Acknowledged, Answer, Decimal, Fleet};
+use std::io::{Result, Write, stdout};
+
+/// Enough of a job's id to name it.
+const SHORT_ID: usize = 12;
+
+pub fn json(value: &impl serde::Serialize) -> Result<()> {
+    writeln!(stdout(), "{}", serde_json::to_string(value)?)
+}
+
+/// The tree comes first, so that the summary is what stays on the screen.
+pub fn answer(answer: &Answer) -> Result<()> {
+    let mut out = std::io::BufWriter::new(stdout());
+    if let Some(edges) = answer.edges.as_ref().filter(|edges| !edges.is_empty()) {
+        writeln!(out, "{:>8} {:>8} {:>12}", "from", "to", "cost")?;
+        edges.iter().try_for_each(|(from, to, cost)| writeln!(out, "{from:>8} {to:>8} {cost:>12}"))?;
+    }
+    writeln!(out, "{}: {}", answer.name, summary(answer))?;
+    out.flush()
+}
+
+pub fn summary(answer: &Answer) -> String {
+    let mut parts = vec![answer.status.to_string()];
+    parts.extend(answer.cost.as_ref().map(|cost| format!("cost {cost}")));
+    if !answer.status.is_proved() {
+        parts.extend(answer.lower_bound.as_ref().map(|bound| format!("lower bound {bound}")));
+        parts.extend(answer.gap.map(|gap| format!("gap {}", percent(gap))));
+        parts.push(format!("about {:.0}% done", (answer.share_done * 100.0).floor()));
+    }
+    parts.push(format!("{} node{}", answer.nodes, if answer.nodes == 1 { "" } else { "s" }));
+    parts.push(format!("{:.2} s", answer.seconds));
+    parts.extend(caveat(answer));
+    parts.join(", ")
+}
+
+fn caveat(answer: &Answer) -> Option<String> {
+    answer.failure.clone().or(match answer.acknowledged {
+        Some(Acknowledged::ByOneSite) => Some("stored at this fleet's one site".into()),
+        Some(Acknowledged::WithoutQuorum) => Some("stored at two sites, without a quorum".into()),
+        Some(Acknowledged::ByQuorum) | None => None,
+    })
+}
+
+/// Rounded up, so that an open gap never reads as none.
+fn percent(gap: f64) -> String {
+    format!("{:.3}%", (gap * 1e5).ceil() / 1e3)
+}
+
+pub fn jobs<'a>(answers: impl IntoIterator<Item = &'a Answer>) -> Result<()> {
+    let cost = |cost: &Option<Decimal>| cost.as_ref().map_or("-".into(), Decimal::to_string);
+    let rows = answers.into_iter().map(|answer| {
+        [
+            answer.job.chars().take(SHORT_ID).collect(),
+            answer.name.clone(),
+            answer.status.to_string(),
+            cost(&answer.cost),
+            cost(&answer.lower_bound),
+            answer.gap.map_or("-".into(), percent),
+            answer.nodes.to_string(),
+            format!("{:.2}", answer.seconds),
+            caveat(answer).unwrap_or_default(),
+        ]
+    });
+    table(["job", "name", "status", "cost", "lower bound", "gap", "nodes", "seconds", ""], 3..8, rows)
+}
+
+pub fn sites(fleet: &Fleet) -> Result<()> {
+    let rows = fleet.sites.iter().map(|site| {
+        let alive = site.alive().count();
+        let threads: usize = site.alive().map(|peer| usize::from(peer.threads)).sum();
+        let busy: usize = site.alive().map(|peer| usize::from(peer.busy)).sum();
+        let [alive, dead, threads, busy] =
+            [alive, site.peers.len() - alive, threads, busy].map(|count| count.to_string());
+        [site.name.clone(), alive, dead, threads, busy]
+    });
+    table(["site", "live peers", "dead", "threads", "busy"], 1..5, rows)
+}
+
+fn table<const COLUMNS: usize>(
+    heading: [&str; COLUMNS],
+    numeric: std::ops::Range<usize>,
+    rows: impl Iterator<Item = [String; COLUMNS]>,
+) -> Result<()> {
+    let rows: Vec<_> = std::iter::once(heading.map(str::to_owned)).chain(rows).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    for row in &rows {
+        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| {
+            if numeric.contains(&column) { format!("{cell:>width$}") } else { format!("{cell:width$}") }
+        });
+        writeln!(stdout(), "{}", cells.collect::<Vec<_>>().join("  ").trim_end())?;
+    }
+    Ok(())
+}

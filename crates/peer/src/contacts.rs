@@ -1,0 +1,31 @@
+//! The host names in `--join`. One may not resolve yet, or may move, as when a pod is rescheduled.
+
+use protocol::Event;
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// Tells the protocol of each new address that the name has, for as long as the peer runs.
+pub async fn follow(name: String, me: SocketAddr, events: mpsc::Sender<Event>) {
+    let mut known = HashSet::new();
+    let mut pause = FIRST_PAUSE;
+    loop {
+        match tokio::net::lookup_host(&name).await {
+            Ok(addresses) => {
+                let now: HashSet<_> = addresses.filter(|address| address.is_ipv4() == me.is_ipv4()).collect();
+                for &address in now.difference(&known) {
+                    let _ = events.send(Event::Contact(address)).await;
+                }
+                known = now;
+            }
+            Err(error) if pause == FIRST_PAUSE => tracing::warn!(name, %error, "cannot resolve yet"),
+            Err(_) => {}
+        }
+        tokio::time::sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 3 / 2);
+    }
+}

@@ -1,0 +1,185 @@
+//! The loop that feeds the protocol its events and the time, and carries out its effects.
+
+use crate::background::Background;
+use crate::loader::Library;
+use crate::network::Network;
+use crate::store::{Operation, Queue};
+use crate::trace::{Mark, SAMPLE_EVERY, Trace};
+use crate::workers::Workers;
+use protocol::{Chore, Effect, Event, Note, Peer, Reply, Report, Request, RequestId, Stats, Time};
+use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, sleep_until};
+
+/// The longest that a peer takes to hand its work on, once it is told to stop.
+const LEAVE_WITHIN: Duration = Duration::from_secs(5);
+
+/// What the API's thread may ask of this one.
+pub enum Question {
+    Request(Request, oneshot::Sender<Reply>),
+    Health(oneshot::Sender<Health>),
+}
+
+pub struct Health {
+    pub stats: Stats,
+    pub leaving: bool,
+    pub connections: u64,
+    pub handshakes_refused: u64,
+    pub messages_dropped: u64,
+}
+
+pub struct Host {
+    pub peer: Peer,
+    pub booted: Instant,
+    pub network: Arc<Network>,
+    pub disk: Arc<Queue>,
+    pub workers: Workers,
+    pub library: Arc<Library>,
+    pub background: Background,
+    pub trace: Option<Trace>,
+    pub events: mpsc::Sender<Event>,
+    /// Carries the id of each job that ends, to wake the clients that wait for it.
+    pub endings: broadcast::Sender<String>,
+    pub callers: Callers,
+    pub leaving_since: Option<Instant>,
+}
+
+/// The requests that the protocol has yet to answer.
+#[derive(Default)]
+pub struct Callers {
+    last: RequestId,
+    waiting: HashMap<RequestId, oneshot::Sender<Reply>>,
+}
+
+impl Host {
+    /// Returns once the peer has left.
+    pub async fn run(mut self, mut events: mpsc::Receiver<Event>, mut questions: mpsc::Receiver<Question>) {
+        let mut samples = interval(SAMPLE_EVERY);
+        samples.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut alarm = pin!(sleep_until(self.booted.into()));
+        self.carry_out();
+        while !self.has_left() {
+            let due = self.next_wake().into();
+            if alarm.deadline() != due || alarm.is_elapsed() {
+                alarm.as_mut().reset(due);
+            }
+            tokio::select! {
+                Some(event) = events.recv() => self.handle(event),
+                Some(question) = questions.recv() => self.answer(question),
+                () = &mut alarm => self.peer.tick(self.booted.elapsed()),
+                _ = samples.tick(), if self.trace.is_some() => self.sample(),
+            }
+            self.carry_out();
+        }
+        self.sample();
+        self.network.close(Duration::from_millis(500)).await;
+    }
+
+    fn now(&self) -> Time {
+        self.booted.elapsed()
+    }
+
+    fn next_wake(&self) -> Instant {
+        let longest =
+            if self.leaving_since.is_some() { Duration::from_millis(20) } else { Duration::from_secs(60) };
+        self.booted + self.peer.next_tick().min(self.now() + longest)
+    }
+
+    fn has_left(&self) -> bool {
+        let is_done = || self.peer.has_left() && self.disk.is_empty();
+        self.leaving_since.is_some_and(|since| is_done() || since.elapsed() > LEAVE_WITHIN)
+    }
+
+    fn handle(&mut self, event: Event) {
+        match &event {
+            Event::Report(id, Report::Ended(_)) => self.workers.ended(*id),
+            Event::Leave => self.leaving_since = Some(Instant::now()),
+            _ => {}
+        }
+        self.peer.handle(self.now(), event);
+    }
+
+    fn answer(&mut self, question: Question) {
+        match question {
+            Question::Request(request, caller) => {
+                self.callers.last += 1;
+                self.callers.waiting.insert(self.callers.last, caller);
+                self.handle(Event::Request(self.callers.last, request));
+            }
+            Question::Health(caller) => {
+                let counters = &self.network.counters;
+                let _ = caller.send(Health {
+                    stats: self.peer.stats(self.now()),
+                    leaving: self.leaving_since.is_some(),
+                    connections: counters.connections.load(Ordering::Relaxed),
+                    handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),
+                    messages_dropped: counters.messages_dropped.load(Ordering::Relaxed),
+                });
+            }
+        }
+    }
+
+    fn sample(&self) {
+        if let Some(trace) = &self.trace {
+            trace.record(Mark::Stats(self.peer.stats(self.now())));
+        }
+    }
+
+    fn carry_out(&mut self) {
+        let mut effects = VecDeque::from(self.peer.take_effects());
+        while let Some(effect) = effects.pop_front() {
+            if let Some(event) = self.perform(effect) {
+                self.handle(event);
+                effects.extend(self.peer.take_effects());
+            }
+        }
+    }
+
+    /// Returns the effect's answer, if it has one at once.
+    fn perform(&mut self, effect: Effect) -> Option<Event> {
+        match effect {
+            Effect::Write(id, key, value) => return self.disk.push(key, Operation::Write(id, value)),
+            Effect::Read(key) => return self.disk.push(key, Operation::Read),
+            Effect::Delete(key) => return self.disk.push(key, Operation::Delete),
+            Effect::Send { to, lane, message } => self.network.send(to, lane, message),
+            Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.send(reply)),
+            Effect::Start(id, task) => self.workers.start(id, task),
+            Effect::Order(id, order) => self.workers.order(id, order),
+            Effect::Chore(chore) => self.start_chore(chore),
+            Effect::Note(note) => self.note(note),
+        }
+        None
+    }
+
+    fn start_chore(&self, chore: Chore) {
+        let (background, library, events) =
+            (self.background.clone(), self.library.clone(), self.events.clone());
+        let chore = Arc::new(chore);
+        tokio::spawn(async move {
+            let running = chore.clone();
+            let done = background.run(move || running.run(&*library)).await;
+            let _ = events.send(Event::ChoreDone(done.unwrap_or_else(|failure| chore.failed(failure)))).await;
+        });
+    }
+
+    fn note(&self, note: Note) {
+        if let Some(trace) = &self.trace {
+            trace.record(&note);
+        }
+        match note {
+            Note::Ended { job, status } => {
+                tracing::info!(job, ?status, "job ended");
+                let _ = self.endings.send(job);
+            }
+            Note::Rescued { job, subtrees, holders } => {
+                tracing::info!(job, subtrees, ?holders, "rescued work")
+            }
+            Note::Trouble { job, message } => tracing::error!(job, "{message}"),
+            note => tracing::debug!(?note),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! From the protocol's view of a job to the JSON that a client sees.
+
+use super::{Outcome, State, bad_input};
+use crate::loader::{JobSettings, gap};
+use api::{Answer, Edge, Edges, ErrorKind};
+use axum::Json;
+use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
+use search::Solution;
+use std::sync::Arc;
+
+pub async fn view(state: &State, request: Request) -> Outcome<JobView> {
+    match state.ask(request).await? {
+        Reply::Job(view) => Ok(*view),
+        other => Err(other.into()),
+    }
+}
+
+pub async fn packed_file(state: &State, job: JobId) -> Outcome<Bytes> {
+    match state.ask(Request::File { job }).await? {
+        Reply::File(_, file) => Ok(file),
+        other => Err(other.into()),
+    }
+}
+
+pub fn settings(options: &JobOptions) -> Outcome<JobSettings> {
+    JobSettings::decode(&options.settings).map_err(bad_input)
+}
+
+pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<Json<Answer>> {
+    let with_edges =
+        wanted == Edges::Always || (wanted == Edges::OnceEnded && status(view.status).has_ended());
+    // A forgotten job has lost its options.
+    let settings = settings(&view.options).unwrap_or_default();
+    let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
+    let edges = match view.best.clone().filter(|_| with_edges && view.status != Status::Forgotten) {
+        Some(best) => Some(edges(state, view.job, settings, best).await?),
+        None => None,
+    };
+    Ok(Json(Answer {
+        job: view.job.to_string(),
+        name: view.options.name.clone(),
+        status: status(view.status),
+        cost: cost.map(|cost| units.format(cost)),
+        lower_bound: (view.status != Status::Infeasible).then(|| units.format(view.lower_bound)),
+        edges,
+        nodes: view.nodes,
+        seconds: view.elapsed.as_micros() as f64 / 1e6,
+        gap: cost.map(|cost| gap(cost, view.lower_bound)),
+        share_done: view.share_done,
+        priority: view.options.priority,
+        acknowledged: view.acknowledged.map(|acknowledged| match acknowledged {
+            _ if state.sites.len() == 1 => api::Acknowledged::ByOneSite,
+            Acknowledged::ByQuorum => api::Acknowledged::ByQuorum,
+            Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
+        }),
+        failure: view.failure.clone(),
+    }))
+}
+
+async fn edges(state: &State, job: JobId, settings: JobSettings, best: Arc<Solution>) -> Outcome<Vec<Edge>> {
+    let (file, library) = (packed_file(state, job).await?, state.library.clone());
+    let list = move || {
+        let edges = library.open(&file, &settings)?.edges(&best);
+        edges.ok_or_else(|| ErrorKind::Unavailable.because("this peer's copy of the solution is not valid"))
+    };
+    state.offload(list).await
+}
+
+fn status(status: Status) -> api::Status {
+    match status {
+        Status::Queued => api::Status::Queued,
+        Status::Running => api::Status::Running,
+        Status::AwaitingSecondSite => api::Status::AwaitingSecondSite,
+        Status::Optimal => api::Status::Optimal,
+        Status::Infeasible => api::Status::Infeasible,
+        Status::TimeLimit => api::Status::TimeLimit,
+        Status::Cancelled => api::Status::Cancelled,
+        Status::Failed => api::Status::Failed,
+        Status::Forgotten => api::Status::Forgotten,
+    }
+}

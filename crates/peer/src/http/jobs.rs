@@ -1,0 +1,127 @@
+//! Reading, waiting for, cancelling and forgetting jobs.
+
+use super::answer::{describe, packed_file, settings, view};
+use super::{Outcome, Parameters, Shared, State, bad_input};
+use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters, Upload};
+use axum::Json;
+use axum::extract::Path;
+use protocol::{JobId, JobView, Reply, Request, Status};
+use std::time::Duration;
+use tokio::sync::broadcast::Receiver;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+const LONGEST_WAIT_SECONDS: f64 = 60.0;
+/// Nothing signals that an ended job has reached its second site, so it is asked after, ever less often.
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// List the jobs that this peer has heard of
+#[utoipa::path(get, path = "/v1/jobs", responses((status = 200, body = JobList), (status = "default", body = api::Error)))]
+pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
+    let jobs = match state.ask(Request::List).await? {
+        Reply::List(jobs) => jobs.into_iter(),
+        other => return Err(other.into()),
+    };
+    let jobs = jobs.map(|(job, options)| JobEntry {
+        job: job.to_string(),
+        name: options.name,
+        priority: options.priority,
+    });
+    Ok(Json(JobList { jobs: jobs.collect() }))
+}
+
+/// Read a job, or wait for it to end
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}", params(("job" = String, Path), ReadParameters),
+    responses((status = 200, body = Answer), (status = "default", body = api::Error)),
+)]
+pub async fn read(
+    state: Shared,
+    Path(job): Path<String>,
+    Parameters(parameters): Parameters<ReadParameters>,
+) -> Outcome<Json<Answer>> {
+    let job = job.parse().map_err(bad_input)?;
+    let wait = parameters.wait.unwrap_or(0.0);
+    if !(0.0..=LONGEST_WAIT_SECONDS).contains(&wait) {
+        return Err(bad_input(format!("a wait is from 0 to {LONGEST_WAIT_SECONDS} seconds")));
+    }
+    let deadline = Instant::now() + Duration::from_secs_f64(wait);
+    let mut endings = state.endings.subscribe();
+    let mut pause = FIRST_PAUSE;
+    let mut has_ended = false;
+    loop {
+        let view = view(&state, Request::Status { job, seen: None }).await?;
+        let is_searching = matches!(view.status, Status::Queued | Status::Running);
+        if Instant::now() >= deadline || !(is_searching || view.status == Status::AwaitingSecondSite) {
+            return reply(&state, view, &parameters).await;
+        }
+        if is_searching && !has_ended {
+            has_ended = timeout_at(deadline, ending(&mut endings, job)).await.is_ok();
+        } else {
+            sleep_until(deadline.min(Instant::now() + pause)).await;
+            pause = LONGEST_PAUSE.min(pause * 3 / 2);
+        }
+    }
+}
+
+/// Also returns if endings were missed, since this job's may be among them.
+async fn ending(endings: &mut Receiver<String>, job: JobId) {
+    let job = job.to_string();
+    while endings.recv().await.is_ok_and(|ended| ended != job) {}
+}
+
+/// `seen` is in the file's units, which only the job's options give. So a view comes first, and the
+/// protocol is asked again only if that view is worse than what the client has seen.
+async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
+    if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
+        let seen = settings(&latest.options)?.units.parse(seen);
+        let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
+        let is_behind = |view: &JobView| view.best.as_ref().is_none_or(|best| best.cost > seen);
+        if is_behind(&latest) {
+            latest = view(state, Request::Status { job: latest.job, seen: Some(seen) }).await?;
+        }
+        if is_behind(&latest) {
+            return Err(ErrorKind::Unavailable
+                .because("this peer is behind what the client has seen")
+                .into());
+        }
+    }
+    describe(state, &latest, parameters.edges.unwrap_or_default()).await
+}
+
+/// Cancel a job. One that has ended stays as it is
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/cancel", params(("job" = String, Path), ReadParameters),
+    responses((status = 200, body = Answer), (status = "default", body = api::Error)),
+)]
+pub async fn cancel(
+    state: Shared,
+    Path(job): Path<String>,
+    Parameters(parameters): Parameters<ReadParameters>,
+) -> Outcome<Json<Answer>> {
+    let view = view(&state, Request::Cancel { job: job.parse().map_err(bad_input)? }).await?;
+    reply(&state, view, &parameters).await
+}
+
+/// Delete an ended job's files from every peer
+#[utoipa::path(
+    delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
+    responses((status = 200, body = Answer), (status = "default", body = api::Error)),
+)]
+pub async fn forget(state: Shared, Path(job): Path<String>) -> Outcome<Json<Answer>> {
+    let view = view(&state, Request::Forget { job: job.parse().map_err(bad_input)? }).await?;
+    describe(&state, &view, Edges::Never).await
+}
+
+/// Download the file that was submitted
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/file", params(("job" = String, Path)),
+    responses(
+        (status = 200, body = String, content_type = "application/octet-stream"),
+        (status = "default", body = api::Error),
+    ),
+)]
+pub async fn file(state: Shared, Path(job): Path<String>) -> Outcome<Vec<u8>> {
+    let packed = packed_file(&state, job.parse().map_err(bad_input)?).await?;
+    state.offload(move || Upload::unpack(&packed)).await
+}

@@ -1,0 +1,163 @@
+//! The HTTP API of `docs/api.md`.
+
+mod answer;
+mod gate;
+mod jobs;
+mod operations;
+mod server;
+mod submit;
+mod ticket;
+
+pub use server::Server;
+
+use crate::FleetFile;
+use crate::background::Background;
+use crate::host::{Health, Question};
+use crate::loader::Library;
+use api::ErrorKind;
+use axum::extract::FromRequestParts;
+use axum::http::{StatusCode, header, request::Parts};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use protocol::{PeerId, Reply, Request};
+use std::sync::Arc;
+use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// What every handler shares.
+pub struct State {
+    me: PeerId,
+    sites: Vec<String>,
+    token: blake3::Hash,
+    ticket_key: [u8; 32],
+    questions: mpsc::Sender<Question>,
+    endings: broadcast::Sender<String>,
+    library: Arc<Library>,
+    background: Background,
+    /// One permit for each byte of upload that may be in memory.
+    upload_room: Arc<Semaphore>,
+}
+
+type Shared = axum::extract::State<Arc<State>>;
+
+impl State {
+    pub fn new(
+        fleet: &FleetFile,
+        me: PeerId,
+        questions: mpsc::Sender<Question>,
+        endings: broadcast::Sender<String>,
+        library: Arc<Library>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            me,
+            sites: fleet.sites.clone(),
+            token: blake3::hash(fleet.credential().token.as_bytes()),
+            ticket_key: fleet.key("tickets"),
+            questions,
+            endings,
+            library,
+            background: Background::new(),
+            upload_room: Arc::new(Semaphore::new(2 * api::MAX_FILE_BYTES)),
+        })
+    }
+
+    async fn question<T>(&self, question: impl FnOnce(oneshot::Sender<T>) -> Question) -> Outcome<T> {
+        let (caller, reply) = oneshot::channel();
+        let _ = self.questions.send(question(caller)).await;
+        Ok(reply.await.map_err(|_| ErrorKind::Unavailable.because("the peer is stopping"))?)
+    }
+
+    async fn ask(&self, request: Request) -> Outcome<Reply> {
+        self.question(|caller| Question::Request(request, caller)).await
+    }
+
+    async fn health(&self) -> Outcome<Health> {
+        self.question(Question::Health).await
+    }
+
+    /// Runs heavy work off the API's thread.
+    async fn offload<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, api::Error> + Send + 'static,
+    ) -> Outcome<T> {
+        Ok(self.background.run(work).await.map_err(|failure| ErrorKind::Refused.because(failure))??)
+    }
+}
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Gridwise", description = "Any peer will do for any request."), security(("token" = [])))]
+struct Document;
+
+fn router(state: Arc<State>) -> Router {
+    let closed = OpenApiRouter::new()
+        .routes(routes!(ticket::issue))
+        .routes(routes!(submit::submit, jobs::list))
+        .routes(routes!(jobs::read, jobs::forget))
+        .routes(routes!(jobs::cancel))
+        .routes(routes!(jobs::file))
+        .routes(routes!(operations::fleet))
+        .routes(routes!(operations::metrics))
+        .route_layer(middleware::from_fn_with_state(state.clone(), gate::require_token));
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(operations::health))
+        .routes(routes!(operations::readiness))
+        .merge(closed)
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let document = bytes::Bytes::from(document.to_json().unwrap_or_default());
+    router
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
+        .fallback(async || Refusal(ErrorKind::NotFound.because("no such route")))
+        .layer(middleware::from_fn(gate::require_privacy))
+        .with_state(state)
+}
+
+/// An error on its way to the client.
+#[derive(Debug)]
+struct Refusal(api::Error);
+
+type Outcome<T> = Result<T, Refusal>;
+
+impl From<api::Error> for Refusal {
+    fn from(error: api::Error) -> Self {
+        Self(error)
+    }
+}
+
+/// For any reply but the one that was asked for.
+impl From<Reply> for Refusal {
+    fn from(reply: Reply) -> Self {
+        Self(match reply {
+            Reply::Refused(reason) => ErrorKind::Refused.because(reason),
+            Reply::Unavailable(reason) => ErrorKind::Unavailable.because(reason),
+            _ => ErrorKind::Unavailable.because("the peer answered another question"),
+        })
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.kind as u16).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
+        (status, Json(self.0)).into_response()
+    }
+}
+
+fn bad_input(fault: impl ToString) -> Refusal {
+    Refusal(ErrorKind::BadInput.because(fault))
+}
+
+/// The query string. Unlike axum's own extractor, it refuses in JSON.
+struct Parameters<T>(T);
+
+impl<T: serde::de::DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Outcome<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|error| bad_input(error.body_text()))
+    }
+}

@@ -1,0 +1,104 @@
+//! For operators: the fleet, health, readiness and metrics.
+
+use super::{Outcome, Shared};
+use api::{ErrorKind, Fleet, Member, Site};
+use axum::Json;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::{counter::ConstCounter, family::Family};
+use prometheus_client::registry::Registry;
+use protocol::{Reply, Request};
+
+/// This peer's view of the fleet, some seconds old
+#[utoipa::path(get, path = "/v1/fleet", responses((status = 200, body = Fleet), (status = "default", body = api::Error)))]
+pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
+    let members = match state.ask(Request::Fleet).await? {
+        Reply::Fleet(members) => members,
+        other => return Err(other.into()),
+    };
+    let mut sites: Vec<_> =
+        state.sites.iter().map(|name| Site { name: name.clone(), peers: Vec::new() }).collect();
+    for member in members {
+        if let Some(site) = sites.get_mut(usize::from(member.peer.site)) {
+            let address = member.peer.address.to_string();
+            site.peers.push(Member {
+                address,
+                alive: member.alive,
+                threads: member.threads,
+                busy: member.busy,
+            });
+        }
+    }
+    let site = state.sites[usize::from(state.me.site)].clone();
+    Ok(Json(Fleet { peer: state.me.address.to_string(), site, sites }))
+}
+
+/// Succeeds while the protocol's thread responds
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, description = "Alive")))]
+pub async fn health(state: Shared) -> Outcome<&'static str> {
+    state.health().await.map(|_| "ok\n")
+}
+
+/// Succeeds while the peer can take jobs
+#[utoipa::path(
+    get, path = "/readyz", security(()),
+    responses((status = 200, description = "Ready"), (status = 503, body = api::Error)),
+)]
+pub async fn readiness(state: Shared) -> Outcome<&'static str> {
+    let health = state.health().await?;
+    let sites = fleet(state).await?.0.sites;
+    let live_sites = sites.iter().filter(|site| site.alive().next().is_some()).count();
+    let obstacle = match health.stats.disk_error {
+        Some(error) => error,
+        None if health.leaving => "the peer is leaving".into(),
+        None if live_sites < sites.len().min(2) => "no live peer is known in a second site".into(),
+        None => return Ok("ready\n"),
+    };
+    Err(ErrorKind::Unavailable.because(obstacle).into())
+}
+
+/// Counters and gauges for Prometheus
+#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "application/openmetrics-text")))]
+pub async fn metrics(state: Shared) -> Outcome<impl IntoResponse> {
+    let health = state.health().await?;
+    let stats = &health.stats;
+    let mut registry = Registry::with_prefix("gridwise");
+    for (name, help, value) in [
+        ("nodes", "Search nodes expanded", stats.nodes),
+        ("steal_requests", "Requests for work sent", stats.steal_requests),
+        ("steals", "Requests for work that got some", stats.steals),
+        ("steals_across_sites", "Steals from another site", stats.steals_across_sites),
+        ("rescued_subtrees", "Orphaned subtrees taken up", stats.rescued),
+        ("sent_messages", "Messages sent", stats.messages_sent),
+        ("sent_bytes", "Bytes of messages sent", stats.bytes_sent),
+        ("sent_across_sites_bytes", "Bytes of messages sent to other sites", stats.bytes_sent_across_sites),
+        ("refused_messages", "Messages that made no sense", stats.messages_refused),
+        ("dropped_messages", "Messages that were never acknowledged", health.messages_dropped),
+        ("refused_handshakes", "Handshakes with another fleet or version", health.handshakes_refused),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let busy_seconds = ConstCounter::new(stats.busy_micros as f64 / 1e6);
+    registry.register("busy_seconds", "Thread time spent searching or presolving", busy_seconds);
+    for (name, help, value) in [
+        ("threads", "Search threads", stats.threads),
+        ("busy_threads", "Threads that are searching or presolving", stats.busy),
+        ("queued_subtrees", "Subtrees that wait for a thread", stats.queued),
+        ("running_jobs", "Jobs that have not ended", stats.running_jobs),
+        ("ledger_bytes", "The encoded size of the largest job's ledgers", stats.ledger_bytes),
+        ("connections", "Open connections to other peers", health.connections as usize),
+        ("disk_failing", "1 if the last write failed", stats.disk_error.is_some().into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    let live_peers = Family::<[(&str, String); 1], Gauge>::default();
+    for site in fleet(state).await?.0.sites {
+        live_peers.get_or_create(&[("site", site.name.clone())]).set(site.alive().count() as i64);
+    }
+    registry.register("live_peers", "Peers that this one believes to be alive", live_peers);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .map_err(|error| ErrorKind::Unavailable.because(error))?;
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}

@@ -1,0 +1,120 @@
+//! From an upload to an acknowledged job. A file that does not load never becomes one.
+
+use super::{Outcome, Parameters, Shared, State, answer, bad_input, ticket};
+use crate::loader::JobSettings;
+use api::{Answer, Edges, ErrorKind, MAX_FILE_BYTES, SubmitParameters, Upload};
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderMap, header::CONTENT_ENCODING};
+use http_body_util::BodyExt;
+use protocol::{Bytes, JobOptions, Request};
+use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
+
+/// An upload may stall for this long, and must keep up this rate on average.
+const STALL: Duration = Duration::from_secs(10);
+const LEAST_BYTES_PER_SECOND: f64 = 10_000.0;
+const MOST_NAME_BYTES: usize = 200;
+const MOST_PRIORITY: i8 = 8;
+
+/// Submit an instance file. The reply comes once the job is acknowledged
+#[utoipa::path(
+    post, path = "/v1/jobs", params(SubmitParameters),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, body = Answer), (status = "default", body = api::Error)),
+)]
+pub async fn submit(
+    state: Shared,
+    Parameters(parameters): Parameters<SubmitParameters>,
+    headers: HeaderMap,
+    body: Body,
+) -> Outcome<Json<Answer>> {
+    let mut options = options(&parameters)?;
+    let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
+    let is_packed = match headers.get(CONTENT_ENCODING) {
+        Some(encoding) if encoding != "zstd" => return Err(bad_input("the only content encoding is zstd")),
+        encoding => encoding.is_some(),
+    };
+    let without = parameters.without.iter().flat_map(|names| names.split_terminator(',')).map(str::to_owned);
+    let assurance = parameters.assurance.unwrap_or_default();
+    let mut settings = JobSettings { without: without.collect(), assurance, ..JobSettings::default() };
+    settings.without.sort();
+    settings.without.dedup();
+
+    let (body, _room) = receive(&state, body).await?;
+    let library = state.library.clone();
+    let check = move || {
+        let file: Bytes = if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() };
+        if file.len() > protocol::MAX_BLOB_BYTES {
+            return Err(Upload::too_large());
+        }
+        let loaded = library.open(&file, &settings)?;
+        options.settings = JobSettings { units: loaded.units(), ..settings }.encode();
+        if options.name.is_empty() {
+            options.name = loaded.name().unwrap_or("unnamed").chars().take(MOST_NAME_BYTES / 4).collect();
+        }
+        Ok((options, file))
+    };
+    let (options, file) = state.offload(check).await?;
+
+    let ticket = match ticket {
+        Some(ticket) => ticket,
+        None => ticket::fresh(&state).await?,
+    };
+    let view = answer::view(&state, Request::Submit { ticket, options, file }).await?;
+    tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
+    answer::describe(&state, &view, Edges::Always).await
+}
+
+/// All but the settings, which depend on the file.
+fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
+    let name = parameters.name.clone().unwrap_or_default();
+    if name.len() > MOST_NAME_BYTES || name.contains(char::is_control) {
+        return Err(bad_input(format!(
+            "a name is up to {MOST_NAME_BYTES} bytes, with no control characters"
+        )));
+    }
+    let priority = parameters.priority.unwrap_or(0);
+    if !(-MOST_PRIORITY..=MOST_PRIORITY).contains(&priority) {
+        return Err(bad_input(format!("a priority is from -{MOST_PRIORITY} to {MOST_PRIORITY}")));
+    }
+    if parameters.time_limit.is_some_and(|seconds| !(0.0..1e9).contains(&seconds)) {
+        return Err(bad_input("a time limit is from 0 to 1e9 seconds"));
+    }
+    if parameters.gap.is_some_and(|gap| !(0.0..=1.0).contains(&gap)) {
+        return Err(bad_input("a gap is a share from 0 to 1"));
+    }
+    Ok(JobOptions {
+        name,
+        settings: String::new(),
+        priority,
+        time_limit: parameters.time_limit.map(Duration::from_secs_f64),
+        // A gap of nothing asks for the proof.
+        gap_ppm: parameters.gap.map(|gap| (gap * 1e6).round() as u32).filter(|&ppm| ppm > 0),
+    })
+}
+
+/// Room is taken as bytes arrive, so a stated length alone reserves nothing.
+async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Vec<OwnedSemaphorePermit>)> {
+    if body.size_hint().lower() > MAX_FILE_BYTES as u64 {
+        return Err(Upload::too_large().into());
+    }
+    let started = Instant::now();
+    let (mut bytes, mut room) = (Vec::new(), Vec::new());
+    loop {
+        let earned = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_SECOND);
+        let frame = timeout_at(Instant::now().min(started + earned) + STALL, body.frame()).await;
+        let Some(frame) = frame.map_err(|_| ErrorKind::TooSlow.because("the upload is too slow"))? else {
+            return Ok((bytes, room));
+        };
+        bytes.extend_from_slice(&frame.map_err(bad_input)?.into_data().unwrap_or_default());
+        if bytes.len() > MAX_FILE_BYTES {
+            return Err(Upload::too_large().into());
+        }
+        while room.len() << 20 < bytes.len() {
+            let mebibyte = state.upload_room.clone().try_acquire_many_owned(1 << 20);
+            room.push(mebibyte.map_err(|_| ErrorKind::Unavailable.because("too many uploads at once"))?);
+        }
+    }
+}

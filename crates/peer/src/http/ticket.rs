@@ -1,0 +1,29 @@
+//! Tickets pass through the client's hands, so they carry a MAC that any peer of the fleet can check.
+
+use super::{Outcome, Shared, State, bad_input};
+use axum::Json;
+use protocol::{Reply, Request, Ticket};
+
+/// Start a submission that can be retried
+#[utoipa::path(post, path = "/v1/tickets", responses((status = 200, body = api::Ticket), (status = "default", body = api::Error)))]
+pub async fn issue(state: Shared) -> Outcome<Json<api::Ticket>> {
+    let mut bytes = postcard::to_stdvec(&fresh(&state).await?).map_err(bad_input)?;
+    bytes.extend(blake3::keyed_hash(&state.ticket_key, &bytes).as_bytes());
+    Ok(Json(api::Ticket { ticket: hex::encode(bytes) }))
+}
+
+pub async fn fresh(state: &State) -> Outcome<Ticket> {
+    match state.ask(Request::Ticket).await? {
+        Reply::Ticket(ticket) => Ok(ticket),
+        other => Err(other.into()),
+    }
+}
+
+pub fn redeem(state: &State, text: &str) -> Outcome<Ticket> {
+    let open = || {
+        let bytes = hex::decode(text).ok()?;
+        let (body, mac) = bytes.split_last_chunk::<32>()?;
+        (blake3::keyed_hash(&state.ticket_key, body) == *mac).then(|| postcard::from_bytes(body).ok())?
+    };
+    open().ok_or_else(|| bad_input("the ticket is not one that this fleet issued"))
+}

@@ -1,0 +1,25 @@
+//! The process around the protocol. It decides nothing: it turns sockets, a disk, threads and a clock into
+//! the protocol's events, and carries out its effects.
+//!
+//! One thread runs the [`host`] loop and the [`network`]. Another serves [`http`]. Searching, parsing and
+//! syncing happen on other threads, so that neither of the two ever waits.
+
+mod background;
+mod contacts;
+mod fleet_file;
+mod host;
+mod http;
+pub mod loader;
+pub mod network;
+mod process;
+pub mod store;
+mod trace;
+mod workers;
+
+pub use fleet_file::FleetFile;
+pub use process::{Options, run};
+
+/// No lock here guards anything that a panic could leave half done.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,0 +1,148 @@
+//! The kinds of file that Gridwise solves. Nothing else in this crate knows what a problem is.
+
+use crate::lock;
+use api::{Assurance, Decimal, Edge, Upload};
+use protocol::Digest;
+use search::synthetic::Synthetic;
+use search::{Cost, Failure, Instance, Solution};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use steiner::Settings;
+use steiner::format::Scale;
+
+/// Parsed files are kept up to this many, and up to this size as text. The newest is always kept.
+const KEPT_FILES: usize = 64;
+const KEPT_BYTES: usize = 32 << 20;
+
+#[derive(Clone)]
+pub enum Loaded {
+    Steiner(Arc<steiner::Instance>),
+    Synthetic(Synthetic),
+}
+
+impl Loaded {
+    /// A failure names the line and the fault.
+    pub fn parse(file: &[u8], settings: Settings) -> Result<Self, Failure> {
+        if Synthetic::is_synthetic(file) {
+            return Synthetic::parse(file).map(Self::Synthetic);
+        }
+        let instance =
+            steiner::Instance::parse(file, settings).map_err(|error| Failure(error.to_string()))?;
+        Ok(Self::Steiner(Arc::new(instance)))
+    }
+
+    pub fn instance(&self) -> Arc<dyn Instance> {
+        match self {
+            Self::Steiner(instance) => instance.clone(),
+            Self::Synthetic(tree) => Arc::new(*tree),
+        }
+    }
+
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Steiner(instance) => instance.name(),
+            Self::Synthetic(_) => Some("synthetic"),
+        }
+    }
+
+    pub fn units(&self) -> Units {
+        match self {
+            Self::Steiner(instance) => Units(instance.scale().places),
+            Self::Synthetic(_) => Units(0),
+        }
+    }
+
+    /// `None` unless the solution is valid, and costs what it says.
+    pub fn edges(&self, solution: &Solution) -> Option<Vec<Edge>> {
+        self.instance().cost_of(&solution.bytes).filter(|&cost| cost == solution.cost)?;
+        let Self::Steiner(instance) = self else { return Some(Vec::new()) };
+        let edges = instance.edges_of(&solution.bytes)?.into_iter();
+        Some(edges.map(|(from, to, cost)| (from, to, self.units().format(cost))).collect())
+    }
+}
+
+/// How many decimal places of the file one unit of cost stands for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Units(u32);
+
+impl Units {
+    pub fn format(self, cost: Cost) -> Decimal {
+        Scale { places: self.0 }.format(cost).parse().expect("a formatted cost is a JSON number")
+    }
+
+    pub fn parse(self, text: &str) -> Option<Cost> {
+        Scale { places: self.0 }.parse(text)
+    }
+}
+
+/// `(cost - lower_bound) / cost`.
+pub fn gap(cost: Cost, lower_bound: Cost) -> f64 {
+    cost.saturating_sub(lower_bound) as f64 / cost.max(1) as f64
+}
+
+/// What a job carries in [`protocol::JobOptions::settings`], as JSON.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobSettings {
+    /// Techniques, by name.
+    pub without: Vec<String>,
+    pub assurance: Assurance,
+    /// With these, a peer can print a job's costs before it has the file.
+    pub units: Units,
+}
+
+impl JobSettings {
+    pub fn decode(text: &str) -> Result<Self, Failure> {
+        serde_json::from_str(text).map_err(|error| Failure(format!("unreadable settings: {error}")))
+    }
+
+    pub fn encode(&self) -> String {
+        serde_json::to_string(self).expect("plain data is valid JSON")
+    }
+
+    pub fn solver(&self) -> Result<Settings, Failure> {
+        let settings = Settings::default().with_assurance(match self.assurance {
+            Assurance::Plain => steiner::Assurance::Plain,
+            Assurance::Verify => steiner::Assurance::Verify,
+            Assurance::Certify => steiner::Assurance::Certify,
+        });
+        settings.without_named(&self.without).map_err(|error| Failure(error.to_string()))
+    }
+}
+
+/// Recently parsed files. Checking a submission, solving it and listing its edges then share one parse.
+#[derive(Default)]
+pub(crate) struct Library(Mutex<VecDeque<Kept>>);
+
+struct Kept {
+    key: (Digest, Settings),
+    bytes: usize,
+    loaded: Loaded,
+}
+
+impl Library {
+    pub fn open(&self, packed: &[u8], settings: &JobSettings) -> Result<Loaded, api::Error> {
+        let bad_input = |failure: Failure| api::ErrorKind::BadInput.because(failure);
+        let key = (Digest::of(packed), settings.solver().map_err(bad_input)?);
+        if let Some(kept) = lock(&self.0).iter().find(|kept| kept.key == key) {
+            return Ok(kept.loaded.clone());
+        }
+        let file = Upload::unpack(packed)?;
+        let loaded = Loaded::parse(&file, key.1).map_err(bad_input)?;
+
+        let mut kept = lock(&self.0);
+        kept.push_front(Kept { key, bytes: file.len(), loaded: loaded.clone() });
+        kept.truncate(KEPT_FILES);
+        while kept.len() > 1 && kept.iter().map(|kept| kept.bytes).sum::<usize>() > KEPT_BYTES {
+            kept.pop_back();
+        }
+        Ok(loaded)
+    }
+}
+
+impl protocol::Loader for Library {
+    fn load(&self, file: &[u8], settings: &str) -> Result<Arc<dyn Instance>, Failure> {
+        let loaded = self.open(file, &JobSettings::decode(settings)?);
+        Ok(loaded.map_err(|error| Failure(error.message))?.instance())
+    }
+}

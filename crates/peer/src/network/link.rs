@@ -1,0 +1,137 @@
+//! Everything on its way to one address.
+
+use super::{HANDSHAKE_TIMEOUT, Network};
+use protocol::{Bytes, Lane};
+use quinn::Connection;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// A connection that leaves a message unacknowledged and says nothing for this long is given up. QUIC would
+/// back off for ever longer, and be slow to notice that a partition has healed.
+const SILENCE: Duration = Duration::from_secs(3);
+/// A message that has found no connection by now is stale.
+const SHELF_LIFE: Duration = Duration::from_secs(3);
+/// The least time from one dial to the next, for an address that refuses at once.
+const REDIAL: Duration = Duration::from_millis(500);
+
+/// Each lane may have this much unacknowledged, so that no lane can crowd out another.
+const LANE_BYTES: u32 = 32 << 20;
+/// A message counts as at least this large, which limits the lower lanes to half of a connection's streams.
+const LEAST_BYTES: [u32; 3] = [LANE_BYTES / 2048, LANE_BYTES / 128, LANE_BYTES / 128];
+pub const MOST_STREAMS: u32 = 512;
+
+pub struct Link {
+    pub address: SocketAddr,
+    newest: watch::Sender<Option<Connection>>,
+    /// Held while dialling. It holds the earliest time for the next dial.
+    dialling: Arc<Mutex<Instant>>,
+    lanes: [Arc<Semaphore>; 3],
+}
+
+/// A message, and the room that it takes until it is acknowledged.
+pub struct Parcel {
+    lane: Lane,
+    message: bytes::Bytes,
+    _room: [OwnedSemaphorePermit; 2],
+}
+
+impl Parcel {
+    pub fn admit(link: &Link, shared_room: &Arc<Semaphore>, lane: Lane, message: Bytes) -> Option<Self> {
+        let length = u32::try_from(message.len()).ok()?;
+        let in_lane = link.lanes[lane as usize].clone();
+        let in_lane = in_lane.try_acquire_many_owned(length.max(LEAST_BYTES[lane as usize])).ok()?;
+        let in_all = shared_room.clone().try_acquire_many_owned(length.max(1024)).ok()?;
+        Some(Self { lane, message: bytes::Bytes::from_owner(message), _room: [in_lane, in_all] })
+    }
+
+    /// Returns once the peer has acknowledged the whole message.
+    async fn write(&self, connection: &Connection) -> Option<()> {
+        let mut stream = connection.open_uni().await.ok()?;
+        stream.set_priority(-(self.lane as i32)).ok()?;
+        stream.write_chunk(self.message.clone()).await.ok()?;
+        stream.finish().ok()?;
+        stream.stopped().await.ok().map(drop)
+    }
+}
+
+impl Link {
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            newest: watch::Sender::new(None),
+            dialling: Arc::new(Mutex::new(Instant::now())),
+            lanes: std::array::from_fn(|_| Arc::new(Semaphore::new(LANE_BYTES as usize))),
+        }
+    }
+
+    pub fn prefer(&self, connection: Connection) {
+        self.newest.send_replace(Some(connection));
+    }
+
+    /// A message that meets a dead connection is sent again on a new one, so even the first message to a
+    /// restarted peer arrives.
+    pub async fn deliver(self: &Arc<Self>, network: &Arc<Network>, parcel: Parcel) -> bool {
+        let stale = Instant::now() + SHELF_LIFE;
+        while Instant::now() < stale {
+            let Ok(connection) = tokio::time::timeout_at(stale, self.connection(network)).await else {
+                break;
+            };
+            tokio::select! {
+                biased;
+                written = parcel.write(&connection) => if written.is_some() { return true },
+                () = silence(&connection) => {}
+            }
+            connection.close(0u32.into(), b"");
+        }
+        false
+    }
+
+    async fn connection(self: &Arc<Self>, network: &Arc<Network>) -> Connection {
+        let mut newest = self.newest.subscribe();
+        loop {
+            let open = newest.borrow_and_update().clone().filter(|open| open.close_reason().is_none());
+            if let Some(open) = open {
+                return open;
+            }
+            tokio::select! {
+                biased;
+                _ = newest.changed() => {}
+                mut turn = self.dialling.clone().lock_owned() => {
+                    // The dial is a task of its own, since it serves later messages too.
+                    let (network, link) = (network.clone(), self.clone());
+                    tokio::spawn(async move {
+                        link.dial(&network, &mut turn).await;
+                        network.release(link);
+                    });
+                }
+            }
+        }
+    }
+
+    async fn dial(&self, network: &Arc<Network>, earliest: &mut Instant) {
+        let mut newest = self.newest.subscribe();
+        if *earliest > Instant::now() {
+            sleep_until(*earliest).await;
+        }
+        if newest.borrow_and_update().as_ref().is_some_and(|open| open.close_reason().is_none()) {
+            return;
+        }
+        *earliest = Instant::now() + REDIAL;
+        let _ = timeout(HANDSHAKE_TIMEOUT, network.dial(self.address)).await;
+    }
+}
+
+async fn silence(connection: &Connection) {
+    loop {
+        let heard = connection.stats().udp_rx.datagrams;
+        sleep(SILENCE).await;
+        // If this process was the one that stood still, let it read its socket first.
+        sleep(SILENCE / 30).await;
+        if connection.stats().udp_rx.datagrams == heard {
+            return;
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Best-effort messages between the authenticated peers of one fleet, over QUIC.
+//!
+//! Each message is a stream of its own, so that a lost packet of a file never holds up a solution.
+//! Connections are dialled when a message needs one, used in both directions, and left to time out.
+
+mod config;
+mod link;
+mod window;
+
+use crate::{FleetFile, lock};
+use anyhow::{Context, Result};
+use link::{Link, Parcel};
+use protocol::{Bytes, Event, Lane, MAX_MESSAGE_BYTES};
+use quinn::{Connection, Endpoint, Incoming};
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep_until, timeout};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Dials are spaced out after a burst, since handshakes that starve each other of CPU all time out.
+const DIAL_SPACING: Duration = Duration::from_millis(2);
+const DIAL_BURST: u32 = 32;
+const MOST_HANDSHAKES: usize = 512;
+/// Beyond this many handshakes at once, a caller must first prove that it owns its address.
+const TRUSTED_HANDSHAKES: usize = 64;
+/// Unacknowledged bytes to all peers together.
+const MOST_BYTES_IN_FLIGHT: usize = 512 << 20;
+
+pub struct Network {
+    endpoint: Endpoint,
+    /// Only addresses with a connection or a message in flight have a link.
+    links: Mutex<HashMap<SocketAddr, Arc<Link>>>,
+    room: Arc<Semaphore>,
+    next_dial: Mutex<Instant>,
+    events: mpsc::Sender<Event>,
+    pub counters: Counters,
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub connections: AtomicU64,
+    pub handshakes_refused: AtomicU64,
+    pub messages_dropped: AtomicU64,
+}
+
+impl Network {
+    /// Starts to deliver what arrives as [`Event::Received`]. Peers of another `version` are refused.
+    pub fn open(
+        fleet: &FleetFile,
+        version: impl std::fmt::Display,
+        socket: std::net::UdpSocket,
+        advertised: SocketAddr,
+        events: mpsc::Sender<Event>,
+    ) -> Result<Arc<Self>> {
+        let endpoint = config::endpoint(fleet, &version.to_string(), socket, advertised)
+            .context("cannot set up QUIC")?;
+        let network = Arc::new(Self {
+            endpoint,
+            links: Mutex::default(),
+            room: Arc::new(Semaphore::new(MOST_BYTES_IN_FLIGHT)),
+            next_dial: Mutex::new(Instant::now()),
+            events,
+            counters: Counters::default(),
+        });
+        tokio::spawn(network.clone().accept());
+        Ok(network)
+    }
+
+    /// Never waits. The message is dropped if too much is in flight, or if the peer stays out of reach.
+    pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
+        let (network, link) = (self.clone(), self.link(to));
+        let parcel = Parcel::admit(&link, &self.room, lane, message);
+        tokio::spawn(async move {
+            let delivered = match parcel {
+                Some(parcel) => link.deliver(&network, parcel).await,
+                None => false,
+            };
+            network.counters.messages_dropped.fetch_add(u64::from(!delivered), Ordering::Relaxed);
+            network.release(link);
+        });
+    }
+
+    /// Gives the messages in flight a moment to arrive, and tells every peer that the connection is over.
+    pub async fn close(&self, grace: Duration) {
+        let _ = timeout(grace, self.room.acquire_many(MOST_BYTES_IN_FLIGHT as u32)).await;
+        self.endpoint.close(0u32.into(), b"");
+        let _ = timeout(grace / 10, self.endpoint.wait_idle()).await;
+    }
+
+    fn link(&self, address: SocketAddr) -> Arc<Link> {
+        lock(&self.links).entry(address).or_insert_with(|| Arc::new(Link::new(address))).clone()
+    }
+
+    fn release(&self, link: Arc<Link>) {
+        let mut links = lock(&self.links);
+        // The map's reference and this one.
+        if Arc::strong_count(&link) == 2 {
+            links.remove(&link.address);
+        }
+    }
+
+    async fn dial(self: &Arc<Self>, address: SocketAddr) -> Option<Connection> {
+        let turn = {
+            let mut next = lock(&self.next_dial);
+            *next = Instant::now().max(*next) + DIAL_SPACING;
+            next.checked_sub(DIAL_SPACING * DIAL_BURST)
+        };
+        if let Some(turn) = turn.filter(|&turn| turn > Instant::now()) {
+            sleep_until(turn).await;
+        }
+        match self.endpoint.connect(address, config::PEER_NAME).ok()?.await {
+            Ok(connection) => Some(self.adopt(connection)),
+            Err(error) => {
+                self.note_refusal(address, &error);
+                None
+            }
+        }
+    }
+
+    async fn accept(self: Arc<Self>) {
+        let handshakes = Arc::new(Semaphore::new(MOST_HANDSHAKES));
+        while let Some(incoming) = self.endpoint.accept().await {
+            let crowded = MOST_HANDSHAKES - handshakes.available_permits() >= TRUSTED_HANDSHAKES;
+            match handshakes.clone().try_acquire_owned() {
+                Err(_) => incoming.ignore(),
+                Ok(_) if crowded && !incoming.remote_address_validated() => drop(incoming.retry()),
+                Ok(permit) => {
+                    let network = self.clone();
+                    tokio::spawn(async move {
+                        network.greet(incoming).await;
+                        drop(permit);
+                    });
+                }
+            }
+        }
+    }
+
+    async fn greet(self: &Arc<Self>, incoming: Incoming) {
+        let address = incoming.remote_address();
+        match timeout(HANDSHAKE_TIMEOUT, incoming).await {
+            Ok(Ok(connection)) => drop(self.adopt(connection)),
+            Ok(Err(error)) => self.note_refusal(address, &error),
+            Err(_late) => {}
+        }
+    }
+
+    /// Logs ever more rarely, so that a stranger cannot fill the log.
+    fn note_refusal(&self, address: SocketAddr, error: &quinn::ConnectionError) {
+        use quinn::ConnectionError::{ConnectionClosed, TransportError};
+        let code = match error {
+            TransportError(error) => error.code,
+            ConnectionClosed(close) => close.error_code,
+            _ => return,
+        };
+        // QUIC's range for TLS alerts.
+        if (0x100..0x200).contains(&u64::from(code)) {
+            let count = self.counters.handshakes_refused.fetch_add(1, Ordering::Relaxed) + 1;
+            if count.is_power_of_two() {
+                tracing::warn!(%address, %error, count, "handshake refused: another fleet or version?");
+            }
+        }
+    }
+
+    /// The newest connection is the one to send on, since a peer that dials again has likely restarted.
+    fn adopt(self: &Arc<Self>, connection: Connection) -> Connection {
+        let remote = connection.remote_address();
+        let link = self.link(SocketAddr::new(remote.ip().to_canonical(), remote.port()));
+        link.prefer(connection.clone());
+        tokio::spawn(self.clone().receive(link, connection.clone()));
+        connection
+    }
+
+    async fn receive(self: Arc<Self>, link: Arc<Link>, connection: Connection) {
+        self.counters.connections.fetch_add(1, Ordering::Relaxed);
+        while let Ok(mut stream) = connection.accept_uni().await {
+            let events = self.events.clone();
+            // The stream stays open until the host has room, which holds the sender back.
+            tokio::spawn(async move {
+                if events.reserve().await.is_ok()
+                    && let Ok(message) = stream.read_to_end(MAX_MESSAGE_BYTES).await
+                {
+                    let _ = events.send(Event::Received(message.into())).await;
+                }
+            });
+        }
+        self.counters.connections.fetch_sub(1, Ordering::Relaxed);
+        self.release(link);
+    }
+}

@@ -1,0 +1,169 @@
+//! Starts a peer's threads, and stops them on a signal.
+
+use crate::background::Background;
+use crate::host::{Callers, Host};
+use crate::loader::Library;
+use crate::network::Network;
+use crate::store::{Queue, Store};
+use crate::trace::{Mark, Trace};
+use crate::workers::Workers;
+use crate::{FleetFile, contacts, http};
+use anyhow::{Context, Result, anyhow, ensure};
+use protocol::{Config, Event, Peer, PeerId, Timing};
+use search::local::WORKER_STACK_BYTES;
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{broadcast, mpsc, oneshot};
+
+/// When a queue is full, its senders wait.
+const QUEUE_LENGTH: usize = 1024;
+/// For the disk and for looking up names. They end when they are idle.
+const BLOCKING_THREADS: usize = 16;
+
+/// Addresses are `HOST:PORT`.
+pub struct Options {
+    pub fleet: FleetFile,
+    pub site: String,
+    pub listen: String,
+    /// Where other peers reach this one. The default is `listen`.
+    pub advertise: Option<String>,
+    pub api: String,
+    pub data: PathBuf,
+    pub join: Vec<String>,
+    pub threads: usize,
+    pub trace: Option<PathBuf>,
+}
+
+/// Runs a peer until SIGTERM or Ctrl-C.
+pub fn run(options: Options) -> Result<()> {
+    let site = options.fleet.site_named(&options.site)?;
+    let (store, records) = Store::open(&options.data, &options.fleet.id)?;
+    let socket = UdpSocket::bind(resolve(&options.listen)?);
+    let socket = socket.with_context(|| format!("cannot listen on {}", options.listen))?;
+    let me = PeerId { site, address: advertised(&options, socket.local_addr()?)? };
+
+    let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
+    let (questions, question_queue) = mpsc::channel(QUEUE_LENGTH);
+    let (endings, _) = broadcast::channel(64);
+    let library = Arc::new(Library::default());
+    let (api_runtime, host_runtime) = (runtime()?, runtime()?);
+    let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone());
+    let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
+    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, options.threads, "started");
+
+    let config = config(&options, me);
+    let booted = Instant::now();
+    let workers =
+        Workers::spawn(config.most_workers(), events.clone(), booted).context("cannot start threads")?;
+    let trace = options.trace.as_deref().map(Trace::open).transpose()?;
+    trace.iter().for_each(|trace| trace.record(Mark::Boot { peer: me, threads: options.threads }));
+    let network = {
+        let _inside = host_runtime.enter();
+        for name in options.join.iter().filter(|name| name.parse::<SocketAddr>().is_err()) {
+            tokio::spawn(contacts::follow(name.clone(), me.address, events.clone()));
+        }
+        Network::open(&options.fleet, protocol::VERSION, socket, me.address, events.clone())?
+    };
+
+    let (left, has_left) = oneshot::channel();
+    let leave = events.clone();
+    // Tries are walked recursively, so the protocol needs as deep a stack as a search.
+    std::thread::Builder::new().name("protocol".into()).stack_size(WORKER_STACK_BYTES).spawn(move || {
+        let host = Host {
+            peer: Peer::boot(config, booted.elapsed(), records),
+            booted,
+            network,
+            disk: Queue::new(store, events.clone()),
+            workers,
+            library,
+            background: Background::new(),
+            trace,
+            events,
+            endings,
+            callers: Callers::default(),
+            leaving_since: None,
+        };
+        host_runtime.block_on(host.run(event_queue, question_queue));
+        host_runtime.shutdown_background();
+        let _ = left.send(());
+    })?;
+
+    api_runtime.block_on(async {
+        tokio::spawn(server.serve());
+        tokio::select! {
+            outcome = leave_on_signal(leave) => outcome,
+            left = has_left => left.map_err(|_| anyhow!("the protocol's thread panicked")),
+        }
+    })
+}
+
+fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .thread_name("disk")
+        .max_blocking_threads(BLOCKING_THREADS)
+        .build()
+}
+
+fn config(options: &Options, me: PeerId) -> Config {
+    Config {
+        me,
+        incarnation: rand::random(),
+        sites: options.fleet.sites.len() as u8,
+        threads: options.threads,
+        join: options.join.iter().filter_map(|address| address.parse().ok()).collect(),
+        timing: Timing::default(),
+    }
+}
+
+/// Returns at the second signal, which does not wait for the hand-over.
+async fn leave_on_signal(events: mpsc::Sender<Event>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // Once caught, a limit on file sizes is an error of one write, like a full disk.
+    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    let mut next = async || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    next().await;
+    tracing::info!("handing work on and leaving");
+    let _ = events.send(Event::Leave).await;
+    next().await;
+    Ok(())
+}
+
+/// IPv4 comes first, so that all peers read a name such as `localhost` alike.
+pub(crate) fn resolve(name: &str) -> Result<SocketAddr> {
+    let addresses = name.to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
+    addresses.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{name} has no address"))
+}
+
+fn advertised(options: &Options, bound: SocketAddr) -> Result<SocketAddr> {
+    let address = match &options.advertise {
+        Some(name) => resolve(name)?,
+        None if bound.ip().is_unspecified() => outward_address(&options.join, bound),
+        None => bound,
+    };
+    ensure!(!address.ip().is_unspecified() && address.port() != 0, "no peer could reach {address}");
+    Ok(address)
+}
+
+/// The local address that the system would use to reach the peers to join, or else the world.
+/// Connecting a UDP socket sends nothing.
+fn outward_address(join: &[String], bound: SocketAddr) -> SocketAddr {
+    let contacts = join.iter().filter_map(|name| resolve(name).ok());
+    // These are reserved for documentation, so they follow the default route.
+    let world = ["192.0.2.1:9", "[2001:db8::1]:9"].into_iter().filter_map(|address| address.parse().ok());
+    let route = |target: SocketAddr| {
+        let probe = UdpSocket::bind((bound.ip(), 0)).ok()?;
+        probe.connect(target).and_then(|()| probe.local_addr()).ok()
+    };
+    let local = contacts.chain(world).find_map(route).map(|local| local.ip().to_canonical());
+    SocketAddr::new(local.unwrap_or(std::net::Ipv4Addr::LOCALHOST.into()), bound.port())
+}

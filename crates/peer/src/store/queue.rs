@@ -1,0 +1,94 @@
+//! Runs the store off the protocol's thread: in order for one key, and side by side for different keys, so
+//! that a vote never waits behind a large file.
+
+use super::Store;
+use crate::lock;
+use protocol::{Bytes, Event, Key, WriteId};
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use tokio::sync::mpsc;
+
+const MOST_BYTES: usize = 1 << 30;
+/// What an operation counts for beyond its value.
+const OVERHEAD_BYTES: usize = 4 << 10;
+
+pub enum Operation {
+    Write(WriteId, Bytes),
+    Read,
+    Delete,
+}
+
+pub struct Queue {
+    store: Store,
+    backlog: Mutex<Backlog>,
+    events: mpsc::Sender<Event>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// A key is here for as long as a thread is working through it.
+    keys: HashMap<Key, VecDeque<Operation>>,
+    bytes: usize,
+}
+
+impl Operation {
+    fn bytes(&self) -> usize {
+        OVERHEAD_BYTES + if let Self::Write(_, value) = self { value.len() } else { 0 }
+    }
+}
+
+impl Queue {
+    pub fn new(store: Store, events: mpsc::Sender<Event>) -> Arc<Self> {
+        Arc::new(Self { store, backlog: Mutex::default(), events })
+    }
+
+    /// Returns the answer at once if the disk is too far behind to take the operation.
+    pub fn push(self: &Arc<Self>, key: Key, operation: Operation) -> Option<Event> {
+        let mut backlog = lock(&self.backlog);
+        if backlog.bytes + operation.bytes() > MOST_BYTES {
+            return match operation {
+                Operation::Write(id, _) => Some(Event::Written(id, Err("the disk is too far behind".into()))),
+                Operation::Read => Some(Event::Read(key, None)),
+                Operation::Delete => None,
+            };
+        }
+        backlog.bytes += operation.bytes();
+        if !backlog.keys.contains_key(&key) {
+            let queue = self.clone();
+            tokio::task::spawn_blocking(move || queue.work_through(key));
+        }
+        backlog.keys.entry(key).or_default().push_back(operation);
+        None
+    }
+
+    pub fn is_empty(&self) -> bool {
+        lock(&self.backlog).keys.is_empty()
+    }
+
+    fn work_through(&self, key: Key) {
+        while let Some(operation) = self.next(key) {
+            let event = match operation {
+                Operation::Write(id, value) => {
+                    let outcome = self.store.write(key, &value);
+                    Event::Written(id, outcome.map_err(|error| format!("cannot write to the disk: {error}")))
+                }
+                Operation::Read => Event::Read(key, self.store.read(key)),
+                Operation::Delete => {
+                    self.store.delete(key);
+                    continue;
+                }
+            };
+            let _ = self.events.blocking_send(event);
+        }
+    }
+
+    fn next(&self, key: Key) -> Option<Operation> {
+        let mut backlog = lock(&self.backlog);
+        let next = backlog.keys.get_mut(&key)?.pop_front();
+        match &next {
+            Some(operation) => backlog.bytes -= operation.bytes(),
+            None => drop(backlog.keys.remove(&key)),
+        }
+        next
+    }
+}

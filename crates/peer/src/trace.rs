@@ -1,0 +1,44 @@
+//! `--trace`: what the peer did and when, as JSON lines. `docs/api.md` lists them.
+
+use anyhow::{Context, Result};
+use protocol::{PeerId, Stats};
+use serde::Serialize;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+pub const SAMPLE_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Trace(File);
+
+/// The lines that are not one of the protocol's notes.
+#[derive(Serialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum Mark {
+    Boot { peer: PeerId, threads: usize },
+    Stats(Stats),
+}
+
+#[derive(Serialize)]
+struct Stamped<T> {
+    t: u64,
+    #[serde(flatten)]
+    entry: T,
+}
+
+impl Trace {
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = File::options().create(true).append(true).open(path);
+        Ok(Self(file.with_context(|| path.display().to_string())?))
+    }
+
+    /// Unbuffered, so that a kill loses nothing. A trace that cannot be written must not stop the peer.
+    pub fn record(&self, entry: impl Serialize) {
+        let t = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        if let Ok(mut line) = serde_json::to_vec(&Stamped { t, entry }) {
+            line.push(b'\n');
+            let _ = (&self.0).write_all(&line);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The search threads.
+
+use crate::background::catching;
+use protocol::{Event, Line, Order, Report, Task, Time, Worker, WorkerId};
+use search::local::WORKER_STACK_BYTES;
+use std::collections::HashMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
+
+/// How far below the protocol's thread they run, so that a saturated peer never looks dead.
+const NICENESS: i32 = 5;
+/// An idle thread keeps its last cursor for this long, and then frees it.
+const KEEP_CURSOR: Duration = Duration::from_secs(10);
+
+type Thread = Sender<(Task, ThreadLine)>;
+
+pub struct Workers {
+    /// The last to finish is the first to be used, since its cursor is the most likely to fit.
+    idle: Vec<Thread>,
+    running: HashMap<WorkerId, (Thread, Sender<Order>)>,
+    events: mpsc::Sender<Event>,
+    booted: Instant,
+}
+
+struct ThreadLine {
+    id: WorkerId,
+    orders: Receiver<Order>,
+    events: mpsc::Sender<Event>,
+    booted: Instant,
+}
+
+impl Workers {
+    pub fn spawn(count: usize, events: mpsc::Sender<Event>, booted: Instant) -> std::io::Result<Self> {
+        let spawn = |_| {
+            let (thread, tasks) = channel();
+            let builder = std::thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
+            builder.spawn(move || serve(&tasks)).map(|_| thread)
+        };
+        Ok(Self {
+            idle: (0..count).map(spawn).collect::<Result<_, _>>()?,
+            running: HashMap::new(),
+            events,
+            booted,
+        })
+    }
+
+    pub fn start(&mut self, id: WorkerId, task: Task) {
+        let thread = self.idle.pop().expect("the protocol never runs more than `most_workers` tasks");
+        let (sender, orders) = channel();
+        let _ =
+            thread.send((task, ThreadLine { id, orders, events: self.events.clone(), booted: self.booted }));
+        self.running.insert(id, (thread, sender));
+    }
+
+    pub fn order(&self, id: WorkerId, order: Order) {
+        if let Some((_, orders)) = self.running.get(&id) {
+            let _ = orders.send(order);
+        }
+    }
+
+    pub fn ended(&mut self, id: WorkerId) {
+        self.idle.extend(self.running.remove(&id).map(|(thread, _)| thread));
+    }
+}
+
+fn serve(tasks: &Receiver<(Task, ThreadLine)>) {
+    // Only on Linux does a thread have a niceness of its own.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(NICENESS);
+    }
+    while let Ok(first) = tasks.recv() {
+        let mut worker = Worker::default();
+        let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok());
+        for (task, line) in std::iter::once(first).chain(more) {
+            worker.start(task);
+            if let Err(failure) = catching(|| while worker.step(&line) {}) {
+                worker = Worker::default();
+                line.report(Report::Ended(Err(failure)));
+            }
+        }
+    }
+}
+
+impl Line for ThreadLine {
+    fn now(&self) -> Time {
+        self.booted.elapsed()
+    }
+
+    fn order(&self) -> Option<Order> {
+        self.orders.try_recv().ok()
+    }
+
+    fn report(&self, report: Report) {
+        let _ = self.events.blocking_send(Event::Report(self.id, report));
+    }
+}

@@ -1,0 +1,209 @@
+//! The transport, over real sockets on loopback.
+
+use gridwise_peer::FleetFile;
+use gridwise_peer::network::Network;
+use protocol::{Bytes, Event, Lane};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::{DigitallySignedStruct, SignatureScheme};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Has a runtime of its own, so that dropping it is as sudden as a crash.
+struct Node {
+    runtime: Runtime,
+    network: Arc<Network>,
+    address: SocketAddr,
+    events: mpsc::Receiver<Event>,
+}
+
+impl Node {
+    fn at(fleet: &FleetFile, version: u32, address: &str) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let socket = UdpSocket::bind(address).unwrap();
+        let address = socket.local_addr().unwrap();
+        let (sender, events) = mpsc::channel(16);
+        let network =
+            runtime.block_on(async { Network::open(fleet, version, socket, address, sender).unwrap() });
+        Self { runtime, network, address, events }
+    }
+
+    fn new(fleet: &FleetFile) -> Self {
+        Self::at(fleet, 1, "127.0.0.1:0")
+    }
+
+    fn send(&self, to: SocketAddr, lane: Lane, message: &[u8]) {
+        let _inside = self.runtime.enter();
+        self.network.send(to, lane, message.into());
+    }
+
+    fn receive(&mut self) -> Bytes {
+        match self.runtime.block_on(async { tokio::time::timeout(PATIENCE, self.events.recv()).await }) {
+            Ok(Some(Event::Received(message))) => message,
+            _ => panic!("no message came"),
+        }
+    }
+
+    /// Waits for a refusal, and checks that a friend's message is still the first to arrive.
+    fn refuses(&mut self, fleet: &FleetFile) {
+        eventually(|| self.network.counters.handshakes_refused.swap(0, Ordering::Relaxed) > 0);
+        let friend = Node::new(fleet);
+        friend.send(self.address, Lane::Bulk, b"friend");
+        assert_eq!(*self.receive(), *b"friend");
+    }
+}
+
+fn fleet() -> FleetFile {
+    FleetFile::generate(vec!["a".into(), "b".into()]).unwrap()
+}
+
+fn eventually(mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "it never happened");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_reply_uses_the_connection_of_the_question() {
+    let fleet = fleet();
+    let (mut asker, mut other) = (Node::new(&fleet), Node::new(&fleet));
+    asker.send(other.address, Lane::Urgent, b"question");
+    assert_eq!(*other.receive(), *b"question");
+    other.send(asker.address, Lane::Gossip, b"reply");
+    assert_eq!(*asker.receive(), *b"reply");
+    assert_eq!(asker.network.counters.connections.load(Ordering::Relaxed), 1);
+}
+
+#[test]
+fn an_urgent_message_overtakes_a_file() {
+    let fleet = fleet();
+    let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
+    let piece: Vec<u8> = (0..1 << 20).map(|index: u32| (index % 251) as u8).collect();
+    let (network, to, copy) = (sender.network.clone(), receiver.address, Bytes::from(&piece[..]));
+    sender.runtime.spawn(async move {
+        (0..16).for_each(|_| network.send(to, Lane::Bulk, copy.clone()));
+        network.send(to, Lane::Urgent, b"solution"[..].into());
+    });
+    assert_eq!(*receiver.receive(), *b"solution");
+    (0..16).for_each(|_| assert!(*receiver.receive() == *piece));
+}
+
+#[test]
+fn the_first_message_to_a_restarted_peer_arrives() {
+    let fleet = fleet();
+    let (sender, mut receiver) = (Node::new(&fleet), Node::at(&fleet, 1, "127.77.0.1:0"));
+    let address = receiver.address;
+    for boot in 0..5 {
+        sender.send(address, Lane::Urgent, &[boot]);
+        // A message that the last boot had not acknowledged may come again.
+        while *receiver.receive() != [boot] {}
+        drop(receiver);
+        receiver = Node::at(&fleet, 1, &address.to_string());
+    }
+}
+
+#[test]
+fn messages_to_a_dead_peer_are_dropped_and_hold_up_nobody() {
+    let fleet = fleet();
+    let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
+    let dead = UdpSocket::bind("127.0.0.1:0").unwrap();
+    (0..10_000).for_each(|_| sender.send(dead.local_addr().unwrap(), Lane::Urgent, b"anyone?"));
+    sender.send(receiver.address, Lane::Urgent, b"alive");
+    assert_eq!(*receiver.receive(), *b"alive");
+    eventually(|| sender.network.counters.messages_dropped.load(Ordering::Relaxed) == 10_000);
+}
+
+#[test]
+fn another_fleet_version_or_list_of_sites_is_refused() {
+    let ours = fleet();
+    let mut reordered = ours.clone();
+    reordered.sites.reverse();
+    for (theirs, version) in
+        [(fleet(), 1), (ours.clone(), 2), (reordered, 1), (ours.clone().rekeyed().unwrap(), 1)]
+    {
+        let (stranger, mut peer) = (Node::at(&theirs, version, "127.0.0.1:0"), Node::new(&ours));
+        stranger.send(peer.address, Lane::Urgent, b"stranger");
+        peer.refuses(&ours);
+    }
+}
+
+/// An attacker does not check whom it calls, so here the callee alone has to refuse.
+#[test]
+fn a_caller_without_the_secret_is_refused() {
+    let fleet = fleet();
+    let forged = rcgen::generate_simple_self_signed(["peer.gridwise".to_owned()]).unwrap();
+    for shows_certificate in [false, true] {
+        let tls = rustls::ClientConfig::builder_with_provider(api::cryptography());
+        let tls = tls.with_safe_default_protocol_versions().unwrap().dangerous();
+        let tls = tls.with_custom_certificate_verifier(Arc::new(Gullible));
+        let key = PrivateKeyDer::Pkcs8(forged.signing_key.serialize_der().into());
+        let mut tls = match shows_certificate {
+            true => tls.with_client_auth_cert(vec![forged.cert.der().clone()], key).unwrap(),
+            false => tls.with_no_client_auth(),
+        };
+        tls.alpn_protocols = vec![b"gridwise/1".to_vec()];
+        let tls = quinn::crypto::rustls::QuicClientConfig::try_from(tls).unwrap();
+
+        let mut peer = Node::new(&fleet);
+        peer.runtime.block_on(async {
+            let endpoint = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
+            let dial =
+                endpoint.connect_with(quinn::ClientConfig::new(Arc::new(tls)), peer.address, "peer.gridwise");
+            let Ok(connection) = dial.unwrap().await else { return };
+            if let Ok(mut stream) = connection.open_uni().await {
+                let _ = stream.write_all(b"stranger").await;
+            }
+            tokio::time::timeout(PATIENCE, connection.closed()).await.expect("the stranger was let in");
+        });
+        peer.refuses(&fleet);
+    }
+}
+
+#[derive(Debug)]
+struct Gullible;
+
+type Verdict<T> = Result<T, rustls::Error>;
+
+impl ServerCertVerifier for Gullible {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Verdict<ServerCertVerified> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Verdict<HandshakeSignatureValid> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Verdict<HandshakeSignatureValid> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}
