@@ -241,7 +241,7 @@ impl Peer {
             None => self.overlay.roster.unsaved |= result.is_err(),
         }
         if let (Err(error), None) = (&result, &out.stats.disk_error) {
-            out.note(Note::Trouble { job: None, message: format!("cannot write to the disk: {error}") });
+            out.note(Note::Trouble { job: None, message: error.clone() });
         }
         out.stats.disk_error = result.err();
     }

@@ -107,7 +107,7 @@ fn submit(
         crew.queue.push(job, Subtree::default(), 0, out);
         job.hurry();
     }
-    job.wait(Waiter::new(id, None, deadline));
+    job.wait(Waiter::submitter(id, deadline));
     Handled::Passed
 }
 

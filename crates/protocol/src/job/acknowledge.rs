@@ -18,11 +18,17 @@ pub struct Waiter {
     pub deadline: Time,
     /// Only a poll that began after the request can answer it.
     in_poll: bool,
+    /// Showing the job to its submitter acknowledges it, so one site's word is never enough (rule 8).
+    submits: bool,
 }
 
 impl Waiter {
     pub fn new(request: RequestId, seen: Option<Cost>, deadline: Time) -> Self {
-        Self { request, seen, deadline, in_poll: false }
+        Self { request, seen, deadline, in_poll: false, submits: false }
+    }
+
+    pub fn submitter(request: RequestId, deadline: Time) -> Self {
+        Self { submits: true, ..Self::new(request, None, deadline) }
     }
 }
 
@@ -259,8 +265,8 @@ impl Job {
     fn expire_waiters(&mut self, out: &mut Outbox) {
         let expired: Vec<Waiter> =
             self.reading.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline)).collect();
-        for Waiter { request, .. } in expired {
-            let reply = match self.awaiting_second_site(out) {
+        for Waiter { request, submits, .. } in expired {
+            let reply = match self.awaiting_second_site(out).filter(|_| !submits) {
                 Some(view) => Reply::Job(Box::new(view)),
                 None => Reply::Unavailable(match &out.stats.disk_error {
                     Some(error) => {
