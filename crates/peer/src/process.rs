@@ -53,7 +53,7 @@ pub fn run(options: Options) -> Result<()> {
     let (api_runtime, host_runtime) = (runtime()?, runtime()?);
     let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone());
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
-    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, options.threads, "started");
+    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
 
     let config = config(&options, me);
     let booted = Instant::now();

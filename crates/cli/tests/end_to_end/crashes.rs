@@ -1,0 +1,134 @@
+//! Jobs outlive their peers.
+
+use crate::harness::{Fleet, assert_right, eventually};
+use oracle::Case;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use rustix::process::Signal;
+use search::synthetic::Synthetic;
+use serde_json::Value;
+use std::fs;
+
+/// Sleeps for a millisecond a node. Its optimum is in one leaf, so a lost subtree can lose it.
+fn tree(nodes: u64) -> String {
+    format!("SYNTHETIC nodes={nodes} seed=7 pace_us=1000\n")
+}
+
+fn submit_and_let_run(fleet: &Fleet, nodes: u64) -> String {
+    let job = fleet.submit(&tree(nodes));
+    let answer = fleet.await_job(&job, "it runs", |answer| answer["nodes"].as_u64() > Some(0));
+    assert_eq!(answer["status"], "running");
+    job
+}
+
+fn assert_whole_tree(fleet: &Fleet, job: &str, nodes: u64) {
+    let answer = fleet.ask(&format!("result {job} --wait")).exits(0).answer();
+    assert_eq!((&answer["cost"], &answer["nodes"]), (&Synthetic::OPTIMUM.into(), &nodes.into()), "{answer}");
+}
+
+fn traced(fleet: &Fleet, peer: usize, note: &str) -> Vec<Value> {
+    let trace = fleet.desk.read(&format!("trace-{peer}"));
+    trace
+        .lines()
+        .filter_map(|line| serde_json::from_str::<Value>(line).ok())
+        .filter(|line| line["note"] == note)
+        .collect()
+}
+
+#[test]
+fn most_peers_are_wiped_in_mid_search() {
+    let mut fleet = Fleet::of("aabbcc");
+    let job = submit_and_let_run(&fleet, 30_001);
+    [0, 2, 3, 4].into_iter().for_each(|peer| fleet.wipe(peer));
+    assert_whole_tree(&fleet, &job, 30_001);
+}
+
+#[test]
+fn the_peer_submitted_to_is_wiped_straight_after_the_acknowledgement() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(&tree(2001));
+    fleet.wipe(0);
+    assert_whole_tree(&fleet, &job, 2001);
+}
+
+#[test]
+fn a_job_goes_on_from_the_disks_after_a_blackout() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(&tree(40_001));
+    let before =
+        fleet.await_job(&job, "two thirds are done", |answer| answer["nodes"].as_u64() > Some(27_000));
+    fleet.kill_all();
+    assert_eq!(before["status"], "running");
+    fleet.ask(&format!("status {job} --patience 0")).complains(4, "unavailable");
+
+    (0..3).for_each(|peer| fleet.desk.write(&format!("trace-{peer}"), ""));
+    fleet.start_all();
+    assert_whole_tree(&fleet, &job, 40_001);
+    (0..3).for_each(|peer| assert_eq!(fleet.end(peer, Signal::TERM), Some(0)));
+    let expanded = |peer| traced(&fleet, peer, "stats").last().unwrap()["nodes"].as_u64().unwrap();
+    assert!((0..3).map(expanded).sum::<u64>() < 40_001, "the search began again from nothing");
+}
+
+#[test]
+fn a_lone_site_awaits_a_second() {
+    let mut fleet = Fleet::of("abc");
+    let job = submit_and_let_run(&fleet, 9001);
+    [1, 2].into_iter().for_each(|peer| fleet.wipe(peer));
+    eventually("the survivor finishes", || {
+        let (_, answer) = fleet.http(0, &format!("GET /v1/jobs/{job}"), b"");
+        assert!(!answer.contains("optimal"), "{answer}");
+        answer.contains("awaiting_second_site")
+    });
+    eventually("it is not ready", || fleet.http(0, "GET /readyz", b"").0 == 503);
+    fleet.start(1);
+    assert_whole_tree(&fleet, &job, 9001);
+}
+
+#[test]
+fn a_client_passes_over_a_frozen_peer() {
+    let fleet = Fleet::of("abc");
+    let job = submit_and_let_run(&fleet, 9001);
+    fleet.signal(0, Signal::STOP);
+    assert_whole_tree(&fleet, &job, 9001);
+}
+
+#[test]
+fn a_peer_that_is_told_to_stop_leaves_no_orphans() {
+    let mut fleet = Fleet::of("aab");
+    let job = submit_and_let_run(&fleet, 20_001);
+    eventually("it has work", || traced(&fleet, 1, "stats").last().is_some_and(|stats| stats["busy"] == 1));
+    assert_eq!(fleet.end(1, Signal::TERM), Some(0));
+    assert_whole_tree(&fleet, &job, 20_001);
+    (0..3).step_by(2).for_each(|peer| assert_eq!(fleet.end(peer, Signal::TERM), Some(0)));
+    let expanded = |peer| traced(&fleet, peer, "stats").last().unwrap()["nodes"].as_u64().unwrap();
+    let repeated = (0..3).map(expanded).sum::<u64>() - 20_001;
+    assert!(repeated < 100, "{repeated} nodes were expanded twice");
+}
+
+#[test]
+fn answers_survive_a_torn_disk_at_each_peer_in_turn() {
+    let mut fleet = Fleet::of("abc");
+    let cases: Vec<_> = (0..10).map(Case::any).collect();
+    let jobs: Vec<_> = cases.iter().map(|case| fleet.submit(&case.stp())).collect();
+    let mut random = Pcg64::seed_from_u64(1);
+    for peer in 0..3 {
+        fleet.kill(peer);
+        for entry in fs::read_dir(fleet.desk.path(format!("data-{peer}"))).unwrap() {
+            let path = entry.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            let spot = random.random_range(0..=bytes.len());
+            match bytes.get_mut(spot) {
+                Some(byte) if random.random() => *byte ^= 1 << random.random_range(0..8),
+                _ => bytes.truncate(spot),
+            }
+            fs::write(path, bytes).unwrap();
+        }
+        fleet.start(peer);
+        for (case, job) in cases.iter().zip(&jobs) {
+            assert_right(
+                case,
+                &fleet.ask_at(&fleet.api(peer), &format!("result {job} --wait")).exits(0).answer(),
+            );
+        }
+    }
+}

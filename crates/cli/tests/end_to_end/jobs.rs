@@ -1,0 +1,60 @@
+//! A job's life on a healthy fleet.
+
+use crate::harness::{ENDLESS, Fleet, eventually};
+use crate::solve::PATH_OF_THREE;
+
+#[test]
+fn an_easy_job_passes_a_hard_one_which_is_then_cancelled_and_forgotten() {
+    let fleet = Fleet::of("abc");
+    let hard = fleet.submit(ENDLESS);
+    fleet.await_job(&hard, "it runs", |answer| answer["nodes"].as_u64() > Some(0));
+    fleet.desk.write("easy.gr", PATH_OF_THREE);
+    assert_eq!(fleet.ask("submit easy.gr --wait --priority -1").exits(0).answer()["cost"], 0.3);
+    assert_eq!(fleet.ask("result easy").exits(0).answer()["priority"], -1);
+    assert_eq!(fleet.ask("status").exits(0).answers().len(), 2);
+
+    fleet.ask(&format!("forget {hard}")).exits(4);
+    let cancelled = fleet.ask_at(&fleet.api(1), &format!("cancel {hard}")).exits(0).answer();
+    assert_eq!(cancelled["status"], "cancelled");
+    assert_eq!(
+        fleet.ask_at(&fleet.api(2), &format!("result {hard} --wait")).exits(3).answer()["status"],
+        "cancelled"
+    );
+    assert_eq!(fleet.ask("cancel easy").exits(0).answer()["status"], "optimal");
+
+    let is_stored = |peer| fleet.desk.path(format!("data-{peer}/{hard}.file")).exists();
+    assert!((0..3).any(is_stored));
+    fleet.ask(&format!("forget {}", &hard[..8])).exits(0);
+    eventually("every peer deletes the file", || !(0..3).any(is_stored));
+    assert_eq!(fleet.ask(&format!("status {hard}")).exits(0).answer()["status"], "forgotten");
+    assert_ne!(fleet.submit(ENDLESS), hard);
+}
+
+#[test]
+fn a_time_limit_or_a_gap_stops_a_job_unproved() {
+    let fleet = Fleet::of("ab");
+    fleet.desk.write("endless", ENDLESS);
+    for limit in ["--time-limit 1", "--gap 100%"] {
+        let answer = fleet.ask(&format!("submit endless --wait {limit}")).exits(3).answer();
+        assert_eq!(answer["status"], "time_limit");
+        assert!(answer["lower_bound"].as_u64().unwrap() < answer["cost"].as_u64().unwrap(), "{answer}");
+    }
+}
+
+#[test]
+fn a_fleet_of_one_site_says_so() {
+    let fleet = Fleet::of("a");
+    fleet.desk.write("easy.gr", PATH_OF_THREE);
+    assert_eq!(fleet.ask("submit easy.gr --wait").exits(0).answer()["acknowledged"], "by_one_site");
+}
+
+#[test]
+fn a_peer_joins_by_name_past_one_that_does_not_resolve() {
+    let mut fleet = Fleet::stopped("ab");
+    let free = std::net::UdpSocket::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let words = fleet.peer_command(0).replace(&fleet.address(0), &format!("0.0.0.0:{free}"));
+    fleet.spawn(0, &format!("{words} --advertise localhost:{free}"));
+    fleet.start_joining(1, &format!("nobody.invalid:7400,localhost:{free}"));
+    fleet.desk.write("easy.gr", PATH_OF_THREE);
+    assert_eq!(fleet.ask("submit easy.gr --wait").exits(0).answer()["status"], "optimal");
+}

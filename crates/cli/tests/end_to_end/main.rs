@@ -1,0 +1,9 @@
+//! The real binary, in real processes, over real sockets and disks.
+
+mod answers;
+mod crashes;
+mod harness;
+mod http;
+mod jobs;
+mod refusals;
+mod solve;

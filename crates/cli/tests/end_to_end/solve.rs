@@ -1,0 +1,125 @@
+//! The commands that need no fleet.
+
+use crate::harness::{Desk, ENDLESS, Ran, assert_right};
+use oracle::Case;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+pub const PATH_OF_THREE: &str = "SECTION Graph\nNodes 3\nEdges 3\nE 1 2 0.1\nE 2 3 0.2\nE 1 3 0.35\nEND\n\
+                                 SECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\nEOF\n";
+
+#[test]
+fn answers_agree_with_brute_force_and_pass_the_check() {
+    let desk = Desk::new();
+    for seed in 0..60 {
+        let case = Case::any(seed);
+        desk.write("case.stp", case.stp());
+        let ran = desk.run("solve case.stp --json --threads 2").exits(0);
+        assert_right(&case, &ran.answer());
+        desk.write("answer.json", ran.stdout);
+        desk.run("check case.stp answer.json").exits(0);
+    }
+}
+
+#[test]
+fn decimal_costs_are_exact() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    let printed = desk.run("solve path.gr --json").exits(0).stdout;
+    assert!(
+        printed.contains(r#""name":"path","status":"optimal","cost":0.3,"lower_bound":0.3,"#),
+        "{printed}"
+    );
+}
+
+#[test]
+fn the_check_catches_wrong_answers() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    for (answer, fault) in [
+        (json!({"cost": 0.1, "edges": [[1, 2, 0.1]]}), "not connected"),
+        (json!({"cost": 0.3, "edges": [[1, 3, 0.3]]}), "no edge"),
+        (json!({"cost": 0.3, "edges": [[1, 3, 0.35]]}), "not 0.3"),
+        (json!({"cost": 0.35, "edges": [[0, 3, 0.35]]}), "no edge"),
+        (
+            json!({"cost": 0.35, "edges": [[1, 3, 0.35]], "status": "optimal", "lower_bound": 0.3}),
+            "lower bound",
+        ),
+        (json!({"status": "infeasible"}), "can be joined"),
+        (json!({"status": "running", "cost": null, "edges": null}), "no tree"),
+    ] {
+        desk.write("answer.json", answer.to_string());
+        desk.run("check path.gr answer.json").complains(1, fault);
+    }
+    desk.write("answer.json", "{");
+    desk.run("check path.gr answer.json").complains(2, "answer.json");
+}
+
+#[test]
+fn bad_input_names_the_file_and_the_line() {
+    let desk = Desk::new();
+    for (from, to, line) in [("E 2 3", "E 2 9", 5), ("0.35", "-1", 6), ("Nodes 3", "Nodes 99999999999", 2)] {
+        desk.write("bad.gr", PATH_OF_THREE.replace(from, to));
+        let ran = desk.run("solve bad.gr --json").complains(2, &format!("bad.gr: line {line}: "));
+        assert_eq!(ran.stdout, "");
+    }
+    desk.run("solve missing.gr").complains(2, "missing.gr");
+    desk.run("solve bad.gr --without magic").complains(2, "unknown technique");
+    desk.run("solve bad.gr --time-limit soon").exits(2);
+}
+
+fn assert_stopped(ran: Ran, status: &str) {
+    let answer = ran.exits(3).answer();
+    assert_eq!(answer["status"], status);
+    let optimum = search::synthetic::Synthetic::OPTIMUM;
+    assert!((answer["lower_bound"].as_u64().unwrap()..=answer["cost"].as_u64().unwrap()).contains(&optimum));
+}
+
+#[test]
+fn ctrl_c_prints_the_best_so_far() {
+    let desk = Desk::new();
+    desk.write("endless", ENDLESS);
+    let mut command = desk.command("solve endless --json --threads 2");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines();
+    let first = progress.next().unwrap().unwrap();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_stopped(child.wait_with_output().unwrap().into(), "cancelled");
+    assert!(first.contains("lower bound"), "{first}");
+}
+
+#[test]
+fn flags_come_from_the_environment_or_a_file() {
+    let desk = Desk::new();
+    desk.write("endless", ENDLESS);
+    desk.write("flags.toml", "threads = 1\n[solve]\ntime-limit = 0.1\njson = true\n");
+    assert_stopped(desk.run("solve endless --config flags.toml"), "time_limit");
+
+    desk.write("flags.toml", "time_limit = 1e8");
+    let mut command = desk.command("solve endless --json --config flags.toml");
+    assert_stopped(command.env("GRIDWISE_TIME_LIMIT", "0.1").output().unwrap().into(), "time_limit");
+
+    desk.write("flags.toml", "treads = 1");
+    desk.run("solve endless --config flags.toml").complains(2, "`treads` is not a flag");
+}
+
+#[test]
+fn secrets_are_private_and_never_overwritten_by_accident() {
+    let desk = Desk::new();
+    desk.run("init keys --sites a,b,c").exits(0);
+    for file in ["keys/fleet.toml", "keys/client.toml"] {
+        assert_eq!(desk.path(file).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let before = desk.read("keys/fleet.toml");
+    desk.run("init keys --sites a,b,c").complains(2, "--rekey");
+    assert_eq!(desk.read("keys/fleet.toml"), before);
+    desk.run("init other --sites a,a").complains(2, "twice");
+}
+
+#[test]
+fn completions_know_the_flags() {
+    assert!(Desk::new().run("completions bash").exits(0).stdout.contains("--time-limit"));
+}
