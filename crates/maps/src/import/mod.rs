@@ -1,0 +1,66 @@
+//! Towns and candidate routes, as CSV or GeoJSON, become an instance file.
+
+mod features;
+mod network;
+mod propose;
+mod routes;
+mod sheet;
+mod table;
+mod towns;
+
+pub use table::ImportError;
+
+use network::Network;
+use table::Table;
+
+/// An input file. Its format is told from its content, and its name is for error messages.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub name: &'a str,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub enum Routes<'a> {
+    Given(Source<'a>),
+    /// Straight lines between neighbouring towns.
+    BetweenNeighbours,
+    /// Those, and a junction wherever one would shorten the cable between three neighbours.
+    WithJunctions,
+}
+
+pub struct Import<'a> {
+    pub name: &'a str,
+    pub towns: Source<'a>,
+    pub routes: Routes<'a>,
+    /// Where the data is from. Every plan carries it.
+    pub attribution: Option<&'a str>,
+}
+
+pub struct Imported {
+    /// A SteinLib file.
+    pub file: String,
+    /// What was read, then anything that the planner should know.
+    pub remarks: Vec<String>,
+}
+
+impl Import<'_> {
+    pub fn run(&self) -> Result<Imported, ImportError> {
+        let mut network = Network::new(towns::read(&Table::read(self.towns, features::Shape::Point)?)?);
+        match self.routes {
+            Routes::Given(source) => {
+                routes::read(&Table::read(source, features::Shape::Line)?, &mut network)?
+            }
+            Routes::BetweenNeighbours => propose::routes(&mut network, false),
+            Routes::WithJunctions => propose::routes(&mut network, true),
+        }
+        let mut notes = Vec::new();
+        if !matches!(self.routes, Routes::Given(_)) {
+            notes.push(propose::CAVEAT.to_owned());
+        }
+        let remarks =
+            [network.summary()].into_iter().chain(notes.clone()).chain(network.obstacle()).collect();
+        notes.extend(self.attribution.map(str::to_owned));
+        Ok(Imported { file: network.file(self.name, &notes), remarks })
+    }
+}
