@@ -4,6 +4,7 @@ mod commands;
 mod exit;
 mod flags;
 mod input;
+mod plan_files;
 mod progress;
 mod remote;
 mod seen;

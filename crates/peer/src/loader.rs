@@ -53,6 +53,14 @@ impl Loaded {
         }
     }
 
+    /// `file` is what this was parsed from.
+    pub fn atlas(&self, file: &[u8]) -> Result<maps::Atlas, Failure> {
+        match self {
+            Self::Steiner(instance) => Ok(maps::Atlas::new(file, instance.clone())),
+            Self::Synthetic(_) => Err(Failure("a synthetic tree has no map".into())),
+        }
+    }
+
     /// `None` unless the solution is valid, and costs what it says.
     pub fn edges(&self, solution: &Solution) -> Option<Vec<Edge>> {
         self.instance().cost_of(&solution.bytes).filter(|&cost| cost == solution.cost)?;

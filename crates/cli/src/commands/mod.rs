@@ -25,6 +25,7 @@ mod cancel;
 mod check;
 mod completions;
 mod forget;
+mod import;
 mod init;
 mod lab;
 mod peer;
@@ -34,6 +35,7 @@ mod status;
 mod submit;
 
 commands! {
+    Import => import,
     Solve => solve,
     Check => check,
     Init => init,

@@ -1,5 +1,6 @@
 use crate::exit::Exit;
 use crate::input::{Input, Solving, all_cores};
+use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::show;
 use anyhow::Result;
@@ -29,6 +30,9 @@ pub struct Args {
     #[command(flatten)]
     solving: Solving,
 
+    #[command(flatten)]
+    plan_files: PlanFiles,
+
     /// Seeds the heuristics
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -42,6 +46,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let started = Instant::now();
     let interrupted = catch_interrupts()?;
     let input = Input::read(&args.file, args.solving.settings().solver()?)?;
+    let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
     let run = Run { id: blake3::hash(&input.bytes).to_hex()[..32].to_owned(), input, started };
     let options = Options {
         threads: args.threads.map_or_else(all_cores, usize::from),
@@ -65,6 +70,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let answer = outcome.and_then(|outcome| run.conclude(outcome, stopped, last)).unwrap_or_else(|failure| {
         Answer { failure: Some(failure.0), ..run.answer(Status::Failed, Progress::default()) }
     });
+    args.plan_files.write(atlas.as_ref(), &answer)?;
     if args.json { show::json(&answer) } else { show::answer(&answer) }?;
     Ok(Exit::after(answer.status))
 }

@@ -29,6 +29,12 @@ pub enum Routes<'a> {
     WithJunctions,
 }
 
+impl<'a> Routes<'a> {
+    pub fn new(given: Option<Source<'a>>, with_junctions: bool) -> Self {
+        given.map_or(if with_junctions { Self::WithJunctions } else { Self::BetweenNeighbours }, Self::Given)
+    }
+}
+
 pub struct Import<'a> {
     pub name: &'a str,
     pub towns: Source<'a>,
