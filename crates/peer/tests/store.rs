@@ -1,0 +1,76 @@
+//! The data directory, whole and damaged.
+
+use gridwise_peer::store::Store;
+use protocol::{Digest, Key};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+fn job(index: u8) -> Key {
+    Key::Job(Digest([index; 16]))
+}
+
+fn recovered(path: &Path) -> BTreeMap<Key, Vec<u8>> {
+    let (_, records) = Store::open(path, "ours").unwrap();
+    records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()
+}
+
+#[test]
+fn a_peer_boots_from_the_small_records_as_last_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("new/data");
+    let (store, records) = Store::open(&path, "ours").unwrap();
+    assert!(records.is_empty());
+    let file = Key::File(Digest([1; 16]));
+    for (key, value) in [(job(1), "a longer value"), (job(1), "new"), (job(2), "gone"), (file, "large")] {
+        store.write(key, value.as_bytes()).unwrap();
+    }
+    store.delete(job(2));
+    assert_eq!(store.read(file).as_deref(), Some(&b"large"[..]));
+    drop(store);
+    assert_eq!(recovered(&path), [(job(1), b"new".to_vec())].into());
+    assert!(format!("{:#}", Store::open(&path, "theirs").err().unwrap()).contains("another fleet"));
+}
+
+#[test]
+fn a_failed_write_leaves_the_old_value() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path(), "ours").unwrap();
+    store.write(job(1), b"old").unwrap();
+    std::os::unix::fs::symlink("/dev/full", directory.path().join(format!("{}.draft", job(1)))).unwrap();
+    assert_eq!(store.write(job(1), b"new").unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert_eq!(store.read(job(1)).as_deref(), Some(&b"old"[..]));
+    store.write(job(1), b"newer").unwrap();
+}
+
+/// What is inside a record is the protocol's to check. Here the directory itself is damaged.
+#[test]
+fn damage_costs_only_the_records_that_it_touches() {
+    for seed in 0..200 {
+        let mut random = Pcg64::seed_from_u64(seed);
+        let directory = tempfile::tempdir().unwrap();
+        let mut expected = BTreeMap::new();
+        for key in (0..8).map(job) {
+            let value: Vec<u8> = (0..random.random_range(0..100)).map(|_| random.random()).collect();
+            let path = directory.path().join(key.to_string());
+            let beside = |suffix: &str| directory.path().join(format!("{key}{suffix}"));
+            match random.random_range(0..6) {
+                0 => fs::create_dir(path).unwrap(),
+                1 => std::os::unix::fs::symlink(&path, &path).unwrap(),
+                2 => fs::File::create(path).unwrap().set_len(1 << 36).unwrap(),
+                3 => fs::write(beside(".draft"), value).unwrap(),
+                _ => {
+                    fs::write(beside([".draft", "~", ".\u{e9}"][random.random_range(0..3)]), b"stray")
+                        .unwrap();
+                    fs::write(path, &value).unwrap();
+                    expected.insert(key, value);
+                }
+            }
+        }
+        assert_eq!(recovered(directory.path()), expected, "seed {seed}");
+        let mut names = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name());
+        assert!(!names.any(|name| name.to_string_lossy().ends_with(".draft")), "seed {seed}");
+    }
+}

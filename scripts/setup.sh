@@ -1,0 +1,45 @@
+# Sourced by the other scripts. Installs what this machine lacks, and nothing if it lacks nothing:
+# a C compiler (for ring and zstd), iproute2 (for the lab's links) and Rust.
+
+has() { command -v "$1" >/dev/null 2>&1; }
+
+as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
+
+install_system_packages() {
+    echo "Installing a C compiler, curl and iproute2" >&2
+    if has apt-get; then
+        as_root apt-get update -q
+        as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qy gcc libc6-dev curl ca-certificates iproute2
+    elif has dnf; then as_root dnf install -y gcc /usr/bin/curl iproute
+    elif has zypper; then as_root zypper --non-interactive install gcc curl iproute2
+    elif has pacman; then as_root pacman -S --needed --noconfirm gcc curl iproute2
+    elif has apk; then as_root apk add gcc musl-dev curl iproute2
+    else
+        echo "No known package manager: please install them by hand" >&2
+        return 1
+    fi
+}
+
+rust_is_recent() {
+    local needed found
+    needed=$(sed -n 's/^rust-version = "1\.\([0-9]*\).*/\1/p' Cargo.toml)
+    found=$(cargo --version 2>/dev/null | sed -n 's/^cargo 1\.\([0-9]*\).*/\1/p') || true
+    [ "${found:-0}" -ge "$needed" ]
+}
+
+install_rust() {
+    echo "Installing Rust" >&2
+    if has rustup; then
+        rustup toolchain install stable --profile minimal
+    else
+        has curl || install_system_packages
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path
+    fi
+    export PATH="$rustup_bin:$PATH" RUSTUP_TOOLCHAIN=stable
+}
+
+rustup_bin="${CARGO_HOME:-$HOME/.cargo}/bin"
+export PATH="$PATH:$rustup_bin:/usr/sbin:/sbin"
+has cc || install_system_packages
+has ip || install_system_packages || echo "Without iproute2 the lab cannot shape links" >&2
+rust_is_recent || install_rust
