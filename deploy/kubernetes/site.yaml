@@ -1,0 +1,89 @@
+# One site. Apply it in each cluster, with its own GRIDWISE_SITE, after:
+#   kubectl create secret generic gridwise-fleet --from-file=fleet.toml
+# Peers use the nodes' own addresses, since the other sites must be able to reach them.
+apiVersion: v1
+kind: Service
+metadata:
+  name: gridwise
+spec:
+  clusterIP: None
+  # Peers find each other through these names, and none is ready before it has.
+  publishNotReadyAddresses: true
+  selector: {app: gridwise}
+  ports:
+    - {name: peers, port: 7400, protocol: UDP}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: gridwise-api
+spec:
+  selector: {app: gridwise}
+  # A site that is cut off can still say `awaiting_second_site`.
+  publishNotReadyAddresses: true
+  ports:
+    - {name: api, port: 7401}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: gridwise
+spec:
+  serviceName: gridwise
+  replicas: 3
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: gridwise}
+  template:
+    metadata:
+      labels: {app: gridwise}
+    spec:
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 15
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, runAsGroup: 65532, fsGroup: 65532}
+      containers:
+        - name: peer
+          image: gridwise
+          imagePullPolicy: IfNotPresent
+          args: [peer, --fleet, /etc/gridwise/fleet.toml, --data, /data, --log-format, json]
+          env:
+            - {name: GRIDWISE_SITE, value: north}
+            - name: GRIDWISE_JOIN
+              value: gridwise-0.gridwise:7400,gridwise-1.gridwise:7400,s1.example.net:7400,w1.example.net:7400
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - {name: GRIDWISE_LISTEN, value: "$(POD_IP):7400"}
+            - {name: GRIDWISE_API, value: "0.0.0.0:7401"}
+          # Host ports also keep two peers off one node.
+          ports:
+            - {name: peers, containerPort: 7400, hostPort: 7400, protocol: UDP}
+            - {name: api, containerPort: 7401, hostPort: 7401}
+          livenessProbe:
+            httpGet: {path: /healthz, port: api, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: api, scheme: HTTPS}
+            timeoutSeconds: 5
+          resources:
+            requests: {cpu: "2", memory: 2Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: fleet, mountPath: /etc/gridwise, readOnly: true}
+            - {name: data, mountPath: /data}
+      volumes:
+        - name: fleet
+          secret: {secretName: gridwise-fleet, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 10Gi}
