@@ -106,9 +106,9 @@ fn errors_name_the_row_and_the_column() {
 
 #[test]
 fn a_town_that_is_cut_off_is_named() {
-    let remarks = import(TOWNS.as_bytes(), given("from,to,cost\nb,m,1")).unwrap().remarks;
-    assert!(remarks[1].contains("from `Köln"), "{remarks:?}");
-    assert_eq!(import(TOWNS.as_bytes(), given(ROUTES)).unwrap().remarks.len(), 1);
+    let obstacle = import(TOWNS.as_bytes(), given("from,to,cost\nb,m,1")).unwrap().obstacle.unwrap();
+    assert!(obstacle.contains("from `Köln"), "{obstacle}");
+    assert_eq!(import(TOWNS.as_bytes(), given(ROUTES)).unwrap().obstacle, None);
 }
 
 #[test]

@@ -6,7 +6,9 @@ use crate::network::Network;
 use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
-use protocol::{Chore, Effect, Event, Note, Peer, Reply, Report, Request, RequestId, Stats, Time};
+use protocol::{
+    Chore, Effect, Event, Glance, JobId, Note, Peer, Reply, Report, Request, RequestId, Stats, Time,
+};
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 pub enum Question {
     Request(Request, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
+    Glances { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, Glance)>> },
 }
 
 pub struct Health {
@@ -110,6 +113,7 @@ impl Host {
                 self.callers.waiting.insert(self.callers.last, caller);
                 self.handle(Event::Request(self.callers.last, request));
             }
+            Question::Glances { except, caller } => drop(caller.send(self.peer.glances(&except))),
             Question::Health(caller) => {
                 let counters = &self.network.counters;
                 let _ = caller.send(Health {

@@ -52,6 +52,7 @@ pub fn run(options: Options) -> Result<()> {
     let library = Arc::new(Library::default());
     let (api_runtime, host_runtime) = (runtime()?, runtime()?);
     let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone());
+    api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
     tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
 

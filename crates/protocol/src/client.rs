@@ -98,6 +98,15 @@ pub struct JobView {
     pub failure: Option<String>,
 }
 
+/// What one peer has heard of a running job. It costs no message, and nothing in it is acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct Glance {
+    pub elapsed: Duration,
+    pub cost: Option<Cost>,
+    pub lower_bound: Cost,
+    pub share_done: f64,
+}
+
 /// A hint, some seconds old.
 #[derive(Clone, Copy, Debug)]
 pub struct MemberView {

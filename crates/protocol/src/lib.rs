@@ -22,7 +22,7 @@ mod spec;
 mod work;
 
 pub use chore::{Chore, ChoreDone, Loader};
-pub use client::{Acknowledged, JobView, MemberView, Reply, Request, Status};
+pub use client::{Acknowledged, Glance, JobView, MemberView, Reply, Request, Status};
 pub use config::{Config, Timing};
 pub use host::{
     Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Note, RequestId, Stats, Time, WorkerId,

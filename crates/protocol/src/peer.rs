@@ -7,7 +7,9 @@ use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
 use crate::requests::Requests;
 use crate::work::{Crew, Giver, Thief, rescue};
-use crate::{BlobId, Bytes, Config, Effect, Event, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec};
+use crate::{
+    BlobId, Bytes, Config, Effect, Event, Glance, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec,
+};
 use search::Ledger;
 
 const MOST_SEEDS: usize = 1024;
@@ -113,6 +115,12 @@ impl Peer {
         stats.running_jobs = self.jobs.running().count();
         stats.ledger_bytes = self.jobs.running().map(|job| job.ledger_bytes()).max().unwrap_or(0);
         stats
+    }
+
+    /// How each running job stood at the last event or tick.
+    pub fn glances(&self, except: &[JobId]) -> Vec<(JobId, Glance)> {
+        let wanted = self.jobs.running().filter(|job| !except.contains(&job.id));
+        wanted.map(|job| (job.id, job.glance(&self.out))).collect()
     }
 
     /// The plan that this peer is searching for a job, and its parts' ledgers.

@@ -42,6 +42,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let imported = import.run()?;
     std::fs::write(&args.output, imported.file).with_context(|| args.output.display().to_string())?;
     eprintln!("{}: {}", args.output.display(), imported.remarks.join("\n"));
+    imported.obstacle.iter().for_each(|obstacle| eprintln!("warning: {obstacle}"));
     Ok(Exit::Done)
 }
 

@@ -46,8 +46,10 @@ pub struct Import<'a> {
 pub struct Imported {
     /// A SteinLib file.
     pub file: String,
-    /// What was read, then anything that the planner should know.
+    /// What was read, and whether the routes were only proposed.
     pub remarks: Vec<String>,
+    /// Why the towns cannot all be joined.
+    pub obstacle: Option<String>,
 }
 
 impl Import<'_> {
@@ -64,9 +66,8 @@ impl Import<'_> {
         if !matches!(self.routes, Routes::Given(_)) {
             notes.push(propose::CAVEAT.to_owned());
         }
-        let remarks =
-            [network.summary()].into_iter().chain(notes.clone()).chain(network.obstacle()).collect();
+        let remarks = [network.summary()].into_iter().chain(notes.clone()).collect();
         notes.extend(self.attribution.map(str::to_owned));
-        Ok(Imported { file: network.file(self.name, &notes), remarks })
+        Ok(Imported { file: network.file(self.name, &notes), remarks, obstacle: network.obstacle() })
     }
 }

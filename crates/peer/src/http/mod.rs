@@ -2,13 +2,17 @@
 
 mod answer;
 mod gate;
+mod import;
 mod jobs;
 mod operations;
+mod page;
 mod server;
 mod submit;
 mod ticket;
+mod watch;
 
 pub use server::Server;
+pub use watch::keep_timelines;
 
 use crate::FleetFile;
 use crate::background::Background;
@@ -39,6 +43,7 @@ pub struct State {
     background: Background,
     /// One permit for each byte of upload that may be in memory.
     upload_room: Arc<Semaphore>,
+    watch: watch::Watch,
 }
 
 type Shared = axum::extract::State<Arc<State>>;
@@ -61,6 +66,7 @@ impl State {
             library,
             background: Background::new(),
             upload_room: Arc::new(Semaphore::new(2 * api::MAX_FILE_BYTES)),
+            watch: watch::Watch::default(),
         })
     }
 
@@ -98,6 +104,10 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(jobs::read, jobs::forget))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::file))
+        .routes(routes!(import::import))
+        .routes(routes!(watch::overview))
+        .routes(routes!(watch::history))
+        .routes(routes!(watch::plan::plan))
         .routes(routes!(operations::fleet))
         .routes(routes!(operations::metrics))
         .route_layer(middleware::from_fn_with_state(state.clone(), gate::require_token));
@@ -111,6 +121,7 @@ fn router(state: Arc<State>) -> Router {
     let document = bytes::Bytes::from(document.to_json().unwrap_or_default());
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
+        .merge(page::router())
         .fallback(async || Refusal(ErrorKind::NotFound.because("no such route")))
         .layer(middleware::from_fn(gate::require_privacy))
         .with_state(state)

@@ -96,7 +96,7 @@ fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
 }
 
 /// Room is taken as bytes arrive, so a stated length alone reserves nothing.
-async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Vec<OwnedSemaphorePermit>)> {
+pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Vec<OwnedSemaphorePermit>)> {
     if body.size_hint().lower() > MAX_FILE_BYTES as u64 {
         return Err(Upload::too_large().into());
     }

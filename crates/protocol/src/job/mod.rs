@@ -19,7 +19,7 @@ use crate::fleet::Overlay;
 use crate::outbox::{EPOCH, Outbox};
 use crate::register::{End, EndKind, Keeper, Mark, Verdict};
 use crate::work::{Claims, Subtree};
-use crate::{Acknowledged, Digest, JobId, JobView, Note, Spec, Status, Time};
+use crate::{Acknowledged, Digest, Glance, JobId, JobView, Note, Spec, Status, Time};
 use ::search::{Cost, Failure, Instance, Solution, Standing, Trie};
 use std::sync::Arc;
 use std::time::Duration;
@@ -237,6 +237,13 @@ impl Job {
         let mut standing = self.search.as_ref().map(Search::standing).unwrap_or_default();
         standing.lower_bound = standing.lower_bound.max(self.presolve_bound);
         standing
+    }
+
+    pub fn glance(&self, out: &Outbox) -> Glance {
+        let Standing { upper_bound, lower_bound, share_done, .. } = self.standing();
+        let costs = self.search.as_ref().map(|_| upper_bound).into_iter();
+        let cost = costs.chain(self.verdict.best.as_ref().map(|best| best.cost)).min();
+        Glance { elapsed: self.elapsed(out), cost, lower_bound, share_done }
     }
 
     fn view(&self, shown: &Verdict, acknowledged: Option<Acknowledged>, out: &Outbox) -> JobView {

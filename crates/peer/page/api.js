@@ -1,0 +1,40 @@
+// Requests to the peer that served the page.
+
+const TOKEN = "gridwise-token";
+const EXACT_KEYS = new Set(["cost", "lower_bound"]);
+
+export const isSignedIn = () => sessionStorage.getItem(TOKEN) !== null;
+export const signOut = () => sessionStorage.removeItem(TOKEN);
+
+/** Takes a token, or a whole client.toml. */
+export function signIn(text) {
+  const token = text.match(/^token\s*=\s*["'](.*)["']/m)?.[1] ?? text.trim();
+  sessionStorage.setItem(TOKEN, encodeURIComponent(token.slice(0, 200)));
+}
+
+/** An error's `kind` is the API's, or `silent` if the peer did not answer. */
+export async function request(path, { method = "GET", body, seconds = 120 } = {}) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` };
+  let failure = { error: "silent", message: "the peer does not answer" };
+  try {
+    const response = await fetch(`v1/${path}`, {
+      method,
+      body,
+      headers,
+      signal: AbortSignal.timeout(seconds * 1000),
+    });
+    if (response.ok) return await response.blob();
+    failure = await response.json();
+  } catch {
+    // A refused connection, a timeout and a torn reply all mean the same here.
+  }
+  throw Object.assign(new Error(failure.message), { kind: failure.error });
+}
+
+/** Costs stay text, since they may have more digits than a float. */
+export async function json(path, options) {
+  const text = await (await request(path, options)).text();
+  const exact = (key, value, context) =>
+    EXACT_KEYS.has(key) && value !== null ? (context?.source ?? `${value}`) : value;
+  return JSON.parse(text, exact);
+}

@@ -1,0 +1,61 @@
+// The best cost and the lower bound over time.
+
+import { colour, find } from "./dom.js";
+import * as format from "./format.js";
+
+const frame = find("#chart");
+const axis = {
+  stroke: colour("quiet"),
+  font: "11px system-ui, sans-serif",
+  ticks: { show: false },
+  grid: { stroke: colour("line"), width: 1 },
+};
+const line = (name) => ({
+  stroke: colour(name),
+  width: 2,
+  paths: uPlot.paths.stepped({ align: 1 }),
+  points: { show: (chart) => chart.data[0].length < 3 },
+});
+const widest = (labels) => Math.max(0, ...(labels ?? []).map((label) => label.length));
+
+const chart = new uPlot(
+  {
+    width: 0,
+    height: 0,
+    legend: { show: false },
+    cursor: { show: false },
+    scales: { x: { time: false, range: (_, first, last) => [0, last || 1] } },
+    axes: [
+      {
+        ...axis,
+        size: 22,
+        incrs: timeSteps(),
+        values: (_, ticks) => ticks.map((seconds) => format.duration(seconds)),
+      },
+      { ...axis, size: (_, labels) => 10 + 7 * widest(labels) },
+    ],
+    series: [{}, line("accent"), line("bound")],
+    bands: [{ series: [1, 2], fill: colour("wash") }],
+  },
+  [[], [], []],
+  frame,
+);
+
+function timeSteps() {
+  const steps = (unit, ...amounts) => amounts.map((amount) => unit * amount);
+  return [
+    ...steps(1, 0.1, 0.5, 1, 2, 5, 10, 30),
+    ...steps(60, 1, 2, 5, 10, 30),
+    ...steps(3600, 1, 2, 6, 12, 24, 168, 1680),
+  ];
+}
+
+new ResizeObserver(() => chart.setSize({ width: frame.clientWidth, height: frame.clientHeight })).observe(
+  frame,
+);
+
+/** A bound of zero is no bound yet, and would flatten the rest. */
+export function showTimeline(moments) {
+  const series = (key) => moments.map((moment) => Number(moment[key]) || null);
+  chart.setData([moments.map((moment) => moment.seconds), series("cost"), series("lower_bound")]);
+}

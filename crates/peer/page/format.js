@@ -1,0 +1,71 @@
+// Numbers and statuses in words.
+
+import { write } from "./dom.js";
+
+/** Each status's label, tone and meaning. */
+const STATUSES = {
+  queued: ["Presolving", "active", "Stored, and being simplified before the search."],
+  running: ["Searching", "active", "No tree can cost less than the lower bound."],
+  awaiting_second_site: [
+    "Awaiting a site",
+    "wary",
+    "The search is over. Its answer is final once a second site has stored it.",
+  ],
+  optimal: ["Optimal", "good", "Proved: no tree over these routes costs less."],
+  infeasible: ["No plan", "bad", "Proved: these routes cannot join all the towns."],
+  time_limit: ["Unproved", "wary", "Stopped at its time limit or gap. A cheaper tree may exist."],
+  cancelled: ["Cancelled", "plain", "Stopped by hand. A cheaper tree may exist."],
+  failed: ["Failed", "bad", "The solver failed."],
+  forgotten: ["Deleted", "plain", "Its files have been deleted."],
+};
+
+export function status({ answer, doubt }) {
+  const [label, tone, meaning] =
+    doubt && !hasEnded(answer)
+      ? ["Unsure", "wary", `This peer cannot be sure of the job now: ${doubt}.`]
+      : (STATUSES[answer?.status] ?? ["Asking", "plain", "Asking the fleet."]);
+  return { label, tone, meaning };
+}
+
+export function showStatus(badge, job) {
+  const { label, tone } = status(job);
+  write(badge, label);
+  badge.dataset.tone = tone;
+}
+
+export const isSearching = (answer) => ["queued", "running"].includes(answer?.status);
+export const hasEnded = (answer) =>
+  !!answer && !isSearching(answer) && answer.status !== "awaiting_second_site";
+
+/** Groups the digits, and never rounds. */
+export const number = (value) =>
+  `${value ?? "–"}`.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"));
+
+export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
+
+/** Rounded up, so that an open gap never reads as none. */
+export const gap = (share) => (share == null ? "–" : `${Math.ceil(share * 1e5) / 1e3}%`);
+
+const UNITS = [
+  ["days", 86_400],
+  ["h", 3600],
+  ["min", 60],
+  ["s", 1],
+];
+
+/** `round` gets the amount in the unit that was chosen. */
+export function duration(seconds, round = (amount) => Number(amount.toFixed(amount < 10 ? 1 : 0))) {
+  const [unit, size] = UNITS.find(([, size]) => seconds >= 2 * size) ?? UNITS.at(-1);
+  return `${number(round(seconds / size))} ${unit}`;
+}
+
+const A_YEAR = 365 * 86_400;
+
+export function timeLeft(range) {
+  if (!range) return "Too early to tell the time left";
+  if (range.least > A_YEAR) return "More than a year left, at this pace";
+  const least = duration(range.least, Math.floor);
+  if (range.most === null || range.most > A_YEAR) return `Probably more than ${least} left`;
+  const most = duration(range.most, Math.ceil);
+  return range.least < 1 ? `Probably under ${most} left` : `Probably ${least} to ${most} left`;
+}

@@ -1,0 +1,112 @@
+// The chosen job: its figures, its chart and its map, and what can be done with it.
+
+import * as api from "./api.js";
+import { showTimeline } from "./chart.js";
+import { find, save, write } from "./dom.js";
+import * as format from "./format.js";
+import { clearPlan, explainNoPlan, showPlan } from "./map.js";
+
+const DOWNLOADS = {
+  geojson: (job) => `watch/${job}/plan?format=geojson`,
+  csv: (job) => `watch/${job}/plan?format=csv`,
+  json: (job) => `jobs/${job}`,
+  stp: (job) => `jobs/${job}/file`,
+};
+
+const ACKNOWLEDGEMENTS = {
+  by_one_site: "Stored at this fleet's one site.",
+  without_quorum: "Stored at two sites, without a quorum.",
+};
+
+let shown = null;
+/** Counts changes of job, each of which clears the chart and the map. */
+let visits = 0;
+
+/** Loads again whenever the version changes, one load at a time, and drops a load for a job since left. */
+function follower(load, show, fail) {
+  let loaded = null;
+  let isLoading = false;
+  return async (job, version) => {
+    if (isLoading || loaded === `${job} ${version}`) return;
+    isLoading = true;
+    try {
+      const content = await load(job);
+      if (shown?.job === job) show(content);
+      loaded = shown?.job === job ? `${job} ${version}` : null;
+    } catch (error) {
+      if (shown?.job === job) fail(error);
+      loaded = error.kind === "refused" ? `${job} ${version}` : null;
+    } finally {
+      isLoading = false;
+    }
+  };
+}
+
+const followTimeline = follower(
+  (job) => api.json(`watch/${job}/timeline`),
+  showTimeline,
+  () => {},
+);
+const followPlan = follower(
+  async (job) => JSON.parse(await (await api.request(DOWNLOADS.geojson(job))).text()),
+  showPlan,
+  (error) => explainNoPlan(`No map: ${error.message}.`),
+);
+
+export function showJob(job) {
+  if (job?.job !== shown?.job || !job) {
+    visits += 1;
+    write(find("#job-error"), "");
+    showTimeline([]);
+    clearPlan();
+    explainNoPlan(job ? "Drawing the map…" : "A job's best tree appears here.");
+  }
+  shown = job;
+  find("#job").hidden = !job;
+  if (!job) return;
+  showFigures(job);
+  if (!job.answer) return;
+  followTimeline(job.job, `${visits} ${job.answer.seconds} ${job.answer.status}`);
+  followPlan(job.job, `${visits} ${job.answer.cost}`);
+}
+
+function showFigures(job) {
+  const { answer } = job;
+  const meaning = [format.status(job).meaning, answer?.failure, ACKNOWLEDGEMENTS[answer?.acknowledged]];
+  const texts = {
+    "#job-name": job.name,
+    "#job-meaning": meaning.filter(Boolean).join(" "),
+    "#cost": format.number(answer?.cost),
+    "#lower-bound": format.number(answer?.lower_bound),
+    "#gap": format.gap(answer?.gap),
+    "#elapsed": answer ? format.duration(answer.seconds) : "–",
+    "#nodes": answer ? format.count(answer.nodes, "search node") : "",
+    "#share-text": `About ${Math.floor(100 * answer?.share_done)}% done`,
+    "#time-left": format.timeLeft(job.time_left),
+  };
+  for (const [selector, text] of Object.entries(texts)) write(find(selector), text);
+  format.showStatus(find("#job-status"), job);
+  find("#share-done").value = answer?.share_done ?? 0;
+  find("#outlook").hidden = !format.isSearching(answer) || !!job.doubt;
+  find("#cancel").hidden = !format.isSearching(answer);
+}
+
+function onClick(button, action) {
+  button.onclick = async () => {
+    button.disabled = true;
+    write(find("#job-error"), "");
+    await action(shown).catch((error) => write(find("#job-error"), `That failed: ${error.message}.`));
+    button.disabled = false;
+  };
+}
+
+for (const button of document.querySelectorAll("[data-download]")) {
+  const kind = button.dataset.download;
+  onClick(button, async ({ job, name }) => save(await api.request(DOWNLOADS[kind](job)), `${name}.${kind}`));
+}
+
+onClick(find("#cancel"), async ({ job, name }) => {
+  if (confirm(`Cancel ${name}? Its best tree is kept, but the search cannot be resumed.`)) {
+    await api.request(`jobs/${job}/cancel?edges=false`, { method: "POST" });
+  }
+});

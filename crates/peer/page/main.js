@@ -1,0 +1,105 @@
+// Signs in, then asks the peer for its overview once a second and hands that to each part of the page.
+
+import * as api from "./api.js";
+import { find, write } from "./dom.js";
+import { showJob } from "./job.js";
+import { showJobs } from "./jobs.js";
+import { showSites } from "./sites.js";
+import { offerUploads } from "./upload.js";
+
+const BETWEEN_POLLS_MS = 1000;
+const SILENT_AFTER_SECONDS = 5;
+
+let overview = null;
+let heardAt = null;
+
+const fragment = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
+
+function render() {
+  if (!overview) return;
+  const jobs = overview.jobs.toReversed();
+  const chosen = jobs.find((job) => job.job === fragment("job")) ?? jobs[0];
+  // Pinning the choice keeps somebody else's new job from taking over the view.
+  if (chosen && !fragment("job")) history.replaceState(null, "", `#job=${chosen.job}`);
+  write(find("#whose-view"), `Seen from ${overview.fleet.peer} in site ${overview.fleet.site}`);
+  showJobs(jobs, chosen);
+  showJob(chosen);
+  showSites(overview.fleet);
+}
+
+function soundAlarm(text) {
+  write(find("#alarm"), text ?? "");
+  find("#alarm").hidden = !text;
+}
+
+function trouble({ fleet, obstacle, jobs }) {
+  const others = fleet.sites.filter((site) => site.name !== fleet.site);
+  const advice = "What you see may be out of date. Any other peer serves the same page.";
+  if (others.length > 0 && !others.some((site) => site.peers.some((peer) => peer.alive))) {
+    return `This peer is cut off from the other sites. ${advice}`;
+  }
+  if (obstacle) return `This peer cannot take jobs: ${obstacle}.`;
+  const doubt = jobs.find((job) => job.doubt)?.doubt;
+  return doubt && `This peer may be cut off: ${doubt}. ${advice}`;
+}
+
+function showSignedIn(isSignedIn) {
+  find("#sign-in").hidden = isSignedIn;
+  find("main").hidden = find("#sign-out").hidden = !isSignedIn;
+}
+
+async function poll() {
+  try {
+    overview = await api.json("watch", { seconds: SILENT_AFTER_SECONDS });
+  } catch (error) {
+    if (error.kind !== "unauthorized") {
+      const age = heardAt ? ` What you see is from ${heardAt.toLocaleTimeString()}.` : "";
+      return soundAlarm(`This page is cut off: ${error.message}.${age} Any other peer serves the same page.`);
+    }
+    api.signOut();
+    showSignedIn(false);
+    write(find("#sign-in-error"), `Refused: ${error.message}.`);
+    return soundAlarm(null);
+  }
+  heardAt = new Date();
+  showSignedIn(true);
+  soundAlarm(trouble(overview));
+  render();
+}
+
+async function watch() {
+  try {
+    if (api.isSignedIn() && !document.hidden) await poll();
+  } finally {
+    setTimeout(watch, BETWEEN_POLLS_MS);
+  }
+}
+
+/** A link may carry the token in its fragment, which a browser never sends. It is removed at once. */
+function followLink() {
+  if (fragment("token")) {
+    api.signIn(fragment("token"));
+    history.replaceState(null, "", location.pathname);
+  }
+  render();
+}
+
+find("#sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  api.signIn(find("#token").value);
+  event.target.reset();
+};
+find("#credential-file").onchange = async (event) => {
+  api.signIn(await event.target.files[0].text());
+  find("#sign-in").reset();
+};
+find("#sign-out").onclick = () => {
+  api.signOut();
+  location.replace(location.pathname);
+};
+addEventListener("hashchange", followLink);
+
+offerUploads((job) => (location.hash = `job=${job}`));
+followLink();
+find("#sign-in").hidden = api.isSignedIn();
+watch();

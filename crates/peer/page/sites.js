@@ -1,0 +1,31 @@
+// The sites, with one square a peer.
+
+import { element, find, mirror, write } from "./dom.js";
+
+const state = (peer) => (!peer.alive ? "dead" : peer.busy > 0 ? "busy" : "idle");
+
+function card() {
+  const heading = element(
+    "div",
+    { className: "heading" },
+    element("h3"),
+    element("span", { className: "quiet" }),
+  );
+  return element("div", {}, heading, element("div", { className: "peers" }));
+}
+
+function showPeer(square, peer) {
+  const title = `${peer.address}: ${peer.alive ? `${peer.busy} of ${peer.threads} threads busy` : "not heard from"}`;
+  if (square.title !== title) Object.assign(square, { title, className: state(peer) });
+}
+
+export function showSites(fleet) {
+  mirror(find("#sites"), fleet.sites, card, ({ children: [heading, squares] }, { name, peers }) => {
+    const [busy, dead] = ["busy", "dead"].map(
+      (wanted) => peers.filter((peer) => state(peer) === wanted).length,
+    );
+    write(heading.firstChild, name);
+    write(heading.lastChild, `${peers.length - dead} live, ${busy} busy, ${dead} dead`);
+    mirror(squares, peers, () => element("i"), showPeer);
+  });
+}

@@ -1,0 +1,46 @@
+//! How long a search may still take. See `journal/time-left.md` for how often the range holds.
+
+use protocol::{Glance, JobView, Status};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// The pace is taken over each of these shares of the run so far, counted back from now.
+const WINDOWS: [f64; 3] = [1.0, 0.5, 0.25];
+/// Subtrees differ wildly in size, so the range is this many times wider each way than the paces suggest.
+const MARGIN: f64 = 3.0;
+const LEAST_SHARE_DONE: f64 = 0.01;
+const LEAST_GLANCES: usize = 3;
+
+/// In seconds.
+#[derive(Debug, PartialEq, Serialize, ToSchema)]
+pub struct TimeLeft {
+    least: f64,
+    /// Null if the search has lately shown no progress at all.
+    most: Option<f64>,
+}
+
+pub fn time_left(view: &JobView, glances: &[Glance]) -> Option<TimeLeft> {
+    if !matches!(view.status, Status::Queued | Status::Running) {
+        return None;
+    }
+    let forecast = forecast(glances, view.elapsed.as_secs_f64(), view.share_done);
+    let Some(limit) = view.options.time_limit else { return forecast };
+    let limit = limit.saturating_sub(view.elapsed).as_secs_f64();
+    let TimeLeft { least, most } = forecast.unwrap_or(TimeLeft { least: 0.0, most: None });
+    Some(TimeLeft { least: least.min(limit), most: Some(most.map_or(limit, |most| most.min(limit))) })
+}
+
+fn forecast(glances: &[Glance], now: f64, share_done: f64) -> Option<TimeLeft> {
+    if glances.len() < LEAST_GLANCES || share_done < LEAST_SHARE_DONE {
+        return None;
+    }
+    let at_pace_of = |window: f64| {
+        let then = glances.iter().rfind(|glance| glance.elapsed.as_secs_f64() <= now * (1.0 - window));
+        let (then, share_then) =
+            then.map_or((0.0, 0.0), |then| (then.elapsed.as_secs_f64(), then.share_done));
+        (now - then) * (1.0 - share_done) / (share_done - share_then).max(0.0)
+    };
+    let estimates = WINDOWS.map(at_pace_of);
+    let (least, most) = (estimates.into_iter().reduce(f64::min)?, estimates.into_iter().reduce(f64::max)?);
+    Some(TimeLeft { least: least / MARGIN, most: most.is_finite().then_some(most * MARGIN) })
+}

@@ -1,0 +1,102 @@
+//! What the page shows. Every watcher of this peer is served from the same [`readings`], so a hundred
+//! watchers cost the fleet no more messages than one. The price is that it is a few seconds old.
+
+mod forecast;
+pub mod plan;
+mod readings;
+mod timeline;
+
+pub use timeline::keep_timelines;
+
+use super::answer::{describe, settings};
+use super::{Outcome, Shared, bad_input, operations};
+use crate::lock;
+use api::{Answer, Decimal, Edges, Fleet};
+use axum::Json;
+use axum::extract::Path;
+use forecast::TimeLeft;
+use protocol::{JobId, JobOptions, JobView, Reply, Request};
+use serde::Serialize;
+use std::sync::Mutex;
+use utoipa::ToSchema;
+
+#[derive(Default)]
+pub struct Watch {
+    readings: Mutex<readings::Readings>,
+    timelines: Mutex<timeline::Timelines>,
+    plans: tokio::sync::Mutex<plan::Recent>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Overview {
+    fleet: Fleet,
+    /// Why this peer cannot take jobs, such as being cut off.
+    obstacle: Option<String>,
+    /// Oldest first.
+    jobs: Vec<WatchedJob>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct WatchedJob {
+    job: String,
+    name: String,
+    /// The latest that was acknowledged, without its edges. Null until one has been read.
+    answer: Option<Answer>,
+    /// Why the last read failed. The answer may then be out of date.
+    doubt: Option<String>,
+    /// Null while there is too little to go on.
+    time_left: Option<TimeLeft>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Moment {
+    seconds: f64,
+    cost: Option<Decimal>,
+    lower_bound: Decimal,
+    share_done: f64,
+}
+
+/// The fleet and every job, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
+#[utoipa::path(get, path = "/v1/watch", responses((status = 200, body = Overview), (status = "default", body = api::Error)))]
+pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
+    let listed = match state.ask(Request::List).await? {
+        Reply::List(jobs) => jobs,
+        other => return Err(other.into()),
+    };
+    readings::refresh(&state, listed.iter().map(|&(job, _)| job).collect()).await;
+    let mut jobs = Vec::new();
+    for (job, options) in listed {
+        jobs.push(watched(&state, job, options).await?);
+    }
+    let obstacle = operations::readiness(state.clone()).await.err().map(|refusal| refusal.0.message);
+    Ok(Json(Overview { fleet: operations::fleet(state).await?.0, obstacle, jobs }))
+}
+
+async fn watched(state: &Shared, job: JobId, options: JobOptions) -> Outcome<WatchedJob> {
+    let (view, doubt) = lock(&state.watch.readings).latest(job);
+    let forecast = |view: &JobView| forecast::time_left(view, lock(&state.watch.timelines).of(job));
+    let time_left = view.as_deref().filter(|_| doubt.is_none()).and_then(forecast);
+    let answer = match view {
+        Some(view) => Some(describe(state, &view, Edges::Never).await?.0),
+        None => None,
+    };
+    Ok(WatchedJob { job: job.to_string(), name: options.name, answer, doubt, time_left })
+}
+
+/// A watched job's cost and lower bound over time, since this peer last started
+#[utoipa::path(
+    get, path = "/v1/watch/{job}/timeline", params(("job" = String, Path)),
+    responses((status = 200, body = Vec<Moment>), (status = "default", body = api::Error)),
+)]
+pub async fn history(state: Shared, Path(job): Path<String>) -> Outcome<Json<Vec<Moment>>> {
+    let view = readings::require(&state, job.parse().map_err(bad_input)?)?;
+    let units = settings(&view.options)?.units;
+    let moments = timeline::up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
+    let moments = moments.map(|glance| Moment {
+        seconds: glance.elapsed.as_secs_f64(),
+        cost: glance.cost.map(|cost| units.format(cost)),
+        lower_bound: units.format(glance.lower_bound),
+        share_done: glance.share_done,
+    });
+    Ok(Json(moments.collect()))
+}

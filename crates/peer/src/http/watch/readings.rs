@@ -1,0 +1,102 @@
+//! The latest acknowledged view of each job. A read asks the job's keepers, so reads happen on a clock of
+//! their own, and only while somebody watches.
+
+use crate::http::{Outcome, State, answer};
+use crate::lock;
+use api::ErrorKind;
+use protocol::{JobId, JobView, Request, Status};
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+const BETWEEN_READS: Duration = Duration::from_secs(1);
+/// Many running jobs are each read less often.
+const MOST_READS_PER_SECOND: u32 = 10;
+/// A job that was stopped may yet turn out to have been proved.
+const BETWEEN_READS_OF_STOPPED: Duration = Duration::from_secs(30);
+const MOST_READS_AT_ONCE: usize = 64;
+/// Long enough for a round trip between sites. A slower read shows at the next request.
+const WAIT_FOR_READS: Duration = Duration::from_millis(250);
+/// A view that is overdue by more than this dates from an earlier visit, and is not shown.
+const GRACE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Readings(HashMap<JobId, Reading>);
+
+struct Reading {
+    view: Option<Arc<JobView>>,
+    doubt: Option<String>,
+    due: Option<Instant>,
+    is_under_way: bool,
+}
+
+/// Starts the reads that are due, and gives them a moment. `jobs` are all that exist, oldest first.
+pub async fn refresh(state: &Arc<State>, jobs: Vec<JobId>) {
+    let now = Instant::now();
+    let due = lock(&state.watch.readings).take_due(&jobs, now);
+    let reads: Vec<_> = due.into_iter().map(|job| tokio::spawn(read(state.clone(), job))).collect();
+    for read in reads {
+        let _ = timeout_at(now + WAIT_FOR_READS, read).await;
+    }
+}
+
+async fn read(state: Arc<State>, job: JobId) {
+    let outcome = answer::view(&state, Request::Status { job, seen: None }).await;
+    lock(&state.watch.readings).record(job, outcome.map_err(|refusal| refusal.0.message));
+}
+
+pub fn require(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
+    let (view, _) = lock(&state.watch.readings).latest(job);
+    Ok(view.ok_or_else(|| ErrorKind::Unavailable.because("/v1/watch has not shown this job yet"))?)
+}
+
+impl Readings {
+    pub fn latest(&self, job: JobId) -> (Option<Arc<JobView>>, Option<String>) {
+        self.0.get(&job).map_or((None, None), |reading| (reading.view.clone(), reading.doubt.clone()))
+    }
+
+    fn take_due(&mut self, jobs: &[JobId], now: Instant) -> Vec<JobId> {
+        let existing: HashSet<_> = jobs.iter().collect();
+        self.0.retain(|job, reading| existing.contains(job) && !reading.is_outdated(now));
+        let room =
+            MOST_READS_AT_ONCE.saturating_sub(self.0.values().filter(|reading| reading.is_under_way).count());
+        let mut due = Vec::new();
+        for &job in jobs.iter().rev() {
+            let unread = Reading { view: None, doubt: None, due: Some(now), is_under_way: false };
+            let reading = self.0.entry(job).or_insert(unread);
+            due.extend(reading.due.filter(|&due| due <= now && !reading.is_under_way).map(|due| (due, job)));
+        }
+        due.sort_by_key(|&(due, _)| due);
+        let due: Vec<_> = due.into_iter().map(|(_, job)| job).take(room).collect();
+        for &job in &due {
+            self.0.entry(job).and_modify(|reading| reading.is_under_way = true);
+        }
+        due
+    }
+
+    fn record(&mut self, job: JobId, outcome: Result<JobView, String>) {
+        let running = self.0.values().filter(|reading| reading.is_running()).count() as u32;
+        let Some(reading) = self.0.get_mut(&job) else { return };
+        reading.is_under_way = false;
+        reading.doubt = outcome.map(|view| reading.view = Some(Arc::new(view))).err();
+        let pause = match reading.view.as_ref().map(|view| view.status) {
+            Some(Status::Optimal | Status::Infeasible | Status::Forgotten) => None,
+            Some(Status::TimeLimit | Status::Cancelled | Status::Failed) => Some(BETWEEN_READS_OF_STOPPED),
+            _ => Some(BETWEEN_READS.max(Duration::from_secs(1) * running / MOST_READS_PER_SECOND)),
+        };
+        reading.due = pause.map(|pause| Instant::now() + pause);
+    }
+}
+
+impl Reading {
+    fn is_running(&self) -> bool {
+        let is_open =
+            |status| matches!(status, Status::Queued | Status::Running | Status::AwaitingSecondSite);
+        self.view.as_ref().is_some_and(|view| is_open(view.status))
+    }
+
+    fn is_outdated(&self, now: Instant) -> bool {
+        self.is_running() && !self.is_under_way && self.due.is_some_and(|due| now > due + GRACE)
+    }
+}

@@ -1,0 +1,68 @@
+//! Each running job's bounds over time, from what this peer hears anyway. It is kept whether or not anybody
+//! watches, so a page opened in the tenth hour shows the first nine. It sends nothing, and dies with the process.
+
+use crate::host::Question;
+use crate::http::State;
+use crate::lock;
+use protocol::{Glance, JobId, JobView};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const TICK: Duration = Duration::from_secs(1);
+/// A glance walks the ledger, so an older job gets fewer: 30 hours take about 400.
+const GLANCES_PER_AGE: u32 = 50;
+const MOST_TIMELINES: usize = 256;
+
+#[derive(Default)]
+pub struct Timelines(HashMap<JobId, Timeline>);
+
+struct Timeline {
+    glances: Vec<Glance>,
+    next: Instant,
+}
+
+/// Runs until the peer stops.
+pub async fn keep_timelines(state: Arc<State>) {
+    loop {
+        tokio::time::sleep(TICK).await;
+        let except = lock(&state.watch.timelines).not_due(Instant::now());
+        let Ok(glances) = state.question(|caller| Question::Glances { except, caller }).await else { return };
+        let mut timelines = lock(&state.watch.timelines);
+        glances.into_iter().for_each(|(job, glance)| timelines.record(job, glance, Instant::now()));
+    }
+}
+
+impl Timelines {
+    pub fn of(&self, job: JobId) -> &[Glance] {
+        self.0.get(&job).map_or(&[], |timeline| &timeline.glances)
+    }
+
+    fn not_due(&self, now: Instant) -> Vec<JobId> {
+        self.0.iter().filter(|(_, timeline)| timeline.next > now).map(|(&job, _)| job).collect()
+    }
+
+    fn record(&mut self, job: JobId, glance: Glance, now: Instant) {
+        let timeline = self.0.entry(job).or_insert(Timeline { glances: Vec::new(), next: now });
+        timeline.next = now + glance.elapsed / GLANCES_PER_AGE;
+        timeline.glances.retain(|earlier| earlier.elapsed < glance.elapsed);
+        timeline.glances.push(glance);
+        if self.0.len() > MOST_TIMELINES {
+            let stalest = self.0.iter().min_by_key(|(_, timeline)| timeline.next).map(|(&job, _)| job);
+            self.0.retain(|&job, _| Some(job) != stalest);
+        }
+    }
+}
+
+/// The glances before a view, and then the view. No cost shows that is better than the acknowledged one.
+pub fn up_to(view: &JobView, glances: &[Glance]) -> Vec<Glance> {
+    let (acknowledged, lower_bound) = (view.best.as_ref().map(|best| best.cost), view.lower_bound);
+    let earlier = glances.iter().filter(|glance| glance.elapsed < view.elapsed).map(|glance| Glance {
+        cost: glance.cost.zip(acknowledged).map(|(heard, acknowledged)| heard.max(acknowledged)),
+        lower_bound: glance.lower_bound.min(lower_bound),
+        ..*glance
+    });
+    let last = Glance { elapsed: view.elapsed, cost: acknowledged, lower_bound, share_done: view.share_done };
+    earlier.chain([last]).collect()
+}
