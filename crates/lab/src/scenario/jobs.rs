@@ -21,6 +21,8 @@ pub struct Jobs {
     at: Seconds,
     #[serde(default)]
     priority: i8,
+    /// Techniques to switch off, with commas.
+    without: Option<String>,
     /// The peer that is tried first.
     #[serde(default)]
     via: usize,
@@ -65,6 +67,7 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
             let file = group.file(folder, rank, &mut random).with_context(|| format!("job {name}"))?;
             let mut job = Job::new(name, file, group.optimum());
             job.parameters.push(("priority".into(), group.priority.to_string()));
+            job.parameters.extend(group.without.clone().map(|names| ("without".into(), names)));
             submissions.push(Submission { at: group.at.0, via: group.via, job });
         }
     }
