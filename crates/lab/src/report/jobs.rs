@@ -88,10 +88,14 @@ pub fn distinct_nodes(jobs: &[JobSummary]) -> Option<u64> {
 /// What a peer expanded between its last count and its death, at the rate that it had kept until then.
 /// Those nodes are all repeated, and leaving them out would flatter the fleet.
 pub fn uncounted_nodes(boot: &Boot) -> u64 {
-    let last = boot.last_stats();
-    let counted =
-        boot.stats.iter().find(|(_, stats)| stats.nodes == last.nodes).map_or(boot.life.end, |&(at, _)| at);
-    let Some(until) = boot.live_until(counted).filter(|_| boot.killed) else { return 0 };
-    let rate = super::ratio(last.nodes as f64, last.busy_micros as f64 / 1e6).unwrap_or(0.0);
-    (rate * last.busy as f64 * (until - counted)) as u64
+    let Some((at, last)) = boot.stats.last().filter(|_| boot.killed) else { return 0 };
+    // The last count was made at some time between the first line that shows it and the line before.
+    let shown = boot.stats.partition_point(|(_, stats)| stats.nodes < last.nodes).min(boot.stats.len() - 1);
+    let busy_seconds = |line: usize| boot.stats[line].1.busy_micros as f64 / 1e6;
+    let counted = f64::midpoint(busy_seconds(shown.saturating_sub(1)), busy_seconds(shown));
+    let untraced = boot.live_until(*at).map_or(0.0, |until| until - at);
+    let busy = last.busy_micros as f64 / 1e6 + last.busy as f64 * untraced;
+    // A worker that has gone idle has reported all.
+    let rate = super::ratio(last.nodes as f64, counted).filter(|_| last.busy > 0);
+    (rate.unwrap_or(0.0) * (busy - counted)).round() as u64
 }

@@ -11,11 +11,12 @@ const WINDOW: Seconds = 5.0;
 
 #[derive(Default)]
 pub struct Recovery {
-    /// For each death, until the last rescue that names the dead peer.
+    /// For each death, until the last rescue that names the dead peer. One that names nobody counts for the
+    /// latest death.
     pub rescues: Vec<Seconds>,
     /// For each restart or join, until the peer searches, dies again, or the jobs end.
     pub restarts: Vec<Seconds>,
-    /// Deaths of busy peers that no rescue names: the peer handed its work on, or nobody had heard its claim.
+    /// Deaths of busy peers with no such rescue, as when the peer handed its work on.
     pub unattributed_deaths: usize,
 }
 
@@ -27,13 +28,18 @@ pub fn measure(boots: &[Boot], span: &Range<Seconds>) -> Recovery {
         )
         .collect();
     let mut recovery = Recovery::default();
-    for boot in boots.iter().filter(|boot| boot.killed && span.contains(&boot.life.end)) {
+    let deaths = || boots.iter().filter(|boot| boot.killed && span.contains(&boot.life.end));
+    for boot in deaths() {
         let death = boot.life.end;
         let later = boots.iter().filter(|other| other.peer == boot.peer && other.life.start > death);
         let next_fault =
             later.filter_map(|other| other.live_until(other.life.start)).fold(span.end, f64::min);
+        let later_deaths = deaths().map(|other| other.life.end).filter(|&at| at > death);
+        let next_death = later_deaths.fold(span.end, f64::min);
         let own = rescues.iter().filter(|(at, holders)| {
-            (death..next_fault).contains(at) && holders.iter().any(|holder| holder.address == boot.address)
+            let named = holders.iter().any(|holder| holder.address == boot.address);
+            (named && (death..next_fault).contains(at))
+                || (holders.is_empty() && (death..next_death).contains(at))
         });
         match own.map(|&(at, _)| at).reduce(f64::max) {
             Some(last) => recovery.rescues.push(last - death),
