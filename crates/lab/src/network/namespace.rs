@@ -21,8 +21,9 @@ pub const OFFLOAD_HEADER: usize = 10;
 /// The third byte of the IPv4 destination, behind the offload and Ethernet headers.
 const DESTINATION_SITE: usize = OFFLOAD_HEADER + 14 + 18;
 
+/// From the range that RFC 2544 sets aside for benchmarks.
 pub fn address(site: usize) -> Ipv4Addr {
-    Ipv4Addr::new(10, 77, site as u8, 1)
+    Ipv4Addr::new(198, 18, site as u8, 1)
 }
 
 pub fn destination(frame: &[u8]) -> Option<usize> {

@@ -30,10 +30,18 @@ impl Relay {
                 links.push(link);
             }
             let (wire, running) = (wire.clone(), Arc::downgrade(&running));
-            thread::spawn(move || collect(&wire, &exits, &running));
+            spawn_urgent(move || collect(&wire, &exits, &running));
         }
         Self { links, _running: running }
     }
+}
+
+/// A real link does not wait for busy peers, so the relay's threads go first, where the kernel lets us ask for that.
+fn spawn_urgent(work: impl FnOnce() + Send + 'static) {
+    thread::spawn(|| {
+        rustix::process::setpriority_process(None, -15).ok();
+        work();
+    });
 }
 
 fn collect(mut wire: &File, exits: &HashMap<usize, (Arc<Link>, UnderWay)>, running: &Weak<()>) {
@@ -51,7 +59,7 @@ fn collect(mut wire: &File, exits: &HashMap<usize, (Arc<Link>, UnderWay)>, runni
 
 fn deliver(link: Arc<Link>, wire: Arc<File>) -> UnderWay {
     let (under_way, frames): (UnderWay, _) = mpsc::channel();
-    thread::spawn(move || {
+    spawn_urgent(move || {
         for (due, frame) in frames {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             if link.arrives(due) {

@@ -1,53 +1,66 @@
 //! The report for people.
 
 use super::figures::Figures;
+use super::jobs::JobSummary;
 use anyhow::Result;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::path::Path;
 
-const LONGEST_LIST: usize = 12;
+const LONGEST_LIST: usize = 8;
 
+/// The details come first, so that the end of the output holds the figures and the verdict.
 pub fn render(figures: &Figures, dir: &Path) -> Result<String> {
-    // A JSON map would sort the keys, and the text keeps them in the order of their importance.
-    let pretty = serde_json::to_string_pretty(figures)?;
-    let scalars = pretty.lines().filter_map(|line| {
-        let (key, scalar) = line.strip_prefix("  \"")?.split_once("\": ")?;
-        let scalar: Value = serde_json::from_str(scalar.trim_end_matches(',')).ok()?;
-        (!scalar.is_array()).then(|| format!("{key:32} {}", value(&scalar)))
-    });
-    let mut lines: Vec<_> = scalars.collect();
-    let mut list = |title: &str, items: Vec<String>| {
-        lines.extend(items.iter().take(LONGEST_LIST).map(|item| format!("{title}: {item}")));
-        lines.extend(
-            (items.len() > LONGEST_LIST).then(|| format!("{title}: {} more", items.len() - LONGEST_LIST)),
-        );
-    };
-    list("measured", figures.links.iter().map(ToString::to_string).collect());
-    let jobs = figures.jobs.iter().map(|job| {
-        let [status, cost, seconds, nodes] =
-            [json!(job.status), json!(job.cost), json!(job.seconds), json!(job.tree_nodes)]
-                .map(|field| value(&field));
-        let known = job.known_nodes.map(|known| format!(" of a known {known}")).unwrap_or_default();
-        format!("{} is {status} at {cost} after {seconds} s, with {nodes} nodes{known}", job.name)
-    });
-    list("job", jobs.collect());
-    for (title, counts) in [("cases checked", &figures.checked), ("cases excused", &figures.excused)] {
+    let counted = |counts: &BTreeMap<&str, usize>| {
         let counts: Vec<_> = counts.iter().map(|(check, count)| format!("{check} {count}")).collect();
-        list(title, Vec::from_iter((!counts.is_empty()).then(|| counts.join(", "))));
-    }
-    list("trouble", figures.troubles.iter().cloned().collect());
-    list("target missed", figures.targets_missed.clone());
-    list("SCENARIO FAILED", figures.failures.clone());
-    list("PROMISE BROKEN", figures.promises_broken.clone());
-    lines.push(format!("The whole report and its plots are in {}", dir.display()));
+        (!counts.is_empty()).then(|| counts.join(", "))
+    };
+    let mut lines = list("measured", &figures.links);
+    lines.extend(list("job", figures.jobs.iter().map(job)));
+    lines.extend(list("cases checked", counted(&figures.checked)));
+    lines.extend(list("cases excused", counted(&figures.excused)));
+    lines.extend(list("trouble", &figures.troubles));
+    lines.push(format!("The whole report and its plots are in {}\n", dir.display()));
+    lines.extend(scalars(figures)?.chunks(3).map(|row| row.join(", ")));
+    lines.extend(list("target missed", &figures.targets_missed));
+    lines.extend(list("SCENARIO FAILED", &figures.failures));
+    lines.extend(list("PROMISE BROKEN", &figures.promises_broken));
     lines.extend((!figures.shaped).then(|| "The lab did not shape the links.".into()));
     lines.extend(figures.promises_broken.is_empty().then(|| "No promise was broken.".into()));
     Ok(lines.join("\n"))
 }
 
+fn scalars(figures: &Figures) -> Result<Vec<String>> {
+    // A JSON map would sort the keys, and the text keeps them in the order of their importance.
+    let pretty = serde_json::to_string_pretty(figures)?;
+    let scalars = pretty.lines().filter_map(|line| {
+        let (key, scalar) = line.strip_prefix("  \"")?.split_once("\": ")?;
+        let scalar: Value = serde_json::from_str(scalar.trim_end_matches(',')).ok()?;
+        (!scalar.is_array() && !scalar.is_object()).then(|| format!("{key} {}", value(&scalar)))
+    });
+    Ok(scalars.collect())
+}
+
+fn list(title: &str, items: impl IntoIterator<Item = impl Display>) -> Vec<String> {
+    let mut lines: Vec<_> = items.into_iter().map(|item| format!("{title}: {item}")).collect();
+    if lines.len() > LONGEST_LIST {
+        let more = lines.split_off(LONGEST_LIST).len();
+        lines.push(format!("{title}: {more} more"));
+    }
+    lines
+}
+
+fn job(job: &JobSummary) -> String {
+    let fields = [json!(job.status), json!(job.cost), json!(job.seconds), json!(job.tree_nodes)];
+    let [status, cost, seconds, nodes] = fields.map(|field| value(&field));
+    let known = job.known_nodes.map(|known| format!(" of a known {known}")).unwrap_or_default();
+    format!("{} is {status} at {cost} after {seconds} s, with {nodes} nodes{known}", job.name)
+}
+
 pub fn value(value: &Value) -> String {
     match (value, value.as_f64().filter(|_| value.is_f64())) {
-        (Value::Null, _) => "not measured".into(),
+        (Value::Null, _) => "null".into(),
         (Value::String(text), _) => text.clone(),
         (_, Some(small)) if small.abs() < 1.0 => format!("{small:.5}"),
         (_, Some(large)) => format!("{large:.2}"),

@@ -86,11 +86,9 @@ impl Jobs {
         }
     }
 
+    /// The checker knows a synthetic tree's planted optimum by itself.
     fn optimum(&self) -> Optimum {
-        // A tree with improvements reaches its floor only by luck, so there the scenario has to say.
-        let planted =
-            self.synthetic.as_ref().filter(|tree| tree.improvements == 0).map(|_| Synthetic::OPTIMUM);
-        self.optimum.or(planted).map_or(Optimum::Unknown, |cost| Optimum::Cost(cost.into()))
+        self.optimum.map_or(Optimum::Unknown, |cost| Optimum::Cost(cost.into()))
     }
 }
 

@@ -7,6 +7,12 @@ use std::str::FromStr;
 
 pub const SYNTHETIC_OPTIMUM: u64 = 1_000_000;
 
+/// A tree with `improvements` holds no fixed optimum: each lucky leaf improves by 1 on what its finder knew.
+pub fn has_planted_optimum(synthetic: &str) -> bool {
+    let mut words = synthetic.lines().next().unwrap_or_default().split_whitespace();
+    words.find_map(|word| word.strip_prefix("improvements=")).is_none_or(|count| count == "0")
+}
+
 type Edge = (u32, u32, Cost);
 
 pub enum File {

@@ -75,7 +75,9 @@ impl<'a> Evidence<'a> {
 impl<'a> Story<'a> {
     pub fn optimum(&self) -> Optimum {
         match self.file {
-            Ok(File::Synthetic { .. }) => Optimum::Cost(file::SYNTHETIC_OPTIMUM.into()),
+            Ok(File::Synthetic { .. }) if file::has_planted_optimum(&self.job.file) => {
+                Optimum::Cost(file::SYNTHETIC_OPTIMUM.into())
+            }
             _ => self.job.optimum,
         }
     }
