@@ -48,7 +48,7 @@ pub enum Step {
     /// Unless the edge is free, `side` is a sorted set of vertices that no other edge leaves for less than the
     /// cost of `path`, which runs through the edge from a terminal in the set to one outside.
     Contract { edge: Ends, side: Vec<Vertex>, path: Vec<Vertex> },
-    /// Works out the bottleneck distances between terminals, so that later walks can hop between them.
+    /// Remembers the graph, and works out the bottleneck distances between its terminals, for later walks.
     Survey,
     /// Keeps only these vertices, which no edge leaves, and numbers them in this order.
     Renumber { vertices: Vec<Vertex> },

@@ -38,7 +38,7 @@ techniques! {
     Bottleneck = "bottleneck",
     /// Contracting an edge when every other way across a cut is longer.
     ShortLinks = "short-links",
-    /// The tests by distances around each vertex, which the next five strengthen.
+    /// The tests by distances around each vertex, which the next six strengthen.
     Distances = "distances",
     /// Letting a path earn what a tree would save at the terminals beside it.
     Profits = "profits",
@@ -48,6 +48,8 @@ techniques! {
     Conflicts = "conflicts",
     /// Ruling out an edge or a star by following every way that a tree could go on from it.
     Extension = "extension",
+    /// Ending those ways early by reduced costs.
+    ExtensionBounds = "extension-bounds",
     /// Perturbing costs, so that strict tests can choose between equal trees.
     TieBreaking = "tie-breaking",
     /// Dual ascent from several roots in presolve, and deleting what its reduced costs rule out.
@@ -74,6 +76,9 @@ const CHECKABLE: &[Technique] = &[
     Technique::Degree,
     Technique::Bottleneck,
     Technique::ShortLinks,
+    Technique::Distances,
+    Technique::Replacement,
+    Technique::Extension,
     Technique::RootBounds,
     Technique::SmallParts,
     Technique::CutLp,

@@ -85,22 +85,22 @@ impl Piece {
             ensure!(!remove[..index].iter().any(|&other| same(edge, other)), "an edge is removed twice");
             saved += u128::from(self.graph.existing(edge)?);
         }
-        let vanishes =
-            |vertex| !self.graph.is_terminal(vertex) && self.possible_edges(vertex, assumed).all(is_removed);
         let mut joins: Vec<Ends> = inside().filter(|&edge| !is_removed(edge)).collect();
         let (mut spent, mut is_doubtful) = (0, false);
         for walk in walks {
             let [first, .., last] = walk[..] else { return Err(rejection!("a walk is too short")) };
             for end in [first, last] {
-                let stays = inside().any(|edge| edge.contains(&end)) && !vanishes(end);
-                ensure!(stays || self.graph.is_terminal(end), "a walk ends at {end}, outside the tree");
+                let is_known = inside().any(|edge| edge.contains(&end));
+                ensure!(is_known || self.graph.is_terminal(end), "a walk ends at {end}, outside the tree");
             }
             let longest = self.longest_stretch(goal, walk)?;
             spent += u128::from(longest.cost);
             is_doubtful |= longest.is_doubtful;
             joins.push([first, last]);
         }
-        let ports: Vec<Vertex> = remove.iter().flatten().copied().filter(|&end| !vanishes(end)).collect();
+        let stays =
+            |&end: &Vertex| self.graph.is_terminal(end) || !self.possible_edges(end, assumed).all(is_removed);
+        let ports: Vec<Vertex> = remove.iter().flatten().copied().filter(stays).collect();
         ensure!(are_joined(&ports, &joins), "the walks do not mend the tree");
         let reaches_goal = matches!(goal, Goal::Avoid(edge) if is_removed(edge));
         let settles_tie = spent == saved && reaches_goal && !is_doubtful;
@@ -119,7 +119,9 @@ impl Piece {
             let ends = [pair[0], pair[1]];
             let is_doubtful = matches!(goal, Goal::Avoid(edge) if same(edge, ends));
             let direct = self.graph.cost(ends).map(|cost| Stretch { cost, is_doubtful });
-            let step = direct.into_iter().chain(self.hop(goal, ends)).min();
+            let former = self.surveyed_graph().and_then(|graph| graph.cost(ends));
+            let former = former.map(|cost| Stretch { cost, is_doubtful: true });
+            let step = [direct, former, self.hop(goal, ends)].into_iter().flatten().min();
             let step = step.ok_or_else(|| rejection!("a walk cannot step along {ends:?}"))?;
             current.cost = current.cost.saturating_add(step.cost);
             ensure!(current.cost < Cost::MAX, "a walk is too long");
@@ -132,15 +134,14 @@ impl Piece {
         Ok(longest)
     }
 
-    /// The longest stretch on the surveyed way between two terminals.
+    /// A step from one terminal to another that is priced by the survey.
     pub fn hop(&self, goal: Goal, ends: Ends) -> Option<Stretch> {
         let joins_terminals = |edge: Ends| edge.iter().all(|&end| self.graph.is_terminal(end));
-        let survey = self.survey.as_ref().filter(|_| joins_terminals(ends))?;
-        let cost = survey.bottleneck(ends[0], ends[1])?;
+        let cost = self.bottleneck(ends)?;
         // Costs are positive, so a stretch has the edge only if it is longer, or is just that edge.
         let may_use =
             |edge| self.graph.cost(edge).is_none_or(|own| cost > own || cost == own && joins_terminals(edge));
-        let is_doubtful = !survey.is_current || matches!(goal, Goal::Avoid(edge) if may_use(edge));
+        let is_doubtful = !self.has_current_survey() || matches!(goal, Goal::Avoid(edge) if may_use(edge));
         Some(Stretch { cost, is_doubtful })
     }
 }

@@ -66,6 +66,19 @@ impl Piece {
         self.survey.as_ref().is_some_and(|survey| survey.is_current)
     }
 
+    /// The graph at the last survey, whose edges walks may still use.
+    pub fn surveyed_graph(&self) -> Option<&Graph> {
+        self.survey.as_ref().map(|survey| &survey.graph)
+    }
+
+    /// The longest stretch on the surveyed way between two terminals.
+    pub fn bottleneck(&self, [a, b]: Ends) -> Option<Cost> {
+        self.survey
+            .as_ref()
+            .filter(|_| self.graph.is_terminal(a) && self.graph.is_terminal(b))?
+            .bottleneck(a, b)
+    }
+
     /// What is left, for a search.
     pub fn problem(&self) -> Problem {
         Problem::new(self.graph.vertex_count(), self.graph.edges(), self.graph.terminals())

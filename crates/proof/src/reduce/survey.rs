@@ -11,6 +11,8 @@ use std::collections::BinaryHeap;
 #[derive(Clone)]
 pub(super) struct Survey {
     joins: Sets,
+    /// The graph as it was. A cheaper tree there disproves an optimum just as well.
+    pub graph: Graph,
     /// Whether the ways still exist. If not, they existed in a graph with the same optimum, which is enough
     /// to show that a tree is not optimal, but not to trade it for an equal one.
     pub is_current: bool,
@@ -30,7 +32,7 @@ impl Survey {
         for (length, from, to) in crossings {
             joins.join(from, to, length);
         }
-        Ok(Self { joins, is_current: true })
+        Ok(Self { joins, graph: graph.clone(), is_current: true })
     }
 
     /// Nothing is known of vertices that were not terminals at the time.

@@ -5,10 +5,13 @@
 //! With [`crate::Assurance::Plain`] none of this is built.
 
 mod audit;
+mod cases;
 mod crossing;
 mod dossier;
 mod layers;
 mod notes;
+mod shortcuts;
+mod supposition;
 mod trail;
 mod walks;
 

@@ -4,6 +4,8 @@
 //! test can be made faster without a thought for proofs.
 
 use super::audit::numbers;
+use super::cases::Inquiry;
+use super::shortcuts::Shortcuts;
 use super::walks::Walker;
 use super::{Dossier, Notes, crossing, problem_of};
 use crate::graph::{Graph, Vertex};
@@ -30,6 +32,8 @@ struct Log {
     numbers: usize,
     /// While a bound is being used: the edges that it has deleted so far.
     pruned: Option<Vec<Ends>>,
+    /// While extended reductions run: their distances, and how deep they go.
+    attempts: Option<(Shortcuts, u32)>,
     /// Since the last survey, which may then miss shorter hops.
     has_contracted: bool,
 }
@@ -49,6 +53,7 @@ impl Trail {
             steps: Vec::new(),
             numbers: 0,
             pruned: None,
+            attempts: None,
             has_contracted: false,
         })))
     }
@@ -58,22 +63,51 @@ impl Trail {
         Notes::new(self.0.is_some())
     }
 
-    pub fn delete(&mut self, edge: Ends) {
-        self.with_log(|log| {
+    /// Returns whether the edge may go.
+    #[must_use]
+    pub fn delete(&mut self, edge: Ends) -> bool {
+        self.ask(|log| {
             if let Some(pruned) = &mut log.pruned {
                 pruned.push(edge);
-                return Ok(());
+                return Ok(true);
             }
-            let case = log.find_exchange(edge)?;
-            let case = case.ok_or_else(|| Rejection(format!("no walk makes edge {edge:?} needless")))?;
-            log.take(Step::Delete { edge, cases: vec![case] }).map(drop)
+            let cases = match &mut log.attempts {
+                Some((shortcuts, depth)) => Inquiry::new(&log.piece, shortcuts).avoid(edge, *depth),
+                None => Some(vec![log.find_exchange(edge)?]),
+            };
+            cases.map_or(Ok(false), |cases| log.take(Step::Delete { edge, cases }).map(|_| true))
+        })
+    }
+
+    /// Returns whether the vertex may go.
+    #[must_use]
+    pub fn bypass(&mut self, vertex: Vertex, pairs: impl Iterator<Item = Ends>) -> bool {
+        self.ask(|log| {
+            let pairs: Vec<Ends> = pairs.collect();
+            let cases = match &mut log.attempts {
+                Some((shortcuts, depth)) => {
+                    Inquiry::new(&log.piece, shortcuts).pass_through(vertex, &pairs, *depth)
+                }
+                None => Some(vec![Case::Passes]),
+            };
+            cases.map_or(Ok(false), |cases| log.take(Step::Bypass { vertex, pairs, cases }).map(|_| true))
+        })
+    }
+
+    /// Changes from now until [`Trail::finish_attempts`] come from extended reductions of this reach.
+    /// One for which no witness is found is refused, and is no failure.
+    pub fn start_attempts(&mut self, width: usize, depth: u32) {
+        self.with_log(|log| {
+            log.take(Step::Survey)?;
+            log.attempts = Some((Shortcuts::new(&log.piece, width), depth));
+            Ok(())
         });
     }
 
-    pub fn bypass(&mut self, vertex: Vertex, pairs: impl Iterator<Item = Ends>) {
-        self.with_log(|log| {
-            log.take(Step::Bypass { vertex, pairs: pairs.collect(), cases: vec![Case::Passes] }).map(drop)
-        });
+    pub fn finish_attempts(&mut self) {
+        if let Some(log) = &mut self.0 {
+            log.attempts = None;
+        }
     }
 
     /// The second end is merged into the first.
@@ -136,6 +170,12 @@ impl Trail {
         self.0.take().map(|log| log.piece.id())
     }
 
+    fn ask(&mut self, question: impl FnOnce(&mut Log) -> Result<bool, Rejection>) -> bool {
+        let mut answer = true;
+        self.with_log(|log| question(log).map(|allowed| answer = allowed));
+        answer
+    }
+
     fn with_log(&mut self, act: impl FnOnce(&mut Log) -> Result<(), Rejection>) {
         if let Some(log) = &mut self.0
             && let Err(why) = act(log)
@@ -166,11 +206,11 @@ impl Log {
     }
 
     /// Tries the cheap ways first: a dead end, what is already surveyed, and only then a new survey.
-    fn find_exchange(&mut self, edge: Ends) -> Result<Option<Case>, Rejection> {
+    fn find_exchange(&mut self, edge: Ends) -> Result<Case, Rejection> {
         let exchange = |walks| Case::Exchange { remove: vec![edge], walks };
         let graph = self.piece.graph();
         if edge.iter().any(|&end| !graph.is_terminal(end) && graph.links(end).len() == 1) {
-            return Ok(Some(exchange(Vec::new())));
+            return Ok(exchange(Vec::new()));
         }
         if !self.piece.has_current_survey() {
             self.take(Step::Survey)?;
@@ -181,7 +221,8 @@ impl Log {
             walk = self.walker.way_round(&self.piece, edge);
         }
         let walk = walk.or_else(|| self.walker.long_way_round(&self.piece, edge));
-        Ok(walk.map(|walk| exchange(vec![walk])))
+        walk.map(|walk| exchange(vec![walk]))
+            .ok_or_else(|| Rejection(format!("no walk makes edge {edge:?} needless")))
     }
 
     fn flush(&mut self) {

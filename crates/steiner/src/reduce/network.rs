@@ -192,8 +192,8 @@ impl Network {
 
     /// Some optimum must do without the edge.
     pub fn delete_edge(&mut self, edge: EdgeId) {
-        if let Some(wire) = self.detach(edge) {
-            self.trail.delete(wire.ends);
+        if self.wires[edge as usize].as_ref().is_some_and(|wire| self.trail.delete(wire.ends)) {
+            self.detach(edge);
         }
     }
 
@@ -219,7 +219,9 @@ impl Network {
 
     /// Some optimum must either do without the vertex, or pass through it along one of these pairs of its links.
     pub fn replace_vertex(&mut self, vertex: Vertex, pairs: &[[Neighbour; 2]]) {
-        self.trail.bypass(vertex, pairs.iter().map(|pair| pair.map(|link| link.vertex)));
+        if !self.trail.bypass(vertex, pairs.iter().map(|pair| pair.map(|link| link.vertex))) {
+            return;
+        }
         let mut name = None;
         for &[first, second] in pairs {
             let (ends, cost) = ([first.vertex, second.vertex], first.cost + second.cost);

@@ -95,6 +95,7 @@ fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnO
 fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {
     apply(&mut piece.network, run, Technique::Distances, |network| {
         network.tracks_conflicts = run.settings.uses(Technique::Conflicts);
+        let dual = dual.filter(|_| run.settings.uses(Technique::ExtensionBounds));
         let reduce = |network: &mut Network| extension::reduce(network, dual, reach, run);
         if run.settings.uses(Technique::TieBreaking) {
             network.with_ties_broken(&mut piece.random, reduce);

@@ -48,11 +48,13 @@ pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reac
     if !run.settings.uses(Technique::Extension) {
         reach.depth = 0;
     }
+    network.trail.start_attempts(reach.width, reach.depth);
     let mut pass = Pass { network, distances, dual, reach, probers, run };
     pass.sweep(pass.network.edge_limit(), test_edge);
     if run.settings.uses(Technique::Replacement) {
         pass.sweep(pass.network.vertex_limit(), test_vertex);
     }
+    network.trail.finish_attempts();
 }
 
 struct Pass<'a> {
