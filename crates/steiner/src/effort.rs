@@ -32,6 +32,10 @@ impl<'a> Effort<'a> {
         !self.stopped && self.spent < self.limit
     }
 
+    pub fn left(&self) -> u64 {
+        self.limit.saturating_sub(self.spent)
+    }
+
     pub fn spent(&self) -> u64 {
         self.spent
     }

@@ -61,6 +61,10 @@ techniques! {
     CutLp = "cut-lp",
     /// The LP's rows that keep an edge from feeding itself.
     FeedRows = "feed-rows",
+    /// Dynamic programming over every set of terminals.
+    AllSubsets = "all-subsets",
+    /// Dynamic programming over the sets of terminals that survive pruning.
+    Subsets = "subsets",
 
     /// The dual-ascent bound at the nodes of the search.
     DualAscent = "dual-ascent",

@@ -3,8 +3,7 @@
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
 //! cutoff or has a needless leaf, so no optimum is lost to a tie (design rule 3).
 
-use super::Incumbent;
-use crate::bound::dual_ascent::dual_ascent;
+use super::{Incumbent, best_dual};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
@@ -15,7 +14,6 @@ use crate::lp::{Progress, Relaxation};
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 
-const ROOTS_TRIED: usize = 4;
 /// An inflow this close to 0 or 1 is not worth a branch.
 const SETTLED: f64 = 0.05;
 /// A node is split once so many rounds have closed less than such a share of its gap.
@@ -67,8 +65,9 @@ impl BranchAndCut {
         self.path.last().map_or(0, |node| node.bound)
     }
 
-    pub fn network(&self) -> Option<&Network> {
-        self.path.last().map(|node| &node.relaxation.network)
+    /// What is left of the graph at a node that has been expanded.
+    pub fn network(&self) -> &Network {
+        &self.path[self.path.len() - 1].relaxation.network
     }
 
     pub fn expand(&mut self, graph: &Graph, held: &mut dyn Incumbent, effort: &mut Effort) -> Expansion {
@@ -102,9 +101,7 @@ impl BranchAndCut {
     }
 
     fn build(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
-        let roots = graph.terminals().iter().copied().step_by(graph.terminals().len().div_ceil(ROOTS_TRIED));
-        let root = roots.max_by_key(|&root| dual_ascent(graph, root, &|| false).map(|dual| dual.bound));
-        let network = Network::new(graph, root.unwrap_or(graph.terminals()[0]));
+        let network = Network::new(graph, best_dual(graph).root);
         let mut relaxation = Relaxation::new(graph, network, self.settings.uses(Technique::FeedRows), effort);
         relaxation.start_from(graph, &held.tree());
         for decision in

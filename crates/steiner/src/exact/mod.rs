@@ -1,20 +1,37 @@
 //! Methods that close a sparse part, or one with few terminals, where dual ascent and branching would not.
+//!
+//! This file decides which is tried and for how long. Budgets are counted in work, never in time.
 
+mod all_subsets;
 mod branch_and_cut;
 mod cursor;
+mod subsets;
 
 use branch_and_cut::BranchAndCut;
 pub(crate) use cursor::LpCursor;
 
+use crate::bound::dual_ascent::{Dual, dual_ascent};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::Graph;
-use crate::heuristic::Tree;
+use crate::heuristic::{self, Tree};
+use crate::lp::network::Network;
 use crate::{Settings, Technique};
 use search::{Cost, Expansion};
 
 const MOST_EDGES_PER_VERTEX: f64 = 2.9;
+const ROOTS_TRIED: usize = 4;
+/// With more terminals, the reductions and the LP nearly always beat an early try of the subsets.
+pub(crate) const FEW_TERMINALS: usize = 64;
+/// The early try's budget is about what they would take: it grows with the edges for each terminal.
+const EARLY_WORK: usize = 5_000;
+const WIDEST_SPACING: usize = 40;
+/// Budgets for trying every set of terminals, with and without the LP to fall back on.
+const ALL_SUBSETS_WORK: [u64; 2] = [500_000_000, 20_000_000];
+/// If the LP leaves less than this share of the edges, the reductions will do better than a search.
 const WORTH_REDUCING: f64 = 0.8;
+/// Budgets after the LP has stalled, as multiples of its work.
+const SUBSETS_SHARE: u64 = 2;
 const SEARCH_SHARE: u64 = 8;
 
 /// Whoever holds the best tree.
@@ -54,6 +71,21 @@ pub(crate) fn suits_lp(graph: &Graph, settings: Settings) -> bool {
     settings.uses(Technique::CutLp) && graph.terminals().len() > 1 && sparse
 }
 
+/// Improves `tree`, and says whether a short run of the pruned dynamic program proved it optimal.
+pub(crate) fn try_early(graph: &Graph, tree: &mut Tree, settings: Settings, effort: &mut Effort) -> bool {
+    let dual = best_dual(graph);
+    if settings.uses(Technique::Heuristics)
+        && let Some(guided) = heuristic::follow_dual(graph, &dual)
+    {
+        tree.offer(heuristic::local_search(graph, guided, &|| false));
+    }
+    let edges = graph.edges().len().min(3 * graph.vertex_count());
+    let budget = EARLY_WORK * edges * (edges / graph.terminals().len()).min(WIDEST_SPACING);
+    let network = || Network::new(graph, dual.root);
+    dual.bound == tree.cost
+        || effort.within(budget as u64, |effort| subsets::solve(graph, &network(), tree, effort))
+}
+
 /// Improves `tree`, and tries to prove it optimal with work in proportion to that of one bound.
 pub(crate) fn attack(
     graph: &Graph,
@@ -63,24 +95,40 @@ pub(crate) fn attack(
     effort: &mut Effort,
 ) -> Verdict {
     let mut verdict = Verdict { bound: 0, useful: vec![true; graph.edges().len()] };
+    if settings.uses(Technique::AllSubsets)
+        && all_subsets::work(graph) < ALL_SUBSETS_WORK[usize::from(suits_lp(graph, settings))]
+        && let Some(best) = all_subsets::solve(graph, effort)
+    {
+        *tree = best;
+        return Verdict { bound: tree.cost, ..verdict };
+    }
     if !suits_lp(graph, settings) {
         return verdict;
     }
     let mut search = BranchAndCut::new(graph, settings, notes.clone());
     let expansion = search.expand(graph, tree, effort);
-    if let Some(network) = search.network() {
-        verdict.useful = (0..graph.edges().len()).map(|edge| network.edge_alive(edge)).collect();
-    }
-    // If much is gone, the reductions will do better than a search.
-    let left = verdict.useful.iter().filter(|&&useful| useful).count() as f64 / graph.edges().len() as f64;
+    let (network, lp_work) = (search.network(), effort.spent());
+    verdict.useful = (0..graph.edges().len()).map(|edge| network.edge_alive(edge)).collect();
+    let shrank = (network.edge_count() as f64) < WORTH_REDUCING * graph.edges().len() as f64;
     let closed = match expansion {
         Expansion::Closed => true,
-        Expansion::Split(decision) if left > WORTH_REDUCING => effort
-            .within(SEARCH_SHARE * effort.spent(), |effort| {
-                notes.only_if(|| search.close_children(graph, decision, tree, effort))
-            }),
-        _ => false,
+        Expansion::Interrupted => false,
+        Expansion::Split(decision) => {
+            let by_subsets = |effort: &mut Effort| subsets::solve(graph, network, tree, effort);
+            settings.uses(Technique::Subsets) && effort.within(SUBSETS_SHARE * lp_work, by_subsets)
+                || !shrank
+                    && effort.within(SEARCH_SHARE * lp_work, |effort| {
+                        notes.only_if(|| search.close_children(graph, decision, tree, effort))
+                    })
+        }
     };
     verdict.bound = if closed { tree.cost } else { search.bound().min(tree.cost) };
     verdict
+}
+
+/// The best dual ascent from a few terminals.
+fn best_dual(graph: &Graph) -> Dual {
+    let roots = graph.terminals().iter().step_by(graph.terminals().len().div_ceil(ROOTS_TRIED));
+    let duals = roots.filter_map(|&root| dual_ascent(graph, root, &|| false));
+    duals.max_by_key(|dual| dual.bound).expect("a part is connected")
 }

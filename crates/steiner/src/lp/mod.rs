@@ -13,4 +13,5 @@ pub mod row;
 mod separate;
 mod witness;
 
+pub use ascent::first_cuts;
 pub use relaxation::{Progress, Relaxation};

@@ -28,7 +28,7 @@ pub struct Row {
     plus_count: u32,
     /// Equal rows have equal fingerprints.
     pub(super) fingerprint: u64,
-    pub(super) dual: f64,
+    pub dual: f64,
     /// For how many rounds it has not been needed.
     pub(super) idle: u8,
 }

@@ -3,7 +3,7 @@
 use super::Run;
 use super::piece::Piece;
 use crate::effort::Effort;
-use crate::exact;
+use crate::{Technique, exact};
 
 pub(super) fn reduce(piece: &mut Piece, run: Run) {
     let Some((graph, mut tree)) = piece.snapshot() else { return };
@@ -22,4 +22,19 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) {
         piece.network.delete_edge(edge);
     }
     piece.network.trail.finish_pruning(tree.cost, &notes);
+}
+
+/// With few terminals, a short run of the dynamic program is often cheaper than reducing any further.
+pub(super) fn try_early(piece: &mut Piece, run: Run) {
+    if !run.settings.uses(Technique::Subsets) || piece.network.terminal_count() > exact::FEW_TERMINALS {
+        return;
+    }
+    let Some((graph, mut tree)) = piece.snapshot() else { return };
+    let stop = || run.stopped();
+    let solved = exact::try_early(&graph, &mut tree, run.settings, &mut Effort::new(u64::MAX, &stop));
+    piece.adopt(&graph, &tree);
+    if solved {
+        let notes = piece.network.trail.notes();
+        piece.settle(&tree, &notes);
+    }
 }

@@ -11,6 +11,8 @@ use crate::Technique;
 pub(super) enum Stage {
     /// Tests that take about one pass over the edges.
     Cheap,
+    /// A short try of dynamic programming.
+    FewTerminals,
     /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
     Light,
     Shallow,
@@ -29,7 +31,8 @@ impl Stage {
     /// The stage after a step that took this share of the edges away.
     fn next(self, removed: f64) -> Self {
         match self {
-            Self::Cheap if removed < 0.5 => Self::Light,
+            Self::Cheap if removed < 0.5 => Self::FewTerminals,
+            Self::FewTerminals => Self::Light,
             Self::Light if removed < 0.3 => Self::Shallow,
             Self::Shallow if removed < 0.12 => Self::Deep,
             Self::Deep if removed < 0.2 => Self::Exact,
@@ -67,6 +70,7 @@ fn run_stage(piece: &mut Piece, run: Run) {
             apply(&mut piece.network, run, Technique::Degree, degree::reduce);
             apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
         }
+        Stage::FewTerminals => exact_methods::try_early(piece, run),
         Stage::Light => extend(piece, None, LIGHT, run),
         Stage::Shallow => extend(piece, None, SHALLOW, run),
         Stage::Deep => {
