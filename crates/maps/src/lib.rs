@@ -5,6 +5,7 @@
 
 mod earth;
 mod export;
+pub mod generate;
 pub mod import;
 mod legend;
 

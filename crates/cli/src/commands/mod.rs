@@ -25,6 +25,7 @@ mod cancel;
 mod check;
 mod completions;
 mod forget;
+mod generate;
 mod import;
 mod init;
 mod lab;
@@ -36,6 +37,7 @@ mod submit;
 
 commands! {
     Import => import,
+    Generate => generate,
     Solve => solve,
     Check => check,
     Init => init,

@@ -1,8 +1,8 @@
 //! Towns and candidate routes, as CSV or GeoJSON, become an instance file.
 
 mod features;
-mod network;
-mod propose;
+pub(crate) mod network;
+pub(crate) mod propose;
 mod routes;
 mod sheet;
 mod table;

@@ -75,7 +75,7 @@ impl Network {
             lines.extend(head.iter().cloned().chain(body));
             lines.push("END".into());
         };
-        let comment = [format!("Name \"{name}\""), "Creator \"gridwise import\"".into()];
+        let comment = [format!("Name \"{name}\""), "Creator \"gridwise\"".into()];
         section("Comment", &comment, &mut self.legend(notes).map(|entry| entry.to_string()));
         let sizes = [format!("Nodes {}", self.positions().count()), format!("Edges {}", self.routes.len())];
         let edge = |Route { ends: [from, to], cost, .. }: &Route| {

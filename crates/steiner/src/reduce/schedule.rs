@@ -108,7 +108,3 @@ fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run)
         }
     });
 }
-
-fn shrank(edges_before: usize, network: &Network, percent: usize) -> bool {
-    100 * network.edge_count() < (100 - percent) * edges_before
-}
