@@ -10,6 +10,7 @@ mod codec;
 mod config;
 mod fleet;
 mod host;
+pub mod inspect;
 mod job;
 mod message;
 mod names;

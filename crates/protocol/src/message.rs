@@ -11,13 +11,13 @@ use serde_bytes::ByteBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub from: PeerId,
     pub body: Body,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
     // Who is alive, and which jobs exist.
     Beat(Beat),
@@ -65,7 +65,7 @@ impl Body {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Beat {
     pub attachment: Attachment,
     pub members: Vec<RosterEntry>,
@@ -73,7 +73,7 @@ pub struct Beat {
 }
 
 /// What the sender has of a job, so that the receiver can ask for what it lacks.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub spec: Spec,
     pub elapsed: Duration,
@@ -86,14 +86,14 @@ pub struct Summary {
 }
 
 /// Ledgers of different plans never merge (rule 3), so every fact names its plan.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PartId {
     pub job: JobId,
     pub plan: Digest,
     pub part: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct JobGossip {
     pub job: JobId,
     pub plan: Option<Digest>,
@@ -106,7 +106,7 @@ pub struct JobGossip {
     pub parts: Vec<PartGossip>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct PartGossip {
     pub part: u32,
     /// The cost of the sender's solution. The trie means nothing without one as good (rule 2).
@@ -116,7 +116,7 @@ pub struct PartGossip {
 }
 
 /// Reads a copy of a job's register, and writes to it if `verdict` is set.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Keep {
     pub spec: Spec,
     pub has_file: bool,
@@ -128,7 +128,7 @@ pub struct Keep {
     pub verdict: Option<Verdict>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Vote {
     pub job: JobId,
     pub round: u64,
@@ -140,7 +140,7 @@ pub struct Vote {
     pub stored: Option<Mark>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Steal {
     /// The jobs that the thief can work on, each with its plan if it has one.
     pub ready: Vec<(JobId, Option<Digest>)>,
@@ -149,7 +149,7 @@ pub struct Steal {
     pub lifeline: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Gift {
     pub job: JobId,
     pub plan: Option<Digest>,

@@ -34,6 +34,7 @@ mod result;
 mod solve;
 mod status;
 mod submit;
+mod sim;
 
 commands! {
     Import => import,
@@ -50,4 +51,5 @@ commands! {
     Lab => lab,
     Bench => bench,
     Completions => completions,
+    Sim => sim,
 }

@@ -21,7 +21,7 @@ pub struct Member {
     busy: u16,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RosterEntry {
     peer: PeerId,
     #[serde(with = "postcard::fixint::le")]

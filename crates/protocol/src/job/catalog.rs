@@ -17,7 +17,7 @@ const MOST_JOBS: usize = 100_000;
 const MOST_TEXT_BYTES: usize = 1024;
 
 /// Digests of the summaries, in buckets so that a difference does not resend them all.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog([[u8; 4]; BUCKETS]);
 
 fn bucket(job: JobId) -> usize {

@@ -14,6 +14,7 @@ pub use acknowledge::Waiter;
 pub use catalog::{Catalog, Jobs};
 pub use download::Downloads;
 pub use plan::PlanOffer;
+pub use save::JobRecord;
 
 use crate::fleet::Overlay;
 use crate::outbox::{EPOCH, Outbox};

@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Serialize, Deserialize)]
-struct JobRecord {
-    spec: Spec,
-    verdict: Verdict,
+pub struct JobRecord {
+    pub spec: Spec,
+    pub verdict: Verdict,
     settled: Option<Acknowledged>,
 }
 

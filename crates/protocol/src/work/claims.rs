@@ -48,7 +48,7 @@ impl Lease {
 }
 
 /// Leases are sent in order, each code as the end of the one before it, which makes the list a trie.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct WireLease {
     shared: u16,
     rest: Code,

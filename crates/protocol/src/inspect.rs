@@ -1,0 +1,26 @@
+//! Looks inside messages and records, for the simulator's transcripts and checks.
+
+use crate::job::JobRecord;
+use crate::message::Envelope;
+use crate::record::unseal;
+use crate::{BlobId, Status, codec};
+use search::Cost;
+
+/// What a job's record says.
+pub struct Stored {
+    pub file: BlobId,
+    pub cost: Cost,
+    pub end: Option<Status>,
+}
+
+/// `None` if the record is damaged.
+pub fn job_record(bytes: &[u8]) -> Option<Stored> {
+    let record: JobRecord = unseal(bytes)?;
+    let mark = record.verdict.mark();
+    Some(Stored { file: record.spec.file, cost: mark.cost, end: mark.end.map(|end| end.status()) })
+}
+
+/// A message as one line of text.
+pub fn message(bytes: &[u8]) -> String {
+    codec::decode(bytes).map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
+}

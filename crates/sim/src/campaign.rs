@@ -1,0 +1,128 @@
+//! Many seeds, on many threads.
+
+use crate::checks::{Promise, Violation};
+use crate::dice::Dice;
+use crate::run::{Onlooker, Run};
+use crate::setup::Setup;
+use crate::world::{Sighting, World};
+use protocol::Note;
+use search::synthetic::mix;
+use serde::Serialize;
+use std::io::Write;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+
+/// What some runs added up to. The counts show that the runs were not trivial.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Tally {
+    pub runs: u64,
+    pub promises_broken: Vec<Violation>,
+    pub simulated_seconds: u64,
+    pub steps: u64,
+    pub nodes: u64,
+    pub faults: u64,
+    pub steals: u64,
+    pub rescues: u64,
+    pub replies: u64,
+    pub jobs: u64,
+    /// Jobs whose every stored copy was destroyed, at two sites or more.
+    pub jobs_destroyed: u64,
+    /// Reads that went back in one of the two ways that rule 9 allows.
+    pub reads_in_stated_gaps: u64,
+    /// A digest of every message and its time. A replay has the same one.
+    pub fingerprint: u64,
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.runs += other.runs;
+        self.promises_broken.extend(other.promises_broken);
+        self.simulated_seconds += other.simulated_seconds;
+        self.steps += other.steps;
+        self.nodes += other.nodes;
+        self.faults += other.faults;
+        self.steals += other.steals;
+        self.rescues += other.rescues;
+        self.replies += other.replies;
+        self.jobs += other.jobs;
+        self.jobs_destroyed += other.jobs_destroyed;
+        self.reads_in_stated_gaps += other.reads_in_stated_gaps;
+        self.fingerprint ^= other.fingerprint;
+    }
+}
+
+struct Counter<'a> {
+    tally: Tally,
+    transcript: Option<&'a mut dyn Write>,
+}
+
+impl Onlooker for Counter<'_> {
+    fn see(&mut self, machine: usize, sighting: &Sighting, world: &World) {
+        match sighting {
+            Sighting::Noted(Note::Stole { .. }) => self.tally.steals += 1,
+            Sighting::Noted(Note::Rescued { .. }) => self.tally.rescues += 1,
+            Sighting::Replied(..) => self.tally.replies += 1,
+            Sighting::Sent { message, .. } => {
+                let digest = message.iter().fold(world.now().as_nanos() as u64, |sum, &byte| sum.rotate_left(5) ^ u64::from(byte));
+                self.tally.fingerprint = mix(self.tally.fingerprint ^ digest);
+            }
+            _ => {}
+        }
+        if let Some(transcript) = &mut self.transcript
+            && !matches!(sighting, Sighting::Acted | Sighting::Searched { .. })
+        {
+            // A reader that has gone away does not stop the run.
+            let _ = writeln!(transcript, "{:10.4} m{machine} {sighting}", world.now().as_secs_f64());
+        }
+    }
+}
+
+/// Plays one seed. The same seed always gives the same run, and the same transcript.
+pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
+    let mut counter = Counter { tally: Tally::default(), transcript };
+    let played = catch_unwind(AssertUnwindSafe(|| {
+        let mut dice = Dice::new(seed);
+        let mut run = Run::new(Setup::random(&mut dice), &mut counter, &mut dice);
+        let verdict = run.play();
+        let time = run.world.now();
+        Tally {
+            promises_broken: Vec::from_iter(verdict.err().map(|(promise, detail)| Violation { seed, promise, time, detail })),
+            simulated_seconds: time.as_secs(),
+            steps: run.steps,
+            nodes: run.world.library.meter.nodes(),
+            faults: run.nemesis.struck as u64,
+            jobs: run.clients.jobs.len() as u64,
+            jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
+            reads_in_stated_gaps: run.checks.reads.in_stated_gaps,
+            ..Tally::default()
+        }
+    }));
+    let mut tally = Tally { runs: 1, ..counter.tally };
+    tally.add(played.unwrap_or_else(|_| {
+        let panic = Violation { seed, promise: Promise::Contract, time: Default::default(), detail: "a panic".into() };
+        Tally { promises_broken: vec![panic], ..Tally::default() }
+    }));
+    tally
+}
+
+/// Plays every seed. `watch` sees the total after each.
+pub fn campaign(seeds: Range<u64>, threads: usize, watch: &(dyn Fn(&Tally) + Sync)) -> Tally {
+    let shared = Mutex::new((seeds, Tally::default()));
+    let lock = || shared.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+    let next_seed = || lock().0.next();
+    std::thread::scope(|scope| {
+        for _ in 0..threads.max(1) {
+            scope.spawn(|| {
+                while let Some(seed) = next_seed() {
+                    let (tally, total) = (play(seed, None), &mut lock().1);
+                    total.add(tally);
+                    watch(total);
+                }
+            });
+        }
+    });
+    let mut total = std::mem::take(&mut lock().1);
+    total.promises_broken.sort_by_key(|violation| violation.seed);
+    total
+}

@@ -1,0 +1,75 @@
+//! Promise 4 and rule 8: whatever is acknowledged was first synced, with its file, at two sites.
+
+use super::{Breach, Promise::Durable, Verdict, require};
+use crate::clients::{Job, has_ended};
+use crate::faults::Loss;
+use crate::world::World;
+use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};
+use search::Cost;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Everything that any disk has ever held of each job: its site, its best cost, and how it ended.
+#[derive(Default)]
+pub(crate) struct Durability(BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>)>>);
+
+impl Durability {
+    pub fn synced(&mut self, machine: usize, key: Key, world: &World) {
+        if let Key::Job(job) | Key::File(job) = key
+            && let Some(stored) = held(machine, job, world)
+        {
+            let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength));
+            self.0.entry(job).or_default().insert(copy);
+        }
+    }
+
+    pub fn answer(&self, view: &JobView, world: &World) -> Verdict {
+        if view.status == Status::AwaitingSecondSite && view.best.is_none() {
+            return Ok(());
+        }
+        let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
+        let end = has_ended(view.status).then(|| strength(view.status));
+        let copies = self.0.get(&view.job).into_iter().flatten();
+        let forgotten = Some(strength(Status::Forgotten));
+        let enough = copies.filter(|copy| copy.2 == forgotten || (copy.1 <= cost && copy.2 >= end));
+        let sites: BTreeSet<Site> = enough.map(|copy| copy.0).collect();
+        require(sites.len() >= sites_needed(world), Durable, || {
+            format!("{:?} at {cost} was acknowledged, but is synced only at the sites {sites:?}", view.status)
+        })
+    }
+
+    /// Whether no live machine's disk holds an acknowledged job. That takes disasters at two sites.
+    pub fn is_lost(job: &Job, losses: &[Loss], world: &World) -> Result<bool, Breach> {
+        let Some(id) = job.id.filter(|_| job.acknowledged) else { return Ok(false) };
+        if world.live().any(|machine| held(machine, id, world).is_some()) {
+            return Ok(false);
+        }
+        let dead = (0..world.machines.len()).filter(|&machine| world.peer(machine).is_none());
+        let stricken = losses.iter().map(|loss| loss.machine).chain(dead);
+        let sites: BTreeSet<Site> = stricken.map(|machine| world.machines[machine].id.site).collect();
+        let has_excuse = sites.len() >= sites_needed(world) || job.forget_sent;
+        require(has_excuse, Durable, || format!("{id} is on no disk, yet only {sites:?} lost any")).map(|()| true)
+    }
+}
+
+fn sites_needed(world: &World) -> usize {
+    usize::from(world.physics.sites).min(2)
+}
+
+/// The job's record, if the disk has it and its file, both intact.
+fn held(machine: usize, job: JobId, world: &World) -> Option<inspect::Stored> {
+    let disk = &world.machines[machine].disk;
+    let stored = inspect::job_record(disk.get(Key::Job(job))?)?;
+    let has_file = || disk.get(Key::File(job)).is_some_and(|file| BlobId::of(file) == stored.file);
+    (stored.end == Some(Status::Forgotten) || has_file()).then_some(stored)
+}
+
+/// An end may only be replaced by a stronger one (rule 7).
+pub(super) fn strength(status: Status) -> u8 {
+    match status {
+        Status::Queued | Status::Running | Status::AwaitingSecondSite => 0,
+        Status::TimeLimit | Status::Failed => 1,
+        Status::Cancelled => 2,
+        Status::Optimal | Status::Infeasible => 3,
+        Status::Forgotten => 4,
+    }
+}

@@ -1,0 +1,93 @@
+//! One checker for each promise. They are run after every step, and each fails with a sentence.
+
+mod completion;
+mod coverage;
+mod durability;
+mod optimum;
+mod reads;
+mod recovery;
+
+pub(crate) use durability::Durability;
+pub(crate) use recovery::Recovery;
+
+use crate::clients::{Call, Job};
+use crate::faults::Loss;
+use crate::world::{Sighting, World};
+use coverage::Coverage;
+use protocol::{Reply, Time};
+use reads::Reads;
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// 1. A final answer is the proven optimum.
+    Optimum,
+    /// 2. No subtree is lost, and the search ends.
+    NoSubtreeLost,
+    /// 3. Completion is declared only once it is proved.
+    NoEarlyEnd,
+    /// 4. Acknowledged means synced at two sites.
+    Durable,
+    /// 4. What clients see never gets worse.
+    NeverWorse,
+    /// 5. Throughput recovers within 60 seconds.
+    Recovery,
+    /// A peer never panics or spins, answers every request once, and keeps to its host's bounds.
+    Contract,
+}
+
+/// A broken promise, and how.
+pub(crate) type Breach = (Promise, String);
+pub(crate) type Verdict = Result<(), Breach>;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Violation {
+    pub seed: u64,
+    pub promise: Promise,
+    #[serde(skip)]
+    pub time: Time,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} broke {:?} at {:.3?}: {}", self.seed, self.promise, self.time, self.detail)
+    }
+}
+
+pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Verdict {
+    if holds { Ok(()) } else { Err((promise, detail())) }
+}
+
+#[derive(Default)]
+pub(crate) struct Checks {
+    pub coverage: Coverage,
+    pub durability: Durability,
+    pub reads: Reads,
+    pub recovery: Recovery,
+}
+
+impl Checks {
+    pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Verdict {
+        match sighting {
+            Sighting::Acted => self.coverage.ledgers(machine, jobs, world)?,
+            Sighting::Synced(key) => self.durability.synced(machine, *key, world),
+            Sighting::Noted(note) => completion::note(note, jobs, world)?,
+            Sighting::Searched { time, repeated: false } => self.recovery.searched(*time),
+            Sighting::Misbehaved(how) => return Err((Promise::Contract, format!("machine {machine}: {how}"))),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, losses: &[Loss], world: &World) -> Verdict {
+        if let Reply::Job(view) = reply {
+            optimum::answer(view, &world.library.subjects[call.job])?;
+            completion::status(view.status, call.job, job, world)?;
+            self.durability.answer(view, world)?;
+        }
+        self.reads.reply(call, reply, job, losses, world)
+    }
+}

@@ -1,0 +1,44 @@
+//! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes.
+
+use super::{Promise, Verdict, require};
+use crate::world::World;
+use protocol::Time;
+use std::time::Duration;
+
+const LIMIT: Duration = Duration::from_secs(60);
+const WINDOW: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    window_start: Time,
+    useful: Duration,
+}
+
+impl Recovery {
+    pub fn searched(&mut self, time: Duration) {
+        self.useful += time;
+    }
+
+    pub fn start(&mut self, now: Time) {
+        *self = Self { window_start: now, useful: Duration::ZERO };
+    }
+
+    /// Whether throughput is back, for a fleet that has more work than it can finish.
+    pub fn has_recovered(&mut self, calm_since: Time, world: &World) -> Result<bool, super::Breach> {
+        let window = world.now() - self.window_start;
+        if window < WINDOW {
+            return Ok(false);
+        }
+        let threads: usize = world.live().map(|machine| world.machines[machine].threads).sum();
+        let share = self.useful.as_secs_f64() / (window.as_secs_f64() * threads as f64);
+        self.start(world.now());
+        in_time(share, world.now() - calm_since).map(|()| share >= 0.9)
+    }
+}
+
+fn in_time(share: f64, waited: Duration) -> Verdict {
+    let next_window_is_in_time = waited + WINDOW <= LIMIT;
+    require(share >= 0.9 || next_window_is_in_time, Promise::Recovery, || {
+        format!("after {waited:.0?} of calm, workers spend {:.0}% of their time on new nodes", share * 100.0)
+    })
+}

@@ -1,0 +1,228 @@
+//! Planners: they submit, read and cancel, each at whichever peer it likes, and retry for ever.
+
+use crate::dice::Dice;
+use crate::world::World;
+use protocol::{BlobId, Event, JobId, JobOptions, Reply, Request, RequestId, Spec, Status, Ticket, Time};
+use search::Cost;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A client gives up on a peer that does not answer for this long.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// What the planners mean to do with one subject. Errands and subjects share their numbers.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Errand {
+    pub options: JobOptions,
+    pub submit_at: Time,
+    pub cancel_at: Option<Time>,
+    /// Once it has ended, forget it.
+    pub forget: bool,
+}
+
+/// How far an errand has come. All clients share it, as colleagues would.
+#[derive(Debug, Default)]
+pub(crate) struct Job {
+    pub errand: Errand,
+    pub ticket: Option<Ticket>,
+    pub id: Option<JobId>,
+    pub acknowledged: bool,
+    pub cancel_sent: bool,
+    pub forget_sent: bool,
+    pub latest: Option<Status>,
+    /// The peers that the clients must yet hear the end from. `None` until the calm phase.
+    pub unsettled: Option<BTreeSet<usize>>,
+    /// It has been lost with all its disks, so nothing is owed for it.
+    pub lost: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ask {
+    Ticket,
+    Submit,
+    Status { seen: Option<Cost> },
+    Cancel,
+    Forget,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Call {
+    pub ask: Ask,
+    pub job: usize,
+    pub machine: usize,
+    pub sent_at: Time,
+    client: usize,
+}
+
+struct Client {
+    due: Time,
+    waiting_for: Option<RequestId>,
+    /// The best cost that it was told for each job. A client with no memory leans on the keepers alone.
+    seen: Option<BTreeMap<usize, Cost>>,
+}
+
+pub(crate) struct Clients {
+    pub jobs: Vec<Job>,
+    /// Requests that a live process has yet to answer.
+    pub calls: BTreeMap<RequestId, Call>,
+    /// So many replies in a hundred never reach their client.
+    pub loss_percent: u32,
+    /// The search's end counts as the job's, since no second site is alive.
+    pub site_is_alone: bool,
+    clients: Vec<Client>,
+    /// The longest that a client rests between two calls.
+    rest: Duration,
+    next_id: RequestId,
+    dice: Dice,
+}
+
+pub(crate) fn has_ended(status: Status) -> bool {
+    !matches!(status, Status::Queued | Status::Running | Status::AwaitingSecondSite)
+}
+
+impl Clients {
+    pub fn new(count: usize, rest: Duration, errands: Vec<Errand>, world: &mut World, dice: Dice) -> Self {
+        let client = |index| Client { due: Time::ZERO, waiting_for: None, seen: (index % 2 == 1).then(BTreeMap::new) };
+        world.set_alarm(Time::ZERO);
+        Self {
+            jobs: errands.into_iter().map(|errand| Job { errand, ..Job::default() }).collect(),
+            calls: BTreeMap::new(),
+            loss_percent: 0,
+            site_is_alone: false,
+            clients: (0..count).map(client).collect(),
+            rest,
+            next_id: 0,
+            dice,
+        }
+    }
+
+    /// From now on every job must be seen to end, at a few live peers and at the newest.
+    pub fn demand_answers(&mut self, world: &World) {
+        let live: Vec<usize> = world.live().collect();
+        for job in &mut self.jobs {
+            let witnesses = (0..4).map(|_| self.dice.pick(&live)).chain(live.last().copied());
+            let is_owed = !self.site_is_alone || (job.acknowledged && job.runs_to_its_proof());
+            job.unsettled = Some(witnesses.filter(|_| is_owed).collect());
+        }
+    }
+
+    pub fn are_satisfied(&self) -> bool {
+        self.jobs.iter().all(Job::is_settled)
+    }
+
+    pub fn act(&mut self, world: &mut World) {
+        for client in 0..self.clients.len() {
+            if self.clients[client].due <= world.now() {
+                let called = self.choose(client, world).map(|call| self.send(call, world));
+                let rest = if called.is_some() { PATIENCE } else { self.dice.up_to(self.rest) };
+                self.rest(client, called, rest, world);
+            }
+        }
+    }
+
+    fn rest(&mut self, client: usize, waiting_for: Option<RequestId>, rest: Duration, world: &mut World) {
+        self.clients[client].waiting_for = waiting_for;
+        self.clients[client].due = world.now() + rest;
+        world.set_alarm(world.now() + rest);
+    }
+
+    fn choose(&mut self, client: usize, world: &World) -> Option<Call> {
+        let now = world.now();
+        let is_open = |&job: &usize| self.jobs[job].errand.submit_at <= now && !self.jobs[job].is_settled();
+        let index = self.dice.one_of((0..self.jobs.len()).filter(is_open))?;
+        let job = &self.jobs[index];
+        let machine = match &job.unsettled {
+            Some(unsettled) if job.acknowledged => self.dice.one_of(unsettled.iter().copied())?,
+            _ => self.dice.one_of(world.live())?,
+        };
+        let ended = job.latest.is_some_and(has_ended);
+        let ask = if job.ticket.is_none() {
+            Ask::Ticket
+        } else if self.dice.percent(if job.acknowledged { 3 } else { 90 }) {
+            Ask::Submit
+        } else if !ended && job.errand.cancel_at.is_some_and(|time| time <= now) {
+            Ask::Cancel
+        } else if ended && job.errand.forget && self.dice.percent(20) {
+            Ask::Forget
+        } else {
+            Ask::Status { seen: self.clients[client].seen.as_ref().and_then(|seen| seen.get(&index).copied()) }
+        };
+        Some(Call { ask, job: index, machine, sent_at: now, client })
+    }
+
+    fn send(&mut self, call: Call, world: &mut World) -> RequestId {
+        let job = &mut self.jobs[call.job];
+        job.cancel_sent |= call.ask == Ask::Cancel;
+        job.forget_sent |= call.ask == Ask::Forget;
+        let request = match (call.ask, job.ticket.clone().zip(job.id)) {
+            (Ask::Ticket, _) | (_, None) => Request::Ticket,
+            (Ask::Submit, Some((ticket, _))) => {
+                let file = world.library.subjects[call.job].file.clone();
+                Request::Submit { ticket, options: job.errand.options.clone(), file }
+            }
+            (Ask::Status { seen }, Some((_, job))) => Request::Status { job, seen },
+            (Ask::Cancel, Some((_, job))) => Request::Cancel { job },
+            (Ask::Forget, Some((_, job))) => Request::Forget { job },
+        };
+        self.next_id += 1;
+        self.calls.insert(self.next_id, call);
+        world.tell(call.machine, Event::Request(self.next_id, request));
+        self.next_id
+    }
+
+    /// The connections to a process that has stopped break.
+    pub fn hang_up(&mut self, machine: usize, world: &mut World) {
+        let broken: Vec<RequestId> = self.calls.iter().filter(|(_, call)| call.machine == machine).map(|(&id, _)| id).collect();
+        for id in broken {
+            self.end_call(id, world);
+        }
+    }
+
+    /// Returns the call, unless there was no such call.
+    pub fn end_call(&mut self, id: RequestId, world: &mut World) -> Option<Call> {
+        let call = self.calls.remove(&id)?;
+        if self.clients[call.client].waiting_for == Some(id) {
+            let rest = if self.dice.percent(30) { self.rest / 100 } else { self.rest };
+            let rest = self.dice.up_to(rest);
+            self.rest(call.client, None, rest, world);
+        }
+        Some(call)
+    }
+
+    pub fn hear(&mut self, call: Call, reply: &Reply, world: &World) {
+        if self.dice.percent(self.loss_percent) {
+            return;
+        }
+        let job = &mut self.jobs[call.job];
+        match reply {
+            Reply::Ticket(ticket) if job.ticket.is_none() => {
+                let file = BlobId::of(&world.library.subjects[call.job].file);
+                job.id = Some(Spec { ticket: ticket.clone(), options: job.errand.options.clone(), file }.id());
+                job.ticket = Some(ticket.clone());
+            }
+            Reply::Job(view) => {
+                job.acknowledged |= view.acknowledged.is_some();
+                job.latest = Some(view.status);
+                if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
+                    seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
+                }
+                let is_final = has_ended(view.status) || (self.site_is_alone && view.status == Status::AwaitingSecondSite);
+                if let Some(unsettled) = job.unsettled.as_mut().filter(|_| is_final) {
+                    unsettled.remove(&call.machine);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Job {
+    fn runs_to_its_proof(&self) -> bool {
+        let Errand { options, cancel_at, forget, .. } = &self.errand;
+        options.time_limit.is_none() && options.gap_ppm.is_none() && cancel_at.is_none() && !forget
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.lost || self.unsettled.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+}

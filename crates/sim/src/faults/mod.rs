@@ -1,0 +1,86 @@
+//! What can go wrong, to whom, and when.
+
+mod nemesis;
+mod schedule;
+
+pub(crate) use nemesis::{Loss, Nemesis};
+pub(crate) use schedule::random_faults;
+
+use crate::world::{Damage, Weather};
+use protocol::Time;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Fault {
+    pub trigger: Trigger,
+    pub victims: Victims,
+    pub harm: Harm,
+    /// The calm phase ends it, if this does not.
+    pub lasts: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Trigger {
+    /// Aimed at a random live machine.
+    At(Time),
+    /// Aimed at the machine where the moment occurs, once `skip` such moments have passed.
+    On { moment: Moment, skip: usize, delay: Duration },
+}
+
+/// The times at which a fault does most harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Moment {
+    Discovery,
+    /// A worker has given a subtree up, and no thief has it yet.
+    Gift,
+    /// A thief has just received one.
+    Steal,
+    Rescue,
+    /// A job or a solution has reached a disk, so an acknowledgement is near.
+    Stored,
+    Acknowledgement,
+    /// A ledger is down to its last open subtree.
+    LastSubtree,
+    SearchEnded,
+    Boot,
+}
+
+/// Who is hit, given the machine that the fault is aimed at.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Victims {
+    Target,
+    TargetsSite,
+    /// The target, and each other machine with this chance in a hundred.
+    Share(u32),
+    /// Everyone but the one machine that all others have in their `--join`.
+    AllButOne,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Harm {
+    /// A power cut, then a restart.
+    Crash(Damage),
+    /// The machine and its disk never return.
+    Death,
+    /// An orderly stop, then a restart.
+    Leave,
+    Pause,
+    Straggle { slowdown: u32 },
+    FullDisk,
+    Clock { jump: Duration, percent: u32 },
+    /// It hits every link, whoever the victims are.
+    Weather(Weather),
+    Partition { cut: Cut, one_way: bool, flapping: Option<Duration> },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cut {
+    /// The victims against everyone else.
+    AroundVictims,
+    /// Every site by itself.
+    BetweenAllSites,
+    /// Two sites lose each other, and both still reach the third.
+    BetweenTwoSites,
+    /// Two machines lose each other.
+    OneLink,
+}

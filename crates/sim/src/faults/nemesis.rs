@@ -1,0 +1,191 @@
+//! Carries out a schedule of faults, and repairs what can be repaired.
+
+use super::{Cut, Fault, Harm, Moment, Trigger, Victims};
+use crate::dice::Dice;
+use crate::world::{Agenda, Damage, Partition, Sighting, Weather, World};
+use protocol::{Key, Note, Reply, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+enum Deed {
+    Strike(Fault, Option<usize>),
+    Repair(Harm, Vec<usize>),
+}
+
+/// A disk may have lost something that was synced.
+pub(crate) struct Loss {
+    pub machine: usize,
+    pub damage: Damage,
+}
+
+pub(crate) struct Nemesis {
+    /// Every machine has this one in its `--join`. It may crash and lose its disk, but it always returns.
+    contact: usize,
+    armed: Vec<Fault>,
+    deeds: Agenda<Deed>,
+    dead: BTreeSet<usize>,
+    pub losses: Vec<Loss>,
+    pub struck: usize,
+    is_calm: bool,
+    dice: Dice,
+}
+
+impl Nemesis {
+    pub fn new(faults: Vec<Fault>, contact: usize, world: &mut World, dice: Dice) -> Self {
+        let (armed, dead, losses) = Default::default();
+        let mut nemesis = Self { contact, armed, deeds: Agenda::new(), dead, losses, struck: 0, is_calm: false, dice };
+        for fault in faults {
+            match fault.trigger {
+                Trigger::At(time) => nemesis.plan(time, Deed::Strike(fault, None), world),
+                Trigger::On { .. } => nemesis.armed.push(fault),
+            }
+        }
+        nemesis
+    }
+
+    fn plan(&mut self, time: Time, deed: Deed, world: &mut World) {
+        self.deeds.at(time, deed);
+        world.set_alarm(time);
+    }
+
+    pub fn watch(&mut self, machine: usize, sighting: &Sighting, world: &mut World) {
+        let moment = match sighting {
+            Sighting::Found => Moment::Discovery,
+            Sighting::Gave => Moment::Gift,
+            Sighting::Noted(Note::Stole { .. }) => Moment::Steal,
+            Sighting::Noted(Note::Rescued { .. }) => Moment::Rescue,
+            Sighting::Noted(Note::Ended { .. }) => Moment::SearchEnded,
+            Sighting::Synced(Key::Job(_)) => Moment::Stored,
+            Sighting::Replied(_, Reply::Job(_)) => Moment::Acknowledgement,
+            Sighting::Booted if world.now() > Time::ZERO => Moment::Boot,
+            _ => return,
+        };
+        self.seize(moment, machine, world);
+    }
+
+    /// Sets off the faults that were waiting for this moment.
+    pub fn seize(&mut self, now_is: Moment, machine: usize, world: &mut World) {
+        let is_due = |fault: &mut Fault| match &mut fault.trigger {
+            Trigger::On { moment, skip, .. } if *moment == now_is => {
+                std::mem::replace(skip, skip.saturating_sub(1)) == 0
+            }
+            _ => false,
+        };
+        for fault in self.armed.extract_if(.., is_due).collect::<Vec<_>>() {
+            match fault.trigger {
+                Trigger::On { delay, .. } if !delay.is_zero() => {
+                    self.plan(world.now() + delay, Deed::Strike(fault, Some(machine)), world);
+                }
+                _ => self.strike(&fault, machine, world),
+            }
+        }
+    }
+
+    /// Does what is due.
+    pub fn act(&mut self, world: &mut World) {
+        while let Some(deed) = self.deeds.take_due(world.now()) {
+            match deed {
+                _ if self.is_calm => {}
+                Deed::Strike(fault, target) => {
+                    let target = target.or_else(|| self.dice.one_of(world.live())).unwrap_or(self.contact);
+                    self.strike(&fault, target, world);
+                }
+                Deed::Repair(harm, victims) => victims.into_iter().for_each(|victim| self.repair(harm, victim, world)),
+            }
+        }
+    }
+
+    /// Ends every fault. Only the dead stay dead.
+    pub fn calm_down(&mut self, world: &mut World) {
+        self.is_calm = true;
+        world.sightings.push((self.contact, Sighting::Hurt("none from now on".into())));
+        self.armed.clear();
+        world.network.heal();
+        for machine in 0..world.machines.len() {
+            world.machines[machine].disk.full_until = Time::ZERO;
+            world.machines[machine].slowdown = 1;
+            world.upset_clock(machine, Duration::ZERO, 100);
+            world.resume(machine);
+            self.repair(Harm::Leave, machine, world);
+        }
+    }
+
+    fn strike(&mut self, fault: &Fault, target: usize, world: &mut World) {
+        self.struck += 1;
+        let (victims, until) = (self.choose(fault.victims, target, world), world.now() + fault.lasts);
+        world.sightings.push((target, Sighting::Hurt(format!("{:?} on {victims:?} until {until:.3?}", fault.harm))));
+        match fault.harm {
+            Harm::Weather(weather) => world.network.weather = weather,
+            Harm::Partition { cut, one_way, flapping } => {
+                let sides = self.sides(cut, &victims, world);
+                world.network.partition(Partition { sides, one_way, flapping }, until);
+            }
+            harm => victims.iter().for_each(|&victim| self.hurt(harm, victim, until, world)),
+        }
+        self.plan(until, Deed::Repair(fault.harm, victims), world);
+    }
+
+    fn hurt(&mut self, harm: Harm, victim: usize, until: Time, world: &mut World) {
+        match harm {
+            Harm::Crash(damage) => {
+                self.losses.extend((damage != Damage::None).then_some(Loss { machine: victim, damage }));
+                world.crash(victim, damage);
+            }
+            Harm::Death => {
+                self.dead.extend(Some(victim).filter(|&victim| victim != self.contact));
+                world.crash(victim, Damage::None);
+            }
+            Harm::Leave => world.ask_to_leave(victim),
+            Harm::Pause => world.pause(victim),
+            Harm::Straggle { slowdown } => world.machines[victim].slowdown = slowdown,
+            Harm::FullDisk => world.machines[victim].disk.full_until = until,
+            Harm::Clock { jump, percent } => world.upset_clock(victim, jump, percent),
+            Harm::Weather(_) | Harm::Partition { .. } => {}
+        }
+    }
+
+    fn repair(&mut self, harm: Harm, victim: usize, world: &mut World) {
+        match harm {
+            Harm::Crash(_) | Harm::Death | Harm::Leave => {
+                if world.machines[victim].process.as_ref().is_some_and(|process| process.leaving) {
+                    world.crash(victim, Damage::None);
+                }
+                if !self.dead.contains(&victim) {
+                    world.boot(victim);
+                }
+            }
+            Harm::Pause => world.resume(victim),
+            Harm::Straggle { .. } => world.machines[victim].slowdown = 1,
+            Harm::Clock { .. } => world.upset_clock(victim, Duration::ZERO, 100),
+            Harm::Weather(_) => world.network.weather = Weather::default(),
+            Harm::FullDisk | Harm::Partition { .. } => {}
+        }
+    }
+
+    fn choose(&mut self, victims: Victims, target: usize, world: &World) -> Vec<usize> {
+        let site_of = |machine: usize| world.machines[machine].id.site;
+        let is_hit = |&machine: &usize| match victims {
+            Victims::Target => machine == target,
+            Victims::TargetsSite => site_of(machine) == site_of(target),
+            Victims::Share(percent) => machine == target || self.dice.percent(percent),
+            Victims::AllButOne => machine != self.contact,
+        };
+        (0..world.machines.len()).filter(is_hit).collect()
+    }
+
+    fn sides(&mut self, cut: Cut, victims: &[usize], world: &World) -> Vec<Option<u8>> {
+        let (flip, other) = (self.dice.percent(50), self.dice.below(world.machines.len()));
+        let spared_site = self.dice.below(3) as u8;
+        let side = |machine: usize| {
+            let (is_victim, site) = (victims.contains(&machine), world.machines[machine].id.site);
+            let ranked_site = if flip { u8::MAX - site } else { site };
+            match cut {
+                Cut::AroundVictims => Some(u8::from(is_victim != flip)),
+                Cut::BetweenAllSites => Some(ranked_site),
+                Cut::BetweenTwoSites => (site != spared_site).then_some(ranked_site),
+                Cut::OneLink => (is_victim || machine == other).then_some(u8::from(is_victim != flip)),
+            }
+        };
+        (0..world.machines.len()).map(side).collect()
+    }
+}

@@ -1,0 +1,79 @@
+//! Draws a run's faults.
+
+use super::{Cut, Fault, Harm, Moment, Trigger, Victims};
+use crate::dice::Dice;
+use crate::world::{Damage, Weather};
+use protocol::Time;
+use std::time::Duration;
+
+const MOMENTS: &[Moment] = &[
+    Moment::Discovery,
+    Moment::Discovery,
+    Moment::Gift,
+    Moment::Steal,
+    Moment::Rescue,
+    Moment::Stored,
+    Moment::Stored,
+    Moment::Acknowledgement,
+    Moment::Acknowledgement,
+    Moment::LastSubtree,
+    Moment::SearchEnded,
+    Moment::Boot,
+];
+
+const KINDS: &[fn(&mut Dice) -> (Harm, Victims)] = &[
+    |dice| (Harm::Crash(Damage::None), some(dice)),
+    |dice| (Harm::Crash(Damage::Wiped), some(dice)),
+    |dice| (Harm::Crash(Damage::RolledBack), some(dice)),
+    |dice| (Harm::Crash(Damage::Torn), some(dice)),
+    |dice| (Harm::Crash(dice.pick(&[Damage::None, Damage::None, Damage::RolledBack])), Victims::Share(100)),
+    |dice| (Harm::Death, dice.pick(&[Victims::Target, Victims::Target, Victims::TargetsSite, Victims::AllButOne])),
+    |dice| (Harm::Leave, some(dice)),
+    |dice| (Harm::Pause, some(dice)),
+    |dice| (Harm::Straggle { slowdown: dice.pick(&[3, 10, 40]) }, some(dice)),
+    |dice| (Harm::FullDisk, some(dice)),
+    |dice| (Harm::Clock { jump: dice.millis(1.0, 1e7), percent: dice.pick(&[100, 100, 10, 300]) }, some(dice)),
+    |dice| (Harm::Weather(weather(dice)), Victims::Target),
+    |dice| (partition(Cut::AroundVictims, dice), some(dice)),
+    |dice| (partition(Cut::AroundVictims, dice), Victims::Share(40)),
+    |dice| (partition(dice.pick(&[Cut::BetweenAllSites, Cut::BetweenTwoSites, Cut::OneLink]), dice), Victims::Target),
+];
+
+/// Each run draws from a few kinds only, which reaches corners that an even mixture hides (swarm testing,
+/// Groce and others 2012).
+pub(crate) fn random_faults(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
+    let kinds: Vec<_> = (0..dice.pick(&[1, 2, 3, 5, 15])).map(|_| dice.pick(KINDS)).collect();
+    let aimed_percent = dice.pick(&[20, 50, 90]);
+    let count = dice.pick(&[2, 4, 8, 8, 16, 24]);
+    let fault = |_| {
+        let (harm, victims) = dice.pick(&kinds)(dice);
+        let trigger = if dice.percent(aimed_percent) {
+            let delay = if dice.percent(40) { Duration::ZERO } else { dice.millis(0.05, 2000.0) };
+            let most_skipped = dice.pick(&[1, 4, 16]);
+            Trigger::On { moment: dice.pick(MOMENTS), skip: dice.below(most_skipped), delay }
+        } else {
+            Trigger::At(dice.up_to(calm_at))
+        };
+        let lasts = if dice.percent(50) { dice.up_to(calm_at) } else { dice.millis(20.0, 20_000.0) };
+        Fault { trigger, victims, harm, lasts }
+    };
+    (0..count).map(fault).collect()
+}
+
+fn some(dice: &mut Dice) -> Victims {
+    dice.pick(&[Victims::Target, Victims::Target, Victims::Target, Victims::TargetsSite, Victims::Share(30)])
+}
+
+fn weather(dice: &mut Dice) -> Weather {
+    Weather {
+        loss_percent: dice.pick(&[0, 5, 20, 60]),
+        duplicate_percent: dice.pick(&[0, 5, 30]),
+        delay_percent: dice.pick(&[0, 5, 50]),
+        delay: dice.millis(1.0, 15_000.0),
+    }
+}
+
+fn partition(cut: Cut, dice: &mut Dice) -> Harm {
+    let flapping = dice.percent(25).then(|| dice.millis(100.0, 8000.0));
+    Harm::Partition { cut, one_way: dice.percent(30), flapping }
+}

@@ -1,0 +1,17 @@
+//! The real protocol and the real solver under a seeded virtual network, clock and disk.
+//!
+//! A seed draws a fleet, some jobs and some faults (`setup`). The `world` hosts the peers, the `faults` hurt
+//! them, the `clients` call them, and the `checks` hold every step against the truth in `workload`.
+
+mod campaign;
+mod checks;
+mod clients;
+mod dice;
+mod faults;
+mod run;
+mod setup;
+mod workload;
+mod world;
+
+pub use campaign::{Tally, campaign, play};
+pub use checks::{Promise, Violation};

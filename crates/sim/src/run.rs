@@ -1,0 +1,211 @@
+//! One run: a phase of faults, and then a calm phase in which every job must end.
+
+use crate::checks::{Checks, Durability, Promise, Verdict, require};
+use crate::clients::Clients;
+use crate::dice::Dice;
+use crate::faults::{Moment, Nemesis};
+use crate::setup::Setup;
+use crate::workload::Library;
+use crate::world::{Sighting, World};
+use protocol::Time;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// In the calm phase, some new node is searched or some job is answered at least this often. It is
+/// promise 5's minute, and rule 9's wait for the keepers must fit in it too.
+const LONGEST_STALL: Duration = Duration::from_secs(60);
+
+/// No peer needs this many steps in one beat unless it spins.
+const MOST_STEPS_PER_BEAT: u64 = 50_000;
+
+/// Sees everything that happens in a run.
+pub(crate) trait Onlooker {
+    fn see(&mut self, machine: usize, sighting: &Sighting, world: &World);
+
+    /// Called once a beat.
+    fn audit(&mut self, _world: &World) {}
+}
+
+pub(crate) struct Run<'a> {
+    pub world: World,
+    pub checks: Checks,
+    pub nemesis: Nemesis,
+    pub clients: Clients,
+    pub steps: u64,
+    onlooker: &'a mut dyn Onlooker,
+    calm_at: Time,
+    endless: bool,
+    next_audit: Time,
+    steps_at_audit: u64,
+    /// When a node was last searched.
+    last_search: Time,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(setup: Setup, onlooker: &'a mut dyn Onlooker, dice: &mut Dice) -> Self {
+        let mut world = World::new(setup.physics, Library::new(setup.subjects), dice.fork());
+        let (count, contact) = (setup.machines.len(), dice.below(setup.machines.len()));
+        for (site, threads) in setup.machines {
+            let mut join = vec![dice.below(count); dice.below(2)];
+            join.insert(dice.within(0..=join.len()), contact);
+            world.add_machine(site, threads, join);
+        }
+        (0..count).for_each(|machine| world.boot(machine));
+        let nemesis = Nemesis::new(setup.faults, contact, &mut world, dice.fork());
+        let mut clients = Clients::new(setup.clients, setup.rest, setup.errands, &mut world, dice.fork());
+        clients.loss_percent = dice.pick(&[0, 10, 40]);
+        Self {
+            world,
+            checks: Checks::default(),
+            nemesis,
+            clients,
+            steps: 0,
+            onlooker,
+            calm_at: setup.calm_at,
+            endless: setup.endless,
+            next_audit: Time::ZERO,
+            steps_at_audit: 0,
+            last_search: Time::ZERO,
+        }
+    }
+
+    pub fn play(&mut self) -> Verdict {
+        self.world.set_alarm(self.calm_at);
+        while self.world.now() < self.calm_at {
+            self.step()?;
+        }
+        self.calm_down()?;
+        if let Some(site) = self.lone_site() {
+            self.clients.site_is_alone = true;
+            self.finish()?;
+            self.clients.site_is_alone = false;
+            let contact = self.world.live().take(1).collect();
+            let newcomer = self.world.add_machine((site + 1) % self.world.physics.sites, 1, contact);
+            self.world.boot(newcomer);
+        }
+        self.finish()?;
+        self.fall_quiet()
+    }
+
+    fn calm_down(&mut self) -> Verdict {
+        self.nemesis.calm_down(&mut self.world);
+        self.clients.loss_percent = 0;
+        self.digest()?;
+        self.calm_at = self.world.now();
+        for job in &mut self.clients.jobs {
+            job.lost = Durability::is_lost(job, &self.nemesis.losses, &self.world)?;
+        }
+        Ok(())
+    }
+
+    /// The only site with a live peer, in a fleet that is configured with more.
+    fn lone_site(&self) -> Option<u8> {
+        let sites: BTreeSet<u8> = self.world.live().map(|machine| self.world.machines[machine].id.site).collect();
+        sites.first().copied().filter(|_| sites.len() == 1 && self.world.physics.sites > 1)
+    }
+
+    /// Runs until the clients have their answers. A lone site owes none for a job that it cannot acknowledge.
+    fn finish(&mut self) -> Verdict {
+        if std::mem::take(&mut self.endless) {
+            self.recover()?;
+        }
+        self.clients.demand_answers(&self.world);
+        let (start, physics) = (self.world.now(), self.world.physics);
+        let work: u64 = self.world.library.subjects.iter().map(|subject| subject.nodes).sum();
+        let deadline = start + 2 * LONGEST_STALL + physics.node_time.mul_f64(20.0 * work as f64);
+        let longest_stall = LONGEST_STALL.max(physics.timing.beat * 60) + physics.node_time * 12;
+        while !self.clients.are_satisfied() {
+            self.step()?;
+            let (now, last_progress) = (self.world.now(), self.last_search.max(start));
+            require(now < last_progress + longest_stall && now < deadline, Promise::NoSubtreeLost, || {
+                let open: Vec<_> = self.clients.jobs.iter().filter(|job| !job.is_settled()).collect();
+                format!("calm since {start:.1?}, last searched at {:.1?}, and still open: {open:?}", self.last_search)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn recover(&mut self) -> Verdict {
+        let job = &self.clients.jobs[0];
+        if job.acknowledged && !job.lost {
+            self.checks.recovery.start(self.world.now());
+            while !self.checks.recovery.has_recovered(self.calm_at, &self.world)? {
+                self.step()?;
+            }
+        }
+        self.clients.jobs[0].errand.cancel_at = Some(self.world.now());
+        Ok(())
+    }
+
+    /// Once every job has ended, every worker must stop and every request must be answered.
+    fn fall_quiet(&mut self) -> Verdict {
+        let deadline = self.world.now() + LONGEST_STALL.max(self.world.physics.timing.beat * 60);
+        let owes_nothing = self.clients.jobs.iter().any(|job| job.lost);
+        while !owes_nothing && (self.world.has_workers() || !self.clients.calls.is_empty()) {
+            self.step()?;
+            require(self.world.now() < deadline, Promise::Contract, || {
+                format!("every job has ended, but workers run or these calls hang: {:?}", self.clients.calls)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self) -> Verdict {
+        self.steps += 1;
+        if self.world.advance() {
+            self.nemesis.act(&mut self.world);
+            self.digest()?;
+            self.clients.act(&mut self.world);
+            if self.world.now() >= self.next_audit {
+                self.audit()?;
+            }
+        }
+        self.digest()
+    }
+
+    fn audit(&mut self) -> Verdict {
+        self.next_audit = self.world.now() + self.world.physics.timing.beat;
+        self.world.set_alarm(self.next_audit);
+        self.onlooker.audit(&self.world);
+        let steps = self.steps - std::mem::replace(&mut self.steps_at_audit, self.steps);
+        let most = MOST_STEPS_PER_BEAT * self.world.machines.len() as u64;
+        require(steps < most, Promise::Contract, || format!("{steps} steps in one beat: a peer spins"))
+    }
+
+    /// Checks all that was sighted, and only then lets the nemesis at it.
+    fn digest(&mut self) -> Verdict {
+        while !self.world.sightings.is_empty() {
+            let mut sightings = std::mem::take(&mut self.world.sightings);
+            for (machine, sighting) in &sightings {
+                self.onlooker.see(*machine, sighting, &self.world);
+                self.examine(*machine, sighting)?;
+            }
+            for (machine, sighting) in sightings.drain(..) {
+                self.nemesis.watch(machine, &sighting, &mut self.world);
+                if std::mem::take(&mut self.checks.coverage.saw_last_subtree) {
+                    self.nemesis.seize(Moment::LastSubtree, machine, &mut self.world);
+                }
+            }
+            if self.world.sightings.is_empty() {
+                self.world.sightings = sightings;
+            }
+        }
+        Ok(())
+    }
+
+    fn examine(&mut self, machine: usize, sighting: &Sighting) -> Verdict {
+        self.checks.sighting(machine, sighting, &self.clients.jobs, &self.world)?;
+        match sighting {
+            Sighting::Searched { time, .. } if !time.is_zero() => self.last_search = self.world.now(),
+            Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
+            Sighting::Replied(id, reply) => {
+                let call = self.clients.end_call(*id, &mut self.world);
+                let call = call.ok_or_else(|| (Promise::Contract, format!("request {id} was answered twice")))?;
+                self.checks.reply(call, reply, &self.clients.jobs[call.job], &self.nemesis.losses, &self.world)?;
+                self.clients.hear(call, reply, &self.world);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

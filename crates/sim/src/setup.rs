@@ -1,0 +1,100 @@
+//! Everything about a run that is decided before it starts.
+
+use crate::clients::Errand;
+use crate::dice::Dice;
+use crate::faults::{Fault, random_faults};
+use crate::workload::Subject;
+use crate::world::Physics;
+use protocol::{JobOptions, Site, Time, Timing};
+use search::synthetic::Synthetic;
+use std::time::Duration;
+
+/// More nodes than any run gets through.
+const ENDLESS_NODES: u64 = 1 << 20;
+
+pub(crate) struct Setup {
+    pub physics: Physics,
+    /// Each machine's site and threads.
+    pub machines: Vec<(Site, usize)>,
+    pub subjects: Vec<Subject>,
+    pub errands: Vec<Errand>,
+    pub clients: usize,
+    /// The longest that a client rests between two calls.
+    pub rest: Duration,
+    pub faults: Vec<Fault>,
+    pub calm_at: Time,
+    /// The first job is too large to finish. It shows whether throughput recovers, and is then cancelled.
+    pub endless: bool,
+}
+
+impl Setup {
+    pub fn random(dice: &mut Dice) -> Self {
+        let sites = dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3]);
+        let machines = fleet(sites, dice);
+        let calm_at = dice.millis(4000.0, if machines.len() > 20 { 16_000.0 } else { 64_000.0 });
+        let endless = dice.percent(4);
+        let mut subjects: Vec<Subject> = (0..dice.pick(&[1, 1, 1, 2, 3])).map(|_| subject(dice)).collect();
+        let mut errands: Vec<Errand> = (0..subjects.len()).map(|index| errand(index, calm_at, dice)).collect();
+
+        // The search should last about as long as the faults do.
+        let nodes: u64 = subjects.iter().map(|subject| subject.nodes).sum();
+        let mut node_time = (calm_at * dice.pick(&[1, 2, 4, 8]) / 2 / nodes as u32).min(Duration::from_secs(1));
+        if endless {
+            subjects[0] = Subject::synthetic(Synthetic::new(ENDLESS_NODES, dice.number()), 1, 0);
+            errands[0] = Errand { options: options(0), ..Errand::default() };
+            node_time = dice.millis(50.0, 200.0);
+        }
+        let disk_time = dice.millis(1.0, 256.0);
+        Self {
+            physics: Physics { sites, timing: Timing::default(), node_time, erratic: !endless, disk_time },
+            machines,
+            subjects,
+            errands,
+            clients: dice.within(1..=4),
+            rest: dice.millis(250.0, 2000.0),
+            faults: random_faults(calm_at, dice),
+            calm_at,
+            endless,
+        }
+    }
+}
+
+/// Mostly small, since seeds must be cheap. Now and then one site is large enough to have relays.
+fn fleet(sites: u8, dice: &mut Dice) -> Vec<(Site, usize)> {
+    let (most_peers, most_threads) = (dice.pick(&[1, 2, 2, 3, 3, 5]), dice.pick(&[1, 1, 2, 3]));
+    let mut sizes: Vec<usize> = (0..sites).map(|_| dice.within(most_peers / 2..=most_peers).max(1)).collect();
+    if dice.below(150) == 0 {
+        sizes[0] = dice.within(30..=45);
+    }
+    let homes = (0..sites).zip(sizes).flat_map(|(site, size)| std::iter::repeat_n(site, size));
+    homes.map(|site| (site, dice.within(1..=most_threads))).collect()
+}
+
+fn subject(dice: &mut Dice) -> Subject {
+    dice.pick(&[Subject::steiner, Subject::steiner, Subject::tables, synthetic])(dice)
+}
+
+fn synthetic(dice: &mut Dice) -> Subject {
+    let is_large = dice.percent(3);
+    let tree = Synthetic {
+        solution_bytes: dice.pick(&[8, 8, 300]),
+        plan_bytes: if is_large { dice.pick(&[0, 300_000]) } else { 0 },
+        ..Synthetic::new(dice.within(1..=400) as u64, dice.number())
+    };
+    Subject::synthetic(tree, 1, if is_large { dice.below(600_000) } else { 0 })
+}
+
+pub(crate) fn options(subject: usize) -> JobOptions {
+    JobOptions { name: format!("job {subject}"), settings: subject.to_string(), ..JobOptions::default() }
+}
+
+fn errand(subject: usize, calm_at: Time, dice: &mut Dice) -> Errand {
+    let options = JobOptions {
+        priority: dice.pick(&[0, 0, 0, 1, -1]),
+        time_limit: dice.percent(4).then(|| dice.up_to(calm_at)),
+        gap_ppm: dice.percent(2).then_some(200_000),
+        ..options(subject)
+    };
+    let submit_at = dice.up_to(if subject == 0 { calm_at / 8 } else { calm_at });
+    Errand { options, submit_at, cancel_at: dice.percent(12).then(|| dice.up_to(calm_at)), forget: dice.percent(5) }
+}

@@ -1,0 +1,142 @@
+//! What the fleet is asked to solve, and the truth about it.
+
+mod census;
+mod reference;
+mod table;
+mod watched;
+
+pub(crate) use watched::{Meter, WatchedPart};
+
+use crate::dice::Dice;
+use oracle::Case;
+use protocol::{Bytes, Loader};
+use search::synthetic::Synthetic;
+use search::{Cost, Failure, Instance, Problem, Solution};
+use std::sync::Arc;
+use steiner::{Settings, Technique};
+use table::Tables;
+use watched::WatchedInstance;
+
+/// A Steiner instance with a larger tree is drawn again, to keep seeds cheap.
+const MOST_STEINER_NODES: u64 = 300;
+
+/// One instance, with its answer from a source that shares no code with the solver.
+pub(crate) struct Subject {
+    pub file: Bytes,
+    /// `None` if it is infeasible.
+    pub optimum: Option<Cost>,
+    /// About how many nodes one thread needs.
+    pub nodes: u64,
+    instance: Arc<dyn Instance>,
+    kind: Kind,
+}
+
+enum Kind {
+    Steiner(Case, Arc<steiner::Instance>),
+    Tables,
+    /// Subtrees of up to `grain` nodes are skipped through in one step.
+    Synthetic { tree: Synthetic, grain: u64 },
+}
+
+impl Subject {
+    pub fn steiner(dice: &mut Dice) -> Self {
+        loop {
+            let case = dice.pick(&[Case::tied, Case::tied, Case::tied, Case::small, Case::sparse])(dice.number());
+            let file = case.stp().into_bytes();
+            let solver = steiner::Instance::parse(&file, weak_settings(dice)).expect("the oracle's files load");
+            let solver = Arc::new(solver);
+            if let Some(nodes) = reference::tree_size(&*solver, MOST_STEINER_NODES) {
+                let (optimum, instance) = (case.optimum(), solver.clone());
+                return Self { file: file.into(), optimum, nodes, instance, kind: Kind::Steiner(case, solver) };
+            }
+        }
+    }
+
+    pub fn tables(dice: &mut Dice) -> Self {
+        let (seed, parts, variables) = (dice.number(), dice.pick(&[1, 1, 2, 3]), dice.within(3..=7) as u32);
+        let tables = Tables::new(seed, parts, variables);
+        Self {
+            file: format!("TABLES seed={seed} parts={parts} variables={variables}").into_bytes().into(),
+            optimum: Some(tables.optimum()),
+            nodes: reference::tree_size(&tables, u64::MAX).unwrap_or(1),
+            instance: Arc::new(tables),
+            kind: Kind::Tables,
+        }
+    }
+
+    pub fn synthetic(tree: Synthetic, grain: u64, file_bytes: usize) -> Self {
+        let mut file = tree.to_string().into_bytes();
+        file.resize(file.len().max(file_bytes), b'#');
+        Self {
+            file: file.into(),
+            optimum: Some(Synthetic::OPTIMUM),
+            nodes: tree.nodes,
+            instance: Arc::new(tree),
+            kind: Kind::Synthetic { tree, grain },
+        }
+    }
+
+    /// What a solution really costs. For a Steiner tree the oracle says so.
+    pub fn price(&self, solution: &Solution) -> Result<Cost, String> {
+        let Kind::Steiner(case, solver) = &self.kind else {
+            return self.instance.cost_of(&solution.bytes).ok_or_else(|| "it is no solution".into());
+        };
+        let in_oracle_units = |(from, to, cost)| Some((from, to, case.parse_cost(&solver.format_cost(cost))?));
+        let edges = solver.edges_of(&solution.bytes).and_then(|edges| edges.into_iter().map(in_oracle_units).collect());
+        case.check_tree(&edges.unwrap_or_else(|| vec![(0, 0, 0)]))
+    }
+
+    /// The solver drops decimals that no cost uses, and the oracle does not.
+    pub fn in_true_units(&self, cost: Cost) -> Cost {
+        let Kind::Steiner(case, solver) = &self.kind else { return cost };
+        case.parse_cost(&solver.format_cost(cost)).unwrap_or(Cost::MAX)
+    }
+}
+
+/// Mostly few techniques and no heuristics: a strong solver closes these instances at the root.
+fn weak_settings(dice: &mut Dice) -> Settings {
+    let chance = dice.pick(&[0, 0, 15, 30, 50, 90]);
+    let heuristics = dice.percent(10);
+    let mut is_on = |technique| match technique {
+        Technique::Heuristics => heuristics,
+        Technique::DualAscent | Technique::Split => dice.percent(60),
+        _ => dice.percent(chance),
+    };
+    Settings::default().without(Technique::ALL.iter().copied().filter(|&technique| !is_on(technique)))
+}
+
+/// Every subject of a run. All peers load from it, so an instance is parsed once and not once a boot.
+pub(crate) struct Library {
+    pub subjects: Vec<Subject>,
+    pub meter: Arc<Meter>,
+    instances: Vec<Arc<WatchedInstance>>,
+}
+
+impl Library {
+    pub fn new(subjects: Vec<Subject>) -> Self {
+        let meter = Arc::new(Meter::default());
+        let watch = |subject: &Subject| {
+            let synthetic = if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
+            Arc::new(WatchedInstance::new(subject.instance.clone(), synthetic, meter.clone()))
+        };
+        Self { instances: subjects.iter().map(watch).collect(), subjects, meter }
+    }
+
+    pub fn is_searched(&self, subject: usize) -> bool {
+        self.instances[subject].is_searched()
+    }
+
+    /// What is known about a problem that a peer opened for this subject.
+    pub fn part(&self, subject: usize, problem: &Arc<dyn Problem>) -> Option<Arc<WatchedPart>> {
+        self.instances[subject].part(problem)
+    }
+}
+
+/// A job's settings are the number of its subject.
+impl Loader for Library {
+    fn load(&self, file: &[u8], settings: &str) -> Result<Arc<dyn Instance>, Failure> {
+        let is_intact = |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
+        let subject = settings.parse().ok().filter(is_intact);
+        Ok(self.instances[subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?].clone())
+    }
+}

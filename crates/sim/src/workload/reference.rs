@@ -1,0 +1,76 @@
+//! The real solver on one thread, with no protocol around it.
+
+use search::{Context, Cost, Decision, Instance, Presolved, Problem, Solution, Step, Walk};
+use std::sync::Arc;
+
+struct Alone {
+    cutoff: Cost,
+    best: Option<Arc<Solution>>,
+    nodes: u64,
+}
+
+impl Alone {
+    fn below(cutoff: Cost) -> Self {
+        Self { cutoff, best: None, nodes: 0 }
+    }
+
+    fn holding(solution: Solution) -> Self {
+        Self { cutoff: solution.cost, best: Some(Arc::new(solution)), nodes: 0 }
+    }
+
+    /// Searches the subtree until it is done or `enough` says so.
+    fn search(mut self, problem: &Arc<dyn Problem>, code: &[Decision], enough: impl Fn(&Self) -> bool) -> Self {
+        let (mut walk, mut cursor) = (Walk::new(code.to_vec()), problem.clone().cursor());
+        loop {
+            let step = walk.step(&mut *cursor, &mut self).expect("the solver works alone");
+            self.nodes += 1;
+            if step == Step::Done || enough(&self) {
+                return self;
+            }
+        }
+    }
+}
+
+impl Context for Alone {
+    fn cutoff(&self) -> Cost {
+        self.cutoff
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.best.clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        if solution.cost < self.cutoff {
+            self.cutoff = solution.cost;
+            self.best = Some(Arc::new(solution));
+        }
+    }
+
+    fn raise_bound(&mut self, _bound: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+/// The nodes that a whole search takes, unless they are more than `most`.
+pub(super) fn tree_size(instance: &dyn Instance, most: u64) -> Option<u64> {
+    let presolved = instance.presolve(1, 0, &mut Alone::below(Cost::MAX)).expect("presolve works alone");
+    let Presolved::Plan(plan) = presolved else { return Some(1) };
+    let size = |part: &Arc<dyn Problem>| {
+        Alone::holding(part.first_solution()).search(part, &[], |alone| alone.nodes > most).nodes
+    };
+    let plan = instance.open(&plan).expect("a fresh plan opens");
+    Some(1 + plan.parts().iter().map(size).sum::<u64>()).filter(|&nodes| nodes <= most)
+}
+
+pub(super) fn optimum(problem: &Arc<dyn Problem>) -> Cost {
+    Alone::holding(problem.first_solution()).search(problem, &[], |_| false).cutoff
+}
+
+/// Whether a fresh search of the subtree finds a solution of the optimal cost. The subtree that holds the
+/// first optimum must.
+pub(super) fn yields(problem: &Arc<dyn Problem>, code: &[Decision], optimum: Cost) -> bool {
+    Alone::below(optimum + 1).search(problem, code, |alone| alone.best.is_some()).best.is_some()
+}

@@ -1,0 +1,229 @@
+//! Thin wrappers around the real solver that count its nodes and know each part's true optimum.
+
+use super::census::Census;
+use super::reference;
+use search::synthetic::Synthetic;
+use search::{
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+};
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// A run is one thread. The locks and atomics are here only because the solver's traits ask for `Sync`.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+/// Counts the nodes of all workers.
+#[derive(Default)]
+pub(crate) struct Meter {
+    nodes: AtomicU64,
+    repeated: AtomicU64,
+}
+
+impl Meter {
+    pub fn nodes(&self) -> u64 {
+        self.nodes.load(Relaxed)
+    }
+
+    /// Nodes of synthetic trees below which some leaf had been visited already.
+    pub fn repeated(&self) -> u64 {
+        self.repeated.load(Relaxed)
+    }
+}
+
+pub(super) struct WatchedInstance {
+    inner: Arc<dyn Instance>,
+    /// The tree, and the size of the subtrees to skip through.
+    synthetic: Option<(Synthetic, u64)>,
+    meter: Arc<Meter>,
+    plans: Mutex<Vec<(Vec<u8>, Arc<WatchedPlan>)>>,
+}
+
+impl WatchedInstance {
+    pub fn new(inner: Arc<dyn Instance>, synthetic: Option<(Synthetic, u64)>, meter: Arc<Meter>) -> Self {
+        Self { inner, synthetic, meter, plans: Mutex::default() }
+    }
+
+    pub fn part(&self, problem: &Arc<dyn Problem>) -> Option<Arc<WatchedPart>> {
+        let plans = lock(&self.plans);
+        let mut parts = plans.iter().flat_map(|(_, plan)| &plan.watched);
+        parts.find(|part| std::ptr::addr_eq(Arc::as_ptr(part), Arc::as_ptr(problem))).cloned()
+    }
+
+    /// False if a synthetic tree has a leaf that no worker visited.
+    pub fn is_searched(&self) -> bool {
+        self.synthetic.is_none() || lock(&self.plans).iter().any(|(_, plan)| plan.watched[0].was_searched(&[]))
+    }
+
+    fn watch(&self, inner: &Arc<dyn Problem>) -> Arc<WatchedPart> {
+        Arc::new(WatchedPart {
+            inner: inner.clone(),
+            optimum: if self.synthetic.is_some() { Synthetic::OPTIMUM } else { reference::optimum(inner) },
+            synthetic: self.synthetic,
+            meter: self.meter.clone(),
+            census: Mutex::default(),
+            yielding: Mutex::default(),
+        })
+    }
+}
+
+impl Instance for WatchedInstance {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.inner.cost_of(solution)
+    }
+
+    /// Always on one thread, since real threads would not replay.
+    fn presolve(&self, _threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
+        self.inner.presolve(1, seed, context)
+    }
+
+    fn open(&self, bytes: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
+        let mut plans = lock(&self.plans);
+        if let Some((_, plan)) = plans.iter().find(|(known, _)| known == bytes) {
+            return Ok(plan.clone());
+        }
+        let inner = self.inner.open(bytes)?;
+        let watched: Vec<_> = inner.parts().iter().map(|part| self.watch(part)).collect();
+        let parts = watched.iter().map(|part| part.clone() as Arc<dyn Problem>).collect();
+        let plan = Arc::new(WatchedPlan { inner, watched, parts });
+        plans.push((bytes.to_vec(), plan.clone()));
+        Ok(plan)
+    }
+}
+
+struct WatchedPlan {
+    inner: Arc<dyn Plan>,
+    watched: Vec<Arc<WatchedPart>>,
+    parts: Vec<Arc<dyn Problem>>,
+}
+
+impl Plan for WatchedPlan {
+    fn parts(&self) -> &[Arc<dyn Problem>] {
+        &self.parts
+    }
+
+    fn fixed_cost(&self) -> Cost {
+        self.inner.fixed_cost()
+    }
+
+    fn assemble(&self, parts: &[&[u8]]) -> Vec<u8> {
+        self.inner.assemble(parts)
+    }
+}
+
+pub(crate) struct WatchedPart {
+    inner: Arc<dyn Problem>,
+    pub optimum: Cost,
+    synthetic: Option<(Synthetic, u64)>,
+    meter: Arc<Meter>,
+    census: Mutex<Census>,
+    yielding: Mutex<HashMap<Code, bool>>,
+}
+
+impl WatchedPart {
+    pub fn is_synthetic(&self) -> bool {
+        self.synthetic.is_some()
+    }
+
+    /// For a synthetic tree: whether workers have really visited every leaf of the subtree.
+    pub fn was_searched(&self, code: &[Decision]) -> bool {
+        lock(&self.census).covers(code)
+    }
+
+    /// Whether a search of the subtree would find an optimum.
+    pub fn yields_optimum(&self, code: &[Decision]) -> bool {
+        if let Some((tree, _)) = self.synthetic {
+            return tree.improvements > 0 || tree.subtree(code).and_then(|all| tree.find(all, Cost::MAX)).is_some();
+        }
+        let mut known = lock(&self.yielding);
+        *known.entry(code.to_vec()).or_insert_with(|| reference::yields(&self.inner, code, self.optimum))
+    }
+}
+
+impl Problem for WatchedPart {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.inner.cost_of(solution)
+    }
+
+    fn first_solution(&self) -> Solution {
+        self.inner.first_solution()
+    }
+
+    fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        match self.synthetic {
+            Some((tree, grain)) => Box::new(Skipping { part: self, tree, grain, code: Vec::new() }),
+            None => Box::new(Counting { inner: self.inner.clone().cursor(), part: self }),
+        }
+    }
+
+    fn improve(&self, seed: u64, context: &mut dyn Context) {
+        self.inner.improve(seed, context);
+    }
+}
+
+struct Counting {
+    part: Arc<WatchedPart>,
+    inner: Box<dyn Cursor>,
+}
+
+impl Cursor for Counting {
+    fn jump(&mut self, code: &[Decision]) {
+        self.inner.jump(code);
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        self.part.meter.nodes.fetch_add(1, Relaxed);
+        self.inner.expand(context)
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        self.inner.descend(decision);
+    }
+
+    fn ascend(&mut self) {
+        self.inner.ascend();
+    }
+}
+
+/// Walks a synthetic tree, and closes a subtree of up to `grain` nodes in one step.
+struct Skipping {
+    part: Arc<WatchedPart>,
+    tree: Synthetic,
+    grain: u64,
+    code: Code,
+}
+
+impl Cursor for Skipping {
+    fn jump(&mut self, code: &[Decision]) {
+        self.code = code.to_vec();
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        let subtree = self.tree.subtree(&self.code).ok_or_else(|| Failure("no such node".into()))?;
+        let (mut census, meter) = (lock(&self.part.census), &self.part.meter);
+        let skips = subtree.nodes() <= self.grain;
+        let nodes = if skips { subtree.nodes() } else { 1 };
+        meter.nodes.fetch_add(nodes, Relaxed);
+        if census.touches(&self.code) {
+            meter.repeated.fetch_add(nodes, Relaxed);
+        }
+        if !skips {
+            return Ok(Expansion::Split(Decision::new(subtree.variable(), true)));
+        }
+        census.visit(&self.code);
+        if let Some(solution) = self.tree.find(subtree, context.cutoff()) {
+            context.offer(solution);
+        }
+        Ok(Expansion::Closed)
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        self.code.push(decision);
+    }
+
+    fn ascend(&mut self) {
+        self.code.pop();
+    }
+}

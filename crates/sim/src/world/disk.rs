@@ -1,0 +1,135 @@
+//! One machine's disk: what is synced, what is on its way, and the ways in which both are lost.
+
+use crate::dice::Dice;
+use protocol::{Bytes, Event, Key, Time, WriteId};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// How many writes a disk can be rolled back by.
+const UNDO_DEPTH: usize = 64;
+
+pub(crate) enum Operation {
+    Write(WriteId, Bytes),
+    Read,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Damage {
+    /// Unsynced writes are lost, and nothing else.
+    None,
+    /// Records are cut short, or have a bit flipped.
+    Torn,
+    /// An older image of the disk returns.
+    RolledBack,
+    Wiped,
+}
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    synced: BTreeMap<Key, Bytes>,
+    /// Each key's operations in order, with the time at which each completes.
+    pending: BTreeMap<Key, VecDeque<(Time, Operation)>>,
+    undo: VecDeque<(Key, Option<Bytes>)>,
+    pub full_until: Time,
+}
+
+impl Disk {
+    pub fn get(&self, key: Key) -> Option<&Bytes> {
+        self.synced.get(&key)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.synced.values().map(|bytes| bytes.len()).sum()
+    }
+
+    pub fn records_for_boot(&self) -> Vec<(Key, Bytes)> {
+        let wanted = self.synced.iter().filter(|(key, _)| key.is_read_at_boot());
+        wanted.map(|(&key, bytes)| (key, bytes.clone())).collect()
+    }
+
+    pub fn operations_pending(&self) -> usize {
+        self.pending.values().map(VecDeque::len).sum()
+    }
+
+    /// Returns when to call [`Disk::complete`]. Only operations on one key keep their order.
+    pub fn begin(&mut self, key: Key, operation: Operation, now: Time, latency: Duration) -> Time {
+        let queue = self.pending.entry(key).or_default();
+        let done = queue.back().map_or(now, |(last, _)| now.max(*last)) + latency;
+        queue.push_back((done, operation));
+        done
+    }
+
+    pub fn complete(&mut self, key: Key, now: Time) -> Option<Event> {
+        match self.pending.get_mut(&key)?.pop_front()?.1 {
+            Operation::Write(id, _) if now < self.full_until => {
+                Some(Event::Written(id, Err("no space left on device".into())))
+            }
+            Operation::Write(id, bytes) => {
+                self.replace(key, Some(bytes));
+                Some(Event::Written(id, Ok(())))
+            }
+            Operation::Read => Some(Event::Read(key, self.get(key).cloned())),
+            Operation::Delete => {
+                self.replace(key, None);
+                None
+            }
+        }
+    }
+
+    /// The power goes. A write that had begun may or may not have reached the disk. Returns those that did.
+    pub fn cut_power(&mut self, now: Time, dice: &mut Dice) -> Vec<Key> {
+        let mut landed: Vec<Key> = self.pending.keys().copied().collect();
+        landed.retain(|&key| dice.percent(30) && matches!(self.complete(key, now), Some(Event::Written(_, Ok(())))));
+        self.pending.clear();
+        landed
+    }
+
+    pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
+        match damage {
+            Damage::None => {}
+            Damage::Wiped => self.synced.clear(),
+            Damage::Torn => {
+                for bytes in self.synced.values_mut().filter(|bytes| !bytes.is_empty()) {
+                    if dice.percent(40) {
+                        *bytes = tear(bytes, dice);
+                    }
+                }
+            }
+            Damage::RolledBack => {
+                let kept = dice.within(0..=self.undo.len());
+                for (key, old) in self.undo.split_off(kept).into_iter().rev() {
+                    self.set(key, old);
+                }
+            }
+        }
+    }
+
+    fn replace(&mut self, key: Key, bytes: Option<Bytes>) {
+        let old = self.set(key, bytes);
+        if self.undo.len() == UNDO_DEPTH {
+            self.undo.pop_front();
+        }
+        // Large checkpoints are not kept, or a simulated fleet of thousands would not fit in memory.
+        if old.as_ref().is_none_or(|old| old.len() < 4096) {
+            self.undo.push_back((key, old));
+        }
+    }
+
+    fn set(&mut self, key: Key, bytes: Option<Bytes>) -> Option<Bytes> {
+        match bytes {
+            Some(bytes) => self.synced.insert(key, bytes),
+            None => self.synced.remove(&key),
+        }
+    }
+}
+
+fn tear(bytes: &[u8], dice: &mut Dice) -> Bytes {
+    let (mut torn, at) = (bytes.to_vec(), dice.below(bytes.len()));
+    if dice.percent(50) {
+        torn.truncate(at);
+    } else {
+        torn[at] ^= 1 << dice.below(8);
+    }
+    torn.into()
+}

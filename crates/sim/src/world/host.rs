@@ -1,0 +1,254 @@
+//! The host's side of the protocol's contract: events in, effects out. The real one is the `peer` crate.
+
+use super::disk::Operation;
+use super::thread::Thread;
+use super::{Clock, Damage, Happening, Input, Process, Sighting, World, address_of};
+use protocol::{
+    Bytes, Config, Effect, Event, Key, Lane, MAX_MESSAGE_BYTES, Order, Peer, Report, Task, WorkerId,
+};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// About how long a thread or a chore takes to react.
+const REACTION: Duration = Duration::from_millis(5);
+
+/// A peer may not queue more disk operations than this, however slow its disk.
+const MOST_DISK_OPERATIONS: usize = 200;
+
+impl World {
+    pub fn boot(&mut self, index: usize) {
+        let (now, machine) = (self.now(), &mut self.machines[index]);
+        if machine.process.is_some() {
+            return;
+        }
+        let config = Config {
+            me: machine.id,
+            incarnation: self.dice.number(),
+            sites: self.physics.sites,
+            threads: machine.threads,
+            join: machine.join.iter().copied().map(address_of).collect(),
+            timing: self.physics.timing,
+        };
+        let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
+        machine.clock = Clock::new(now, uptime);
+        let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();
+        let peer = Peer::boot(config, uptime, machine.disk.records_for_boot());
+        machine.process = Some(Process { peer, leaving: false, threads, backlog: None, tick_due: None });
+        self.sightings.push((index, Sighting::Booted));
+        self.carry_out_effects(index);
+    }
+
+    pub fn crash(&mut self, index: usize, damage: Damage) {
+        let (now, machine) = (self.now(), &mut self.machines[index]);
+        if machine.process.take().is_some() {
+            machine.life += 1;
+            self.sightings.push((index, Sighting::Stopped));
+        }
+        let landed = machine.disk.cut_power(now, &mut self.dice);
+        self.sightings.extend(landed.into_iter().map(|key| (index, Sighting::Synced(key))));
+        machine.disk.damage(damage, &mut self.dice);
+    }
+
+    /// Asks the peer to hand its work on. The process ends once it has.
+    pub fn ask_to_leave(&mut self, machine: usize) {
+        if let Some(process) = &mut self.machines[machine].process {
+            process.leaving = true;
+            self.tell(machine, Event::Leave);
+        }
+    }
+
+    pub fn pause(&mut self, machine: usize) {
+        if let Some(process) = &mut self.machines[machine].process {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, machine: usize) {
+        let backlog = self.machines[machine].process.as_mut().and_then(|process| process.backlog.take());
+        for input in backlog.into_iter().flatten() {
+            self.feed(machine, input);
+        }
+    }
+
+    pub fn upset_clock(&mut self, machine: usize, jump: Duration, percent: u32) {
+        let now = self.now();
+        self.machines[machine].clock.upset(now, jump, percent);
+        self.schedule_tick(machine);
+    }
+
+    pub fn tell(&mut self, machine: usize, event: Event) {
+        self.feed(machine, Input::Event(event));
+    }
+
+    pub(super) fn feed(&mut self, machine: usize, input: Input) {
+        let (now, local) = (self.now(), self.time_at(machine));
+        let Some(process) = &mut self.machines[machine].process else { return };
+        if let Some(backlog) = &mut process.backlog {
+            return backlog.push(input);
+        }
+        match input {
+            Input::Event(event) => process.peer.handle(local, event),
+            Input::Tick if process.tick_due.take_if(|due| *due <= now).is_none() => return,
+            Input::Tick if process.peer.next_tick() > local => return self.schedule_tick(machine),
+            Input::Tick => process.peer.tick(local),
+            Input::Step { thread, turn } if process.threads[thread].turn == turn => return self.step(machine, thread),
+            Input::Step { .. } => return,
+        }
+        self.sightings.push((machine, Sighting::Acted));
+        self.carry_out_effects(machine);
+    }
+
+    pub(super) fn complete_disk_operation(&mut self, machine: usize, key: Key) {
+        let now = self.now();
+        let Some(event) = self.machines[machine].disk.complete(key, now) else { return };
+        if matches!(event, Event::Written(_, Ok(()))) {
+            self.sightings.push((machine, Sighting::Synced(key)));
+        }
+        self.tell(machine, event);
+    }
+
+    fn schedule(&mut self, machine: usize, delay: Duration, input: Input) {
+        let life = self.machines[machine].life;
+        self.agenda.after(delay, Happening::Input { machine, life, input });
+    }
+
+    fn schedule_tick(&mut self, index: usize) {
+        let (now, machine) = (self.now(), &mut self.machines[index]);
+        let Some(process) = &mut machine.process else { return };
+        // A tick takes time, so that a peer that spins is caught by its count of steps and hangs nothing.
+        let due = machine.clock.when(process.peer.next_tick()).max(now + Duration::from_micros(1));
+        if process.tick_due.is_none_or(|scheduled| due < scheduled) {
+            process.tick_due = Some(due);
+            self.schedule(index, due - now, Input::Tick);
+        }
+    }
+
+    fn carry_out_effects(&mut self, machine: usize) {
+        let Some(process) = &mut self.machines[machine].process else { return };
+        let has_left = process.leaving && process.peer.has_left();
+        for effect in process.peer.take_effects() {
+            match effect {
+                Effect::Send { to, lane, message } => self.send(machine, to, lane, message),
+                Effect::Reply(id, reply) => self.sightings.push((machine, Sighting::Replied(id, reply))),
+                Effect::Write(id, key, bytes) => self.use_disk(machine, key, Operation::Write(id, bytes)),
+                Effect::Read(key) => self.use_disk(machine, key, Operation::Read),
+                Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
+                Effect::Start(worker, task) => self.start(machine, worker, task),
+                Effect::Order(worker, order) => self.order(machine, worker, order),
+                Effect::Chore(chore) => {
+                    let delay = self.dice.up_to(REACTION * 4) * self.machines[machine].slowdown;
+                    self.schedule(machine, delay, Input::Event(Event::ChoreDone(chore.run(&self.library))));
+                }
+                Effect::Note(note) => self.sightings.push((machine, Sighting::Noted(note))),
+            }
+        }
+        if has_left { self.crash(machine, Damage::None) } else { self.schedule_tick(machine) }
+    }
+
+    fn complain(&mut self, machine: usize, complaint: String) {
+        self.sightings.push((machine, Sighting::Misbehaved(complaint)));
+    }
+
+    fn send(&mut self, from: usize, address: SocketAddr, lane: Lane, message: Bytes) {
+        if message.len() > MAX_MESSAGE_BYTES {
+            self.complain(from, format!("it sent a message of {} bytes", message.len()));
+        }
+        let (now, Some(to)) = (self.now(), self.machine_at(address)) else { return };
+ self.sightings.push((from, Sighting::Sent { to, message: message.clone() }));
+ if !self.network.connects(from, to, now) { return; }
+        let (sender, receiver) = (&self.machines[from], &self.machines[to]);
+        for time in self.network.carry(sender.id.site, receiver.id.site, lane, message.len(), now).into_iter().flatten() {
+            self.agenda.at(time, Happening::Arrival { from, life: sender.life, to, message: message.clone() });
+        }
+    }
+
+    fn use_disk(&mut self, index: usize, key: Key, operation: Operation) {
+        let (now, machine) = (self.now(), &mut self.machines[index]);
+        let latency = self.dice.up_to(self.physics.disk_time) * machine.slowdown;
+        let done = machine.disk.begin(key, operation, now, latency);
+        self.agenda.at(done, Happening::DiskDone { machine: index, life: machine.life, key });
+        if machine.disk.operations_pending() > MOST_DISK_OPERATIONS {
+            self.complain(index, format!("its queue of disk operations has no bound: {key}"));
+        }
+    }
+
+    fn threads(&mut self, machine: usize) -> &mut [Thread] {
+        self.machines[machine].process.as_mut().map_or(&mut [], |process| &mut process.threads)
+    }
+
+    fn start(&mut self, machine: usize, worker: WorkerId, task: Task) {
+        let Some(index) = self.threads(machine).iter().position(|thread| thread.task.is_none()) else {
+            return self.complain(machine, "it started more workers than it has threads".into());
+        };
+        let thread = &mut self.threads(machine)[index];
+        thread.task = Some(worker);
+        thread.ending = false;
+        thread.wire.orders.get_mut().clear();
+        thread.worker.start(task);
+        self.schedule_node(machine, index);
+    }
+
+    fn order(&mut self, machine: usize, worker: WorkerId, order: Order) {
+        let Some(index) = self.threads(machine).iter().position(|thread| thread.task == Some(worker)) else { return };
+        let hurries = matches!(order, Order::Abort);
+        self.threads(machine)[index].wire.orders.get_mut().push_back(order);
+        if hurries {
+            let delay = self.dice.up_to(REACTION);
+            self.schedule_step(machine, index, delay);
+        }
+    }
+
+    fn schedule_node(&mut self, machine: usize, thread: usize) {
+        let mean = self.physics.node_time;
+        let time = match self.physics.erratic {
+            true if self.dice.percent(2) => self.dice.up_to(mean * 12),
+            true => self.dice.up_to(mean * 2),
+            false => mean,
+        };
+        self.schedule_step(machine, thread, time);
+    }
+
+    fn schedule_step(&mut self, machine: usize, thread: usize, delay: Duration) {
+        self.threads(machine)[thread].turn += 1;
+        let turn = self.threads(machine)[thread].turn;
+        self.schedule(machine, delay * self.machines[machine].slowdown, Input::Step { thread, turn });
+    }
+
+    /// A node's time is up, so it is expanded now. If it stood for a whole subtree, its reports wait until
+    /// the time of the other nodes has passed too.
+    fn step(&mut self, machine: usize, index: usize) {
+        let thread = &mut self.threads(machine)[index];
+        if thread.wire.reports.get_mut().is_empty() {
+            let (meter, local) = (self.library.meter.clone(), self.time_at(machine));
+            let (nodes, repeated) = (meter.nodes(), meter.repeated());
+            let deaf_polls = if self.physics.erratic && self.dice.percent(20) { self.dice.below(8) } else { 0 };
+            self.threads(machine)[index].step(local, deaf_polls);
+            let time = self.physics.node_time * (meter.nodes() - nodes) as u32;
+            self.sightings.push((machine, Sighting::Searched { time, repeated: meter.repeated() > repeated }));
+            if time > self.physics.node_time {
+                let is_silent = self.threads(machine)[index].wire.reports.get_mut().is_empty();
+                return self.schedule_step(machine, index, if is_silent { time } else { time - self.physics.node_time });
+            }
+        }
+        self.deliver_reports(machine, index);
+    }
+
+    fn deliver_reports(&mut self, machine: usize, index: usize) {
+        let thread = &mut self.threads(machine)[index];
+        let (Some(worker), reports) = (thread.task, thread.wire.reports.take()) else { return };
+        if thread.ending {
+            thread.task = None;
+        } else {
+            self.schedule_node(machine, index);
+        }
+        for report in reports {
+            match &report {
+                Report::Found(_) => self.sightings.push((machine, Sighting::Found)),
+                Report::Progress(progress) if progress.gift.is_some() => self.sightings.push((machine, Sighting::Gave)),
+                _ => {}
+            }
+            // Through the agenda, so that a fault can strike between a discovery and what follows it.
+            self.schedule(machine, Duration::ZERO, Input::Event(Event::Report(worker, report)));
+        }
+    }
+}

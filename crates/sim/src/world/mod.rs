@@ -1,0 +1,206 @@
+//! The virtual fleet: machines that host the real [`Peer`], joined by a network.
+//!
+//! The world knows nothing of promises or of fault schedules. It tells its owner what it saw, as
+//! [`Sighting`]s, and offers the handles by which machines are hurt and healed.
+
+mod agenda;
+mod clock;
+mod disk;
+mod host;
+mod network;
+mod thread;
+
+pub(crate) use agenda::Agenda;
+pub(crate) use disk::Damage;
+pub(crate) use network::{Partition, Weather};
+
+use crate::dice::Dice;
+use crate::workload::Library;
+use clock::Clock;
+use disk::Disk;
+use network::Network;
+use protocol::{Bytes, Event, Key, Note, Peer, PeerId, Reply, RequestId, Site, Time, Timing};
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+use thread::Thread;
+
+/// Machine number zero's IP address. The others count up from it.
+const FIRST_ADDRESS: u32 = 0x0a00_0001;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Physics {
+    pub sites: u8,
+    pub timing: Timing,
+    pub node_time: Duration,
+    /// Nodes take wildly different times, and workers hear their orders late.
+    pub erratic: bool,
+    /// The longest that a synced write takes.
+    pub disk_time: Duration,
+}
+
+pub(crate) struct Machine {
+    pub id: PeerId,
+    pub threads: usize,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// Everything that the machine does takes this many times as long.
+    pub slowdown: u32,
+    pub join: Vec<usize>,
+    clock: Clock,
+    /// Counts crashes, so that what was scheduled for an earlier process is dropped.
+    life: u32,
+}
+
+pub(crate) struct Process {
+    pub peer: Peer,
+    pub leaving: bool,
+    threads: Vec<Thread>,
+    /// While the process is paused: what it will meet on waking.
+    backlog: Option<Vec<Input>>,
+    tick_due: Option<Time>,
+}
+
+/// Something that a process must attend to.
+enum Input {
+    Event(Event),
+    Tick,
+    Step { thread: usize, turn: u64 },
+}
+
+enum Happening {
+    Arrival { from: usize, life: u32, to: usize, message: Bytes },
+    Input { machine: usize, life: u32, input: Input },
+    DiskDone { machine: usize, life: u32, key: Key },
+    Alarm,
+}
+
+/// What an onlooker can see a machine do.
+pub(crate) enum Sighting {
+    Booted,
+    Stopped,
+    /// A fault strikes, or is repaired.
+    Hurt(String),
+    /// The peer handled an event or a tick, so its ledgers may have changed.
+    Acted,
+    Sent { to: usize, message: Bytes },
+    Synced(Key),
+    Replied(RequestId, Reply),
+    Noted(Note),
+    /// A worker found a solution. Its peer has not heard of it yet.
+    Found,
+    /// A worker gave a subtree away.
+    Gave,
+    /// A worker spent this long on nodes, which were or were not searched before.
+    Searched { time: Duration, repeated: bool },
+    /// The peer broke its contract with its host.
+    Misbehaved(String),
+}
+
+pub(crate) struct World {
+    pub physics: Physics,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub library: Library,
+    pub sightings: Vec<(usize, Sighting)>,
+    agenda: Agenda<Happening>,
+    dice: Dice,
+}
+
+impl World {
+    pub fn new(physics: Physics, library: Library, mut dice: Dice) -> Self {
+        let network = Network::new(physics.sites, dice.fork());
+        Self { physics, machines: Vec::new(), network, library, sightings: Vec::new(), agenda: Agenda::new(), dice }
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    /// Adds a machine with an empty disk. It is not booted yet.
+    pub fn add_machine(&mut self, site: Site, threads: usize, join: Vec<usize>) -> usize {
+        let id = PeerId { site, address: address_of(self.machines.len()) };
+        let clock = Clock::new(self.now(), Time::ZERO);
+        let disk = Disk::default();
+        self.machines.push(Machine { id, threads, disk, process: None, slowdown: 1, join, clock, life: 0 });
+        self.machines.len() - 1
+    }
+
+    pub fn machine_at(&self, address: SocketAddr) -> Option<usize> {
+        let IpAddr::V4(ip) = address.ip() else { return None };
+        Some(ip.to_bits().checked_sub(FIRST_ADDRESS)? as usize).filter(|&index| index < self.machines.len())
+    }
+
+    /// The machines that have a process, even a paused one.
+    pub fn live(&self) -> impl Iterator<Item = usize> {
+        (0..self.machines.len()).filter(|&machine| self.machines[machine].process.is_some())
+    }
+
+    pub fn has_workers(&self) -> bool {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.flat_map(|process| &process.threads).any(|thread| thread.task.is_some())
+    }
+
+    pub fn peer(&self, machine: usize) -> Option<&Peer> {
+        self.machines[machine].process.as_ref().map(|process| &process.peer)
+    }
+
+    /// What the machine's own clock shows.
+    pub fn time_at(&self, machine: usize) -> Time {
+        self.machines[machine].clock.read(self.now())
+    }
+
+    /// Makes sure that [`World::advance`] stops at this time.
+    pub fn set_alarm(&mut self, time: Time) {
+        self.agenda.at(time, Happening::Alarm);
+    }
+
+    /// Moves on to the next happening. Returns whether it is an alarm.
+    pub fn advance(&mut self) -> bool {
+        match self.agenda.advance() {
+            None | Some(Happening::Alarm) => return true,
+            Some(Happening::Arrival { from, life, to, message }) => {
+                // A message may still have been in its sender's buffers when that died.
+                let was_sent = self.machines[from].life == life || self.dice.percent(50);
+                if was_sent && self.network.connects(from, to, self.now()) {
+                    self.feed(to, Input::Event(Event::Received(message)));
+                }
+            }
+            Some(Happening::Input { machine, life, input }) if self.machines[machine].life == life => {
+                self.feed(machine, input);
+            }
+            Some(Happening::DiskDone { machine, life, key }) if self.machines[machine].life == life => {
+                self.complete_disk_operation(machine, key);
+            }
+            Some(_) => {}
+        }
+        false
+    }
+}
+
+/// One line of a transcript.
+impl fmt::Display for Sighting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Booted => write!(f, "boots"),
+            Self::Stopped => write!(f, "stops"),
+            Self::Hurt(how) | Self::Misbehaved(how) => write!(f, "FAULT {how}"),
+            Self::Acted => write!(f, "acts"),
+            Self::Sent { to, message } => write!(f, "-> m{to} {}", protocol::inspect::message(message)),
+            Self::Synced(key) => write!(f, "syncs {key:?}"),
+            Self::Replied(id, Reply::Job(view)) => {
+                let (job, cost) = (view.job, view.best.as_ref().map(|best| best.cost));
+                write!(f, "answers #{id}: {job:?} {:?} {cost:?} {:?}", view.status, view.acknowledged)
+            }
+            Self::Replied(id, reply) => write!(f, "answers #{id}: {reply:?}"),
+            Self::Noted(note) => write!(f, "notes {note:?}"),
+            Self::Found => write!(f, "finds a solution"),
+            Self::Gave => write!(f, "gives a subtree up"),
+            Self::Searched { .. } => write!(f, "searches"),
+        }
+    }
+}
+
+fn address_of(machine: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS + machine as u32), 7000).into()
+}

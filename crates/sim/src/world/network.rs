@@ -1,0 +1,117 @@
+//! Fast links inside a site, one slow link each way between two sites, and what can go wrong with them.
+
+use crate::dice::Dice;
+use protocol::{Lane, Site, Time};
+use std::time::Duration;
+
+const NEAR: Duration = Duration::from_micros(100);
+const FAR: Duration = Duration::from_millis(30);
+/// 50 Mbit/s.
+const FAR_NANOS_PER_BYTE: u64 = 160;
+/// 10 Gbit/s, roughly.
+const NEAR_NANOS_PER_BYTE: u64 = 1;
+/// A message that would wait longer than this for a slow link is dropped.
+const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+
+/// What a message of this length takes on the wire, with IP, UDP and QUIC headers and an acknowledgement.
+fn wire_bytes(length: usize) -> u64 {
+    (length + 70 * (length / 1200 + 2)) as u64
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weather {
+    pub loss_percent: u32,
+    pub duplicate_percent: u32,
+    /// This many messages in a hundred are held back for up to `delay`, so that others overtake them.
+    pub delay_percent: u32,
+    pub delay: Duration,
+}
+
+/// Machines that cannot reach each other.
+#[derive(Clone, Debug)]
+pub(crate) struct Partition {
+    /// Each machine's side. One with no side reaches all.
+    pub sides: Vec<Option<u8>>,
+    /// Only messages to a higher side are lost.
+    pub one_way: bool,
+    /// The partition comes and goes with this half-period.
+    pub flapping: Option<Duration>,
+}
+
+impl Partition {
+    fn separates(&self, from: usize, to: usize, now: Time) -> bool {
+        let (Some(Some(from)), Some(Some(to))) = (self.sides.get(from), self.sides.get(to)) else {
+            return false;
+        };
+        let in_force = self.flapping.is_none_or(|period| (now.as_nanos() / period.as_nanos()) % 2 == 0);
+        in_force && if self.one_way { from < to } else { from != to }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Link {
+    /// When each lane's queue is empty.
+    free_at: [Time; 3],
+    pub bytes: u64,
+}
+
+impl Link {
+    /// When the last byte has left. The message delays those of later lanes, and never of earlier ones.
+    fn transmit(&mut self, lane: Lane, bytes: u64, now: Time) -> Option<Time> {
+        let duration = Duration::from_nanos(bytes * FAR_NANOS_PER_BYTE);
+        if self.free_at[lane as usize] > now + LONGEST_QUEUE {
+            return None;
+        }
+        for free_at in &mut self.free_at[lane as usize..] {
+            *free_at = now.max(*free_at) + duration;
+        }
+        self.bytes += bytes;
+        Some(self.free_at[lane as usize])
+    }
+}
+
+pub(crate) struct Network {
+    sites: usize,
+    pub links: Vec<Link>,
+    pub weather: Weather,
+    /// Each with the time at which it heals.
+    partitions: Vec<(Partition, Time)>,
+    dice: Dice,
+}
+
+impl Network {
+    pub fn new(sites: u8, dice: Dice) -> Self {
+        let sites = usize::from(sites);
+        let links = vec![Link::default(); sites * sites];
+        Self { sites, links, weather: Weather::default(), partitions: Vec::new(), dice }
+    }
+
+    pub fn partition(&mut self, partition: Partition, until: Time) {
+        self.partitions.push((partition, until));
+    }
+
+    pub fn heal(&mut self) {
+        self.partitions.clear();
+        self.weather = Weather::default();
+    }
+
+    pub fn connects(&self, from: usize, to: usize, now: Time) -> bool {
+        !self.partitions.iter().any(|(partition, until)| now < *until && partition.separates(from, to, now))
+    }
+
+    /// When the message arrives, and when its duplicate does.
+    pub fn carry(&mut self, from: Site, to: Site, lane: Lane, length: usize, now: Time) -> [Option<Time>; 2] {
+        let bytes = wire_bytes(length);
+        let arrival = if from == to {
+            Some(now + NEAR + Duration::from_nanos(bytes * NEAR_NANOS_PER_BYTE))
+        } else {
+            let link = &mut self.links[usize::from(from) * self.sites + usize::from(to)];
+            link.transmit(lane, bytes, now).map(|sent| sent + FAR)
+        };
+        let Weather { loss_percent, duplicate_percent, delay_percent, delay } = self.weather;
+        let Some(arrival) = arrival.filter(|_| !self.dice.percent(loss_percent)) else { return [None; 2] };
+        let jitter = if self.dice.percent(delay_percent) { delay } else { NEAR / 4 };
+        let duplicate = self.dice.percent(duplicate_percent).then(|| arrival + self.dice.up_to(delay));
+        [Some(arrival + self.dice.up_to(jitter)), duplicate]
+    }
+}

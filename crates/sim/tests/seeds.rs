@@ -1,0 +1,24 @@
+//! The promises hold on 2,000 seeds, and a seed replays exactly.
+
+use gridwise_sim::{campaign, play};
+
+#[test]
+fn no_promise_is_broken() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let tally = campaign(0..2000, threads, &|_| {});
+    let broken: Vec<String> = tally.promises_broken.iter().map(ToString::to_string).collect();
+    assert!(broken.is_empty(), "replay with `gridwise sim --seed N --transcript`:\n{}", broken.join("\n"));
+
+    // Runs in which nothing happens would pass too.
+    assert!(tally.faults > 4 * tally.runs && tally.nodes > 50 * tally.runs, "{tally:?}");
+    assert!(tally.steals > tally.runs && tally.rescues > tally.runs, "{tally:?}");
+    assert!(tally.jobs_destroyed * 10 < tally.jobs, "{tally:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..60 {
+        assert_eq!(play(seed, None), play(seed, None), "seed {seed}");
+    }
+    assert_ne!(play(0, None).fingerprint, play(1, None).fingerprint);
+}
