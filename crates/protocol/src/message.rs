@@ -129,6 +129,7 @@ pub struct Keep {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub struct Vote {
     pub job: JobId,
     pub round: u64,

@@ -1,7 +1,7 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
 use crate::fleet::Overlay;
-use crate::job::{Downloads, Jobs};
+use crate::job::{Downloads, Job, Jobs};
 use crate::message::{Body, Envelope};
 use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
@@ -127,6 +127,11 @@ impl Peer {
     pub fn ledgers(&self, job: JobId) -> Option<(BlobId, Vec<&Ledger>)> {
         let search = self.jobs.get(job)?.search.as_ref()?;
         Some((search.offer.id, search.ledgers().collect()))
+    }
+
+    /// Whether this peer votes as one of the job's keepers, with all that it knows on its disk.
+    pub fn is_caught_up(&self, job: JobId) -> bool {
+        self.jobs.get(job).is_some_and(Job::is_caught_up)
     }
 
     fn set_time(&mut self, now: Time) {

@@ -2,6 +2,7 @@
 //! everything that it reads back, and the host's store need not.
 
 use crate::{Bytes, Digest, JobId, codec};
+use search::flaws::{Flaw, is_planted};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt;
@@ -76,5 +77,6 @@ pub(crate) fn seal(value: &impl Serialize) -> Bytes {
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (body, checksum) = bytes.split_last_chunk()?;
     let (&format, value) = body.split_first()?;
-    (Digest::of(body).0 == *checksum && format == FORMAT).then(|| codec::decode(value))?
+    let is_intact = Digest::of(body).0 == *checksum || is_planted(Flaw::NoChecksum);
+    (is_intact && format == FORMAT).then(|| codec::decode(value))?
 }

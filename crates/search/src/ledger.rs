@@ -1,5 +1,6 @@
 //! The truth about one part: its best solution, and what is finished given that solution.
 
+use crate::flaws::{Flaw, is_planted};
 use crate::{Cost, Failure, Instance, Plan, Problem, Solution, Trie};
 use std::sync::Arc;
 
@@ -44,7 +45,7 @@ impl Ledger {
 
     /// Merges codes whose author held a solution costing `cutoff`. Returns whether they were news.
     pub fn merge(&mut self, trie: &Trie, cutoff: Cost) -> Result<bool, NeedsSolution> {
-        if cutoff < self.best.cost {
+        if cutoff < self.best.cost && !is_planted(Flaw::CodesOutliveBound) {
             return Err(NeedsSolution);
         }
         Ok(self.trie.merge(trie))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// Costs are exact integers, and smaller is better. `Cost::MAX` means "no solution".
 pub type Cost = u64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Solution {
     pub cost: Cost,
     #[serde(with = "serde_bytes")]

@@ -3,6 +3,7 @@
 //! Two finished siblings collapse into their parent, so the size follows the open frontier and not the
 //! nodes explored. Tries merge in any order, any number of times.
 
+use crate::flaws::{Flaw, is_planted};
 use crate::{Code, Cost, Decision};
 use std::cmp::Reverse;
 
@@ -93,7 +94,8 @@ impl Trie {
         *bound = (*bound).max(*other_bound);
         let inherited = inherited.max(*bound);
         for theirs in other_splits {
-            match splits.iter().position(|split| split.variable == theirs.variable) {
+            let is_same = |mine: &Split| mine.variable == theirs.variable || is_planted(Flaw::BareBits);
+            match splits.iter().position(is_same) {
                 Some(index) => {
                     for (mine, theirs) in splits[index].children.iter_mut().zip(&theirs.children) {
                         news |= mine.merge_below(inherited, theirs);

@@ -1,5 +1,6 @@
 //! The depth-first search of one subtree, a node at a time. Every worker, local or in a fleet, runs this.
 
+use crate::flaws::{Flaw, is_planted};
 use crate::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Solution, Trie};
 use std::sync::Arc;
 
@@ -70,6 +71,7 @@ impl Walk {
         let mut nodes = 1;
         while let (Some(frame), Some(decision)) = (self.frames.last_mut(), self.code.last_mut()) {
             match frame.other_child {
+                Sibling::GivenAway if is_planted(Flaw::GiftsFinish) => {}
                 Sibling::GivenAway => break,
                 Sibling::Finished { nodes: other } => nodes += other + 1,
                 Sibling::Open if frame.bound >= cutoff => nodes += 1,
@@ -163,6 +165,7 @@ impl Context for NodeContext<'_> {
     }
 
     fn raise_bound(&mut self, bound: Cost) {
+        let bound = bound.saturating_add(is_planted(Flaw::RoundedBounds).into());
         *self.bound = bound.max(*self.bound);
         if self.is_root {
             self.outer.raise_bound(bound);

@@ -28,7 +28,7 @@ pub struct Tally {
     pub jobs: u64,
     /// Jobs whose every stored copy was destroyed, at two sites or more.
     pub jobs_destroyed: u64,
-    /// Reads that went back in one of the two ways that rule 9 allows.
+    /// Reads that went back in one of the ways that `docs/promises.md` states.
     pub reads_in_stated_gaps: u64,
     /// A digest of every message and its time. A replay has the same one.
     pub fingerprint: u64,
@@ -64,7 +64,9 @@ impl Onlooker for Counter<'_> {
             Sighting::Noted(Note::Rescued { .. }) => self.tally.rescues += 1,
             Sighting::Replied(..) => self.tally.replies += 1,
             Sighting::Sent { message, .. } => {
-                let digest = message.iter().fold(world.now().as_nanos() as u64, |sum, &byte| sum.rotate_left(5) ^ u64::from(byte));
+                let digest = message
+                    .iter()
+                    .fold(world.now().as_nanos() as u64, |sum, &byte| sum.rotate_left(5) ^ u64::from(byte));
                 self.tally.fingerprint = mix(self.tally.fingerprint ^ digest);
             }
             _ => {}
@@ -87,7 +89,12 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
         let verdict = run.play();
         let time = run.world.now();
         Tally {
-            promises_broken: Vec::from_iter(verdict.err().map(|(promise, detail)| Violation { seed, promise, time, detail })),
+            promises_broken: Vec::from_iter(verdict.err().map(|(promise, detail)| Violation {
+                seed,
+                promise,
+                time,
+                detail,
+            })),
             simulated_seconds: time.as_secs(),
             steps: run.steps,
             nodes: run.world.library.meter.nodes(),
@@ -100,7 +107,12 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
     }));
     let mut tally = Tally { runs: 1, ..counter.tally };
     tally.add(played.unwrap_or_else(|_| {
-        let panic = Violation { seed, promise: Promise::Contract, time: Default::default(), detail: "a panic".into() };
+        let panic = Violation {
+            seed,
+            promise: Promise::Contract,
+            time: Default::default(),
+            detail: "a panic".into(),
+        };
         Tally { promises_broken: vec![panic], ..Tally::default() }
     }));
     tally

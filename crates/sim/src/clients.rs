@@ -21,7 +21,7 @@ pub(crate) struct Errand {
 }
 
 /// How far an errand has come. All clients share it, as colleagues would.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Job {
     pub errand: Errand,
     pub ticket: Option<Ticket>,
@@ -82,7 +82,8 @@ pub(crate) fn has_ended(status: Status) -> bool {
 
 impl Clients {
     pub fn new(count: usize, rest: Duration, errands: Vec<Errand>, world: &mut World, dice: Dice) -> Self {
-        let client = |index| Client { due: Time::ZERO, waiting_for: None, seen: (index % 2 == 1).then(BTreeMap::new) };
+        let client =
+            |index| Client { due: Time::ZERO, waiting_for: None, seen: (index % 2 == 1).then(BTreeMap::new) };
         world.set_alarm(Time::ZERO);
         Self {
             jobs: errands.into_iter().map(|errand| Job { errand, ..Job::default() }).collect(),
@@ -145,7 +146,9 @@ impl Clients {
         } else if ended && job.errand.forget && self.dice.percent(20) {
             Ask::Forget
         } else {
-            Ask::Status { seen: self.clients[client].seen.as_ref().and_then(|seen| seen.get(&index).copied()) }
+            Ask::Status {
+                seen: self.clients[client].seen.as_ref().and_then(|seen| seen.get(&index).copied()),
+            }
         };
         Some(Call { ask, job: index, machine, sent_at: now, client })
     }
@@ -172,7 +175,8 @@ impl Clients {
 
     /// The connections to a process that has stopped break.
     pub fn hang_up(&mut self, machine: usize, world: &mut World) {
-        let broken: Vec<RequestId> = self.calls.iter().filter(|(_, call)| call.machine == machine).map(|(&id, _)| id).collect();
+        let broken: Vec<RequestId> =
+            self.calls.iter().filter(|(_, call)| call.machine == machine).map(|(&id, _)| id).collect();
         for id in broken {
             self.end_call(id, world);
         }
@@ -197,7 +201,8 @@ impl Clients {
         match reply {
             Reply::Ticket(ticket) if job.ticket.is_none() => {
                 let file = BlobId::of(&world.library.subjects[call.job].file);
-                job.id = Some(Spec { ticket: ticket.clone(), options: job.errand.options.clone(), file }.id());
+                job.id =
+                    Some(Spec { ticket: ticket.clone(), options: job.errand.options.clone(), file }.id());
                 job.ticket = Some(ticket.clone());
             }
             Reply::Job(view) => {
@@ -206,7 +211,8 @@ impl Clients {
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
                 }
-                let is_final = has_ended(view.status) || (self.site_is_alone && view.status == Status::AwaitingSecondSite);
+                let is_final = has_ended(view.status)
+                    || (self.site_is_alone && view.status == Status::AwaitingSecondSite);
                 if let Some(unsettled) = job.unsettled.as_mut().filter(|_| is_final) {
                     unsettled.remove(&call.machine);
                 }

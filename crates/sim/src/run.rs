@@ -1,6 +1,6 @@
 //! One run: a phase of faults, and then a calm phase in which every job must end.
 
-use crate::checks::{Checks, Durability, Promise, Verdict, require};
+use crate::checks::{Checks, Promise, Verdict, require};
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
@@ -92,15 +92,21 @@ impl<'a> Run<'a> {
         self.clients.loss_percent = 0;
         self.digest()?;
         self.calm_at = self.world.now();
+        if !self.checks.durability.damaged_sites.is_empty()
+            || self.world.live().count() < self.world.machines.len()
+        {
+            self.world.library.excuse_repeats();
+        }
         for job in &mut self.clients.jobs {
-            job.lost = Durability::is_lost(job, &self.nemesis.losses, &self.world)?;
+            job.lost = self.checks.durability.is_lost(job, &self.world)?;
         }
         Ok(())
     }
 
     /// The only site with a live peer, in a fleet that is configured with more.
     fn lone_site(&self) -> Option<u8> {
-        let sites: BTreeSet<u8> = self.world.live().map(|machine| self.world.machines[machine].id.site).collect();
+        let sites: BTreeSet<u8> =
+            self.world.live().map(|machine| self.world.machines[machine].id.site).collect();
         sites.first().copied().filter(|_| sites.len() == 1 && self.world.physics.sites > 1)
     }
 
@@ -118,8 +124,17 @@ impl<'a> Run<'a> {
             self.step()?;
             let (now, last_progress) = (self.world.now(), self.last_search.max(start));
             require(now < last_progress + longest_stall && now < deadline, Promise::NoSubtreeLost, || {
-                let open: Vec<_> = self.clients.jobs.iter().filter(|job| !job.is_settled()).collect();
-                format!("calm since {start:.1?}, last searched at {:.1?}, and still open: {open:?}", self.last_search)
+                let open: Vec<_> = self
+                    .clients
+                    .jobs
+                    .iter()
+                    .filter(|job| !job.is_settled())
+                    .map(|job| (job.id, job.latest, &job.unsettled))
+                    .collect();
+                format!(
+                    "calm since {start:.1?}, last searched at {:.1?}, and still open: {open:?}",
+                    self.last_search
+                )
             })?;
         }
         Ok(())
@@ -200,8 +215,9 @@ impl<'a> Run<'a> {
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
             Sighting::Replied(id, reply) => {
                 let call = self.clients.end_call(*id, &mut self.world);
-                let call = call.ok_or_else(|| (Promise::Contract, format!("request {id} was answered twice")))?;
-                self.checks.reply(call, reply, &self.clients.jobs[call.job], &self.nemesis.losses, &self.world)?;
+                let call =
+                    call.ok_or_else(|| (Promise::Contract, format!("request {id} was answered twice")))?;
+                self.checks.reply(call, reply, &self.clients.jobs[call.job], &self.world)?;
                 self.clients.hear(call, reply, &self.world);
             }
             _ => {}

@@ -2,7 +2,7 @@
 
 use crate::clients::Errand;
 use crate::dice::Dice;
-use crate::faults::{Fault, random_faults};
+use crate::faults::{Fault, keeper_trial, random_faults};
 use crate::workload::Subject;
 use crate::world::Physics;
 use protocol::{JobOptions, Site, Time, Timing};
@@ -29,16 +29,19 @@ pub(crate) struct Setup {
 
 impl Setup {
     pub fn random(dice: &mut Dice) -> Self {
-        let sites = dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3]);
+        let tries_keepers = dice.percent(15);
+        let sites = if tries_keepers { 3 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3]) };
         let machines = fleet(sites, dice);
         let calm_at = dice.millis(4000.0, if machines.len() > 20 { 16_000.0 } else { 64_000.0 });
         let endless = dice.percent(4);
         let mut subjects: Vec<Subject> = (0..dice.pick(&[1, 1, 1, 2, 3])).map(|_| subject(dice)).collect();
-        let mut errands: Vec<Errand> = (0..subjects.len()).map(|index| errand(index, calm_at, dice)).collect();
+        let mut errands: Vec<Errand> =
+            (0..subjects.len()).map(|index| errand(index, calm_at, dice)).collect();
 
         // The search should last about as long as the faults do.
         let nodes: u64 = subjects.iter().map(|subject| subject.nodes).sum();
-        let mut node_time = (calm_at * dice.pick(&[1, 2, 4, 8]) / 2 / nodes as u32).min(Duration::from_secs(1));
+        let mut node_time =
+            (calm_at * dice.pick(&[1, 2, 4, 8]) / 2 / nodes as u32).min(Duration::from_secs(1));
         if endless {
             subjects[0] = Subject::synthetic(Synthetic::new(ENDLESS_NODES, dice.number()), 1, 0);
             errands[0] = Errand { options: options(0), ..Errand::default() };
@@ -50,9 +53,9 @@ impl Setup {
             machines,
             subjects,
             errands,
-            clients: dice.within(1..=4),
+            clients: if tries_keepers { 6 } else { dice.within(1..=4) },
             rest: dice.millis(250.0, 2000.0),
-            faults: random_faults(calm_at, dice),
+            faults: if tries_keepers { keeper_trial(calm_at, dice) } else { random_faults(calm_at, dice) },
             calm_at,
             endless,
         }
@@ -96,5 +99,10 @@ fn errand(subject: usize, calm_at: Time, dice: &mut Dice) -> Errand {
         ..options(subject)
     };
     let submit_at = dice.up_to(if subject == 0 { calm_at / 8 } else { calm_at });
-    Errand { options, submit_at, cancel_at: dice.percent(12).then(|| dice.up_to(calm_at)), forget: dice.percent(5) }
+    Errand {
+        options,
+        submit_at,
+        cancel_at: dice.percent(12).then(|| dice.up_to(calm_at)),
+        forget: dice.percent(5),
+    }
 }

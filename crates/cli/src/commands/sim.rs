@@ -34,10 +34,16 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let tally = if args.transcript {
         sim::play(args.seed, Some(&mut BufWriter::new(stderr())))
     } else {
-        let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let threads =
+            args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         sim::campaign(args.seed..args.seed.saturating_add(args.runs), threads, &|tally| {
             if tally.runs % 5000 == 0 {
-                eprintln!("{} runs, {} broke a promise, {:.0?}", tally.runs, tally.promises_broken.len(), start.elapsed());
+                eprintln!(
+                    "{} runs, {} broke a promise, {:.0?}",
+                    tally.runs,
+                    tally.promises_broken.len(),
+                    start.elapsed()
+                );
             }
         })
     };
@@ -53,7 +59,9 @@ fn print_tally(tally: &Tally) {
     let Tally { runs, simulated_seconds, steps, nodes, faults, steals, rescues, replies, jobs, .. } = tally;
     tally.promises_broken.iter().for_each(|violation| println!("{violation}"));
     println!("{runs} simulated runs, of which {} broke a promise", tally.promises_broken.len());
-    println!("{simulated_seconds} virtual seconds, {steps} steps, {faults} faults, {replies} replies to clients");
+    println!(
+        "{simulated_seconds} virtual seconds, {steps} steps, {faults} faults, {replies} replies to clients"
+    );
     println!("{jobs} jobs, {nodes} nodes, {steals} steals, {rescues} rescues");
     println!("{} jobs lost every disk that held them, at two sites or more", tally.jobs_destroyed);
     println!("{} reads went back, within the gaps that docs/promises.md states", tally.reads_in_stated_gaps);

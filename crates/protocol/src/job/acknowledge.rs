@@ -118,6 +118,10 @@ impl Job {
         }
     }
 
+    pub fn is_caught_up(&self) -> bool {
+        self.can_vouch_for(self.verdict.mark())
+    }
+
     fn can_vouch_for(&self, mark: Mark) -> bool {
         !self.keeper.is_catching_up() && self.stored().is_some_and(|stored| stored.covers(mark))
     }

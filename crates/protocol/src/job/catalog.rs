@@ -58,7 +58,7 @@ impl Jobs {
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
         if !self.all.contains_key(&id) && self.all.len() < MOST_JOBS && spec.is_valid(out) {
-            self.all.insert(id, Job::new(spec, false, out));
+            self.all.insert(id, Job::new(spec, None, out));
         }
         self.wake(id)
     }

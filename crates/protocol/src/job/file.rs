@@ -15,6 +15,8 @@ pub struct File {
     pub instance: Option<Arc<dyn Instance>>,
     pub on_disk: OnDisk,
     pub loading: bool,
+    /// A file can outlive its job's record, so the disk is looked at once even if the job is new here.
+    looked_for: bool,
     bytes_needed_until: Time,
     instance_needed_until: Time,
     pub requests: Vec<(RequestId, Time)>,
@@ -36,6 +38,7 @@ impl File {
             instance: None,
             on_disk: if was_on_disk { OnDisk::Perhaps } else { OnDisk::No },
             loading: false,
+            looked_for: was_on_disk,
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
             requests: Vec::new(),
@@ -78,12 +81,12 @@ impl Job {
     }
 
     pub fn on_file_read(&mut self, bytes: Option<Bytes>) {
+        let intact = bytes.filter(|bytes| BlobId::of(bytes) == self.spec.file);
         if self.file.on_disk == OnDisk::Reading {
-            let intact = bytes.filter(|bytes| BlobId::of(bytes) == self.spec.file);
             self.file.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };
-            self.file.bytes = self.file.bytes.take().or(intact);
             self.disk.file.forget();
         }
+        self.file.bytes = self.file.bytes.take().or(intact);
     }
 
     /// Returns whether anything is still in memory or on its way.
@@ -93,7 +96,7 @@ impl Job {
         }
         if self.verdict.mark().is_forgotten() {
             let requests = std::mem::take(&mut self.file.requests);
-            self.file = File { requests, ..File::new(false) };
+            self.file = File { requests, looked_for: true, ..File::new(false) };
         }
         let file = &mut self.file;
         if file.is_held() || self.verdict.mark().is_forgotten() {
@@ -103,6 +106,10 @@ impl Job {
         match (&file.bytes, file.on_disk) {
             (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
                 file.on_disk = OnDisk::Reading;
+                out.effects.push(Effect::Read(Key::File(self.id)));
+            }
+            (None, OnDisk::No) if needed && !file.looked_for => {
+                file.looked_for = true;
                 out.effects.push(Effect::Read(Key::File(self.id)));
             }
             (Some(_), OnDisk::Yes) if !needed => file.bytes = None,

@@ -49,10 +49,11 @@ pub struct Job {
 }
 
 impl Job {
-    fn new(spec: Spec, was_on_disk: bool, out: &mut Outbox) -> Self {
+    /// If the job was on the disk, `record` says whether its keeper had all its votes.
+    fn new(spec: Spec, record: Option<bool>, out: &mut Outbox) -> Self {
         Self {
             id: spec.id(),
-            file: file::File::new(was_on_disk),
+            file: file::File::new(record.is_some()),
             verdict: Verdict::default(),
             search: None,
             presolve_claims: Claims::default(),
@@ -61,7 +62,7 @@ impl Job {
             last_served: Time::ZERO,
             disturbed: false,
             submitted: out.now,
-            keeper: Keeper::new(&spec.ticket, was_on_disk, out),
+            keeper: Keeper::new(&spec.ticket, record == Some(true), out),
             reading: Default::default(),
             adoption: Default::default(),
             cadence: Default::default(),

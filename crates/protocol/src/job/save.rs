@@ -6,6 +6,7 @@ use crate::outbox::Outbox;
 use crate::record::{seal, unseal};
 use crate::register::{Mark, Verdict};
 use crate::{Acknowledged, BlobId, Bytes, Effect, JobId, Key, Spec, Time};
+use search::flaws::{Flaw, is_planted};
 use search::{Solution, Trie};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -17,6 +18,8 @@ pub struct JobRecord {
     pub spec: Spec,
     pub verdict: Verdict,
     settled: Option<Acknowledged>,
+    /// False while a keeper that lost its disk is catching up. Another boot must not make it look whole.
+    has_its_votes: bool,
 }
 
 /// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
@@ -77,7 +80,7 @@ impl<Version: Copy + PartialEq> Slot<Version> {
 #[derive(Default)]
 pub struct Disk {
     pub file: Slot<()>,
-    record: Slot<(Mark, Option<Acknowledged>)>,
+    record: Slot<(Mark, Option<Acknowledged>, bool)>,
     plan: Slot<BlobId>,
     ledgers: Slot<u64>,
     checkpoints: u64,
@@ -88,12 +91,12 @@ pub struct Disk {
 
 impl Job {
     pub(super) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
-        let JobRecord { spec, verdict, settled } = unseal(bytes)?;
+        let JobRecord { spec, verdict, settled, has_its_votes } = unseal(bytes)?;
         if Key::Job(spec.id()) != key || !spec.is_valid(out) {
             return None;
         }
-        let mut job = Self::new(spec, true, out);
-        job.disk.record.stored = Some((verdict.mark(), settled));
+        let mut job = Self::new(spec, Some(has_its_votes), out);
+        job.disk.record.stored = Some((verdict.mark(), settled, has_its_votes));
         if let Some(how) = settled {
             job.reading.record(verdict.mark(), how);
             job.disk.tidied = Some(verdict.mark()).filter(|mark| !mark.is_forgotten());
@@ -108,7 +111,10 @@ impl Job {
 
     /// The verdict that is synced to this peer's disk, along with the file.
     pub(super) fn stored(&self) -> Option<Mark> {
-        let (mark, _) = self.disk.record.stored?;
+        if is_planted(Flaw::AcknowledgesUnsynced) {
+            return Some(self.verdict.mark());
+        }
+        let (mark, ..) = self.disk.record.stored?;
         (self.file.on_disk == OnDisk::Yes || mark.is_forgotten()).then_some(mark)
     }
 
@@ -157,8 +163,16 @@ impl Job {
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, out: &mut Outbox) -> bool {
         let (id, mark, settled) = (self.id, self.verdict.mark(), self.settled());
-        let record = || seal(&JobRecord { spec: self.spec.clone(), verdict: self.verdict.clone(), settled });
-        let mut unsaved = self.disk.record.keep((mark, settled), Key::Job(id), record, out);
+        let has_its_votes = self.keeper.has_its_votes();
+        let record = || {
+            seal(&JobRecord {
+                spec: self.spec.clone(),
+                verdict: self.verdict.clone(),
+                settled,
+                has_its_votes,
+            })
+        };
+        let mut unsaved = self.disk.record.keep((mark, settled, has_its_votes), Key::Job(id), record, out);
         if let (Some(bytes), OnDisk::No) = (&self.file.bytes, self.file.on_disk) {
             unsaved |= self.disk.file.keep((), Key::File(id), || bytes.clone(), out);
         }

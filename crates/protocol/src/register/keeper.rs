@@ -7,23 +7,25 @@ use super::Mark;
 use crate::outbox::Outbox;
 use crate::{PeerId, Ticket, Time};
 use rand::Rng;
+use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Unverified disks are relied on only after this long without the other keepers.
 const PATIENCE_BEATS: u32 = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum KeeperState {
     /// Not one of the job's keepers. Its copy counts for rule 8 only.
     Bystander,
-    /// Booted without the job on its disk.
+    /// Booted without the job on its disk, now or earlier, and has not caught up since.
     Empty,
     /// Booted with the job on its disk, which may be old.
     Unverified,
     Voting,
 }
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub struct Keeper {
     pub state: KeeperState,
     /// Names this boot's catching up, so that no answer from before the boot counts.
@@ -35,7 +37,7 @@ pub struct Keeper {
     pub askers: BTreeMap<PeerId, Asker>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Asker {
     pub round: u64,
     pub mark: Mark,
@@ -44,15 +46,21 @@ pub struct Asker {
 }
 
 impl Keeper {
-    pub fn new(ticket: &Ticket, was_on_disk: bool, out: &mut Outbox) -> Self {
+    pub fn new(ticket: &Ticket, had_its_votes: bool, out: &mut Outbox) -> Self {
         let state = match ticket.keepers.iter().find(|(peer, _)| *peer == out.me()) {
             None => KeeperState::Bystander,
             Some(&(_, incarnation)) if incarnation == out.config.incarnation => KeeperState::Voting,
-            Some(_) if was_on_disk => KeeperState::Unverified,
+            Some(_) if is_planted(Flaw::VotesAtBoot) => KeeperState::Voting,
+            Some(_) if had_its_votes => KeeperState::Unverified,
             Some(_) => KeeperState::Empty,
         };
         let (merged, askers) = Default::default();
         Self { state, round: out.rng.random(), since: None, next_ask: Time::ZERO, merged, askers }
+    }
+
+    /// Whether the disk, unless it is an old one, holds everything that this keeper ever voted for.
+    pub fn has_its_votes(&self) -> bool {
+        self.state != KeeperState::Empty
     }
 
     pub fn is_catching_up(&self) -> bool {

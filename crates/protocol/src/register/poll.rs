@@ -10,8 +10,10 @@ use crate::message::Vote;
 use crate::outbox::Outbox;
 use crate::{Incarnation, PeerId, Ticket, Time};
 use rand::Rng;
+use search::flaws::{Flaw, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub struct Poll {
     pub started: Time,
     /// What will be acknowledged. It is fixed once the read is over.
@@ -25,6 +27,7 @@ pub struct Poll {
     copies: BTreeMap<PeerId, Copy>,
 }
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 enum Phase {
     Reading,
     Writing,
@@ -32,6 +35,7 @@ enum Phase {
     Confirming(BTreeMap<PeerId, (Incarnation, bool)>),
 }
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 struct Copy {
     incarnation: Incarnation,
     voting: bool,
@@ -43,7 +47,8 @@ impl Poll {
     pub fn new(value: Verdict, out: &mut Outbox) -> Self {
         let round = out.rng.random::<u64>() >> 1;
         let (started, copies) = (out.now, BTreeMap::new());
-        Self { started, value, next_send: started, first_round: round, round, phase: Phase::Reading, copies }
+        let phase = if is_planted(Flaw::NoRead) { Phase::Writing } else { Phase::Reading };
+        Self { started, value, next_send: started, first_round: round, round, phase, copies }
     }
 
     pub fn is_reading(&self) -> bool {
@@ -91,7 +96,9 @@ impl Poll {
             if !ticket.is_quorum(|peer| self.copies.get(&peer).is_some_and(|copy| copy.voting)) {
                 return false;
             }
-            if written.is_some_and(|written| written.covers(self.value.mark())) {
+            if written.is_some_and(|written| written.covers(self.value.mark()))
+                || is_planted(Flaw::NoWriteBack) && self.value.best.is_some()
+            {
                 return true;
             }
             self.phase = Phase::Writing;
@@ -101,6 +108,9 @@ impl Poll {
             .filter(|(_, copy)| copy.voting)
             .map(|(peer, copy)| (peer, (copy.incarnation, false)))
             .collect();
+        if is_planted(Flaw::NoConfirmation) {
+            return ticket.is_quorum(|peer| holders.contains_key(&peer));
+        }
         let start_confirming = match &self.phase {
             Phase::Confirming(earlier) => {
                 if ticket.is_quorum(|peer| earlier.get(&peer).is_some_and(|&(_, confirmed)| confirmed)) {

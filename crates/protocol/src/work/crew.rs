@@ -42,6 +42,7 @@ struct Slot {
     heard: Time,
     /// When it was told to share, if it has not yet.
     asked: Option<Time>,
+    aborted: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +61,7 @@ impl Slot {
 
     fn stop(&mut self, worker: WorkerId, order: Order, state: State, out: &mut Outbox) {
         self.state = state;
+        self.aborted |= matches!(order, Order::Abort);
         out.effects.push(Effect::Order(worker, order));
     }
 }
@@ -228,7 +230,10 @@ impl Crew {
         let is_current = |job, plan| jobs.get(job).is_some_and(|job| job.is_running() && job.plan() == plan);
         self.queue.retain_jobs(is_current);
         for (&worker, slot) in &mut self.slots {
-            let Some(job) = jobs.get(slot.job).filter(|_| slot.state != State::Dismissed) else { continue };
+            let Some(job) = jobs.get(slot.job).filter(|_| slot.state != State::Dismissed || !slot.aborted)
+            else {
+                continue;
+            };
             if !is_current(slot.job, slot.plan) {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
             } else if slot.is_working() && job.disturbed && is_overtaken(slot, job, out) {
@@ -376,6 +381,7 @@ impl Crew {
             since,
             heard,
             asked: None,
+            aborted: false,
         };
         self.slots.insert(self.last_worker, slot);
         out.effects.push(Effect::Start(self.last_worker, Task { work, best, report_every: out.timing.beat }));

@@ -8,7 +8,8 @@ use protocol::{Note, Status};
 pub(super) fn note(note: &Note, jobs: &[Job], world: &World) -> Verdict {
     let Note::Ended { job: name, status: ended } = note else { return Ok(()) };
     let subject = jobs.iter().position(|job| job.id.is_some_and(|id| id.to_string() == *name));
-    let subject = subject.ok_or_else(|| (NoEarlyEnd, format!("job {name} ended, but no client submitted it")))?;
+    let subject =
+        subject.ok_or_else(|| (NoEarlyEnd, format!("job {name} ended, but no client submitted it")))?;
     status(*ended, subject, &jobs[subject], world)
 }
 

@@ -28,9 +28,12 @@ impl Coverage {
                     (*cost, *trie) = (ledger.best().cost, ledger.trie().clone());
                     let open = trie.frontier(&[]);
                     self.saw_last_subtree |= open.len() == 1 && !open[0].is_empty();
-                    let blame = |(promise, how)| (promise, format!("machine {machine}, job {subject}, part {part}: {how}"));
+                    let blame = |(promise, how)| {
+                        (promise, format!("machine {machine}, job {subject}, part {part}: {how}"))
+                    };
                     let truth = world.library.part(subject, ledger.problem());
-                    let truth = truth.ok_or_else(|| blame((NoSubtreeLost, "the ledger is another job's".into())))?;
+                    let truth =
+                        truth.ok_or_else(|| blame((NoSubtreeLost, "the ledger is another job's".into())))?;
                     check(ledger, &open, &truth).map_err(blame)?;
                 }
             }
@@ -57,7 +60,9 @@ fn check(ledger: &Ledger, open: &[Code], truth: &WatchedPart) -> Verdict {
 
 fn only_searched_is_finished(trie: &Trie, code: &mut Code, truth: &WatchedPart) -> Verdict {
     let Trie::Open { splits, .. } = trie else {
-        return require(truth.was_searched(code), NoSubtreeLost, || format!("{code:?} is finished, but was not searched"));
+        return require(truth.was_searched(code), NoSubtreeLost, || {
+            format!("{code:?} is finished, but was not searched")
+        });
     };
     for (decision, child) in splits.iter().flat_map(|split| split.branches()) {
         code.push(decision);

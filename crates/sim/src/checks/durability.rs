@@ -2,15 +2,17 @@
 
 use super::{Breach, Promise::Durable, Verdict, require};
 use crate::clients::{Job, has_ended};
-use crate::faults::Loss;
 use crate::world::World;
 use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};
 use search::Cost;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Everything that any disk has ever held of each job: its site, its best cost, and how it ended.
 #[derive(Default)]
-pub(crate) struct Durability(BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>)>>);
+pub(crate) struct Durability {
+    /// Everything that any disk has ever held of each job: its site, its best cost, and how it ended.
+    copies: BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>)>>,
+    pub damaged_sites: BTreeSet<Site>,
+}
 
 impl Durability {
     pub fn synced(&mut self, machine: usize, key: Key, world: &World) {
@@ -18,7 +20,7 @@ impl Durability {
             && let Some(stored) = held(machine, job, world)
         {
             let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength));
-            self.0.entry(job).or_default().insert(copy);
+            self.copies.entry(job).or_default().insert(copy);
         }
     }
 
@@ -28,7 +30,7 @@ impl Durability {
         }
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let end = has_ended(view.status).then(|| strength(view.status));
-        let copies = self.0.get(&view.job).into_iter().flatten();
+        let copies = self.copies.get(&view.job).into_iter().flatten();
         let forgotten = Some(strength(Status::Forgotten));
         let enough = copies.filter(|copy| copy.2 == forgotten || (copy.1 <= cost && copy.2 >= end));
         let sites: BTreeSet<Site> = enough.map(|copy| copy.0).collect();
@@ -38,16 +40,17 @@ impl Durability {
     }
 
     /// Whether no live machine's disk holds an acknowledged job. That takes disasters at two sites.
-    pub fn is_lost(job: &Job, losses: &[Loss], world: &World) -> Result<bool, Breach> {
+    pub fn is_lost(&self, job: &Job, world: &World) -> Result<bool, Breach> {
         let Some(id) = job.id.filter(|_| job.acknowledged) else { return Ok(false) };
         if world.live().any(|machine| held(machine, id, world).is_some()) {
             return Ok(false);
         }
         let dead = (0..world.machines.len()).filter(|&machine| world.peer(machine).is_none());
-        let stricken = losses.iter().map(|loss| loss.machine).chain(dead);
-        let sites: BTreeSet<Site> = stricken.map(|machine| world.machines[machine].id.site).collect();
+        let mut sites = self.damaged_sites.clone();
+        sites.extend(dead.map(|machine| world.machines[machine].id.site));
         let has_excuse = sites.len() >= sites_needed(world) || job.forget_sent;
-        require(has_excuse, Durable, || format!("{id} is on no disk, yet only {sites:?} lost any")).map(|()| true)
+        require(has_excuse, Durable, || format!("{id} is on no disk, yet only {sites:?} lost any"))
+            .map(|()| true)
     }
 }
 

@@ -7,11 +7,10 @@ mod optimum;
 mod reads;
 mod recovery;
 
-pub(crate) use durability::Durability;
+use durability::Durability;
 pub(crate) use recovery::Recovery;
 
 use crate::clients::{Call, Job};
-use crate::faults::Loss;
 use crate::world::{Sighting, World};
 use coverage::Coverage;
 use protocol::{Reply, Time};
@@ -72,22 +71,31 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Verdict {
         match sighting {
-            Sighting::Acted => self.coverage.ledgers(machine, jobs, world)?,
+            Sighting::Acted => {
+                self.reads.acted(machine, jobs, world);
+                self.coverage.ledgers(machine, jobs, world)?;
+            }
+            Sighting::Damaged(damage) => {
+                self.durability.damaged_sites.insert(world.machines[machine].id.site);
+                self.reads.disk_damaged(world.machines[machine].id, *damage, jobs);
+            }
             Sighting::Synced(key) => self.durability.synced(machine, *key, world),
             Sighting::Noted(note) => completion::note(note, jobs, world)?,
             Sighting::Searched { time, repeated: false } => self.recovery.searched(*time),
-            Sighting::Misbehaved(how) => return Err((Promise::Contract, format!("machine {machine}: {how}"))),
+            Sighting::Misbehaved(how) => {
+                return Err((Promise::Contract, format!("machine {machine}: {how}")));
+            }
             _ => {}
         }
         Ok(())
     }
 
-    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, losses: &[Loss], world: &World) -> Verdict {
+    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, world: &World) -> Verdict {
         if let Reply::Job(view) = reply {
             optimum::answer(view, &world.library.subjects[call.job])?;
             completion::status(view.status, call.job, job, world)?;
             self.durability.answer(view, world)?;
         }
-        self.reads.reply(call, reply, job, losses, world)
+        self.reads.reply(call, reply, job, world)
     }
 }

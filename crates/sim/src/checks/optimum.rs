@@ -8,7 +8,9 @@ pub(super) fn answer(view: &JobView, subject: &Subject) -> Verdict {
     let cost = view.best.as_ref().map(|best| subject.in_true_units(best.cost));
     if let Some(best) = &view.best {
         let price = subject.price(best);
-        require(price.as_ref().ok() == cost.as_ref(), Optimum, || format!("a solution of {cost:?} is priced {price:?}"))?;
+        require(price.as_ref().ok() == cost.as_ref(), Optimum, || {
+            format!("a solution of {cost:?} is priced {price:?}")
+        })?;
     }
     let optimum = subject.optimum;
     let is_right = match view.status {
@@ -18,7 +20,9 @@ pub(super) fn answer(view: &JobView, subject: &Subject) -> Verdict {
         Status::Failed => false,
         _ => true,
     };
-    require(is_right, Optimum, || format!("{:?} at {cost:?} ({:?}), but the optimum is {optimum:?}", view.status, view.failure))?;
+    require(is_right, Optimum, || {
+        format!("{:?} at {cost:?} ({:?}), but the optimum is {optimum:?}", view.status, view.failure)
+    })?;
     let bound = subject.in_true_units(view.lower_bound);
     require(optimum.is_none_or(|optimum| bound <= optimum), Optimum, || {
         format!("the lower bound {bound} is above the optimum {optimum:?}")

@@ -3,7 +3,6 @@
 use super::durability::strength;
 use super::{Promise::NeverWorse, Verdict, require};
 use crate::clients::{Ask, Call, Job};
-use crate::faults::Loss;
 use crate::world::{Damage, World};
 use protocol::{Acknowledged, JobView, PeerId, Reply, Status, Ticket, Time};
 use search::Cost;
@@ -20,11 +19,36 @@ struct Shown {
 pub(crate) struct Reads {
     /// For each job, every distinct answer and when it was first given.
     shown: BTreeMap<usize, Vec<(Time, Shown)>>,
+    /// For each job, the peers that have lost a disk and have not caught up since.
+    behind: BTreeMap<usize, BTreeMap<PeerId, Damage>>,
+    /// The jobs of which too many keepers were behind at once.
+    forgetful: BTreeSet<usize>,
     pub in_stated_gaps: u64,
 }
 
 impl Reads {
-    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, losses: &[Loss], world: &World) -> Verdict {
+    pub fn disk_damaged(&mut self, peer: PeerId, damage: Damage, jobs: &[Job]) {
+        for (index, job) in jobs.iter().enumerate() {
+            let behind = self.behind.entry(index).or_default();
+            if behind.get(&peer) != Some(&Damage::RolledBack) {
+                behind.insert(peer, damage);
+            }
+            if job.ticket.as_ref().is_some_and(|ticket| may_forget(ticket, behind)) {
+                self.forgetful.insert(index);
+            }
+        }
+    }
+
+    pub fn acted(&mut self, machine: usize, jobs: &[Job], world: &World) {
+        let id = world.machines[machine].id;
+        for (&index, behind) in self.behind.iter_mut().filter(|(_, behind)| behind.contains_key(&id)) {
+            if world.peer(machine).zip(jobs[index].id).is_some_and(|(peer, job)| peer.is_caught_up(job)) {
+                behind.remove(&id);
+            }
+        }
+    }
+
+    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, world: &World) -> Verdict {
         let view = match reply {
             Reply::Job(view) => view,
             // A peer that has not heard of the end refuses to forget the job.
@@ -35,12 +59,16 @@ impl Reads {
         require(Some(view.job) == job.id, NeverWorse, || "a retry made a second job".into())?;
         let now = Shown::of(view);
         if let Ask::Status { seen: Some(seen) } = call.ask {
-            require(now.keeps(seen), NeverWorse, || format!("a client that had seen {seen} was shown {now:?}"))?;
+            require(now.keeps(seen), NeverWorse, || {
+                format!("a client that had seen {seen} was shown {now:?}")
+            })?;
         }
         let shown = self.shown.entry(call.job).or_default();
-        for (time, earlier) in shown.iter().filter(|(time, earlier)| *time < call.sent_at && !now.follows(earlier)) {
+        for (time, earlier) in
+            shown.iter().filter(|(time, earlier)| *time < call.sent_at && !now.follows(earlier))
+        {
             let without_quorum = [earlier.how, now.how].contains(&Some(Acknowledged::WithoutQuorum));
-            let forgot = job.ticket.as_ref().is_some_and(|ticket| keepers_may_forget(ticket, losses, world));
+            let forgot = self.forgetful.contains(&call.job);
             require(without_quorum || forgot, NeverWorse, || {
                 format!("{call:?} was shown {now:?}, after {earlier:?} at {time:.3?}")
             })?;
@@ -67,16 +95,19 @@ impl Shown {
 
     fn follows(&self, earlier: &Self) -> bool {
         let is_sure = self.status != Status::AwaitingSecondSite;
-        self.keeps(earlier.cost) && (!is_sure || strength(self.status) >= strength(earlier.status))
+        // Deleting reaches each peer in its own time. Until then that peer shows the final answer.
+        let least =
+            strength(if earlier.status == Status::Forgotten { Status::Optimal } else { earlier.status });
+        self.keeps(earlier.cost) && (!is_sure || strength(self.status) >= least)
     }
 }
 
-/// Whether most keepers have lost their disks, with every site weighing the same.
-fn keepers_may_forget(ticket: &Ticket, losses: &[Loss], world: &World) -> bool {
-    let keepers: Vec<PeerId> = ticket.keepers.iter().map(|&(keeper, _)| keeper).collect();
-    let lost: BTreeSet<PeerId> = losses.iter().map(|loss| world.machines[loss.machine].id).collect();
-    let weight = |keeper: &PeerId| 1.0 / keepers.iter().filter(|other| other.site == keeper.site).count() as f64;
-    let lost_weight: f64 = keepers.iter().filter(|keeper| lost.contains(keeper)).map(weight).sum();
-    let _ = Damage::None;
-    2.0 * lost_weight > keepers.iter().map(weight).sum::<f64>() + 1e-9
+/// Whether the keepers that have lost their disks together are most, with every site weighing the same, or are
+/// two, of which one came back with an old disk.
+fn may_forget(ticket: &Ticket, behind: &BTreeMap<PeerId, Damage>) -> bool {
+    let keepers = || ticket.keepers.iter().map(|&(keeper, _)| keeper);
+    let weight = |keeper: PeerId| 60 / keepers().filter(|other| other.site == keeper.site).count();
+    let losers = || keepers().filter(|keeper| behind.contains_key(keeper));
+    let are_most = 2 * losers().map(weight).sum::<usize>() > keepers().map(weight).sum();
+    are_most || (losers().count() >= 2 && losers().any(|keeper| behind[&keeper] == Damage::RolledBack))
 }

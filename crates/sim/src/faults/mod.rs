@@ -3,8 +3,8 @@
 mod nemesis;
 mod schedule;
 
-pub(crate) use nemesis::{Loss, Nemesis};
-pub(crate) use schedule::random_faults;
+pub(crate) use nemesis::Nemesis;
+pub(crate) use schedule::{keeper_trial, random_faults};
 
 use crate::world::{Damage, Weather};
 use protocol::Time;
@@ -65,12 +65,21 @@ pub(crate) enum Harm {
     /// An orderly stop, then a restart.
     Leave,
     Pause,
-    Straggle { slowdown: u32 },
+    Straggle {
+        slowdown: u32,
+    },
     FullDisk,
-    Clock { jump: Duration, percent: u32 },
+    Clock {
+        jump: Duration,
+        percent: u32,
+    },
     /// It hits every link, whoever the victims are.
     Weather(Weather),
-    Partition { cut: Cut, one_way: bool, flapping: Option<Duration> },
+    Partition {
+        cut: Cut,
+        one_way: bool,
+        flapping: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +90,8 @@ pub(crate) enum Cut {
     BetweenAllSites,
     /// Two sites lose each other, and both still reach the third.
     BetweenTwoSites,
+    /// Each site in turn is cut off for this long, so that any two make a quorum now and then.
+    Revolving(Duration),
     /// Two machines lose each other.
     OneLink,
 }

@@ -12,19 +12,12 @@ enum Deed {
     Repair(Harm, Vec<usize>),
 }
 
-/// A disk may have lost something that was synced.
-pub(crate) struct Loss {
-    pub machine: usize,
-    pub damage: Damage,
-}
-
 pub(crate) struct Nemesis {
     /// Every machine has this one in its `--join`. It may crash and lose its disk, but it always returns.
     contact: usize,
     armed: Vec<Fault>,
     deeds: Agenda<Deed>,
     dead: BTreeSet<usize>,
-    pub losses: Vec<Loss>,
     pub struck: usize,
     is_calm: bool,
     dice: Dice,
@@ -32,8 +25,9 @@ pub(crate) struct Nemesis {
 
 impl Nemesis {
     pub fn new(faults: Vec<Fault>, contact: usize, world: &mut World, dice: Dice) -> Self {
-        let (armed, dead, losses) = Default::default();
-        let mut nemesis = Self { contact, armed, deeds: Agenda::new(), dead, losses, struck: 0, is_calm: false, dice };
+        let (armed, dead) = Default::default();
+        let mut nemesis =
+            Self { contact, armed, deeds: Agenda::new(), dead, struck: 0, is_calm: false, dice };
         for fault in faults {
             match fault.trigger {
                 Trigger::At(time) => nemesis.plan(time, Deed::Strike(fault, None), world),
@@ -90,7 +84,9 @@ impl Nemesis {
                     let target = target.or_else(|| self.dice.one_of(world.live())).unwrap_or(self.contact);
                     self.strike(&fault, target, world);
                 }
-                Deed::Repair(harm, victims) => victims.into_iter().for_each(|victim| self.repair(harm, victim, world)),
+                Deed::Repair(harm, victims) => {
+                    victims.into_iter().for_each(|victim| self.repair(harm, victim, world))
+                }
             }
         }
     }
@@ -103,7 +99,7 @@ impl Nemesis {
         world.network.heal();
         for machine in 0..world.machines.len() {
             world.machines[machine].disk.full_until = Time::ZERO;
-            world.machines[machine].slowdown = 1;
+            world.restore_speed(machine);
             world.upset_clock(machine, Duration::ZERO, 100);
             world.resume(machine);
             self.repair(Harm::Leave, machine, world);
@@ -113,12 +109,15 @@ impl Nemesis {
     fn strike(&mut self, fault: &Fault, target: usize, world: &mut World) {
         self.struck += 1;
         let (victims, until) = (self.choose(fault.victims, target, world), world.now() + fault.lasts);
-        world.sightings.push((target, Sighting::Hurt(format!("{:?} on {victims:?} until {until:.3?}", fault.harm))));
+        world
+            .sightings
+            .push((target, Sighting::Hurt(format!("{:?} on {victims:?} until {until:.3?}", fault.harm))));
         match fault.harm {
             Harm::Weather(weather) => world.network.weather = weather,
             Harm::Partition { cut, one_way, flapping } => {
                 let sides = self.sides(cut, &victims, world);
-                world.network.partition(Partition { sides, one_way, flapping }, until);
+                let revolving = if let Cut::Revolving(turn) = cut { Some(turn) } else { None };
+                world.network.partition(Partition { sides, one_way, flapping, revolving }, until);
             }
             harm => victims.iter().for_each(|&victim| self.hurt(harm, victim, until, world)),
         }
@@ -127,10 +126,7 @@ impl Nemesis {
 
     fn hurt(&mut self, harm: Harm, victim: usize, until: Time, world: &mut World) {
         match harm {
-            Harm::Crash(damage) => {
-                self.losses.extend((damage != Damage::None).then_some(Loss { machine: victim, damage }));
-                world.crash(victim, damage);
-            }
+            Harm::Crash(damage) => world.crash(victim, damage),
             Harm::Death => {
                 self.dead.extend(Some(victim).filter(|&victim| victim != self.contact));
                 world.crash(victim, Damage::None);
@@ -155,7 +151,7 @@ impl Nemesis {
                 }
             }
             Harm::Pause => world.resume(victim),
-            Harm::Straggle { .. } => world.machines[victim].slowdown = 1,
+            Harm::Straggle { .. } => world.restore_speed(victim),
             Harm::Clock { .. } => world.upset_clock(victim, Duration::ZERO, 100),
             Harm::Weather(_) => world.network.weather = Weather::default(),
             Harm::FullDisk | Harm::Partition { .. } => {}
@@ -178,10 +174,10 @@ impl Nemesis {
         let spared_site = self.dice.below(3) as u8;
         let side = |machine: usize| {
             let (is_victim, site) = (victims.contains(&machine), world.machines[machine].id.site);
-            let ranked_site = if flip { u8::MAX - site } else { site };
+            let ranked_site = if flip { world.physics.sites - 1 - site } else { site };
             match cut {
                 Cut::AroundVictims => Some(u8::from(is_victim != flip)),
-                Cut::BetweenAllSites => Some(ranked_site),
+                Cut::BetweenAllSites | Cut::Revolving(_) => Some(ranked_site),
                 Cut::BetweenTwoSites => (site != spared_site).then_some(ranked_site),
                 Cut::OneLink => (is_victim || machine == other).then_some(u8::from(is_victim != flip)),
             }

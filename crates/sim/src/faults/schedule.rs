@@ -27,16 +27,28 @@ const KINDS: &[fn(&mut Dice) -> (Harm, Victims)] = &[
     |dice| (Harm::Crash(Damage::RolledBack), some(dice)),
     |dice| (Harm::Crash(Damage::Torn), some(dice)),
     |dice| (Harm::Crash(dice.pick(&[Damage::None, Damage::None, Damage::RolledBack])), Victims::Share(100)),
-    |dice| (Harm::Death, dice.pick(&[Victims::Target, Victims::Target, Victims::TargetsSite, Victims::AllButOne])),
+    |dice| {
+        (
+            Harm::Death,
+            dice.pick(&[Victims::Target, Victims::Target, Victims::TargetsSite, Victims::AllButOne]),
+        )
+    },
     |dice| (Harm::Leave, some(dice)),
     |dice| (Harm::Pause, some(dice)),
     |dice| (Harm::Straggle { slowdown: dice.pick(&[3, 10, 40]) }, some(dice)),
     |dice| (Harm::FullDisk, some(dice)),
-    |dice| (Harm::Clock { jump: dice.millis(1.0, 1e7), percent: dice.pick(&[100, 100, 10, 300]) }, some(dice)),
+    |dice| {
+        (Harm::Clock { jump: dice.millis(1.0, 1e7), percent: dice.pick(&[100, 100, 10, 300]) }, some(dice))
+    },
     |dice| (Harm::Weather(weather(dice)), Victims::Target),
     |dice| (partition(Cut::AroundVictims, dice), some(dice)),
     |dice| (partition(Cut::AroundVictims, dice), Victims::Share(40)),
-    |dice| (partition(dice.pick(&[Cut::BetweenAllSites, Cut::BetweenTwoSites, Cut::OneLink]), dice), Victims::Target),
+    |dice| {
+        (
+            partition(dice.pick(&[Cut::BetweenAllSites, Cut::BetweenTwoSites, Cut::OneLink]), dice),
+            Victims::Target,
+        )
+    },
 ];
 
 /// Each run draws from a few kinds only, which reaches corners that an even mixture hides (swarm testing,
@@ -58,6 +70,36 @@ pub(crate) fn random_faults(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
         Fault { trigger, victims, harm, lasts }
     };
     (0..count).map(fault).collect()
+}
+
+/// Rule 9 is at its weakest when a keeper that has lost its disk wakes up beside one that was cut off.
+pub(crate) fn keeper_trial(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
+    let turn = dice.millis(1500.0, 6000.0);
+    let cut = Harm::Partition { cut: Cut::Revolving(turn), one_way: false, flapping: None };
+    let crash = |_| Fault {
+        trigger: if dice.percent(50) {
+            Trigger::At(dice.up_to(calm_at))
+        } else {
+            Trigger::On { moment: Moment::Stored, skip: dice.below(40), delay: dice.millis(1.0, 500.0) }
+        },
+        victims: Victims::TargetsSite,
+        harm: Harm::Crash(dice.pick(&[
+            Damage::Wiped,
+            Damage::Wiped,
+            Damage::RolledBack,
+            Damage::Torn,
+            Damage::None,
+        ])),
+        lasts: dice.up_to(turn),
+    };
+    let mut faults: Vec<Fault> = (0..=calm_at.as_secs() / 8).map(crash).collect();
+    faults.push(Fault {
+        trigger: Trigger::At(calm_at / 8),
+        victims: Victims::Target,
+        harm: cut,
+        lasts: calm_at,
+    });
+    faults
 }
 
 fn some(dice: &mut Dice) -> Victims {

@@ -35,19 +35,30 @@ enum Kind {
     Steiner(Case, Arc<steiner::Instance>),
     Tables,
     /// Subtrees of up to `grain` nodes are skipped through in one step.
-    Synthetic { tree: Synthetic, grain: u64 },
+    Synthetic {
+        tree: Synthetic,
+        grain: u64,
+    },
 }
 
 impl Subject {
     pub fn steiner(dice: &mut Dice) -> Self {
         loop {
-            let case = dice.pick(&[Case::tied, Case::tied, Case::tied, Case::small, Case::sparse])(dice.number());
+            let case =
+                dice.pick(&[Case::tied, Case::tied, Case::tied, Case::small, Case::sparse])(dice.number());
             let file = case.stp().into_bytes();
-            let solver = steiner::Instance::parse(&file, weak_settings(dice)).expect("the oracle's files load");
+            let solver =
+                steiner::Instance::parse(&file, weak_settings(dice)).expect("the oracle's files load");
             let solver = Arc::new(solver);
             if let Some(nodes) = reference::tree_size(&*solver, MOST_STEINER_NODES) {
                 let (optimum, instance) = (case.optimum(), solver.clone());
-                return Self { file: file.into(), optimum, nodes, instance, kind: Kind::Steiner(case, solver) };
+                return Self {
+                    file: file.into(),
+                    optimum,
+                    nodes,
+                    instance,
+                    kind: Kind::Steiner(case, solver),
+                };
             }
         }
     }
@@ -81,8 +92,11 @@ impl Subject {
         let Kind::Steiner(case, solver) = &self.kind else {
             return self.instance.cost_of(&solution.bytes).ok_or_else(|| "it is no solution".into());
         };
-        let in_oracle_units = |(from, to, cost)| Some((from, to, case.parse_cost(&solver.format_cost(cost))?));
-        let edges = solver.edges_of(&solution.bytes).and_then(|edges| edges.into_iter().map(in_oracle_units).collect());
+        let in_oracle_units =
+            |(from, to, cost)| Some((from, to, case.parse_cost(&solver.format_cost(cost))?));
+        let edges = solver
+            .edges_of(&solution.bytes)
+            .and_then(|edges| edges.into_iter().map(in_oracle_units).collect());
         case.check_tree(&edges.unwrap_or_else(|| vec![(0, 0, 0)]))
     }
 
@@ -116,10 +130,16 @@ impl Library {
     pub fn new(subjects: Vec<Subject>) -> Self {
         let meter = Arc::new(Meter::default());
         let watch = |subject: &Subject| {
-            let synthetic = if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
+            let synthetic =
+                if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
             Arc::new(WatchedInstance::new(subject.instance.clone(), synthetic, meter.clone()))
         };
         Self { instances: subjects.iter().map(watch).collect(), subjects, meter }
+    }
+
+    /// What was searched before now no longer counts as repeated if it is searched once more.
+    pub fn excuse_repeats(&self) {
+        self.instances.iter().for_each(|instance| instance.excuse_repeats());
     }
 
     pub fn is_searched(&self, subject: usize) -> bool {
@@ -135,7 +155,8 @@ impl Library {
 /// A job's settings are the number of its subject.
 impl Loader for Library {
     fn load(&self, file: &[u8], settings: &str) -> Result<Arc<dyn Instance>, Failure> {
-        let is_intact = |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
+        let is_intact =
+            |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
         let subject = settings.parse().ok().filter(is_intact);
         Ok(self.instances[subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?].clone())
     }

@@ -19,7 +19,12 @@ impl Alone {
     }
 
     /// Searches the subtree until it is done or `enough` says so.
-    fn search(mut self, problem: &Arc<dyn Problem>, code: &[Decision], enough: impl Fn(&Self) -> bool) -> Self {
+    fn search(
+        mut self,
+        problem: &Arc<dyn Problem>,
+        code: &[Decision],
+        enough: impl Fn(&Self) -> bool,
+    ) -> Self {
         let (mut walk, mut cursor) = (Walk::new(code.to_vec()), problem.clone().cursor());
         loop {
             let step = walk.step(&mut *cursor, &mut self).expect("the solver works alone");

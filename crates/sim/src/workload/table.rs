@@ -4,6 +4,7 @@
 //! two runs of a node branch differently, two presolves disagree, and a reduction closes nodes that hold an
 //! optimum, because the first optimum lies elsewhere (rule 3).
 
+use search::flaws::{Flaw, is_planted};
 use search::synthetic::mix;
 use search::{
     Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
@@ -15,7 +16,7 @@ pub(crate) struct Tables(Vec<Vec<Cost>>);
 
 impl Tables {
     pub fn new(seed: u64, parts: usize, variables: u32) -> Self {
-        let spread = 4 + mix(seed) % (1 << variables);
+        let spread = 2 + mix(seed) % (1 << (variables - 1));
         let table = |part| (0..1 << variables).map(|row| 1 + mix(mix(seed ^ part) ^ row) % spread).collect();
         Self((0..parts as u64).map(table).collect())
     }
@@ -72,10 +73,11 @@ impl Table {
         Solution { cost: self.0[row], bytes: vec![row as u8] }
     }
 
-    /// The cheapest row that agrees with the code. Ties go to the lowest row: the one order that all share.
-    fn first_best(&self, code: &[Decision]) -> Option<usize> {
-        let agrees = |row: &usize| code.iter().all(|step| (row >> step.variable() & 1 == 1) == step.included());
-        (0..self.0.len()).filter(agrees).min_by_key(|&row| self.0[row])
+    /// The cheapest row that agrees with the code. Ties go to the lowest row, if `order` is 0.
+    fn first_best(&self, code: &[Decision], order: usize) -> Option<usize> {
+        let agrees =
+            |row: &usize| code.iter().all(|step| (row >> step.variable() & 1 == 1) == step.included());
+        (0..self.0.len()).filter(agrees).min_by_key(|&row| (self.0[row], row ^ order))
     }
 }
 
@@ -90,7 +92,7 @@ impl Problem for Table {
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
-        Box::new(Position { table: self, code: Vec::new(), mood: 0 })
+        Box::new(Position { table: self, code: Vec::new(), mood: 0, task_mood: 0 })
     }
 }
 
@@ -99,12 +101,15 @@ struct Position {
     code: Vec<Decision>,
     /// A digest of everything that this cursor has seen, so that no two behave alike.
     mood: u64,
+    /// The mood at the last jump.
+    task_mood: u64,
 }
 
 impl Cursor for Position {
     fn jump(&mut self, code: &[Decision]) {
         self.code = code.to_vec();
         self.mood = mix(self.mood ^ code.len() as u64);
+        self.task_mood = self.mood;
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
@@ -113,7 +118,7 @@ impl Cursor for Position {
         if context.interrupted() {
             return Ok(Expansion::Interrupted);
         }
-        let Some(best) = table.first_best(&self.code) else { return Ok(Expansion::Closed) };
+        let Some(best) = table.first_best(&self.code, 0) else { return Ok(Expansion::Closed) };
         let undecided = |variable: &u32| self.code.iter().all(|step| step.variable() != *variable);
         let free: Vec<u32> = (0..table.0.len().ilog2()).filter(undecided).collect();
         if free.is_empty() {
@@ -121,7 +126,9 @@ impl Cursor for Position {
             return Ok(Expansion::Closed);
         }
         let bound = table.0[best].saturating_sub(2 * free.len() as Cost);
-        let dominated = self.mood.is_multiple_of(8) && table.first_best(&[]) != Some(best);
+        let order = if is_planted(Flaw::PrivateTieBreaks) { self.task_mood as usize } else { 0 };
+        let first = table.first_best(&[], order);
+        let dominated = self.mood.is_multiple_of(8) && table.first_best(&self.code, order) != first;
         if bound >= context.cutoff() || dominated {
             return Ok(Expansion::Closed);
         }

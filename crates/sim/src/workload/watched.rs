@@ -2,6 +2,7 @@
 
 use super::census::Census;
 use super::reference;
+use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
     Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
@@ -54,7 +55,14 @@ impl WatchedInstance {
 
     /// False if a synthetic tree has a leaf that no worker visited.
     pub fn is_searched(&self) -> bool {
-        self.synthetic.is_none() || lock(&self.plans).iter().any(|(_, plan)| plan.watched[0].was_searched(&[]))
+        self.synthetic.is_none()
+            || lock(&self.plans).iter().any(|(_, plan)| plan.watched[0].was_searched(&[]))
+    }
+
+    pub fn excuse_repeats(&self) {
+        for (_, plan) in lock(&self.plans).iter() {
+            plan.watched.iter().for_each(|part| *lock(&part.remembered) = Census::default());
+        }
     }
 
     fn watch(&self, inner: &Arc<dyn Problem>) -> Arc<WatchedPart> {
@@ -64,6 +72,7 @@ impl WatchedInstance {
             synthetic: self.synthetic,
             meter: self.meter.clone(),
             census: Mutex::default(),
+            remembered: Mutex::default(),
             yielding: Mutex::default(),
         })
     }
@@ -119,6 +128,8 @@ pub(crate) struct WatchedPart {
     synthetic: Option<(Synthetic, u64)>,
     meter: Arc<Meter>,
     census: Mutex<Census>,
+    /// Like `census`, but it starts afresh when a fault may have destroyed the only record of some work.
+    remembered: Mutex<Census>,
     yielding: Mutex<HashMap<Code, bool>>,
 }
 
@@ -135,7 +146,8 @@ impl WatchedPart {
     /// Whether a search of the subtree would find an optimum.
     pub fn yields_optimum(&self, code: &[Decision]) -> bool {
         if let Some((tree, _)) = self.synthetic {
-            return tree.improvements > 0 || tree.subtree(code).and_then(|all| tree.find(all, Cost::MAX)).is_some();
+            return tree.improvements > 0
+                || tree.subtree(code).and_then(|all| tree.find(all, Cost::MAX)).is_some();
         }
         let mut known = lock(&self.yielding);
         *known.entry(code.to_vec()).or_insert_with(|| reference::yields(&self.inner, code, self.optimum))
@@ -154,7 +166,7 @@ impl Problem for WatchedPart {
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
         match self.synthetic {
             Some((tree, grain)) => Box::new(Skipping { part: self, tree, grain, code: Vec::new() }),
-            None => Box::new(Counting { inner: self.inner.clone().cursor(), part: self }),
+            None => Box::new(Counting { inner: self.inner.clone().cursor(), part: self, last: None }),
         }
     }
 
@@ -166,11 +178,14 @@ impl Problem for WatchedPart {
 struct Counting {
     part: Arc<WatchedPart>,
     inner: Box<dyn Cursor>,
+    last: Option<Decision>,
 }
 
 impl Cursor for Counting {
     fn jump(&mut self, code: &[Decision]) {
-        self.inner.jump(code);
+        let is_new = |last: &Decision| code.iter().all(|step| step.variable() != last.variable());
+        let leaked = self.last.filter(|last| is_planted(Flaw::LeakyCursor) && is_new(last));
+        self.inner.jump(&[code, leaked.as_slice()].concat());
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
@@ -179,6 +194,7 @@ impl Cursor for Counting {
     }
 
     fn descend(&mut self, decision: Decision) {
+        self.last = Some(decision);
         self.inner.descend(decision);
     }
 
@@ -202,17 +218,18 @@ impl Cursor for Skipping {
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
         let subtree = self.tree.subtree(&self.code).ok_or_else(|| Failure("no such node".into()))?;
-        let (mut census, meter) = (lock(&self.part.census), &self.part.meter);
+        let (mut remembered, meter) = (lock(&self.part.remembered), &self.part.meter);
         let skips = subtree.nodes() <= self.grain;
         let nodes = if skips { subtree.nodes() } else { 1 };
         meter.nodes.fetch_add(nodes, Relaxed);
-        if census.touches(&self.code) {
+        if remembered.touches(&self.code) {
             meter.repeated.fetch_add(nodes, Relaxed);
         }
         if !skips {
             return Ok(Expansion::Split(Decision::new(subtree.variable(), true)));
         }
-        census.visit(&self.code);
+        remembered.visit(&self.code);
+        lock(&self.part.census).visit(&self.code);
         if let Some(solution) = self.tree.find(subtree, context.cutoff()) {
             context.offer(solution);
         }

@@ -18,7 +18,7 @@ pub(crate) enum Operation {
 pub(crate) enum Damage {
     /// Unsynced writes are lost, and nothing else.
     None,
-    /// Records are cut short, or have a bit flipped.
+    /// Records are cut short, end in zeros, or have a bit flipped.
     Torn,
     /// An older image of the disk returns.
     RolledBack,
@@ -80,7 +80,9 @@ impl Disk {
     /// The power goes. A write that had begun may or may not have reached the disk. Returns those that did.
     pub fn cut_power(&mut self, now: Time, dice: &mut Dice) -> Vec<Key> {
         let mut landed: Vec<Key> = self.pending.keys().copied().collect();
-        landed.retain(|&key| dice.percent(30) && matches!(self.complete(key, now), Some(Event::Written(_, Ok(())))));
+        landed.retain(|&key| {
+            dice.percent(30) && matches!(self.complete(key, now), Some(Event::Written(_, Ok(()))))
+        });
         self.pending.clear();
         landed
     }
@@ -126,10 +128,12 @@ impl Disk {
 
 fn tear(bytes: &[u8], dice: &mut Dice) -> Bytes {
     let (mut torn, at) = (bytes.to_vec(), dice.below(bytes.len()));
-    if dice.percent(50) {
-        torn.truncate(at);
-    } else {
-        torn[at] ^= 1 << dice.below(8);
+    match dice.below(4) {
+        0 => torn.truncate(at),
+        1 => torn[at..].fill(0),
+        2 => torn[at] ^= 1 << dice.below(8),
+        // What changes from one version of a record to the next lies near its end.
+        _ => torn[bytes.len() - 1 - at % 40] ^= 1 << dice.below(3),
     }
     torn.into()
 }

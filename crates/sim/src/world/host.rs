@@ -47,6 +47,7 @@ impl World {
         let landed = machine.disk.cut_power(now, &mut self.dice);
         self.sightings.extend(landed.into_iter().map(|key| (index, Sighting::Synced(key))));
         machine.disk.damage(damage, &mut self.dice);
+        self.sightings.extend((damage != Damage::None).then_some((index, Sighting::Damaged(damage))));
     }
 
     /// Asks the peer to hand its work on. The process ends once it has.
@@ -67,6 +68,17 @@ impl World {
         let backlog = self.machines[machine].process.as_mut().and_then(|process| process.backlog.take());
         for input in backlog.into_iter().flatten() {
             self.feed(machine, input);
+        }
+    }
+
+    /// The nodes in hand speed up too.
+    pub fn restore_speed(&mut self, machine: usize) {
+        if std::mem::replace(&mut self.machines[machine].slowdown, 1) > 1 {
+            for thread in 0..self.threads(machine).len() {
+                if self.threads(machine)[thread].task.is_some() {
+                    self.schedule_node(machine, thread);
+                }
+            }
         }
     }
 
@@ -91,7 +103,9 @@ impl World {
             Input::Tick if process.tick_due.take_if(|due| *due <= now).is_none() => return,
             Input::Tick if process.peer.next_tick() > local => return self.schedule_tick(machine),
             Input::Tick => process.peer.tick(local),
-            Input::Step { thread, turn } if process.threads[thread].turn == turn => return self.step(machine, thread),
+            Input::Step { thread, turn } if process.threads[thread].turn == turn => {
+                return self.step(machine, thread);
+            }
             Input::Step { .. } => return,
         }
         self.sightings.push((machine, Sighting::Acted));
@@ -154,11 +168,19 @@ impl World {
             self.complain(from, format!("it sent a message of {} bytes", message.len()));
         }
         let (now, Some(to)) = (self.now(), self.machine_at(address)) else { return };
- self.sightings.push((from, Sighting::Sent { to, message: message.clone() }));
- if !self.network.connects(from, to, now) { return; }
+        self.sightings.push((from, Sighting::Sent { to, message: message.clone() }));
+        if !self.network.connects(from, to, now) {
+            return;
+        }
         let (sender, receiver) = (&self.machines[from], &self.machines[to]);
-        for time in self.network.carry(sender.id.site, receiver.id.site, lane, message.len(), now).into_iter().flatten() {
-            self.agenda.at(time, Happening::Arrival { from, life: sender.life, to, message: message.clone() });
+        for time in self
+            .network
+            .carry(sender.id.site, receiver.id.site, lane, message.len(), now)
+            .into_iter()
+            .flatten()
+        {
+            self.agenda
+                .at(time, Happening::Arrival { from, life: sender.life, to, message: message.clone() });
         }
     }
 
@@ -189,7 +211,9 @@ impl World {
     }
 
     fn order(&mut self, machine: usize, worker: WorkerId, order: Order) {
-        let Some(index) = self.threads(machine).iter().position(|thread| thread.task == Some(worker)) else { return };
+        let Some(index) = self.threads(machine).iter().position(|thread| thread.task == Some(worker)) else {
+            return;
+        };
         let hurries = matches!(order, Order::Abort);
         self.threads(machine)[index].wire.orders.get_mut().push_back(order);
         if hurries {
@@ -221,13 +245,19 @@ impl World {
         if thread.wire.reports.get_mut().is_empty() {
             let (meter, local) = (self.library.meter.clone(), self.time_at(machine));
             let (nodes, repeated) = (meter.nodes(), meter.repeated());
-            let deaf_polls = if self.physics.erratic && self.dice.percent(20) { self.dice.below(8) } else { 0 };
+            let deaf_polls =
+                if self.physics.erratic && self.dice.percent(20) { self.dice.below(8) } else { 0 };
             self.threads(machine)[index].step(local, deaf_polls);
             let time = self.physics.node_time * (meter.nodes() - nodes) as u32;
-            self.sightings.push((machine, Sighting::Searched { time, repeated: meter.repeated() > repeated }));
+            self.sightings
+                .push((machine, Sighting::Searched { time, repeated: meter.repeated() > repeated }));
             if time > self.physics.node_time {
                 let is_silent = self.threads(machine)[index].wire.reports.get_mut().is_empty();
-                return self.schedule_step(machine, index, if is_silent { time } else { time - self.physics.node_time });
+                return self.schedule_step(
+                    machine,
+                    index,
+                    if is_silent { time } else { time - self.physics.node_time },
+                );
             }
         }
         self.deliver_reports(machine, index);
@@ -244,7 +274,9 @@ impl World {
         for report in reports {
             match &report {
                 Report::Found(_) => self.sightings.push((machine, Sighting::Found)),
-                Report::Progress(progress) if progress.gift.is_some() => self.sightings.push((machine, Sighting::Gave)),
+                Report::Progress(progress) if progress.gift.is_some() => {
+                    self.sightings.push((machine, Sighting::Gave))
+                }
                 _ => {}
             }
             // Through the agenda, so that a fault can strike between a discovery and what follows it.

@@ -83,8 +83,12 @@ pub(crate) enum Sighting {
     Hurt(String),
     /// The peer handled an event or a tick, so its ledgers may have changed.
     Acted,
-    Sent { to: usize, message: Bytes },
+    Sent {
+        to: usize,
+        message: Bytes,
+    },
     Synced(Key),
+    Damaged(Damage),
     Replied(RequestId, Reply),
     Noted(Note),
     /// A worker found a solution. Its peer has not heard of it yet.
@@ -92,7 +96,10 @@ pub(crate) enum Sighting {
     /// A worker gave a subtree away.
     Gave,
     /// A worker spent this long on nodes, which were or were not searched before.
-    Searched { time: Duration, repeated: bool },
+    Searched {
+        time: Duration,
+        repeated: bool,
+    },
     /// The peer broke its contract with its host.
     Misbehaved(String),
 }
@@ -110,7 +117,15 @@ pub(crate) struct World {
 impl World {
     pub fn new(physics: Physics, library: Library, mut dice: Dice) -> Self {
         let network = Network::new(physics.sites, dice.fork());
-        Self { physics, machines: Vec::new(), network, library, sightings: Vec::new(), agenda: Agenda::new(), dice }
+        Self {
+            physics,
+            machines: Vec::new(),
+            network,
+            library,
+            sightings: Vec::new(),
+            agenda: Agenda::new(),
+            dice,
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -185,6 +200,7 @@ impl fmt::Display for Sighting {
             Self::Booted => write!(f, "boots"),
             Self::Stopped => write!(f, "stops"),
             Self::Hurt(how) | Self::Misbehaved(how) => write!(f, "FAULT {how}"),
+            Self::Damaged(damage) => write!(f, "disk is {damage:?}"),
             Self::Acted => write!(f, "acts"),
             Self::Sent { to, message } => write!(f, "-> m{to} {}", protocol::inspect::message(message)),
             Self::Synced(key) => write!(f, "syncs {key:?}"),

@@ -36,6 +36,8 @@ pub(crate) struct Partition {
     pub one_way: bool,
     /// The partition comes and goes with this half-period.
     pub flapping: Option<Duration>,
+    /// Only one of three sides is cut off at a time, each for this long.
+    pub revolving: Option<Duration>,
 }
 
 impl Partition {
@@ -44,7 +46,10 @@ impl Partition {
             return false;
         };
         let in_force = self.flapping.is_none_or(|period| (now.as_nanos() / period.as_nanos()) % 2 == 0);
-        in_force && if self.one_way { from < to } else { from != to }
+        let turn = self.revolving.map(|turn| (now.as_nanos() / turn.as_nanos() % 3) as u8);
+        in_force
+            && turn.is_none_or(|turn| turn == *from || turn == *to)
+            && if self.one_way { from < to } else { from != to }
     }
 }
 

@@ -1,0 +1,52 @@
+//! Deliberate breaches of the design's rules, which prove that the tests can fail.
+//!
+//! Only dev-dependencies turn on the `flaws` feature. Without it [`is_planted`] is the constant `false`,
+//! and no flaw reaches the binary.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// Rule 1: tries merge by position, whatever variables they branched on.
+    BareBits,
+    /// Rule 2: finished codes are merged without the solution that they rest on.
+    CodesOutliveBound,
+    /// Rule 3: each run breaks ties in an order of its own.
+    PrivateTieBreaks,
+    /// Rule 4: a decision of one task leaks into the next.
+    LeakyCursor,
+    /// Rule 5: a subtree that was given away counts as finished.
+    GiftsFinish,
+    /// Rule 6: bounds come out one too high, as after rounding.
+    RoundedBounds,
+    /// Rule 7: records are believed without their checksums.
+    NoChecksum,
+    /// Rule 7: a keeper that has booted votes without catching up.
+    VotesAtBoot,
+    /// Rule 8: a peer vouches for what it has only in memory.
+    AcknowledgesUnsynced,
+    /// Rule 9: a poll shows what it has read without writing it back.
+    NoWriteBack,
+    /// Rule 9: a poll does not confirm that the keepers that it wrote to are still in the same boot.
+    NoConfirmation,
+    /// Rule 9: a poll writes what its own peer holds without reading the keepers.
+    NoRead,
+}
+
+#[cfg(feature = "flaws")]
+thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = const { std::cell::Cell::new(None) });
+
+/// Applies to the calling thread only.
+#[cfg(feature = "flaws")]
+pub fn plant(flaw: Option<Flaw>) {
+    PLANTED.set(flaw);
+}
+
+#[cfg(feature = "flaws")]
+pub fn is_planted(flaw: Flaw) -> bool {
+    PLANTED.get() == Some(flaw)
+}
+
+#[cfg(not(feature = "flaws"))]
+#[inline(always)]
+pub const fn is_planted(_flaw: Flaw) -> bool {
+    false
+}

@@ -1,0 +1,39 @@
+//! The simulator can fail: it catches a breach of each of rules 1 to 9 within the seeds that CI plays.
+
+use gridwise_sim::{Promise, play};
+use search::flaws::{Flaw, plant};
+
+/// Several seeds must catch each flaw, so that an unrelated change is unlikely to lose them all.
+const CATCHES: usize = 3;
+
+fn is_caught(flaw: Flaw, promises: &[Promise]) {
+    plant(Some(flaw));
+    let broken = (0..2000).flat_map(|seed| play(seed, None).promises_broken);
+    let caught: Vec<_> =
+        broken.filter(|violation| promises.contains(&violation.promise)).take(CATCHES).collect();
+    caught.iter().for_each(|violation| println!("{flaw:?}: {violation}"));
+    assert_eq!(caught.len(), CATCHES, "{flaw:?} goes unnoticed");
+}
+
+macro_rules! caught {
+    ($($test:ident: $flaw:ident breaks $($promise:ident)|+;)*) => {$(
+        #[test]
+        fn $test() {
+            is_caught(Flaw::$flaw, &[$(Promise::$promise),+]);
+        }
+    )*};
+}
+
+caught! {
+    rule_1_codes_as_bare_bits: BareBits breaks NoSubtreeLost;
+    rule_2_codes_that_outlive_their_bound: CodesOutliveBound breaks NoSubtreeLost;
+    rule_3_private_tie_breaks: PrivateTieBreaks breaks NoSubtreeLost | Optimum;
+    rule_4_a_leaky_cursor: LeakyCursor breaks NoSubtreeLost | Optimum;
+    rule_5_gifts_that_count_as_finished: GiftsFinish breaks NoSubtreeLost | NoEarlyEnd;
+    rule_6_rounded_bounds: RoundedBounds breaks NoSubtreeLost | Optimum;
+    rule_7_records_without_checksums: NoChecksum breaks Optimum | NoEarlyEnd | NoSubtreeLost;
+    rule_7_voting_straight_after_a_boot: VotesAtBoot breaks NeverWorse;
+    rule_8_acknowledging_before_the_sync: AcknowledgesUnsynced breaks Durable;
+    rule_9_reading_without_writing_back: NoWriteBack breaks NeverWorse | Durable;
+    rule_9_writing_without_reading: NoRead breaks NeverWorse;
+}
