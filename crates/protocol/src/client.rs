@@ -69,7 +69,7 @@ pub enum Status {
 }
 
 /// How an answer was acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Acknowledged {
     /// Two sites have stored it, but no quorum of the job's keepers could be reached (rule 9's last resort).

@@ -29,7 +29,8 @@ pub struct Tally {
     /// Jobs whose every stored copy was destroyed, at two sites or more.
     pub jobs_destroyed: u64,
     /// Reads that went back in one of the ways that `docs/promises.md` states.
-    pub reads_in_stated_gaps: u64,
+    pub reads_back_without_quorum: u64,
+    pub reads_back_after_lost_disks: u64,
     /// A digest of every message and its time. A replay has the same one.
     pub fingerprint: u64,
 }
@@ -47,7 +48,8 @@ impl Tally {
         self.replies += other.replies;
         self.jobs += other.jobs;
         self.jobs_destroyed += other.jobs_destroyed;
-        self.reads_in_stated_gaps += other.reads_in_stated_gaps;
+        self.reads_back_without_quorum += other.reads_back_without_quorum;
+        self.reads_back_after_lost_disks += other.reads_back_after_lost_disks;
         self.fingerprint ^= other.fingerprint;
     }
 }
@@ -101,7 +103,8 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             faults: run.nemesis.struck as u64,
             jobs: run.clients.jobs.len() as u64,
             jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
-            reads_in_stated_gaps: run.checks.reads.in_stated_gaps,
+            reads_back_without_quorum: run.checks.reads.back_without_quorum,
+            reads_back_after_lost_disks: run.checks.reads.back_after_lost_disks,
             ..Tally::default()
         }
     }));

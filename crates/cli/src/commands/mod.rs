@@ -31,10 +31,10 @@ mod init;
 mod lab;
 mod peer;
 mod result;
+mod sim;
 mod solve;
 mod status;
 mod submit;
-mod sim;
 
 commands! {
     Import => import,

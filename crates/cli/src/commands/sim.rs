@@ -64,5 +64,8 @@ fn print_tally(tally: &Tally) {
     );
     println!("{jobs} jobs, {nodes} nodes, {steals} steals, {rescues} rescues");
     println!("{} jobs lost every disk that held them, at two sites or more", tally.jobs_destroyed);
-    println!("{} reads went back, within the gaps that docs/promises.md states", tally.reads_in_stated_gaps);
+    println!(
+        "within the gaps that docs/promises.md states, {} reads went back for want of a quorum, and {} after lost disks",
+        tally.reads_back_without_quorum, tally.reads_back_after_lost_disks
+    );
 }

@@ -251,7 +251,9 @@ impl Crew {
             && self.make_room(job, jobs, out)
             && let Some(job) = jobs.wake(job)
         {
-            if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out) {
+            if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
+                && !self.is_searching(job, &subtree)
+            {
                 self.start(job, subtree, generation, false, out);
             }
         }
@@ -287,6 +289,12 @@ impl Crew {
                 }
             }
         });
+    }
+
+    /// A subtree can reach a peer twice, and claims do not tell a peer's own workers apart.
+    fn is_searching(&self, job: &Job, subtree: &Subtree) -> bool {
+        let mut working = self.slots.values().filter(|slot| slot.is_working() && slot.job == job.id);
+        working.any(|slot| slot.subtree.part == subtree.part && subtree.code.starts_with(&slot.subtree.code))
     }
 
     fn share_of(&self, job: &Job, extra_workers: usize) -> f64 {

@@ -23,7 +23,9 @@ pub(crate) struct Reads {
     behind: BTreeMap<usize, BTreeMap<PeerId, Damage>>,
     /// The jobs of which too many keepers were behind at once.
     forgetful: BTreeSet<usize>,
-    pub in_stated_gaps: u64,
+    /// The reads that went back within the stated gaps.
+    pub back_without_quorum: u64,
+    pub back_after_lost_disks: u64,
 }
 
 impl Reads {
@@ -64,15 +66,20 @@ impl Reads {
             })?;
         }
         let shown = self.shown.entry(call.job).or_default();
-        for (time, earlier) in
-            shown.iter().filter(|(time, earlier)| *time < call.sent_at && !now.follows(earlier))
-        {
-            let without_quorum = [earlier.how, now.how].contains(&Some(Acknowledged::WithoutQuorum));
-            let forgot = self.forgetful.contains(&call.job);
-            require(without_quorum || forgot, NeverWorse, || {
+        let mut better = shown.iter().filter(|(time, earlier)| *time < call.sent_at && !now.follows(earlier));
+        let without_quorum = |shown: &Shown| shown.how == Some(Acknowledged::WithoutQuorum);
+        if let Some((time, earlier)) = better.clone().find(|(_, earlier)| !without_quorum(earlier)) {
+            let has_excuse = without_quorum(&now) || self.forgetful.contains(&call.job);
+            require(has_excuse, NeverWorse, || {
                 format!("{call:?} was shown {now:?}, after {earlier:?} at {time:.3?}")
             })?;
-            self.in_stated_gaps += 1;
+            *if without_quorum(&now) {
+                &mut self.back_without_quorum
+            } else {
+                &mut self.back_after_lost_disks
+            } += 1;
+        } else if better.next().is_some() {
+            self.back_without_quorum += 1;
         }
         if shown.iter().all(|(_, earlier)| *earlier != now) {
             shown.push((world.now(), now));

@@ -10,6 +10,7 @@ use search::{
     Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
 };
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A solution is one byte for each table: the assignment.
 pub(crate) struct Tables(Vec<Vec<Cost>>);
@@ -41,7 +42,7 @@ impl Instance for Tables {
         let &[negated @ 0..4] = plan else { return Err(Failure("not a plan".into())) };
         let part = |costs: &Vec<Cost>| {
             let costs = (0..costs.len()).map(|row| costs[row ^ usize::from(negated)]).collect();
-            Arc::new(Table(costs)) as Arc<dyn Problem>
+            Arc::new(Table(costs, AtomicU64::new(0))) as Arc<dyn Problem>
         };
         Ok(Arc::new(Negated { negated, parts: self.0.iter().map(part).collect() }))
     }
@@ -66,7 +67,8 @@ impl Plan for Negated {
     }
 }
 
-struct Table(Vec<Cost>);
+/// The costs, and how many cursors there have been.
+struct Table(Vec<Cost>, AtomicU64);
 
 impl Table {
     fn solution(&self, row: usize) -> Solution {
@@ -92,7 +94,8 @@ impl Problem for Table {
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
-        Box::new(Position { table: self, code: Vec::new(), mood: 0, task_mood: 0 })
+        let mood = self.1.fetch_add(1, Relaxed);
+        Box::new(Position { table: self, code: Vec::new(), mood, task_mood: 0 })
     }
 }
 

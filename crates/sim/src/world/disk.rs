@@ -39,6 +39,7 @@ impl Disk {
         self.synced.get(&key)
     }
 
+    #[expect(dead_code)]
     pub fn bytes(&self) -> usize {
         self.synced.values().map(|bytes| bytes.len()).sum()
     }
