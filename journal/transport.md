@@ -1,0 +1,35 @@
+# The transport: a QUIC stream for each message
+
+**The problem.** The protocol wants messages that may be lost but are otherwise prompt: a solution must not wait
+behind a file, a dead peer must not hold up a live one, and a restarted peer must be reachable at once. These
+choices were made by reasoning, and each is pinned by a test in `crates/peer`. Only the figures were measured.
+
+- **A stream a message, not a stream a lane, and not datagrams.** On a shared stream one lost packet holds up all
+  that follows. Datagrams would leave us to split a 6 KB solution and resend its pieces. Lanes are stream
+  priorities, and each has its own allowance of unacknowledged bytes. QUIC's shared send window is switched off,
+  since a file could fill it and block a solution.
+- **No send queue.** A message is a task that holds its allowance until it is acknowledged, or until it has found
+  no connection for 3 s. If its connection dies first, it goes again on the next.
+- **Restarts.** Others still hold connections that the new process has never heard of. Its reset key and its
+  connection ids are derived from the secret and its address, so it can answer their first packet with a stateless
+  reset. Two of quinn's defaults would defeat that: ids checked with a random key, and one reset in 20 ms for all
+  callers together.
+- **Partitions.** QUIC doubles its probe timer without end, so it notices a healed link late. A connection that is
+  silent for 3 s with a message outstanding is dropped and dialled again.
+- **A floor under the congestion window.** A mostly quiet connection never grows its window back after a loss, and
+  can end at two packets: two or three round trips for one solution. CUBIC runs with a floor of 16 KiB. The
+  protocol keeps few connections across a slow link, so the floor cannot flood it.
+- **One key pair for the whole fleet**, derived from the secret. Certificates for each peer would allow revoking
+  one machine, but need someone to issue them, and any peer can already lie about finished work. The version is in
+  the ALPN name, and the list of sites is mixed into the key.
+- **ring, not aws-lc.** rustls now deprecates ring for its lack of a post-quantum key exchange. It stays for its
+  short build and its small handshakes; `api::cryptography` is the one place to change.
+
+## The client
+
+Every request can be repeated: reads by nature, and submissions through their ticket. So the client never waits out
+a timeout. When a peer is a second late it asks the next as well, and takes the first reply. Waiting is a long
+poll that the job's end wakes, so the end is not rounded up to a polling interval.
+
+A job's decimal places travel in its settings. The first plan was to parse the file to print a cost, but then a
+peer that had not yet downloaded 20 MB could not have given a status.
