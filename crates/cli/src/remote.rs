@@ -6,11 +6,14 @@ use anyhow::{Result, bail};
 use api::{Answer, Client, Credential, Edges, ErrorKind, ReadParameters};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A wait should outlast the restart of a whole fleet.
 const PATIENCE_WHILE_WAITING: Duration = Duration::from_secs(600);
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+/// Each holds a connection. Beyond this many, jobs take turns.
+const POLLS_AT_ONCE: usize = 128;
 
 #[derive(clap::Args)]
 pub struct Remote {
@@ -34,6 +37,7 @@ pub struct Remote {
 pub struct Session {
     pub client: Client,
     patience_while_waiting: Duration,
+    polls: Semaphore,
 }
 
 impl Remote {
@@ -42,6 +46,7 @@ impl Remote {
         let session = Session {
             client: client.patience(self.patience.unwrap_or(PATIENCE)),
             patience_while_waiting: self.patience.unwrap_or(PATIENCE_WHILE_WAITING),
+            polls: Semaphore::new(POLLS_AT_ONCE),
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let outcome = runtime.block_on(body(&session));
@@ -92,10 +97,13 @@ impl Session {
                     return Ok(answer);
                 }
                 line.update(show::summary(&answer));
-                parameters.seen = answer.cost.map(|cost| cost.to_string());
+                parameters.seen = answer.cost.map(|cost| cost.to_string()).or(parameters.seen);
                 heard = Instant::now();
             }
-            match client.status(job, &parameters).await {
+            let turn = self.polls.acquire().await;
+            let outcome = client.status(job, &parameters).await;
+            drop(turn);
+            match outcome {
                 Ok(answer) => latest = Some(answer),
                 Err(error)
                     if error.kind == ErrorKind::Unavailable

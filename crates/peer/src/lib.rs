@@ -4,6 +4,7 @@
 //! One thread runs the [`host`] loop and the [`network`]. Another serves [`http`]. Searching, parsing and
 //! syncing happen on other threads, so that neither of the two ever waits.
 
+mod address;
 mod background;
 mod contacts;
 mod fleet_file;

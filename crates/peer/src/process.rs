@@ -1,5 +1,6 @@
 //! Starts a peer's threads, and stops them on a signal.
 
+use crate::address::{advertised, resolve};
 use crate::background::Background;
 use crate::host::{Callers, Host};
 use crate::loader::Library;
@@ -8,10 +9,10 @@ use crate::store::{Queue, Store};
 use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
 use crate::{FleetFile, contacts, http};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use protocol::{Config, Event, Peer, PeerId, Timing};
 use search::local::WORKER_STACK_BYTES;
-use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
@@ -44,7 +45,10 @@ pub fn run(options: Options) -> Result<()> {
     let (store, records) = Store::open(&options.data, &options.fleet.id)?;
     let socket = UdpSocket::bind(resolve(&options.listen)?);
     let socket = socket.with_context(|| format!("cannot listen on {}", options.listen))?;
-    let me = PeerId { site, address: advertised(&options, socket.local_addr()?)? };
+    let me = PeerId {
+        site,
+        address: advertised(options.advertise.as_deref(), &options.join, socket.local_addr()?)?,
+    };
 
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
     let (questions, question_queue) = mpsc::channel(QUEUE_LENGTH);
@@ -137,34 +141,4 @@ async fn leave_on_signal(events: mpsc::Sender<Event>) -> Result<()> {
     let _ = events.send(Event::Leave).await;
     next().await;
     Ok(())
-}
-
-/// IPv4 comes first, so that all peers read a name such as `localhost` alike.
-pub(crate) fn resolve(name: &str) -> Result<SocketAddr> {
-    let addresses = name.to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
-    addresses.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{name} has no address"))
-}
-
-fn advertised(options: &Options, bound: SocketAddr) -> Result<SocketAddr> {
-    let address = match &options.advertise {
-        Some(name) => resolve(name)?,
-        None if bound.ip().is_unspecified() => outward_address(&options.join, bound),
-        None => bound,
-    };
-    ensure!(!address.ip().is_unspecified() && address.port() != 0, "no peer could reach {address}");
-    Ok(address)
-}
-
-/// The local address that the system would use to reach the peers to join, or else the world.
-/// Connecting a UDP socket sends nothing.
-fn outward_address(join: &[String], bound: SocketAddr) -> SocketAddr {
-    let contacts = join.iter().filter_map(|name| resolve(name).ok());
-    // These are reserved for documentation, so they follow the default route.
-    let world = ["192.0.2.1:9", "[2001:db8::1]:9"].into_iter().filter_map(|address| address.parse().ok());
-    let route = |target: SocketAddr| {
-        let probe = UdpSocket::bind((bound.ip(), 0)).ok()?;
-        probe.connect(target).and_then(|()| probe.local_addr()).ok()
-    };
-    let local = contacts.chain(world).find_map(route).map(|local| local.ip().to_canonical());
-    SocketAddr::new(local.unwrap_or(std::net::Ipv4Addr::LOCALHOST.into()), bound.port())
 }

@@ -5,6 +5,7 @@ use anyhow::Result;
 use peer::{FleetFile, Options};
 use std::io::{IsTerminal, stderr};
 use std::path::PathBuf;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -62,7 +63,7 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    start_logging(args.log, args.log_format);
+    let _flush = start_logging(args.log, args.log_format);
     peer::run(Options {
         fleet: FleetFile::read(&args.fleet)?,
         site: args.site,
@@ -78,12 +79,15 @@ pub fn run(args: Args) -> Result<Exit> {
 }
 
 /// Libraries stay silent: they might log a secret, or a line for every packet from a stranger.
-fn start_logging(level: LevelFilter, format: LogFormat) {
+fn start_logging(level: LevelFilter, format: LogFormat) -> WorkerGuard {
+    // A log that nobody reads loses lines. It must not stall the protocol.
+    let (writer, flush) = NonBlockingBuilder::default().buffered_lines_limit(1024).finish(stderr());
     let lines =
-        tracing_subscriber::fmt::layer().with_writer(stderr).with_target(false).log_internal_errors(false);
+        tracing_subscriber::fmt::layer().with_writer(writer).with_target(false).log_internal_errors(false);
     let lines = match format {
         LogFormat::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
     };
     tracing_subscriber::registry().with(lines).with(Targets::new().with_target("gridwise", level)).init();
+    flush
 }

@@ -79,6 +79,8 @@ fn a_lone_site_awaits_a_second() {
         assert!(!answer.contains("optimal"), "{answer}");
         answer.contains("awaiting_second_site")
     });
+    // This client was told a cost while the job ran, and sends it along.
+    assert_eq!(fleet.ask(&format!("status {job}")).exits(0).answer()["status"], "awaiting_second_site");
     eventually("it is not ready", || fleet.http(0, "GET /readyz", b"").0 == 503);
     fleet.start(1);
     assert_whole_tree(&fleet, &job, 9001);

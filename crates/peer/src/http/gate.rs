@@ -7,15 +7,22 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// What is known of one connection.
-#[derive(Default)]
 pub struct Caller {
     /// It uses TLS, or comes from this machine.
     pub is_private: AtomicBool,
     pub has_shown_token: AtomicBool,
+}
+
+impl Caller {
+    pub fn at(address: SocketAddr) -> Arc<Self> {
+        let is_private = address.ip().to_canonical().is_loopback().into();
+        Arc::new(Self { is_private, has_shown_token: false.into() })
+    }
 }
 
 pub async fn require_privacy(

@@ -76,7 +76,10 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
     if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
         let seen = settings(&latest.options)?.units.parse(seen);
         let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
-        let is_behind = |view: &JobView| view.best.as_ref().is_none_or(|best| best.cost > seen);
+        let is_behind = |view: &JobView| match &view.best {
+            Some(best) => best.cost > seen,
+            None => !matches!(view.status, Status::AwaitingSecondSite | Status::Forgotten),
+        };
         if is_behind(&latest) {
             latest = view(state, Request::Status { job: latest.job, seen: Some(seen) }).await?;
         }

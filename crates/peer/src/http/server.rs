@@ -2,7 +2,7 @@
 
 use super::gate::Caller;
 use super::{State, router};
-use crate::Options;
+use crate::{FleetFile, Options};
 use anyhow::{Context, Result};
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -34,19 +34,14 @@ pub struct Server {
 
 impl Server {
     pub async fn bind(options: &Options, me: PeerId, state: Arc<State>) -> Result<Self> {
-        let listener = TcpListener::bind(crate::process::resolve(&options.api)?).await;
+        let listener = listen(crate::address::resolve(&options.api)?);
         let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
 
         let hosts = [&options.api].into_iter().chain(&options.advertise);
         let hosts = hosts.filter_map(|address| Some(address.rsplit_once(':')?.0.trim_matches(['[', ']'])));
         let names = [api::SERVER_NAME, "localhost", "127.0.0.1", "::1"].into_iter().chain(hosts);
         let names = names.map(str::to_owned).chain([me.address.ip().to_string()]).collect();
-        let (certificate, key) = options.fleet.api_identity(names)?;
-        let tls = rustls::ServerConfig::builder_with_provider(api::cryptography())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(vec![certificate], key)?;
-        Ok(Self { listener, tls: Arc::new(tls).into(), router: router(state) })
+        Ok(Self { listener, tls: acceptor(&options.fleet, names)?, router: router(state) })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -69,12 +64,28 @@ impl Server {
                 evicted.abort();
                 let _ = evicted.await;
             }
-            let caller = Arc::new(Caller::default());
-            caller.is_private.store(from.ip().to_canonical().is_loopback(), Ordering::Relaxed);
+            let caller = Caller::at(from);
             let task = tokio::spawn(greet(socket, self.tls.clone(), self.router.clone(), caller.clone()));
             open.push((caller, task));
         }
     }
+}
+
+fn acceptor(fleet: &FleetFile, names: Vec<String>) -> Result<TlsAcceptor> {
+    let (certificate, key) = fleet.api_identity(names)?;
+    let tls = rustls::ServerConfig::builder_with_provider(api::cryptography())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate], key)?;
+    Ok(Arc::new(tls).into())
+}
+
+/// With a backlog that takes a burst of clients. One that overflows it loses a second.
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(1024)
 }
 
 async fn greet(socket: TcpStream, tls: TlsAcceptor, router: Router, caller: Arc<Caller>) -> Option<()> {
@@ -98,4 +109,31 @@ async fn converse(
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10);
     http.serve_connection(TokioIo::new(stream), service).await.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::sync::{broadcast, mpsc};
+
+    #[tokio::test]
+    async fn plain_http_is_for_loopback_only() {
+        let fleet = FleetFile::generate(vec!["a".into()]).unwrap();
+        let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let me = PeerId { site: 0, address: listener.local_addr().unwrap() };
+        let state = State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, Arc::default());
+        for (from, status) in
+            [("127.0.0.9:1", "200"), ("[::ffff:127.0.0.1]:1", "200"), ("192.0.2.1:1", "401")]
+        {
+            let mut client = TcpStream::connect(me.address).await.unwrap();
+            client.write_all(b"GET /openapi.json HTTP/1.0\r\n\r\n").await.unwrap();
+            let (socket, _) = listener.accept().await.unwrap();
+            let (tls, caller) = (acceptor(&fleet, Vec::new()).unwrap(), Caller::at(from.parse().unwrap()));
+            tokio::spawn(greet(socket, tls, router(state.clone()), caller));
+            let mut reply = String::new();
+            client.read_to_string(&mut reply).await.unwrap();
+            assert_eq!(&reply[9..12], status, "from {from}");
+        }
+    }
 }
