@@ -66,7 +66,9 @@ techniques! {
     /// Dynamic programming over the sets of terminals that survive pruning.
     Subsets = "subsets",
 
-    /// The dual-ascent bound at the nodes of the search.
+    /// The multi-commodity flow bound at the nodes of the search.
+    FlowBound = "flow-bound",
+    /// The dual-ascent bound at the nodes of parts that no other bound suits.
     DualAscent = "dual-ascent",
     /// Dropping what a node's reduced costs rule out.
     ReducedCosts = "reduced-costs",
@@ -87,6 +89,7 @@ const CHECKABLE: &[Technique] = &[
     Technique::SmallParts,
     Technique::CutLp,
     Technique::FeedRows,
+    Technique::FlowBound,
     Technique::DualAscent,
     Technique::ReducedCosts,
 ];

@@ -6,6 +6,7 @@ use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::heuristic::{self, Tree};
 use gridwise_steiner::{Settings, Technique};
 use oracle::Case;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Code, Context, Cost, Cursor, Expansion, Problem, Solution};
@@ -70,31 +71,66 @@ fn search(
     }
 }
 
+/// The best cost that three machines find between them. None hears of the others' solutions.
+fn shared_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> Cost {
+    let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+    let machine =
+        |_| (part.clone().cursor(), Machine { part: part.clone(), best: part.first_solution().into() });
+    let mut machines: Vec<_> = (0..3).map(machine).collect();
+    let mut open = vec![Code::new()];
+    while !open.is_empty() {
+        let mut code = open.swap_remove(random.random_range(0..open.len()));
+        let (cursor, machine) = &mut machines[random.random_range(0..3)];
+        cursor.jump(&code);
+        search(&mut **cursor, &mut code, machine, &mut open, random);
+    }
+    machines.iter().map(|(_, machine)| machine.best.cost).min().unwrap()
+}
+
+/// Settings under which each bound in turn is the one that is used.
+fn each_bound() -> [Settings; 3] {
+    use Technique::{CutLp, FlowBound};
+    [&[][..], &[CutLp], &[CutLp, FlowBound]].map(|off| Settings::default().without(off.iter().copied()))
+}
+
 #[test]
 fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
-    for seed in 0..3000 {
+    for seed in 0..4000 {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let off = Technique::ALL.iter().copied().filter(|&technique| {
-            random.random_bool(if technique == Technique::Heuristics { 0.8 } else { 0.25 })
-        });
-        let mut settings = Settings::default().without(off);
-        if graph.vertex_count() > 16 {
-            settings = Settings::default().without([Technique::Heuristics]);
+        let mut settings = each_bound()[random.random_range(0..3)];
+        settings = settings.without(random.random_bool(0.8).then_some(Technique::Heuristics));
+        if graph.vertex_count() <= 16 {
+            settings = settings.without(Technique::ALL.iter().copied().filter(|_| random.random_bool(0.2)));
         }
-        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
-        let machine =
-            |_| (part.clone().cursor(), Machine { part: part.clone(), best: part.first_solution().into() });
-        let mut machines: Vec<_> = (0..3).map(machine).collect();
-        let mut open = vec![Code::new()];
-        while !open.is_empty() {
-            let mut code = open.swap_remove(random.random_range(0..open.len()));
-            let (cursor, machine) = &mut machines[random.random_range(0..3)];
-            cursor.jump(&code);
-            search(&mut **cursor, &mut code, machine, &mut open, &mut random);
-        }
-        let best = machines.iter().map(|(_, machine)| machine.best.cost).min();
-        assert_eq!(best, Some(optimum), "seed {seed}");
+        assert_eq!(shared_optimum(graph, settings, &mut random), optimum, "seed {seed}");
+    }
+}
+
+/// Too large for brute force, and with a real gap: terminals touch only other vertices, at nearly equal costs.
+fn covering_graph(random: &mut Pcg64Mcg) -> Graph {
+    let (terminals, others) = (random.random_range(10..36), random.random_range(12..22));
+    let (unit, spread) =
+        *[(1, 1), (3, 2), (100, 10), (1 << 45, 1 << 41), (1 << 45, 3)].choose(random).unwrap();
+    let mut ends: Vec<[u32; 2]> = (1..others).map(|other| [other - 1, other]).collect();
+    for vertex in 2..others + terminals {
+        let reach = if vertex < others { vertex - 1 } else { others };
+        ends.extend((0..reach).choose_multiple(random, 3).into_iter().map(|other| [other, vertex]));
+    }
+    let edges =
+        ends.into_iter().map(|ends| Edge { ends, cost: unit + random.random_range(0..spread) }).collect();
+    Graph::new((others + terminals) as usize, edges, (others..others + terminals).collect())
+}
+
+#[test]
+fn the_bounds_agree_on_larger_graphs_with_any_size_of_costs() {
+    for seed in 0..150 {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let graph = covering_graph(&mut random);
+        let off = random.random_bool(0.5).then_some(Technique::Heuristics);
+        let optima =
+            each_bound().map(|settings| shared_optimum(graph.clone(), settings.without(off), &mut random));
+        assert!(optima.iter().all(|&optimum| optimum == optima[0]), "seed {seed}: {optima:?}");
     }
 }
 

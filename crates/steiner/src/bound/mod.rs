@@ -3,7 +3,11 @@
 //! All of them see a tree as an arborescence that grows from a root terminal, so each edge is two arcs.
 
 pub mod dual_ascent;
+pub mod flow;
+mod lanes;
+pub mod prices;
 pub mod reduced_cost;
+pub mod subgraph;
 
 use crate::graph::{EdgeId, Vertex};
 

@@ -1,6 +1,9 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 
-mod cursor;
+mod ascent_cursor;
+mod flow_cursor;
+mod hints;
+mod scout;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
@@ -47,7 +50,10 @@ impl Part {
         if exact::suits_lp(&self.graph, self.settings) {
             return Box::new(exact::LpCursor::new(self.clone(), self.settings, notes));
         }
-        Box::new(cursor::Walk::new(self, notes))
+        if flow_cursor::suits(&self.graph, self.settings) {
+            return Box::new(flow_cursor::FlowCursor::new(self, notes));
+        }
+        Box::new(ascent_cursor::AscentCursor::new(self, notes))
     }
 
     pub fn graph(&self) -> &Graph {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 /// A round of heuristics runs at a thread's first node, and then at ever longer gaps, starting with this.
 const FIRST_GAP: u64 = 100;
 
-pub struct Walk {
+pub struct AscentCursor {
     part: Arc<Part>,
     /// What is left of the graph at each node from the last jump down. Vertices keep their numbers, and
     /// those that were branched in are terminals.
@@ -26,7 +26,7 @@ pub struct Walk {
     random: Pcg64Mcg,
 }
 
-impl Walk {
+impl AscentCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
         Self { part, path: Vec::new(), nodes: 0, notes, random: Pcg64Mcg::seed_from_u64(0) }
     }
@@ -89,7 +89,7 @@ impl Walk {
     }
 }
 
-impl Cursor for Walk {
+impl Cursor for AscentCursor {
     fn jump(&mut self, code: &[Decision]) {
         self.path = vec![decide(&self.part.graph, code)];
         self.random = Pcg64Mcg::seed_from_u64(code.iter().fold(self.nodes, |seed, decision| {

@@ -1,0 +1,207 @@
+//! The multi-commodity flow relaxation (Wong 1984), which is as strong as the directed-cut LP.
+//!
+//! The root sends one unit of a commodity of its own to each other terminal. An arc's capacity is paid for
+//! once, and shared by all commodities. The relaxation is solved by an augmented Lagrangian method that
+//! makes one sweep over the edges, in random order, for each dual step (Sun, Luo and Ye 2020). Commodities
+//! lie side by side in memory, so an edge is a few vector operations.
+//!
+//! Floating point only suggests potentials. [`Flow::price`] rounds them, and bounds the node in integers.
+
+mod pricing;
+mod sweep;
+
+use super::lanes::{LANES, Lanes, WholeLanes, vectorise};
+use super::subgraph::{Status, Subgraph};
+use crate::graph::{EdgeId, Graph, Vertex};
+use std::ops::Range;
+
+/// The cost of a closed arc.
+const BARRED: f32 = 1e30;
+
+/// The sweeps after which rounding errors are cleared.
+const RECOUNT_EVERY: usize = 256;
+
+/// An edge that the method works on. The others carry nothing.
+#[derive(Clone, Copy)]
+pub struct Pipe {
+    pub ends: [Vertex; 2],
+    pub edge: EdgeId,
+    /// Of the arcs into each end.
+    pub capacity: [f32; 2],
+    cost: [f32; 2],
+}
+
+/// The constraint that a vertex is entered at most once, or exactly once if it is `In`.
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    capacity: f32,
+    toll: f32,
+    least_toll: f32,
+}
+
+/// A point on the method's way. It is only ever a hint, so any node may start from any state.
+/// Its prices are in units of the penalty.
+#[derive(Default)]
+pub struct State {
+    penalty: f32,
+    /// Sweeps since the pressures were last worked out afresh, if they ever were.
+    age: Option<usize>,
+    pipes: Vec<Pipe>,
+    /// A row for each pipe: the net flow of each commodity towards `ends[0]`.
+    flows: Vec<Lanes>,
+    /// A row for each vertex: the multipliers of flow conservation.
+    potentials: Vec<Lanes>,
+    /// The potentials plus half of the flow that is missing at the vertex.
+    pressures: Vec<Lanes>,
+    entries: Vec<Entry>,
+}
+
+impl State {
+    pub fn bytes(&self) -> usize {
+        size_of::<Lanes>() * (self.flows.len() + 2 * self.potentials.len())
+            + size_of::<Pipe>() * self.pipes.len()
+    }
+
+    pub fn copy_from(&mut self, other: &Self) {
+        (self.penalty, self.age) = (other.penalty, other.age);
+        self.pipes.clone_from(&other.pipes);
+        self.flows.clone_from(&other.flows);
+        self.potentials.clone_from(&other.potentials);
+        self.pressures.clone_from(&other.pressures);
+        self.entries.clone_from(&other.entries);
+    }
+}
+
+pub struct Flow {
+    pub state: State,
+    /// The terminal of each commodity.
+    sinks: Vec<Vertex>,
+    /// The length of a row.
+    width: usize,
+    /// The vertices that are not `Out`.
+    live: Vec<Vertex>,
+    order: Vec<u32>,
+    sweeps: u64,
+    /// A running mean of the pressures, in units of cost. It is a far better dual than any one of them.
+    average: Vec<Lanes>,
+    /// The share of the next pressures in that mean.
+    freshness: f32,
+    rounded: Vec<WholeLanes>,
+    row_sums: Vec<i32>,
+    ceilings: Vec<Lanes>,
+    wanted: Vec<bool>,
+    work: u64,
+}
+
+impl Flow {
+    /// The most commodities that [`sweep`] can count.
+    pub const MOST_TERMINALS: usize = sweep::COUNT_BASE as usize - 1;
+
+    pub fn new(graph: &Graph, root: Vertex) -> Self {
+        let sinks: Vec<Vertex> =
+            graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
+        let (vertices, width) = (graph.vertex_count(), sinks.len().div_ceil(LANES));
+        let table = vec![Lanes::default(); vertices * width];
+        let entries = vec![Entry::default(); vertices];
+        Self {
+            state: State {
+                penalty: 1.0,
+                potentials: table.clone(),
+                pressures: table.clone(),
+                entries,
+                ..State::default()
+            },
+            sinks,
+            width,
+            live: Vec::new(),
+            order: Vec::new(),
+            sweeps: 0,
+            average: table,
+            freshness: 1.0,
+            rounded: vec![WholeLanes::default(); vertices * width],
+            row_sums: vec![0; vertices],
+            ceilings: vec![Lanes::default(); width],
+            wanted: vec![false; graph.edges().len()],
+            work: 0,
+        }
+    }
+
+    /// How much of the vertex the relaxation uses, from 0 to about 1.
+    pub fn share(&self, vertex: Vertex) -> f32 {
+        self.state.entries[vertex as usize].capacity
+    }
+
+    pub fn pipes(&self) -> &[Pipe] {
+        &self.state.pipes
+    }
+
+    /// All work so far, in units of about a nanosecond.
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+
+    /// Works the pressures out afresh. Sweeps only ever adjust them, so their rounding errors pile up.
+    fn recount(&mut self, root: Vertex) {
+        let state = &mut self.state;
+        state.age = Some(0);
+        state.pressures.copy_from_slice(&state.potentials);
+        for (commodity, &sink) in self.sinks.iter().enumerate() {
+            for (vertex, missing) in [(sink, 1.0), (root, -1.0)] {
+                state.pressures[row(vertex, self.width)][commodity / LANES].0[commodity % LANES] +=
+                    missing / 2.0;
+            }
+        }
+        state.entries.iter_mut().for_each(|entry| entry.capacity = 0.0);
+        for pipe in &state.pipes {
+            (0..2).for_each(|arc| state.entries[pipe.ends[arc] as usize].capacity += pipe.capacity[arc]);
+        }
+        vectorise!(self.add_up_flows());
+    }
+
+    /// Turns to `node`. The state may be that of any other node.
+    pub fn enter(&mut self, graph: &Graph, node: &Subgraph, penalty: f32) {
+        // Low penalties make large potentials, and so large rounding errors.
+        if penalty != self.state.penalty || self.state.age.is_none_or(|age| age > RECOUNT_EVERY) {
+            vectorise!(self.rescale(penalty));
+            self.recount(node.root);
+        }
+        for pipe in &mut self.state.pipes {
+            let cost = graph.edges()[pipe.edge as usize].cost as f32;
+            let open = node.open_arcs(pipe.edge);
+            pipe.cost = [if open[0] { cost } else { BARRED }, if open[1] { cost } else { BARRED }];
+        }
+        self.live.clear();
+        for (vertex, (entry, &status)) in (0..).zip(self.state.entries.iter_mut().zip(node.statuses())) {
+            entry.least_toll = if status == Status::In && vertex != node.root { -BARRED } else { 0.0 };
+            self.live.extend((status != Status::Out).then_some(vertex));
+        }
+        self.freshness = 1.0;
+    }
+
+    /// Returns an estimate of the relaxation's value. It is no bound, but it settles long before the bound does.
+    /// A high penalty finds that value fast, and a low one brings the bound close to it.
+    pub fn iterate(&mut self, sweeps: usize, penalty: f32) -> f64 {
+        if penalty != self.state.penalty {
+            vectorise!(self.rescale(penalty));
+        }
+        self.state.age = self.state.age.map(|age| age + sweeps);
+        self.order.clear();
+        self.order.extend(0..self.state.pipes.len() as u32);
+        let mut correction = 0.0;
+        for _ in 0..sweeps {
+            self.sweeps += 1;
+            sweep::shuffle(&mut self.order, self.sweeps);
+            vectorise!(self.sweep());
+            correction = vectorise!(self.step_duals());
+        }
+        self.work +=
+            (sweeps * (self.order.len() * (self.width + 3) * 3 + self.live.len() * self.width)) as u64;
+        let spent = |pipe: &Pipe| pipe.cost[0] * pipe.capacity[0] + pipe.cost[1] * pipe.capacity[1];
+        self.state.pipes.iter().map(spent).chain([correction * self.state.penalty]).map(f64::from).sum()
+    }
+}
+
+#[inline(always)]
+fn row(index: u32, width: usize) -> Range<usize> {
+    index as usize * width..index as usize * width + width
+}

@@ -1,0 +1,123 @@
+//! From potentials to exact reduced costs, and from those to the edges that are worth working on.
+//!
+//! In a tree, the path to a commodity's terminal climbs at least the difference between the potentials of its
+//! ends. So for any potentials whatever, a tree costs at least the sum of those differences, plus, for each
+//! of its arcs, the cost less what all commodities climb along it.
+
+use super::{BARRED, Flow, Pipe, row};
+use crate::bound::lanes::{LANES, Lanes, Simd, WholeLanes, Wide, vectorise};
+use crate::bound::prices::{CLOSED, Prices, Scale};
+use crate::bound::subgraph::Subgraph;
+use crate::graph::Vertex;
+use proof::format::{Dual, Table};
+use search::Cost;
+
+impl Flow {
+    /// Rounds the potentials to integers, and prices every arc of the node with them.
+    pub fn price(&mut self, node: &Subgraph, prices: &mut Prices) {
+        prices.scale = vectorise!(self.round_potentials(node));
+        let climb = |(commodity, &sink): (usize, _)| {
+            let [top, foot] =
+                [sink, node.root].map(|end| self.rounded[row(end, self.width)][commodity / LANES]);
+            i64::from(top.0[commodity % LANES] - foot.0[commodity % LANES])
+        };
+        prices.base = self.sinks.iter().enumerate().map(climb).sum();
+        vectorise!(self.reduce_costs(node, prices));
+        self.work += (node.links().len() * (self.width + 16) + 2 * self.live.len() * self.width) as u64;
+    }
+
+    /// What the checker needs in order to repeat the last pricing.
+    pub fn witness(&self, root: Vertex, scale: Scale) -> Dual {
+        let whole_row = |&vertex: &Vertex| {
+            let lanes = self.rounded[row(vertex, self.width)].iter().flat_map(|lanes| lanes.0);
+            lanes.take(self.sinks.len()).map(i32::unsigned_abs)
+        };
+        let potentials = self.live.iter().flat_map(whole_row).collect();
+        let (sinks, vertices) = (self.sinks.clone(), self.live.clone());
+        Dual {
+            root,
+            scale: 1 << scale.up(),
+            table: Table { sinks, vertices, unit: 1 << scale.down(), potentials },
+            // The checker lowers each toll to the cheapest way in.
+            tolls: self.live.iter().map(|&vertex| (vertex, i64::MAX)).collect(),
+            ..Dual::default()
+        }
+    }
+
+    /// Potentials below the root's or above the terminal's gain nothing, and are cut off there.
+    #[inline(always)]
+    fn round_potentials<S: Simd>(&mut self, simd: S, node: &Subgraph) -> Scale {
+        let floors = &self.average[row(node.root, self.width)];
+        let mut highest = 1f32;
+        for (commodity, &sink) in self.sinks.iter().enumerate() {
+            let (block, lane) = (commodity / LANES, commodity % LANES);
+            let ceiling = self.average[row(sink, self.width)][block].0[lane] - floors[block].0[lane];
+            self.ceilings[block].0[lane] = ceiling;
+            highest = highest.max(ceiling);
+        }
+        // The sum of a row must fit in an `i32`.
+        let bits = (30 - (self.width * LANES).max(1).ilog2()).min(22);
+        let scale = Scale::fitting(highest as Cost, bits);
+        let factor = Wide::splat(simd, scale.factor());
+        for &vertex in &self.live {
+            let mut sum = WholeLanes::default();
+            let potentials =
+                self.average[row(vertex, self.width)].iter().zip(floors.iter().zip(&self.ceilings));
+            for (rounded, (potential, (floor, ceiling))) in
+                self.rounded[row(vertex, self.width)].iter_mut().zip(potentials)
+            {
+                *rounded = ((potential.get(simd) - floor.get(simd)).min(ceiling.get(simd)) * factor)
+                    .round(1 << bits);
+                sum.add_larger(simd, rounded, rounded);
+            }
+            self.row_sums[vertex as usize] = sum.sum();
+        }
+        scale
+    }
+
+    #[inline(always)]
+    fn reduce_costs<S: Simd>(&self, simd: S, node: &Subgraph, prices: &mut Prices) {
+        prices.reduced.resize(node.links().len(), [CLOSED; 2]);
+        for (link, reduced) in node.links().iter().zip(&mut prices.reduced) {
+            // What is climbed from the tail is the higher of the two ends less the tail.
+            let mut higher = WholeLanes::default();
+            let first = &self.rounded[row(link.ends[0], self.width)];
+            for (first, second) in first.iter().zip(&self.rounded[row(link.ends[1], self.width)]) {
+                higher.add_larger(simd, first, second);
+            }
+            let rest = prices.scale.apply(link.cost) - i64::from(higher.sum());
+            for (arc, open) in node.open_arcs(link.edge).into_iter().enumerate() {
+                let tail = self.row_sums[link.ends[1 - arc] as usize];
+                reduced[arc] = if open { rest + i64::from(tail) } else { CLOSED };
+            }
+        }
+    }
+
+    /// Keeps as pipes the edges that are in use or that `prices` show to be worth using, and no others.
+    pub fn choose_pipes(&mut self, node: &Subgraph, prices: &Prices) {
+        let (width, state) = (self.width, &mut self.state);
+        let toll_unit = state.penalty * prices.scale.factor();
+        for (link, reduced) in node.links().iter().zip(&prices.reduced) {
+            let price =
+                |arc: usize| reduced[arc] as f32 + state.entries[link.ends[arc] as usize].toll * toll_unit;
+            self.wanted[link.edge as usize] = (price(0) < 0.0) | (price(1) < 0.0);
+        }
+        let mut index = 0;
+        while let Some(pipe) = state.pipes.get(index) {
+            if std::mem::take(&mut self.wanted[pipe.edge as usize]) || pipe.capacity != [0.0; 2] {
+                index += 1;
+            } else {
+                state.pipes.swap_remove(index);
+                state.flows.copy_within(state.pipes.len() * width.., index * width);
+                state.flows.truncate(state.pipes.len() * width);
+            }
+        }
+        for link in node.links() {
+            if std::mem::take(&mut self.wanted[link.edge as usize]) {
+                let cost = node.open_arcs(link.edge).map(|open| if open { link.cost as f32 } else { BARRED });
+                state.pipes.push(Pipe { ends: link.ends, edge: link.edge, cost, capacity: [0.0; 2] });
+            }
+        }
+        state.flows.resize(state.pipes.len() * width, Lanes::default());
+    }
+}

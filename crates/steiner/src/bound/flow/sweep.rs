@@ -1,0 +1,162 @@
+//! The inner loops of the augmented Lagrangian method.
+
+use super::{Entry, Flow, Pipe, row};
+use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
+use std::cell::Cell;
+
+/// The commodities that press on a pipe's two arcs are counted as two digits of one number, to this base.
+pub const COUNT_BASE: f32 = 4096.0;
+
+/// The mean of the pressures forgets at this rate, once it has forgotten the last node.
+const LEAST_FRESHNESS: f32 = 0.2;
+
+/// For each pipe of a batch and each lane, what presses beyond the capacity of each arc, and how many do.
+type Overflows = [[Lanes; LANES]; 3];
+
+impl Flow {
+    /// Minimises the augmented Lagrangian over each pipe in turn.
+    ///
+    /// A pipe is one long chain of dependent instructions, so pipes go through each stage in batches.
+    #[inline(always)]
+    pub(super) fn sweep<S: Simd>(&mut self, simd: S) {
+        let (width, inverse_penalty) = (self.width, 1.0 / self.state.penalty);
+        let (pipes, flows) = (&mut self.state.pipes[..], &mut self.state.flows[..]);
+        let pressures = Cell::from_mut(&mut self.state.pressures[..]).as_slice_of_cells();
+        let entries = &mut self.state.entries[..];
+        let mut overflows = Overflows::default();
+        for batch in self.order.chunks(LANES) {
+            for (slot, &index) in batch.iter().enumerate() {
+                let overflow = measure(simd, &pipes[index as usize], &flows[row(index, width)], pressures);
+                for (sums, sum) in overflows.iter_mut().zip(overflow) {
+                    sums[slot].set(sum);
+                }
+            }
+            let excess = [simd.sums(&overflows[0]), simd.sums(&overflows[1])];
+            let both = simd.sums(&overflows[2]);
+            let backward = (both * Wide::splat(simd, 1.0 / COUNT_BASE)).floor();
+            let counts = [both - backward * Wide::splat(simd, COUNT_BASE), backward];
+            let one = Wide::splat(simd, 1.0);
+            let reach = [(one / (counts[0] + one)).lanes(), (one / (counts[1] + one)).lanes()];
+            let excess = [excess[0].lanes(), excess[1].lanes()];
+            for (slot, &index) in batch.iter().enumerate() {
+                let pipe = &mut pipes[index as usize];
+                for arc in 0..2 {
+                    let entry = &mut entries[pipe.ends[arc] as usize];
+                    // One Newton step towards the capacity at which the excess pays for the arc.
+                    let price = pipe.cost[arc] * inverse_penalty + entry.next_toll();
+                    let capacity =
+                        larger((excess[arc].0[slot] + pipe.capacity[arc] - price) * reach[arc].0[slot], 0.0);
+                    entry.capacity += capacity - std::mem::replace(&mut pipe.capacity[arc], capacity);
+                }
+            }
+            for &index in batch {
+                reroute(simd, &pipes[index as usize], &mut flows[row(index, width)], pressures);
+            }
+        }
+    }
+
+    /// Moves the multipliers, and returns what the violated constraints add to the Lagrangian.
+    #[inline(always)]
+    pub(super) fn step_duals<S: Simd>(&mut self, simd: S) -> f32 {
+        let state = &mut self.state;
+        let fresh = Wide::splat(simd, self.freshness * state.penalty);
+        let stale = Wide::splat(simd, 1.0 - self.freshness);
+        self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(LEAST_FRESHNESS);
+        let (mut conservation, mut entering) = (Wide::splat(simd, 0.0), 0.0);
+        for &vertex in &self.live {
+            let row = row(vertex, self.width);
+            let rows = state.potentials[row.clone()].iter_mut().zip(&mut state.pressures[row.clone()]);
+            for ((potential, pressure), average) in rows.zip(&mut self.average[row]) {
+                let (old, new) = (potential.get(simd), pressure.get(simd));
+                conservation = (new - old).mul_add(new + old, conservation);
+                average.set(new.mul_add(fresh, average.get(simd) * stale));
+                potential.set(new);
+                pressure.set(new + (new - old));
+            }
+            let entry = &mut state.entries[vertex as usize];
+            entry.toll = entry.next_toll();
+            entering += entry.toll * (entry.capacity - 1.0);
+        }
+        conservation.sum() + entering
+    }
+
+    #[inline(always)]
+    pub(super) fn add_up_flows<S: Simd>(&mut self, simd: S) {
+        let state = &mut self.state;
+        for (index, pipe) in (0..).zip(&state.pipes) {
+            for (end, half) in [(pipe.ends[0], -0.5), (pipe.ends[1], 0.5)] {
+                let flows = &state.flows[row(index, self.width)];
+                for (pressure, flow) in state.pressures[row(end, self.width)].iter_mut().zip(flows) {
+                    pressure.set(flow.get(simd).mul_add(Wide::splat(simd, half), pressure.get(simd)));
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn rescale<S: Simd>(&mut self, simd: S, penalty: f32) {
+        let state = &mut self.state;
+        let factor = std::mem::replace(&mut state.penalty, penalty) / penalty;
+        for (potential, pressure) in state.potentials.iter_mut().zip(&mut state.pressures) {
+            let change = potential.get(simd) * Wide::splat(simd, factor - 1.0);
+            potential.set(potential.get(simd) + change);
+            pressure.set(pressure.get(simd) + change);
+        }
+        state.entries.iter_mut().for_each(|entry| entry.toll *= factor);
+    }
+}
+
+impl Entry {
+    #[inline(always)]
+    fn next_toll(&self) -> f32 {
+        larger(self.toll + (self.capacity - 1.0), self.least_toll)
+    }
+}
+
+/// Adds up the flows that would like to exceed the capacity of each arc, and counts them.
+#[inline(always)]
+fn measure<S: Simd>(simd: S, pipe: &Pipe, flows: &[Lanes], pressures: &[Cell<Lanes>]) -> [Wide<S>; 3] {
+    let first = &pressures[row(pipe.ends[0], flows.len())];
+    let second = &pressures[row(pipe.ends[1], flows.len())];
+    let (high, low) = (Wide::splat(simd, pipe.capacity[0]), Wide::splat(simd, -pipe.capacity[1]));
+    let [mut forward, mut backward, mut counts] = [Wide::splat(simd, 0.0); 3];
+    for (flow, (first, second)) in flows.iter().zip(first.iter().zip(second)) {
+        let wish = flow.get(simd) + first.get().get(simd) - second.get().get(simd);
+        forward = wish.if_above(high, forward + wish, forward);
+        counts = wish.if_above(high, counts + Wide::splat(simd, 1.0), counts);
+        backward = low.if_above(wish, backward - wish, backward);
+        counts = low.if_above(wish, counts + Wide::splat(simd, COUNT_BASE), counts);
+    }
+    [forward, backward, counts]
+}
+
+/// Lets each commodity level the pressures at the pipe's ends, as far as the capacities allow.
+#[inline(always)]
+fn reroute<S: Simd>(simd: S, pipe: &Pipe, flows: &mut [Lanes], pressures: &[Cell<Lanes>]) {
+    let first = &pressures[row(pipe.ends[0], flows.len())];
+    let second = &pressures[row(pipe.ends[1], flows.len())];
+    let (high, low) = (Wide::splat(simd, pipe.capacity[0]), Wide::splat(simd, -pipe.capacity[1]));
+    for (flow, (first, second)) in flows.iter_mut().zip(first.iter().zip(second)) {
+        let (old, at_first, at_second) = (flow.get(simd), first.get().get(simd), second.get().get(simd));
+        let new = (old + at_first - at_second).min(high).max(low);
+        flow.set(new);
+        first.set((new - old).mul_add(Wide::splat(simd, -0.5), at_first).lanes());
+        second.set((new - old).mul_add(Wide::splat(simd, 0.5), at_second).lanes());
+    }
+}
+
+/// Unlike `f32::max`, this is one instruction.
+#[inline(always)]
+fn larger(a: f32, b: f32) -> f32 {
+    if a > b { a } else { b }
+}
+
+/// Fisher and Yates's shuffle, with a generator that is just good enough, and far faster than the library's.
+pub(super) fn shuffle(items: &mut [u32], seed: u64) {
+    let mut state = seed.wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    for index in 1..items.len() {
+        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (state ^ state >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32;
+        items.swap(index, ((mixed * (index as u64 + 1)) >> 32) as usize);
+    }
+}

@@ -1,0 +1,227 @@
+//! Sixteen numbers in one cache line, worked on with the widest vector instructions that the CPU has.
+//!
+//! All of this must be inlined into a [`vectorise`] block, or it runs without those instructions.
+
+use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
+use std::ops::{Add, AddAssign, Div, Mul, Sub};
+
+pub const LANES: usize = 16;
+
+/// Calls `$this.$method(simd, ...)`, compiled for the best instruction set that the CPU turns out to have.
+macro_rules! vectorise {
+    ($simd:ident, $call:expr) => {
+        $simd.vectorize($crate::bound::lanes::once(#[inline(always)] || $call))
+    };
+    ($this:ident.$method:ident($($argument:expr),*)) => {
+        match pulp::Arch::new() {
+            #[cfg(target_arch = "x86_64")]
+            pulp::Arch::V4(simd) => vectorise!(simd, $this.$method(simd, $($argument),*)),
+            #[cfg(target_arch = "x86_64")]
+            pulp::Arch::V3(simd) => vectorise!(simd, $this.$method(simd, $($argument),*)),
+            #[cfg(target_arch = "aarch64")]
+            pulp::Arch::Neon(simd) => vectorise!(simd, $this.$method(simd, $($argument),*)),
+            _ => $this.$method(pulp::Scalar::new(), $($argument),*),
+        }
+    };
+}
+pub(crate) use vectorise;
+
+/// Makes a closure's own kind `FnOnce`. Any other kind is called through a shim that may not be inlined.
+#[inline(always)]
+pub fn once<T, F: FnOnce() -> T>(closure: F) -> F {
+    closure
+}
+
+/// An instruction set.
+pub trait Simd: pulp::Simd {
+    /// The sum of each of sixteen rows.
+    #[inline(always)]
+    fn sums(self, rows: &[Lanes; LANES]) -> Wide<Self> {
+        let mut sums = Lanes::default();
+        for (sum, row) in sums.0.iter_mut().zip(rows) {
+            *sum = row.get(self).sum();
+        }
+        sums.get(self)
+    }
+}
+
+impl Simd for pulp::Scalar {}
+
+#[cfg(target_arch = "aarch64")]
+impl Simd for pulp::aarch64::Neon {}
+
+#[cfg(target_arch = "x86_64")]
+impl Simd for pulp::x86::V3 {}
+
+#[cfg(target_arch = "x86_64")]
+impl Simd for pulp::x86::V4 {
+    /// Adds neighbouring lanes of two rows at a time, four times over.
+    #[inline(always)]
+    fn sums(self, rows: &[Lanes; LANES]) -> Wide<Self> {
+        let even = cast([0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30]);
+        let odd = cast([1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31]);
+        let mut partial = [Lanes::default(); 2 * LANES - 1];
+        partial[..LANES].copy_from_slice(rows);
+        for pair in 0..LANES - 1 {
+            let (a, b) = (cast(partial[2 * pair]), cast(partial[2 * pair + 1]));
+            let (even, odd) = (
+                self.avx512f._mm512_permutex2var_ps(a, even, b),
+                self.avx512f._mm512_permutex2var_ps(a, odd, b),
+            );
+            partial[LANES + pair] = cast(self.avx512f._mm512_add_ps(even, odd));
+        }
+        partial[2 * LANES - 2].get(self)
+    }
+}
+
+/// Sixteen numbers in memory.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct Lanes(pub [f32; LANES]);
+
+/// Sixteen integers.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub struct WholeLanes(pub [i32; LANES]);
+
+/// Sixteen numbers in registers.
+#[derive(Clone, Copy)]
+pub struct Wide<S>(S, Lanes);
+
+impl Lanes {
+    #[inline(always)]
+    pub fn get<S: Simd>(&self, simd: S) -> Wide<S> {
+        Wide(simd, *self)
+    }
+
+    #[inline(always)]
+    pub fn set<S: Simd>(&mut self, value: Wide<S>) {
+        *self = value.1;
+    }
+}
+
+impl WholeLanes {
+    /// Adds the larger of `a` and `b` to each lane.
+    #[inline(always)]
+    pub fn add_larger<S: Simd>(&mut self, simd: S, a: &Self, b: &Self) {
+        let (a, b): (&[S::i32s], &[S::i32s]) = (cast_slice(&a.0), cast_slice(&b.0));
+        let sums: &mut [S::u32s] = cast_slice_mut(&mut self.0);
+        for index in 0..LANES / S::I32_LANES {
+            sums[index] =
+                simd.add_u32s(sums[index], simd.transmute_u32s_i32s(simd.max_i32s(a[index], b[index])));
+        }
+    }
+
+    #[inline(always)]
+    pub fn sum(&self) -> i32 {
+        self.0.iter().sum()
+    }
+}
+
+/// Applies an operation of [`Simd`] to each register of the operands.
+macro_rules! each_register {
+    ($first:ident, |$simd:ident, $own:ident $(, $other:ident)*| $operation:expr) => {{
+        let (mut result, $simd) = ($first, $first.0);
+        let registers: &mut [S::f32s] = cast_slice_mut(&mut result.1.0);
+        for index in 0..registers.len() {
+            let $own = registers[index];
+            $(let $other = cast_slice::<f32, S::f32s>(&$other.1.0)[index];)*
+            registers[index] = $operation;
+        }
+        result
+    }};
+}
+
+impl<S: Simd> Wide<S> {
+    #[inline(always)]
+    pub fn splat(simd: S, value: f32) -> Self {
+        Self(simd, Lanes([value; LANES]))
+    }
+
+    #[inline(always)]
+    pub fn lanes(self) -> Lanes {
+        self.1
+    }
+
+    #[inline(always)]
+    pub fn min(self, other: Self) -> Self {
+        each_register!(self, |simd, own, other| simd.min_f32s(own, other))
+    }
+
+    #[inline(always)]
+    pub fn max(self, other: Self) -> Self {
+        each_register!(self, |simd, own, other| simd.max_f32s(own, other))
+    }
+
+    /// `self * factor + term`.
+    #[inline(always)]
+    pub fn mul_add(self, factor: Self, term: Self) -> Self {
+        each_register!(self, |simd, own, factor, term| simd.mul_add_e_f32s(own, factor, term))
+    }
+
+    /// `then` in the lanes where `self` exceeds `other`, and `otherwise` in the rest.
+    #[inline(always)]
+    pub fn if_above(self, other: Self, then: Self, otherwise: Self) -> Self {
+        each_register!(self, |simd, own, other, then, otherwise| {
+            simd.select_f32s(simd.greater_than_f32s(own, other), then, otherwise)
+        })
+    }
+
+    #[inline(always)]
+    pub fn sum(self) -> f32 {
+        let registers: &[S::f32s] = cast_slice(&self.1.0);
+        let mut total = registers[0];
+        for &register in &registers[1..] {
+            total = self.0.add_f32s(total, register);
+        }
+        self.0.reduce_sum_f32s(total)
+    }
+
+    #[inline(always)]
+    pub fn floor(mut self) -> Self {
+        for lane in 0..LANES {
+            self.1.0[lane] = self.1.0[lane].floor();
+        }
+        self
+    }
+
+    /// The nearest integers, for numbers from 0 to `limit`, which is below 2^23.
+    /// Anything else also gives an integer in that range.
+    #[inline(always)]
+    pub fn round(self, limit: i32) -> WholeLanes {
+        // From 2^23 up floats step by one, so the low bits are the number itself.
+        const STEP_OF_ONE: f32 = (1 << 23) as f32;
+        let shifted = self.max(Self::splat(self.0, 0.0)) + Self::splat(self.0, STEP_OF_ONE);
+        let mut whole = WholeLanes::default();
+        for lane in 0..LANES {
+            whole.0[lane] =
+                shifted.1.0[lane].to_bits().wrapping_sub(STEP_OF_ONE.to_bits()).min(limit as u32) as i32;
+        }
+        whole
+    }
+}
+
+macro_rules! operator {
+    ($trait:ident, $method:ident, $instruction:ident) => {
+        impl<S: Simd> $trait for Wide<S> {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                each_register!(self, |simd, own, other| simd.$instruction(own, other))
+            }
+        }
+    };
+}
+
+operator!(Add, add, add_f32s);
+operator!(Sub, sub, sub_f32s);
+operator!(Mul, mul, mul_f32s);
+operator!(Div, div, div_f32s);
+
+impl<S: Simd> AddAssign for Wide<S> {
+    #[inline(always)]
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}

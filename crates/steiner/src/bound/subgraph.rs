@@ -1,0 +1,132 @@
+//! What is left of a part at one node of the search, with undo.
+
+use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use search::{Cost, Decision};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Free,
+    /// A terminal, or a vertex that the tree has to hold.
+    In,
+    Out,
+}
+
+/// An edge with at least one open arc. Arc 0 leads to `ends[0]`, and arc 1 to `ends[1]`.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    pub ends: [Vertex; 2],
+    pub edge: EdgeId,
+    pub cost: Cost,
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    Decided(Vertex),
+    Closed(EdgeId, u8),
+    Dropped(Link),
+}
+
+/// The trees of a node are the arborescences from `root` that use open arcs and hold all that is `In`.
+pub struct Subgraph {
+    pub root: Vertex,
+    status: Vec<Status>,
+    open: Vec<[bool; 2]>,
+    links: Vec<Link>,
+    trail: Vec<Change>,
+}
+
+impl Subgraph {
+    pub fn new(graph: &Graph, root: Vertex) -> Self {
+        let status = |vertex| if graph.is_terminal(vertex) { Status::In } else { Status::Free };
+        let link = |(edge, &Edge { ends, cost })| Link { ends, edge, cost };
+        Self {
+            root,
+            status: (0..graph.vertex_count() as Vertex).map(status).collect(),
+            open: graph.edges().iter().map(|edge| edge.ends.map(|head| head != root)).collect(),
+            links: (0..).zip(graph.edges()).map(link).collect(),
+            trail: Vec::new(),
+        }
+    }
+
+    pub fn statuses(&self) -> &[Status] {
+        &self.status
+    }
+
+    pub fn status(&self, vertex: Vertex) -> Status {
+        self.status[vertex as usize]
+    }
+
+    /// In no particular order.
+    pub fn links(&self) -> &[Link] {
+        &self.links
+    }
+
+    pub fn open_arcs(&self, edge: EdgeId) -> [bool; 2] {
+        self.open[edge as usize]
+    }
+
+    pub fn vertices(&self, wanted: Status) -> impl Iterator<Item = Vertex> {
+        (0..).zip(&self.status).filter(move |&(_, &status)| status == wanted).map(|(vertex, _)| vertex)
+    }
+
+    /// False if the decision contradicts what is known. Call [`Self::tidy`] afterwards.
+    pub fn decide(&mut self, decision: Decision) -> bool {
+        let wanted = if decision.included() { Status::In } else { Status::Out };
+        let Some(status) = self.status.get_mut(decision.variable() as usize) else {
+            return !decision.included();
+        };
+        if *status == Status::Free {
+            *status = wanted;
+            self.trail.push(Change::Decided(decision.variable()));
+        }
+        *status == wanted
+    }
+
+    /// Closes the arcs for which `is_useless(link's index, link, arc)` holds, and those of `Out` vertices.
+    pub fn close_arcs(&mut self, is_useless: impl Fn(usize, &Link, usize) -> bool) {
+        let mut kept = 0;
+        for index in 0..self.links.len() {
+            let link = self.links[index];
+            let is_cut_off = link.ends.iter().any(|&end| self.status[end as usize] == Status::Out);
+            let open = &mut self.open[link.edge as usize];
+            for (arc, open) in open.iter_mut().enumerate() {
+                if *open && (is_cut_off || is_useless(index, &link, arc)) {
+                    *open = false;
+                    self.trail.push(Change::Closed(link.edge, arc as u8));
+                }
+            }
+            if *open == [false; 2] {
+                self.trail.push(Change::Dropped(link));
+            } else {
+                self.links[kept] = link;
+                kept += 1;
+            }
+        }
+        self.links.truncate(kept);
+    }
+
+    /// Drops the links of `Out` vertices.
+    pub fn tidy(&mut self) {
+        self.close_arcs(|_, _, _| false);
+    }
+
+    pub fn checkpoint(&self) -> usize {
+        self.trail.len()
+    }
+
+    pub fn undo(&mut self, checkpoint: usize) {
+        for change in self.trail.drain(checkpoint..) {
+            match change {
+                Change::Decided(vertex) => self.status[vertex as usize] = Status::Free,
+                Change::Closed(edge, arc) => self.open[edge as usize][arc as usize] = true,
+                Change::Dropped(link) => self.links.push(link),
+            }
+        }
+    }
+
+    /// The links as a plain graph whose terminals are the `In` vertices. Edge `i` is link `i`.
+    pub fn to_graph(&self) -> Graph {
+        let edges = self.links.iter().map(|link| Edge { ends: link.ends, cost: link.cost }).collect();
+        Graph::new(self.status.len(), edges, self.vertices(Status::In).collect())
+    }
+}
