@@ -1,4 +1,4 @@
-//! Times one file, and shows what presolve left of it.
+//! Times one file: what presolve left of it, when a tree within 0.1% of the last one came, and the proof.
 //!
 //! Usage: solve FILE [THREADS [SECONDS [TECHNIQUE_TO_SWITCH_OFF...]]]
 
@@ -6,29 +6,43 @@ use gridwise_steiner::{Instance, Settings};
 use search::local::{self, Options, Outcome};
 use search::{Context, Cost, Failure, Plan, Presolved};
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-/// Prints the size of the plan as it is opened.
-struct Watched(Instance, Instant);
+struct Watched {
+    instance: Instance,
+    started: Instant,
+    /// The cost of each whole tree that the engine was given, and when.
+    trees: Mutex<Vec<(Cost, f64)>>,
+}
+
+impl Watched {
+    fn seconds(&self) -> f64 {
+        self.started.elapsed().as_secs_f64()
+    }
+
+    fn seconds_to_good_tree(&self) -> Option<f64> {
+        let trees = self.trees.lock().ok()?;
+        let best = trees.iter().map(|&(cost, _)| cost).min()?;
+        trees.iter().find(|&&(cost, _)| cost - best <= best / 1_000).map(|&(_, seconds)| seconds)
+    }
+}
 
 impl search::Instance for Watched {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
-        self.0.cost_of(solution)
+        let cost = self.instance.cost_of(solution)?;
+        self.trees.lock().ok()?.push((cost, self.seconds()));
+        Some(cost)
     }
 
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        self.0.presolve(threads, seed, context)
+        self.instance.presolve(threads, seed, context)
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
-        let plan = self.0.open(plan)?;
+        let plan = self.instance.open(plan)?;
         let vertices: usize = plan.parts().iter().map(|part| 8 * part.first_solution().bytes.len()).sum();
-        print!(
-            "presolve {:.3} parts {} vertices {vertices} ",
-            self.1.elapsed().as_secs_f64(),
-            plan.parts().len()
-        );
+        print!("presolve {:.3} parts {} vertices {vertices} ", self.seconds(), plan.parts().len());
         Ok(plan)
     }
 }
@@ -41,9 +55,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let settings = Settings::default().without_named(arguments.get(3..).unwrap_or_default())?;
 
     let started = Instant::now();
-    let instance = Watched(Instance::parse(&std::fs::read(path)?, settings)?, started);
-    let outcome = local::solve(&instance, &Options { threads, seed: 0, time_limit }, |_| true)?;
-    print!("seconds {:.3} ", started.elapsed().as_secs_f64());
+    let instance = Instance::parse(&std::fs::read(path)?, settings)?;
+    let watched = Watched { instance, started, trees: Mutex::default() };
+    let outcome = local::solve(&watched, &Options { threads, seed: 0, time_limit }, |_| true)?;
+    print!("good {:.3} seconds {:.3} ", watched.seconds_to_good_tree().unwrap_or(f64::NAN), watched.seconds());
     match outcome {
         Outcome::Optimal { best, nodes } => println!("nodes {nodes} optimal {}", best.cost),
         Outcome::Stopped { best, lower_bound, nodes } => {
