@@ -58,7 +58,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let instance = Instance::parse(&std::fs::read(path)?, settings)?;
     let watched = Watched { instance, started, trees: Mutex::default() };
     let outcome = local::solve(&watched, &Options { threads, seed: 0, time_limit }, |_| true)?;
-    print!("good {:.3} seconds {:.3} ", watched.seconds_to_good_tree().unwrap_or(f64::NAN), watched.seconds());
+    print!(
+        "good {:.3} seconds {:.3} ",
+        watched.seconds_to_good_tree().unwrap_or(f64::NAN),
+        watched.seconds()
+    );
     match outcome {
         Outcome::Optimal { best, nodes } => println!("nodes {nodes} optimal {}", best.cost),
         Outcome::Stopped { best, lower_bound, nodes } => {

@@ -50,24 +50,16 @@ pub(super) struct Distances {
 
 impl Distances {
     pub fn new(network: &Network, width: usize, run: Run) -> Self {
-        let profits = if run.settings.uses(Technique::Profits) {
-            Profits::new(network)
-        } else {
-            Profits::none(network)
+        let find_rows = || {
+            let uses_profits = run.settings.uses(Technique::Profits);
+            rows(
+                network,
+                &if uses_profits { Profits::new(network) } else { Profits::none(network) },
+                width,
+                run,
+            )
         };
-        let mut near = vec![0; width * network.vertex_limit()];
-        let mut distances = vec![Distance::UNKNOWN; near.len()];
-        let rows = near.par_chunks_mut(width).zip(distances.par_chunks_mut(width)).enumerate();
-        rows.with_min_len(VERTICES_PER_TASK).for_each_init(
-            || Search { network, profits: &profits, labels: Vec::new(), queue: BinaryHeap::new() },
-            |search, (source, (near, distances))| {
-                near.fill(source as Vertex);
-                if !run.stopped() {
-                    search.fill_row(source as Vertex, near, distances);
-                }
-            },
-        );
-        let terminals = TerminalDistances::new(network);
+        let ((near, distances), terminals) = rayon::join(find_rows, || TerminalDistances::new(network));
         let entries = near.iter().zip(&distances).enumerate();
         let shortcuts = entries
             .filter(|&(_, (&to, distance))| distance.implied < distance.plain && network.is_terminal(to));
@@ -90,6 +82,22 @@ impl Distances {
         let place = row.fold(0, |found, (place, &vertex)| found | if vertex == to { place } else { 0 });
         if place == 0 || from == to { Distance::UNKNOWN } else { self.distances[first + place as usize - 1] }
     }
+}
+
+fn rows(network: &Network, profits: &Profits, width: usize, run: Run) -> (Vec<Vertex>, Vec<Distance>) {
+    let mut near = vec![0; width * network.vertex_limit()];
+    let mut distances = vec![Distance::UNKNOWN; near.len()];
+    let rows = near.par_chunks_mut(width).zip(distances.par_chunks_mut(width)).enumerate();
+    rows.with_min_len(VERTICES_PER_TASK).for_each_init(
+        || Search { network, profits, labels: Vec::new(), queue: BinaryHeap::new() },
+        |search, (source, (near, distances))| {
+            near.fill(source as Vertex);
+            if !run.stopped() {
+                search.fill_row(source as Vertex, near, distances);
+            }
+        },
+    );
+    (near, distances)
 }
 
 #[derive(Clone, Copy)]

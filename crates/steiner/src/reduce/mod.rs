@@ -12,6 +12,7 @@ mod history;
 mod network;
 mod piece;
 mod profit;
+mod progress;
 mod root_bounds;
 mod schedule;
 mod short_links;
@@ -19,15 +20,15 @@ mod small_parts;
 mod split;
 mod terminal_distances;
 
+use crate::Settings;
 use crate::evidence::Dossier;
-use crate::graph::{EdgeId, Graph};
-use crate::heuristic::Tree;
+use crate::graph::Graph;
 use crate::plan::Blueprint;
-use crate::{Settings, bitmap};
 use network::Network;
 use piece::Piece;
-use rayon::prelude::*;
-use search::{Context, Cost, Failure, Solution};
+use progress::{News, Progress};
+use search::local::WORKER_STACK_BYTES;
+use search::{Context, Failure};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -48,11 +49,6 @@ impl Run<'_> {
     }
 }
 
-enum News {
-    Solution(Solution),
-    Bound(Cost),
-}
-
 /// The terminals must be connected. The work is done on a pool, since only this thread may use the context.
 pub(crate) fn presolve(
     graph: &Graph,
@@ -62,29 +58,19 @@ pub(crate) fn presolve(
     seed: u64,
     context: &mut dyn Context,
 ) -> Result<Blueprint, Failure> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.max(1)).build();
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES).build();
     let pool = pool.map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
     let stop = AtomicBool::new(context.interrupted());
     let run = Run { settings, stop: &stop };
     let (sender, news) = mpsc::channel();
     let mut pieces = Vec::new();
     pool.in_place_scope(|scope| {
-        let pieces = &mut pieces;
-        scope.spawn(move |_| {
-            let mut best = Cost::MAX;
-            *pieces = reduce(
-                Piece::new(Network::new(graph, dossier.map(Dossier::first_trail).unwrap_or_default()), seed),
-                run,
-                |pieces| {
-                    let upper = pieces.iter().map(|piece| piece.best.cost).sum();
-                    if upper < best {
-                        best = upper;
-                        let solution = whole_solution(graph, pieces);
-                        solution.map(|solution| sender.send(News::Solution(solution)));
-                    }
-                    let _ = sender.send(News::Bound(pieces.iter().map(Piece::lower_bound).sum()));
-                },
-            );
+        scope.spawn(|_| {
+            let network = Network::new(graph, dossier.map(Dossier::first_trail).unwrap_or_default());
+            let progress = Progress::new(graph, network.history.clone(), sender);
+            rayon::scope_fifo(|scope| work_on(Piece::new(network, seed), run, &progress, scope));
+            pieces = progress.into_pieces();
         });
         loop {
             match news.recv_timeout(POLL_INTERVAL) {
@@ -93,10 +79,8 @@ pub(crate) fn presolve(
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
-            stop.fetch_or(
-                context.interrupted() || dossier.is_some_and(|dossier| dossier.has_failed()),
-                Ordering::Relaxed,
-            );
+            let has_failed = dossier.is_some_and(|dossier| dossier.has_failed());
+            stop.fetch_or(has_failed || context.interrupted(), Ordering::Relaxed);
         }
     });
     let fixed = pieces.iter().flat_map(|piece| piece.network.history.expand(piece.network.fixed.clone()));
@@ -105,27 +89,11 @@ pub(crate) fn presolve(
     Ok(Blueprint::new(graph, fixed, parts, dossier.map(|dossier| dossier.conclude()).transpose()?))
 }
 
-/// Advances all pieces until none can go further, and shows them to `report` after each step.
-fn reduce(whole: Piece, run: Run, mut report: impl FnMut(&[Piece])) -> Vec<Piece> {
-    let mut pieces = vec![whole];
-    report(&pieces);
-    while !run.stopped() && !pieces.iter().all(Piece::is_finished) {
-        pieces = pieces
-            .into_par_iter()
-            .with_max_len(1)
-            .flat_map_iter(|piece| schedule::advance(piece, run))
-            .collect();
-        report(&pieces);
+/// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
+fn work_on<'a>(piece: Piece, run: Run<'a>, progress: &'a Progress, scope: &rayon::ScopeFifo<'a>) {
+    let (name, work) = (piece.name, piece.network.edge_count());
+    let pieces = schedule::advance(piece, run);
+    for piece in progress.update(name, work, pieces, run.stopped()) {
+        scope.spawn_fifo(move |scope| work_on(piece, run, progress, scope));
     }
-    pieces
-}
-
-/// The edges, with repeats, of the best tree known for the graph that the pieces came from.
-fn best_edges(pieces: &[Piece]) -> Vec<EdgeId> {
-    pieces.iter().flat_map(|piece| piece.network.history.expand(piece.best.origins.clone())).collect()
-}
-
-fn whole_solution(graph: &Graph, pieces: &[Piece]) -> Option<Solution> {
-    let tree = Tree::spanning(graph, &bitmap::reached(graph, &best_edges(pieces)))?;
-    Some(Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) })
 }

@@ -10,6 +10,7 @@ use crate::plan::PartBlueprint;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
+use std::sync::Arc;
 
 /// The best solution seen, fixed edges included. Later reductions may cut it out of the network.
 pub(super) struct Record {
@@ -18,8 +19,10 @@ pub(super) struct Record {
 }
 
 pub(super) struct Piece {
+    /// Given by [`super::progress::Progress`].
+    pub name: u32,
     pub network: Network,
-    pub best: Record,
+    pub best: Option<Arc<Record>>,
     /// On the fixed cost plus the network's optimum.
     bound: Cost,
     pub random: Pcg64Mcg,
@@ -28,11 +31,14 @@ pub(super) struct Piece {
 
 impl Piece {
     pub fn new(network: Network, seed: u64) -> Self {
-        let best = Record { cost: Cost::MAX, origins: Vec::new() };
-        let mut piece =
-            Self { network, best, bound: 0, random: Pcg64Mcg::seed_from_u64(seed), stage: Stage::Cheap };
-        piece.snapshot();
-        piece
+        Self {
+            name: 0,
+            network,
+            best: None,
+            bound: 0,
+            random: Pcg64Mcg::seed_from_u64(seed),
+            stage: Stage::Start,
+        }
     }
 
     pub fn is_solved(&self) -> bool {
@@ -54,13 +60,14 @@ impl Piece {
 
     /// No less than the network's optimum.
     pub fn upper_bound(&self) -> Cost {
-        self.best.cost - self.network.fixed_cost
+        self.best.as_ref().map_or(Cost::MAX, |best| best.cost) - self.network.fixed_cost
     }
 
     /// The network as a graph with the same numbers, and a good tree in it. `None` if the piece is solved.
     pub fn snapshot(&mut self) -> Option<(Graph, Tree)> {
         if self.is_solved() {
-            self.best = Record { cost: self.network.fixed_cost, origins: self.network.fixed.clone() };
+            self.best =
+                Some(Arc::new(Record { cost: self.network.fixed_cost, origins: self.network.fixed.clone() }));
             return None;
         }
         let graph = self.network.snapshot();
@@ -72,10 +79,10 @@ impl Piece {
     /// Makes `tree`, a tree in the latest snapshot, the one that later snapshots start from.
     pub fn adopt(&mut self, graph: &Graph, tree: &Tree) {
         self.network.remember_tree(graph, tree);
-        let cost = self.network.fixed_cost + tree.cost;
-        if cost < self.best.cost {
+        if tree.cost < self.upper_bound() {
             let origins = tree.edges.iter().filter_map(|&edge| Some(self.network.edge(edge)?.origin));
-            self.best = Record { cost, origins: origins.chain(self.network.fixed.iter().copied()).collect() };
+            let origins = origins.chain(self.network.fixed.iter().copied()).collect();
+            self.best = Some(Arc::new(Record { cost: self.network.fixed_cost + tree.cost, origins }));
         }
     }
 

@@ -6,9 +6,13 @@ use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, small_parts, split};
 use crate::Technique;
+use crate::heuristic::local_search;
+use std::cell::Cell;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
+    /// A first tree, for whoever cannot wait.
+    Start,
     /// Tests that take about one pass over the edges.
     Cheap,
     /// A short try of dynamic programming.
@@ -22,6 +26,9 @@ pub(super) enum Stage {
     Exact,
     Done,
 }
+
+/// Later passes of local search on the whole graph gain little, and cost as much.
+const FIRST_TREE_PASSES: u32 = 3;
 
 const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0 };
 const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0 };
@@ -48,28 +55,44 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
     if !run.settings.uses(Technique::Presolve) {
         piece.stage = Stage::Done;
     }
-    if piece.is_finished() || run.stopped() {
+    let mut pieces = if piece.is_finished() || run.stopped() { vec![piece] } else { step(piece, run) };
+    // Until bounds are in use, mending the tree after every step would only cost time.
+    for piece in pieces.iter_mut().filter(|piece| piece.is_solved() || piece.stage > Stage::Shallow) {
+        piece.snapshot();
+    }
+    pieces
+}
+
+fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
+    if piece.stage == Stage::Start {
+        start(&mut piece, run);
         return vec![piece];
     }
     let before = piece.network.edge_count();
     run_stage(&mut piece, run);
     apply(&mut piece.network, run, Technique::ShortLinks, short_links::reduce);
     piece.stage = piece.stage.next(1.0 - piece.network.edge_count() as f64 / before as f64);
-    if run.settings.uses(Technique::Split)
-        && let Some(blocks) = split::split(&mut piece.network)
-    {
-        return piece.divide(blocks);
+    match run.settings.uses(Technique::Split).then(|| split::split(&mut piece.network)).flatten() {
+        Some(blocks) => piece.divide(blocks),
+        None => vec![piece],
     }
-    piece.snapshot();
-    vec![piece]
+}
+
+fn start(piece: &mut Piece, run: Run) {
+    apply(&mut piece.network, run, Technique::Degree, degree::reduce);
+    if let Some((graph, tree)) = piece.snapshot()
+        && run.settings.uses(Technique::Heuristics)
+    {
+        let passes = Cell::new(0);
+        let stop = || passes.replace(passes.get() + 1) >= FIRST_TREE_PASSES || run.stopped();
+        piece.adopt(&graph, &local_search(&graph, tree, &stop));
+    }
+    piece.stage = Stage::Cheap;
 }
 
 fn run_stage(piece: &mut Piece, run: Run) {
     match piece.stage {
-        Stage::Cheap => {
-            apply(&mut piece.network, run, Technique::Degree, degree::reduce);
-            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
-        }
+        Stage::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
         Stage::FewTerminals => exact_methods::try_early(piece, run),
         Stage::Light => extend(piece, None, LIGHT, run),
         Stage::Shallow => extend(piece, None, SHALLOW, run),
@@ -82,7 +105,7 @@ fn run_stage(piece: &mut Piece, run: Run) {
             }
         }
         Stage::Exact => exact_methods::reduce(piece, run),
-        Stage::Done => {}
+        Stage::Start | Stage::Done => {}
     }
 }
 
@@ -98,6 +121,10 @@ fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnO
 
 fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {
     apply(&mut piece.network, run, Technique::Distances, |network| {
+        // Reduced costs go by the present numbers.
+        if dual.is_none() {
+            network.compact();
+        }
         network.tracks_conflicts = run.settings.uses(Technique::Conflicts);
         let dual = dual.filter(|_| run.settings.uses(Technique::ExtensionBounds));
         let reduce = |network: &mut Network| extension::reduce(network, dual, reach, run);

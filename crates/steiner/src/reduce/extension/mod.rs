@@ -21,8 +21,8 @@ use crate::graph::{EdgeId, Neighbour, Vertex};
 use prober::{Evidence, Prober};
 use rayon::prelude::*;
 
-const MAX_REPLACED_DEGREE: usize = 7;
-const BATCH_PER_THREAD: usize = 32;
+const MAX_REPLACED_DEGREE: usize = 6;
+const BATCH_PER_THREAD: usize = 128;
 
 /// How hard one pass tries.
 #[derive(Clone, Copy)]
@@ -43,7 +43,7 @@ enum Verdict {
 
 pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
-    let threads = rayon::current_num_threads().min(1 + network.vertex_limit() / (4 * BATCH_PER_THREAD));
+    let threads = rayon::current_num_threads().min(1 + network.vertex_limit() / (2 * BATCH_PER_THREAD));
     let probers = (0..threads).map(|_| Prober::new()).collect();
     if !run.settings.uses(Technique::Extension) {
         reach.depth = 0;

@@ -4,7 +4,7 @@ use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::reduce::distances::Distance;
 use search::Cost;
 
-pub(super) const MAX_SIZE: usize = 32;
+pub(super) const MAX_SIZE: usize = 16;
 
 /// One entry for each member of a subtree.
 pub(super) type Table<T> = [T; MAX_SIZE];

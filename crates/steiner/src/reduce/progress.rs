@@ -1,0 +1,94 @@
+//! Adds up the pieces' trees and bounds into the whole instance's, and collects the pieces that are finished.
+
+use super::history::History;
+use super::piece::{Piece, Record};
+use crate::bitmap;
+use crate::graph::Graph;
+use crate::heuristic::Tree;
+use search::{Cost, Solution};
+use std::collections::BTreeMap;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex, PoisonError};
+
+/// A whole solution takes a pass over the instance, so one is made only after this many times less work.
+const CHEAPER_THAN_A_STEP: usize = 16;
+
+pub(super) enum News {
+    Solution(Solution),
+    Bound(Cost),
+}
+
+pub(super) struct Progress<'a> {
+    graph: &'a Graph,
+    history: Arc<History>,
+    news: Sender<News>,
+    tally: Mutex<Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// Each piece's best tree and bound, by its name.
+    standings: BTreeMap<u32, (Option<Arc<Record>>, Cost)>,
+    names_given: u32,
+    bound: Cost,
+    offered: Option<Cost>,
+    /// Edges in the steps taken since the trees were last added up.
+    work: usize,
+    finished: Vec<Piece>,
+}
+
+impl<'a> Progress<'a> {
+    pub fn new(graph: &'a Graph, history: Arc<History>, news: Sender<News>) -> Self {
+        Self { graph, history, news, tally: Mutex::default() }
+    }
+
+    /// A step on `work` edges has turned the named piece into `pieces`. Returns those that should go on.
+    pub fn update(&self, name: u32, work: usize, pieces: Vec<Piece>, is_stopped: bool) -> Vec<Piece> {
+        let mut tally = self.tally.lock().unwrap_or_else(PoisonError::into_inner);
+        tally.bound -= tally.standings.remove(&name).map_or(0, |(_, bound)| bound);
+        let mut unfinished = Vec::new();
+        for mut piece in pieces {
+            tally.names_given += 1;
+            piece.name = tally.names_given;
+            tally.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound()));
+            tally.bound += piece.lower_bound();
+            if is_stopped || piece.is_finished() { &mut tally.finished } else { &mut unfinished }.push(piece);
+        }
+        tally.work += work;
+        let all_finished = tally.finished.len() == tally.standings.len();
+        if all_finished || tally.work >= self.graph.edges().len() / CHEAPER_THAN_A_STEP {
+            tally.work = 0;
+            let (bound, records) = (tally.bound, tally.better_records());
+            drop(tally);
+            let solution = records.and_then(|records| self.whole_solution(&records));
+            for news in solution.map(News::Solution).into_iter().chain([News::Bound(bound)]) {
+                // Nobody listens once presolve has failed.
+                let _ = self.news.send(news);
+            }
+        }
+        unfinished
+    }
+
+    pub fn into_pieces(self) -> Vec<Piece> {
+        self.tally.into_inner().unwrap_or_else(PoisonError::into_inner).finished
+    }
+
+    fn whole_solution(&self, records: &[Arc<Record>]) -> Option<Solution> {
+        let edges = self.history.expand(records.iter().flat_map(|record| record.origins.iter().copied()));
+        let tree = Tree::spanning(self.graph, &bitmap::reached(self.graph, &edges))?;
+        Some(Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(self.graph)) })
+    }
+}
+
+impl Tally {
+    /// A tree for every piece, if they all have one and together beat what was offered before.
+    fn better_records(&mut self) -> Option<Vec<Arc<Record>>> {
+        let records: Vec<_> =
+            self.standings.values().map(|(record, _)| record.clone()).collect::<Option<_>>()?;
+        let cost = records.iter().map(|record| record.cost).sum();
+        self.offered.is_none_or(|offered| cost < offered).then(|| {
+            self.offered = Some(cost);
+            records
+        })
+    }
+}
