@@ -3,12 +3,12 @@
 //!
 //! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
 
+mod snapshot;
+mod ties;
+
 use super::history::{History, Origin};
 use crate::evidence::Trail;
-use crate::format::MAX_TOTAL_COST;
-use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
-use crate::heuristic::{Tree, shortest_paths};
-use rand::Rng;
+use crate::graph::{EdgeId, Graph, Neighbour, Vertex};
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +17,6 @@ use std::sync::Arc;
 type Passes = Box<[Origin]>;
 
 const MAX_PASSES: usize = 24;
-const NOISE_OCTAVES: u32 = 8;
 const NOWHERE: u32 = u32::MAX;
 
 #[derive(Clone)]
@@ -157,33 +156,6 @@ impl Network {
         !own.is_empty() && others.any(|other| passes(other).iter().any(|pass| own.contains(pass)))
     }
 
-    /// Runs `reduce`, which may not contract, on costs with a little noise below their last digit. Whatever is
-    /// optimal then was optimal before. If the costs leave no room for noise, it runs on them as they are.
-    pub fn with_ties_broken(&mut self, random: &mut impl Rng, reduce: impl FnOnce(&mut Self)) {
-        let total = self.edges().fold(1, |total: Cost, (_, wire)| total.saturating_add(wire.cost));
-        let shift = (MAX_TOTAL_COST / total).checked_ilog2().unwrap_or(0);
-        // Few edges get much noise, and so lose nearly every tie that they are in.
-        let most = (1 << shift) / (2 * self.edge_count as Cost + 1);
-        let in_tree: Vec<_> = self.nodes.iter().map(|node| node.in_tree).collect();
-        self.reprice(|wire| {
-            let noise = most >> random.random_range(0..=NOISE_OCTAVES);
-            let is_favoured = wire.ends.iter().all(|&end| in_tree[end as usize]);
-            (wire.cost << shift)
-                + random.random_range(0..=if is_favoured { noise >> NOISE_OCTAVES } else { noise })
-        });
-        reduce(self);
-        self.reprice(|wire| wire.cost >> shift);
-    }
-
-    fn reprice(&mut self, mut price: impl FnMut(&Wire) -> Cost) {
-        for wire in self.wires.iter_mut().flatten() {
-            wire.cost = price(wire);
-            for (end, slot) in wire.ends.into_iter().zip(wire.slots) {
-                self.nodes[end as usize].links[slot as usize].cost = wire.cost;
-            }
-        }
-    }
-
     pub fn next_touched(&mut self) -> Option<Vertex> {
         let vertex = self.touched.pop_front()?;
         self.nodes[vertex as usize].is_touched = false;
@@ -304,33 +276,6 @@ impl Network {
             trail: std::mem::take(&mut self.trail),
             ..self.extract(&edges, &mut Vec::new())
         };
-    }
-
-    /// Compacts the network, and returns a graph with the same numbers.
-    pub fn snapshot(&mut self) -> Graph {
-        if self.edge_count < self.wires.len() || self.nodes.iter().any(|node| node.links.is_empty()) {
-            self.compact();
-        }
-        let edges = self.edges().map(|(_, wire)| Edge { ends: wire.ends, cost: wire.cost }).collect();
-        Graph::new(self.nodes.len(), edges, self.terminals().collect())
-    }
-
-    /// `graph` is the latest snapshot, here and in [`Network::recall_tree`].
-    pub fn remember_tree(&mut self, graph: &Graph, tree: &Tree) {
-        for (node, inside) in self.nodes.iter_mut().zip(tree.vertices(graph)) {
-            node.in_tree = inside;
-        }
-    }
-
-    /// The remembered tree, mended where reductions have cut it.
-    pub fn recall_tree(&self, graph: &Graph) -> Tree {
-        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();
-        let mend = || {
-            shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
-                if inside[tail as usize] && inside[next.vertex as usize] { next.cost / 16 } else { next.cost }
-            })
-        };
-        Tree::spanning(graph, &inside).or_else(mend).expect("reductions keep the terminals connected")
     }
 
     fn add_node(&mut self, node: Node) {

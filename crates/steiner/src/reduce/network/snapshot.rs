@@ -1,0 +1,34 @@
+//! The network as a [`Graph`] for bounds and heuristics, and the best tree's survival from one to the next.
+
+use super::Network;
+use crate::graph::{Edge, Graph};
+use crate::heuristic::{Tree, shortest_paths};
+
+impl Network {
+    /// Compacts the network, and returns a graph with the same numbers.
+    pub fn snapshot(&mut self) -> Graph {
+        if self.edge_count < self.wires.len() || self.nodes.iter().any(|node| node.links.is_empty()) {
+            self.compact();
+        }
+        let edges = self.edges().map(|(_, wire)| Edge { ends: wire.ends, cost: wire.cost }).collect();
+        Graph::new(self.nodes.len(), edges, self.terminals().collect())
+    }
+
+    /// `graph` is the latest snapshot, here and in [`Network::recall_tree`].
+    pub fn remember_tree(&mut self, graph: &Graph, tree: &Tree) {
+        for (node, inside) in self.nodes.iter_mut().zip(tree.vertices(graph)) {
+            node.in_tree = inside;
+        }
+    }
+
+    /// The remembered tree, mended where reductions have cut it.
+    pub fn recall_tree(&self, graph: &Graph) -> Tree {
+        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();
+        let mend = || {
+            shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
+                if inside[tail as usize] && inside[next.vertex as usize] { next.cost / 16 } else { next.cost }
+            })
+        };
+        Tree::spanning(graph, &inside).or_else(mend).expect("reductions keep the terminals connected")
+    }
+}
