@@ -1,6 +1,6 @@
 //! What is known of a job.
 
-use crate::Decimal;
+use crate::{Assurance, Decimal};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use utoipa::ToSchema;
@@ -25,6 +25,8 @@ pub struct Answer {
     pub share_done: f64,
     pub priority: i8,
     pub acknowledged: Option<Acknowledged>,
+    #[serde(default)]
+    pub assurance: Assurance,
     /// Why the job failed.
     pub failure: Option<String>,
 }

@@ -3,8 +3,8 @@
 
 use crate::connection::{Call, Connections};
 use crate::{
-    Answer, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters, SubmitParameters,
-    Ticket, Upload,
+    Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters,
+    SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -24,6 +24,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// The slowest that a file may be sent, checked and copied to a second site.
 const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
+const CHUNK_BYTES: u64 = 2 << 20;
 
 #[derive(Clone)]
 pub struct Client {
@@ -83,6 +84,30 @@ impl Client {
     pub async fn file(&self, job: &str) -> Result<Bytes, Error> {
         let expected = Duration::from_secs(30);
         self.fail_over(&Call { expected, ..call(Method::GET, format!("/v1/jobs/{job}/file")) }).await
+    }
+
+    /// Starts the collection at the peer that answers, or says how it stands there.
+    pub async fn collect_certificate(&self, job: &str) -> Result<Collection, Error> {
+        self.json(call(Method::POST, format!("/v1/jobs/{job}/certificate"))).await
+    }
+
+    /// The next bytes of a certificate that is ready.
+    pub async fn certificate_from(&self, job: &str, offset: u64) -> Result<Bytes, Error> {
+        let expected = Duration::from_secs_f64(CHUNK_BYTES as f64 / SLOWEST_BYTES_PER_SECOND);
+        let target = format!("/v1/jobs/{job}/certificate?offset={offset}&length={CHUNK_BYTES}");
+        self.fail_over(&Call { expected, ..call(Method::GET, target) }).await
+    }
+
+    /// A client that stays with the peer that answered last, and does not wait for it to come back.
+    #[must_use]
+    pub fn last_peer_only(&self) -> Self {
+        let peers = self.peers.get(self.favourite.load(Ordering::Relaxed)).into_iter().cloned().collect();
+        Self {
+            peers,
+            connections: self.connections.clone(),
+            favourite: Arc::default(),
+            patience: Duration::ZERO,
+        }
     }
 
     pub async fn jobs(&self) -> Result<JobList, Error> {

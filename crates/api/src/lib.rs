@@ -2,6 +2,7 @@
 //! This crate knows nothing of the protocol or the solver.
 
 mod answer;
+mod certificate;
 mod client;
 mod connection;
 mod credential;
@@ -11,6 +12,7 @@ mod fleet;
 mod request;
 
 pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Status};
+pub use certificate::{ByteRange, Collection};
 pub use client::Client;
 pub use connection::cryptography;
 pub use credential::{Credential, CredentialError, SERVER_NAME, parse_secret_toml};

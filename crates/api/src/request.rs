@@ -37,9 +37,12 @@ pub struct SubmitParameters {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Assurance {
+    /// The solver's word.
     #[default]
     Plain,
+    /// The checker passed every step of the search.
     Verify,
+    /// That, and there is a certificate for anyone to check.
     Certify,
 }
 

@@ -1,5 +1,6 @@
 //! The `gridwise` binary. Each command is one file in [`commands`].
 
+mod certificate;
 mod commands;
 mod exit;
 mod flags;

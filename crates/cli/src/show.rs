@@ -1,6 +1,6 @@
 //! Answers on standard output, for people or as JSON.
 
-use api::{Acknowledged, Answer, Decimal, Fleet};
+use api::{Acknowledged, Answer, Assurance, Decimal, Fleet};
 use std::io::{Result, Write, stdout};
 
 /// Enough of a job's id to name it.
@@ -31,6 +31,11 @@ pub fn summary(answer: &Answer) -> String {
     }
     parts.push(format!("{} node{}", answer.nodes, if answer.nodes == 1 { "" } else { "s" }));
     parts.push(format!("{:.2} s", answer.seconds));
+    match answer.assurance {
+        Assurance::Verify if answer.status.is_proved() => parts.push("verified".into()),
+        Assurance::Certify if answer.status.is_proved() => parts.push("verified, with a certificate".into()),
+        _ => {}
+    }
     parts.extend(caveat(answer));
     parts.join(", ")
 }

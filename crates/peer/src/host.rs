@@ -3,11 +3,12 @@
 use crate::background::Background;
 use crate::loader::Library;
 use crate::network::Network;
+use crate::proofs::Shelf;
 use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Chore, Effect, Event, Glance, JobId, Note, Peer, Reply, Report, Request, RequestId, Stats, Time,
+    Chore, Effect, Event, Glance, JobId, Note, Peer, Reply, Report, Request, RequestId, Stats, Status, Time,
 };
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
@@ -41,6 +42,7 @@ pub struct Host {
     pub network: Arc<Network>,
     pub disk: Arc<Queue>,
     pub workers: Workers,
+    pub shelf: Arc<Shelf>,
     pub library: Arc<Library>,
     pub background: Background,
     pub trace: Option<Trace>,
@@ -177,6 +179,12 @@ impl Host {
         match note {
             Note::Ended { job, status } => {
                 tracing::info!(job, ?status, "job ended");
+                if matches!(status, Status::Forgotten | Status::Failed)
+                    && let Ok(job) = job.parse()
+                {
+                    let shelf = self.shelf.clone();
+                    tokio::task::spawn_blocking(move || shelf.discard(job));
+                }
                 let _ = self.endings.send(job);
             }
             Note::Rescued { job, subtrees, holders } => {

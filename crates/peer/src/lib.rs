@@ -13,6 +13,7 @@ mod http;
 pub mod loader;
 pub mod network;
 mod process;
+mod proofs;
 pub mod store;
 mod trace;
 mod workers;

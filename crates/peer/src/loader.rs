@@ -25,6 +25,9 @@ impl Loaded {
     /// A failure names the line and the fault.
     pub fn parse(file: &[u8], settings: Settings) -> Result<Self, Failure> {
         if Synthetic::is_synthetic(file) {
+            if settings.assurance != steiner::Assurance::Plain {
+                return Err(Failure("a synthetic tree cannot be verified or certified".into()));
+            }
             return Synthetic::parse(file).map(Self::Synthetic);
         }
         let instance =

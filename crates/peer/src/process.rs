@@ -5,6 +5,7 @@ use crate::background::Background;
 use crate::host::{Callers, Host};
 use crate::loader::Library;
 use crate::network::Network;
+use crate::proofs::{Desk, Shelf};
 use crate::store::{Queue, Store};
 use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
@@ -36,6 +37,8 @@ pub struct Options {
     pub data: PathBuf,
     pub join: Vec<String>,
     pub threads: usize,
+    /// The most bytes of fragments that it keeps, and the most of one certificate that it collects.
+    pub proof_limit: u64,
     pub trace: Option<PathBuf>,
 }
 
@@ -55,17 +58,6 @@ pub fn run(options: Options) -> Result<()> {
     let (endings, _) = broadcast::channel(64);
     let library = Arc::new(Library::default());
     let (api_runtime, host_runtime) = (runtime()?, runtime()?);
-    let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone());
-    api_runtime.spawn(http::keep_timelines(state.clone()));
-    let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
-    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
-
-    let config = config(&options, me);
-    let booted = Instant::now();
-    let workers =
-        Workers::spawn(config.most_workers(), events.clone(), booted).context("cannot start threads")?;
-    let trace = options.trace.as_deref().map(Trace::open).transpose()?;
-    trace.iter().for_each(|trace| trace.record(Mark::Boot { peer: me, threads: options.threads }));
     let network = {
         let _inside = host_runtime.enter();
         for name in options.join.iter().filter(|name| name.parse::<SocketAddr>().is_err()) {
@@ -73,6 +65,21 @@ pub fn run(options: Options) -> Result<()> {
         }
         Network::open(&options.fleet, protocol::VERSION, socket, me.address, events.clone())?
     };
+    let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
+    let shared_shelf = shelf.clone();
+    network.answer_with(Arc::new(move |question| shared_shelf.answer(question)));
+    let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
+    let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone(), desk);
+    api_runtime.spawn(http::keep_timelines(state.clone()));
+    let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
+    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
+
+    let config = config(&options, me);
+    let booted = Instant::now();
+    let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf.clone())
+        .context("cannot start threads")?;
+    let trace = options.trace.as_deref().map(Trace::open).transpose()?;
+    trace.iter().for_each(|trace| trace.record(Mark::Boot { peer: me, threads: options.threads }));
 
     let (left, has_left) = oneshot::channel();
     let leave = events.clone();
@@ -84,6 +91,7 @@ pub fn run(options: Options) -> Result<()> {
             network,
             disk: Queue::new(store, events.clone()),
             workers,
+            shelf,
             library,
             background: Background::new(),
             trace,

@@ -1,9 +1,11 @@
 //! The search threads.
 
 use crate::background::catching;
-use protocol::{Event, Line, Order, Report, Task, Time, Worker, WorkerId};
+use crate::proofs::Shelf;
+use protocol::{Event, Exhibit, Line, Order, Report, Task, Time, Worker, WorkerId};
 use search::local::WORKER_STACK_BYTES;
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
@@ -21,6 +23,7 @@ pub struct Workers {
     running: HashMap<WorkerId, (Thread, Sender<Order>)>,
     events: mpsc::Sender<Event>,
     booted: Instant,
+    shelf: Arc<Shelf>,
 }
 
 struct ThreadLine {
@@ -28,10 +31,16 @@ struct ThreadLine {
     orders: Receiver<Order>,
     events: mpsc::Sender<Event>,
     booted: Instant,
+    shelf: Arc<Shelf>,
 }
 
 impl Workers {
-    pub fn spawn(count: usize, events: mpsc::Sender<Event>, booted: Instant) -> std::io::Result<Self> {
+    pub fn spawn(
+        count: usize,
+        events: mpsc::Sender<Event>,
+        booted: Instant,
+        shelf: Arc<Shelf>,
+    ) -> std::io::Result<Self> {
         let spawn = |_| {
             let (thread, tasks) = channel();
             let builder = std::thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
@@ -42,14 +51,23 @@ impl Workers {
             running: HashMap::new(),
             events,
             booted,
+            shelf,
         })
     }
 
     pub fn start(&mut self, id: WorkerId, task: Task) {
         let thread = self.idle.pop().expect("the protocol never runs more than `most_workers` tasks");
         let (sender, orders) = channel();
-        let _ =
-            thread.send((task, ThreadLine { id, orders, events: self.events.clone(), booted: self.booted }));
+        let _ = thread.send((
+            task,
+            ThreadLine {
+                id,
+                orders,
+                events: self.events.clone(),
+                booted: self.booted,
+                shelf: self.shelf.clone(),
+            },
+        ));
         self.running.insert(id, (thread, sender));
     }
 
@@ -64,11 +82,16 @@ impl Workers {
     }
 }
 
-fn serve(tasks: &Receiver<(Task, ThreadLine)>) {
+/// Lowers the priority of this thread, and of those that it starts.
+pub fn be_nice() {
     // Only on Linux does a thread have a niceness of its own.
     if cfg!(target_os = "linux") {
         let _ = rustix::process::nice(NICENESS);
     }
+}
+
+fn serve(tasks: &Receiver<(Task, ThreadLine)>) {
+    be_nice();
     while let Ok(first) = tasks.recv() {
         let mut worker = Worker::default();
         let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok());
@@ -89,6 +112,10 @@ impl Line for ThreadLine {
 
     fn order(&self) -> Option<Order> {
         self.orders.try_recv().ok()
+    }
+
+    fn keep(&self, exhibit: Exhibit) {
+        self.shelf.keep(exhibit);
     }
 
     fn report(&self, report: Report) {

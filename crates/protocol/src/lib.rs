@@ -33,7 +33,7 @@ pub use names::{BadDigest, Digest, Incarnation, JobId, PeerId, Site};
 pub use peer::Peer;
 pub use record::Key;
 pub use spec::{BlobId, JobOptions, Spec, Ticket};
-pub use work::worker::{Ending, Line, Order, Progress, Report, Task, Worker};
+pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
 
 /// Peers of different versions refuse each other.
 pub const VERSION: u32 = 1;

@@ -19,7 +19,8 @@ pub struct Archive(Mutex<Shelves>);
 
 struct Shelves {
     output: Box<dyn Write + Send>,
-    room: u64,
+    written: u64,
+    limit: u64,
     /// For each part.
     covered: Vec<Trie>,
     trouble: Option<ArchiveError>,
@@ -27,8 +28,8 @@ struct Shelves {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
-    #[error("the proof outgrew its limit on disk")]
-    Full,
+    #[error("the proof outgrew its limit of {0} bytes on disk")]
+    Full(u64),
     #[error("the proof could not be written: {0}")]
     Unwritable(String),
 }
@@ -38,7 +39,8 @@ impl Archive {
     pub fn new(output: impl Write + Send + 'static, limit: u64) -> Self {
         Self(Mutex::new(Shelves {
             output: Box::new(output),
-            room: limit,
+            written: 0,
+            limit,
             covered: Vec::new(),
             trouble: None,
         }))
@@ -69,7 +71,10 @@ impl Shelves {
     fn keep(&mut self, part: usize, fragment: &Fragment) -> Result<(), ArchiveError> {
         self.covered.resize(self.covered.len().max(part + 1), Trie::default());
         if self.covered[part].merge(&fragment.finished) {
-            self.room = self.room.checked_sub(fragment.bytes.len() as u64).ok_or(ArchiveError::Full)?;
+            self.written += fragment.bytes.len() as u64;
+            if self.written > self.limit {
+                return Err(ArchiveError::Full(self.limit));
+            }
             let written = self.output.write_all(&fragment.bytes);
             written.map_err(|error| ArchiveError::Unwritable(error.to_string()))?;
         }

@@ -80,6 +80,11 @@ pub trait Plan: Send + Sync {
         Ok(())
     }
 
+    /// Whether it was made for a certificate, and so holds the proof of presolve.
+    fn is_certifying(&self) -> bool {
+        false
+    }
+
     /// What comes before the fragments in a certificate that the whole `solution` is optimal.
     fn preamble(&self, _optima: &[Cost], _solution: &[u8]) -> Result<Vec<u8>, Failure> {
         Err(no_proofs())

@@ -95,6 +95,7 @@ pub(crate) struct Plan {
     problems: Vec<Arc<dyn Problem>>,
     evidence: Option<Evidence>,
     pieces: Vec<PieceId>,
+    assurance: Assurance,
 }
 
 impl Plan {
@@ -115,7 +116,16 @@ impl Plan {
         };
         let parts: Vec<_> = parts.into_iter().map(open).collect();
         let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();
-        Ok(Self { graph, fixed_cost, fixed, parts, problems, evidence, pieces })
+        Ok(Self {
+            graph,
+            fixed_cost,
+            fixed,
+            parts,
+            problems,
+            evidence,
+            pieces,
+            assurance: settings.assurance,
+        })
     }
 
     fn targets(&self, optima: &[Cost]) -> Vec<(PieceId, Cost)> {
@@ -146,6 +156,10 @@ impl search::Plan for Plan {
 
     fn confirm(&self, optima: &[Cost], cost: Cost) -> Result<(), Failure> {
         self.evidence.as_ref().map_or(Ok(()), |evidence| evidence.confirm(&self.targets(optima), cost))
+    }
+
+    fn is_certifying(&self) -> bool {
+        self.assurance == Assurance::Certify
     }
 
     fn preamble(&self, optima: &[Cost], solution: &[u8]) -> Result<Vec<u8>, Failure> {

@@ -1,12 +1,16 @@
+use crate::certificate;
 use crate::exit::Exit;
-use crate::input::Input;
+use crate::input::{Input, all_cores};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Decimal, Edge, Status};
 use peer::loader::Loaded;
+use std::fs::File;
 use std::path::PathBuf;
 use steiner::{Instance, Settings};
 
 /// Check that an answer is a tree of the file, joins its terminals and costs what it says
+///
+/// With a certificate, check too that no tree costs less.
 #[derive(clap::Args)]
 pub struct Args {
     /// The instance
@@ -15,6 +19,14 @@ pub struct Args {
     /// What `solve`, `submit` or `result` printed with --json
     #[arg(value_name = "ANSWER.json")]
     answer: PathBuf,
+
+    /// What `solve` or `result` wrote with --certificate
+    #[arg(long, value_name = "PROOF")]
+    certificate: Option<PathBuf>,
+
+    /// [default: all cores]
+    #[arg(long, value_name = "N", env = "GRIDWISE_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
 }
 
 /// The part of an answer that can be checked. Another solver's answer may have no more.
@@ -27,18 +39,31 @@ struct Claim {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let Loaded::Steiner(instance) = Input::read(&args.file, Settings::default())?.loaded else {
+    let Input { loaded: Loaded::Steiner(instance), bytes, .. } =
+        Input::read(&args.file, Settings::default())?
+    else {
         bail!("{}: a synthetic tree has no edges to check", args.file.display());
     };
     let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&args.answer)?)?);
-    let claim = read().with_context(|| args.answer.display().to_string())?;
-    match judge(&instance, &claim) {
+    let claim: Claim = read().with_context(|| args.answer.display().to_string())?;
+    let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
+    let proof = args.certificate.as_ref().map(open).transpose()?;
+    let verdict = judge(&instance, &claim).and_then(|finding| {
+        let Some(proof) = proof else { return Ok(finding) };
+        let tree = claim.cost.as_ref().zip(claim.edges.as_deref());
+        certificate::check(&bytes, tree, proof, args.threads.map_or_else(all_cores, usize::from))?;
+        Ok(format!(
+            "{finding}, and the certificate proves {}",
+            if tree.is_some() { "it optimal" } else { "it" }
+        ))
+    });
+    match verdict {
         Ok(finding) => {
             println!("valid: {finding}");
             Ok(Exit::Done)
         }
         Err(fault) => {
-            eprintln!("wrong: {fault}");
+            eprintln!("wrong: {fault:#}");
             Ok(Exit::CheckFailed)
         }
     }

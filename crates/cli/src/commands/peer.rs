@@ -1,3 +1,4 @@
+use crate::certificate::Limit;
 use crate::exit::Exit;
 use crate::input::all_cores;
 use crate::remote::address;
@@ -44,6 +45,9 @@ pub struct Args {
     #[arg(long, value_name = "N", env = "GRIDWISE_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
 
+    #[command(flatten)]
+    limit: Limit,
+
     /// Append what the peer does to this file, as JSON lines
     #[arg(long, value_name = "FILE", env = "GRIDWISE_TRACE")]
     trace: Option<PathBuf>,
@@ -73,6 +77,7 @@ pub fn run(args: Args) -> Result<Exit> {
         data: args.data,
         join: args.join,
         threads: args.threads.map_or_else(all_cores, usize::from),
+        proof_limit: args.limit.proof_limit,
         trace: args.trace,
     })?;
     Ok(Exit::Done)

@@ -1,11 +1,14 @@
+use crate::certificate;
 use crate::exit::Exit;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
-use crate::remote::Remote;
+use crate::remote::{Remote, Session};
 use crate::show;
+use anyhow::Context;
 use api::Edges;
 use indicatif::MultiProgress;
 use peer::loader::Loaded;
+use std::path::PathBuf;
 
 /// Print a job's best acknowledged tree
 #[derive(clap::Args)]
@@ -19,6 +22,10 @@ pub struct Args {
     /// Wait until the job ends
     #[arg(long)]
     wait: bool,
+
+    /// Collect the proof of a job that was submitted with --certify, for `check`
+    #[arg(long, value_name = "OUT")]
+    certificate: Option<PathBuf>,
 
     #[command(flatten)]
     plan_files: PlanFiles,
@@ -40,5 +47,15 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     })?;
     args.plan_files.write(atlas.as_ref(), &answer)?;
     if args.remote.json { show::json(&answer) } else { show::answer(&answer) }?;
+    if let Some(path) = &args.certificate {
+        if !answer.status.is_proved() {
+            eprintln!("no certificate: the job's status is {}", answer.status);
+            return Ok(Exit::after(answer.status));
+        }
+        let line = Line::new(&MultiProgress::new(), &args.job);
+        let download =
+            async |session: &Session| certificate::download(&session.client, &answer.job, path, &line).await;
+        args.remote.session(download).context("no certificate")?;
+    }
     Ok(if args.wait { Exit::after(answer.status) } else { Exit::Done })
 }

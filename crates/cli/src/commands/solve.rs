@@ -1,10 +1,11 @@
+use crate::certificate::{Draft, Limit};
 use crate::exit::Exit;
 use crate::input::{Input, Solving, all_cores};
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::show;
 use anyhow::Result;
-use api::{Answer, Status};
+use api::{Answer, Assurance, Status};
 use indicatif::MultiProgress;
 use peer::loader::gap;
 use search::local::{Options, Outcome, Progress};
@@ -33,6 +34,13 @@ pub struct Args {
     #[command(flatten)]
     plan_files: PlanFiles,
 
+    /// Write a proof, for `check`
+    #[arg(long, value_name = "OUT")]
+    certificate: Option<PathBuf>,
+
+    #[command(flatten)]
+    limit: Limit,
+
     /// Seeds the heuristics
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -45,9 +53,19 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Exit> {
     let started = Instant::now();
     let interrupted = catch_interrupts()?;
-    let input = Input::read(&args.file, args.solving.settings().solver()?)?;
+    let mut settings = args.solving.settings();
+    let draft = args.certificate.as_ref().map(|path| Draft::new(path, args.limit.proof_limit)).transpose()?;
+    if draft.is_some() {
+        settings.assurance = Assurance::Certify;
+    }
+    let input = Input::read(&args.file, settings.solver()?)?;
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
-    let run = Run { id: blake3::hash(&input.bytes).to_hex()[..32].to_owned(), input, started };
+    let mut run = Run {
+        id: blake3::hash(&input.bytes).to_hex()[..32].to_owned(),
+        input,
+        started,
+        assurance: settings.assurance,
+    };
     let options = Options {
         threads: args.threads.map_or_else(all_cores, usize::from),
         seed: args.seed,
@@ -56,15 +74,27 @@ pub fn run(args: Args) -> Result<Exit> {
 
     let line = Line::new(&MultiProgress::new(), &run.input.name);
     let mut last = Progress::default();
-    let outcome = search::local::solve(&*run.input.loaded.instance(), &options, |progress| {
+    let watch = |progress| {
         last = progress;
         let answer = run.answer(Status::Running, progress);
         line.update(show::summary(&answer));
         let is_close =
             args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
         !is_close && !interrupted.load(Ordering::Relaxed)
-    });
+    };
+    let instance = run.input.loaded.instance();
+    let outcome = match &draft {
+        Some(draft) => search::local::certify(&*instance, &options, &draft.archive, watch),
+        None => search::local::solve(&*instance, &options, watch).map(|outcome| (outcome, None)),
+    };
     drop(line);
+    let outcome = outcome.map(|(outcome, preamble)| {
+        if let Some(Err(error)) = draft.map(|draft| draft.finish(preamble)) {
+            eprintln!("no certificate: {error:#}");
+            run.assurance = Assurance::Verify;
+        }
+        outcome
+    });
 
     let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
     let answer = outcome.and_then(|outcome| run.conclude(outcome, stopped, last)).unwrap_or_else(|failure| {
@@ -87,6 +117,7 @@ struct Run {
     id: String,
     input: Input,
     started: Instant,
+    assurance: Assurance,
 }
 
 impl Run {
@@ -128,6 +159,7 @@ impl Run {
             share_done: progress.share_done,
             priority: 0,
             acknowledged: None,
+            assurance: self.assurance,
             failure: None,
         }
     }

@@ -1,6 +1,7 @@
 //! The real binary, in real processes, over real sockets and disks.
 
 mod answers;
+mod certificates;
 mod crashes;
 mod harness;
 mod http;

@@ -32,6 +32,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     // A forgotten job has lost its options.
     let settings = settings(&view.options).unwrap_or_default();
     let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
+    let assurance = settings.assurance;
     let edges = match view.best.clone().filter(|_| with_edges && view.status != Status::Forgotten) {
         Some(best) => Some(edges(state, view.job, settings, best).await?),
         None => None,
@@ -53,6 +54,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
             Acknowledged::ByQuorum => api::Acknowledged::ByQuorum,
             Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
         }),
+        assurance,
         failure: view.failure.clone(),
     }))
 }

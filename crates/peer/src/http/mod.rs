@@ -1,6 +1,7 @@
 //! The HTTP API of `docs/api.md`.
 
 mod answer;
+mod certificate;
 mod gate;
 mod import;
 mod jobs;
@@ -18,6 +19,7 @@ use crate::FleetFile;
 use crate::background::Background;
 use crate::host::{Health, Question};
 use crate::loader::Library;
+use crate::proofs::Desk;
 use api::ErrorKind;
 use axum::extract::FromRequestParts;
 use axum::http::{StatusCode, header, request::Parts};
@@ -40,6 +42,7 @@ pub struct State {
     questions: mpsc::Sender<Question>,
     endings: broadcast::Sender<String>,
     library: Arc<Library>,
+    desk: Arc<Desk>,
     background: Background,
     /// One permit for each byte of upload that may be in memory.
     upload_room: Arc<Semaphore>,
@@ -55,6 +58,7 @@ impl State {
         questions: mpsc::Sender<Question>,
         endings: broadcast::Sender<String>,
         library: Arc<Library>,
+        desk: Arc<Desk>,
     ) -> Arc<Self> {
         Arc::new(Self {
             me,
@@ -64,6 +68,7 @@ impl State {
             questions,
             endings,
             library,
+            desk,
             background: Background::new(),
             upload_room: Arc::new(Semaphore::new(2 * api::MAX_FILE_BYTES)),
             watch: watch::Watch::default(),
@@ -104,6 +109,7 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(jobs::read, jobs::forget))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::file))
+        .routes(routes!(certificate::collect, certificate::download))
         .routes(routes!(import::import))
         .routes(routes!(watch::overview))
         .routes(routes!(watch::history))

@@ -82,7 +82,7 @@ fn transport() -> Result<TransportConfig> {
         .max_idle_timeout(Some(IDLE_TIMEOUT.try_into()?))
         .initial_rtt(Duration::from_millis(70))
         .congestion_controller_factory(Arc::new(FlooredCubic))
-        .max_concurrent_bidi_streams(0u32.into())
+        .max_concurrent_bidi_streams(4u32.into())
         .max_concurrent_uni_streams(MOST_STREAMS.into())
         .datagram_receive_buffer_size(None)
         // Probing for larger packets would cost more than most connections ever carry.

@@ -89,7 +89,7 @@ impl Link {
         false
     }
 
-    async fn connection(self: &Arc<Self>, network: &Arc<Network>) -> Connection {
+    pub async fn connection(self: &Arc<Self>, network: &Arc<Network>) -> Connection {
         let mut newest = self.newest.subscribe();
         loop {
             let open = newest.borrow_and_update().clone().filter(|open| open.close_reason().is_none());

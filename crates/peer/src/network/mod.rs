@@ -5,6 +5,7 @@
 
 mod config;
 mod link;
+mod questions;
 mod window;
 
 use crate::{FleetFile, lock};
@@ -15,7 +16,7 @@ use quinn::{Connection, Endpoint, Incoming};
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -37,6 +38,9 @@ pub struct Network {
     room: Arc<Semaphore>,
     next_dial: Mutex<Instant>,
     events: mpsc::Sender<Event>,
+    answerer: OnceLock<questions::Answerer>,
+    /// For threads that ask questions.
+    pub runtime: tokio::runtime::Handle,
     pub counters: Counters,
 }
 
@@ -64,6 +68,8 @@ impl Network {
             room: Arc::new(Semaphore::new(MOST_BYTES_IN_FLIGHT)),
             next_dial: Mutex::new(Instant::now()),
             events,
+            answerer: OnceLock::new(),
+            runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),
         });
         tokio::spawn(network.clone().accept());
@@ -176,7 +182,15 @@ impl Network {
 
     async fn receive(self: Arc<Self>, link: Arc<Link>, connection: Connection) {
         self.counters.connections.fetch_add(1, Ordering::Relaxed);
-        while let Ok(mut stream) = connection.accept_uni().await {
+        loop {
+            let mut stream = tokio::select! {
+                Ok(stream) = connection.accept_uni() => stream,
+                Ok(streams) = connection.accept_bi() => {
+                    tokio::spawn(self.clone().answer(streams));
+                    continue;
+                }
+                else => break,
+            };
             let events = self.events.clone();
             // The stream stays open until the host has room, which holds the sender back.
             tokio::spawn(async move {

@@ -355,15 +355,20 @@ impl Crew {
         out: &mut Outbox,
     ) {
         let seed = out.rng.random();
-        let part =
-            job.search.as_ref().zip(subtree.part).and_then(|(search, part)| search.parts.get(part as usize));
+        let part = job.search.as_ref().zip(subtree.part);
+        let part = part.and_then(|(search, index)| Some((search, index, search.parts.get(index as usize)?)));
         let (work, best) = match (part, job.file.instance.clone()) {
-            (Some(part), _) => {
+            (Some((search, index, part)), _) => {
                 let (problem, code) = (part.ledger.problem().clone(), subtree.code.clone());
                 let work = if is_heuristic {
                     Work::Improve { problem, seed }
                 } else {
-                    Work::Search { problem, code }
+                    Work::Search {
+                        problem,
+                        code,
+                        plan: (search.offer.id.digest, search.bytes.clone()),
+                        part: index,
+                    }
                 };
                 (work, Some(part.ledger.best().clone()))
             }
@@ -392,7 +397,10 @@ impl Crew {
             aborted: false,
         };
         self.slots.insert(self.last_worker, slot);
-        out.effects.push(Effect::Start(self.last_worker, Task { work, best, report_every: out.timing.beat }));
+        out.effects.push(Effect::Start(
+            self.last_worker,
+            Task { job: job.id, work, best, report_every: out.timing.beat },
+        ));
     }
 }
 

@@ -1,14 +1,16 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
-use crate::{BlobId, Bytes, MAX_BLOB_BYTES, Time};
+use crate::{BlobId, Bytes, Digest, JobId, MAX_BLOB_BYTES, Time};
 use search::{
-    Code, Context, Cost, Cursor, Failure, Instance, Plan, Presolved, Problem, Solution, Step, Trie, Walk,
+    Code, Context, Cost, Cursor, Failure, Fragment, Instance, Plan, Presolved, Problem, Solution, Step, Trie,
+    Walk,
 };
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub struct Task {
+    pub(crate) job: JobId,
     pub(crate) work: Work,
     pub(crate) best: Option<Arc<Solution>>,
     pub(crate) report_every: Duration,
@@ -16,7 +18,7 @@ pub struct Task {
 
 pub(crate) enum Work {
     Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
-    Search { problem: Arc<dyn Problem>, code: Code },
+    Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32 },
     Improve { problem: Arc<dyn Problem>, seed: u64 },
 }
 
@@ -61,12 +63,23 @@ pub struct Progress {
     pub nodes: u64,
 }
 
+/// Something towards a job's certificate. It goes straight to the host, and the peer never hears of it.
+pub struct Exhibit {
+    pub job: JobId,
+    pub plan: Digest,
+    pub plan_bytes: Bytes,
+    /// With its part, and the solution that it rests on.
+    pub fragment: Option<(u32, Arc<Solution>, Fragment)>,
+}
+
 /// A worker's connection to its peer.
 pub trait Line {
     fn now(&self) -> Time;
     /// The next order, without waiting. It is called very often.
     fn order(&self) -> Option<Order>;
     fn report(&self, report: Report);
+    /// A host may lose what it is given, which is then searched again if a certificate is asked for.
+    fn keep(&self, _exhibit: Exhibit) {}
 }
 
 /// One search thread's state. Keeping it between tasks saves rebuilding the cursor.
@@ -77,6 +90,7 @@ pub struct Worker {
 }
 
 struct Running {
+    job: JobId,
     work: Work,
     inbox: Inbox,
     walk: Option<Walk>,
@@ -96,9 +110,9 @@ struct Inbox {
 }
 
 impl Worker {
-    pub fn start(&mut self, Task { work, best, report_every }: Task) {
+    pub fn start(&mut self, Task { job, work, best, report_every }: Task) {
         let inbox = Inbox { best: RefCell::new(best), report_every, ..Inbox::default() };
-        self.task = Some(Running { work, inbox, walk: None, reported: None, nodes: 0 });
+        self.task = Some(Running { job, work, inbox, walk: None, reported: None, nodes: 0 });
     }
 
     /// Expands one node, or presolves. Returns false once the task has ended.
@@ -108,7 +122,7 @@ impl Worker {
             Work::Presolve { instance, threads, seed } => {
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| instance.cost_of(bytes) };
-                presolve(&**instance, *threads, *seed, &mut context)
+                presolve(task.job, &**instance, *threads, *seed, &mut context)
             }
             Work::Improve { problem, seed } => {
                 let mut context =
@@ -116,14 +130,15 @@ impl Worker {
                 problem.improve(*seed, &mut context);
                 Ok(Ending::Nothing)
             }
-            Work::Search { problem, code } => {
+            Work::Search { problem, code, .. } => {
                 let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
                 let walk = task.walk.get_or_insert_with(|| Walk::new(code.clone()));
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
-                match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, line)) {
+                match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, &mut **cursor, line))
+                {
                     Ok(None) => return true,
                     Ok(Some(progress)) => Ok(Ending::Searched(progress)),
                     Err(failure) => Err(failure),
@@ -138,7 +153,7 @@ impl Worker {
 
 impl Running {
     /// Reports what is due after a step. Returns the last progress if the task is over.
-    fn after(&mut self, step: Step, line: &dyn Line) -> Option<Progress> {
+    fn after(&mut self, step: Step, cursor: &mut dyn Cursor, line: &dyn Line) -> Option<Progress> {
         let (walk, inbox) = (self.walk.as_mut()?, &self.inbox);
         self.nodes += u64::from(step != Step::Interrupted);
         inbox.collect(line);
@@ -149,7 +164,14 @@ impl Running {
             gift,
             nodes: std::mem::take(&mut self.nodes),
         };
-        if step != Step::Expanded || inbox.yielding.get() || inbox.aborted.get() {
+        let is_over = step != Step::Expanded || inbox.yielding.get() || inbox.aborted.get();
+        if let Some(fragment) = cursor.take_fragment(is_over)
+            && let Work::Search { plan: (plan, bytes), part, .. } = &self.work
+        {
+            let fragment = inbox.best.borrow().clone().map(|best| (*part, best, fragment));
+            line.keep(Exhibit { job: self.job, plan: *plan, plan_bytes: bytes.clone(), fragment });
+        }
+        if is_over {
             return Some(progress(walk, None));
         }
         while inbox.shares.get() > 0
@@ -168,6 +190,7 @@ impl Running {
 }
 
 fn presolve(
+    job: JobId,
     instance: &dyn Instance,
     threads: usize,
     seed: u64,
@@ -181,7 +204,11 @@ fn presolve(
         }
         Presolved::Plan(bytes) => {
             let plan = instance.open(&bytes)?;
-            Ok(Ending::Planned(BlobId::of(&bytes), bytes.into(), plan))
+            let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
+            if plan.is_certifying() {
+                window.line.keep(Exhibit { job, plan: id.digest, plan_bytes: bytes.clone(), fragment: None });
+            }
+            Ok(Ending::Planned(id, bytes, plan))
         }
     }
 }

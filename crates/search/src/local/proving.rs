@@ -2,8 +2,7 @@
 
 use super::pool::Pool;
 use super::{Options, Outcome, Progress, Run, panicked, spawn, supervise};
-use crate::{Archive, Cost, Failure, Instance, Ledger, Plan, Solution};
-use std::sync::Arc;
+use crate::{Archive, Cost, Failure, Instance, Ledger, Plan, Trie};
 use std::sync::atomic::AtomicBool;
 use std::thread;
 
@@ -20,43 +19,42 @@ pub fn certify(
     let preamble = match (&outcome, run.searching.get()) {
         (Outcome::Infeasible, _) => Some(instance.certify_infeasible()?),
         (Outcome::Optimal { .. }, Some((plan, pool))) => {
-            let optima: Vec<_> = pool.ledgers().iter().map(|ledger| ledger.best().clone()).collect();
-            fill_gaps(instance, &**plan, &optima, archive, options.threads)?
+            fill_gaps(instance, &**plan, pool.ledgers(), archive, options.threads)?
         }
         _ => None,
     };
     Ok((outcome, preamble))
 }
 
-/// Searches again whatever the archive does not cover, given each part's optimum. Returns the certificate's
-/// preamble, unless the archive has trouble.
+/// Searches again whatever the archive does not cover. Returns the certificate's preamble, unless the archive
+/// has trouble. Of the ledgers only the solutions count, which must be as good as those of the fragments' authors.
 pub fn fill_gaps(
     instance: &dyn Instance,
     plan: &dyn Plan,
-    optima: &[Arc<Solution>],
+    mut ledgers: Vec<Ledger>,
     archive: &Archive,
     threads: usize,
 ) -> Result<Option<Vec<u8>>, Failure> {
-    let mut ledgers: Vec<Ledger> = plan.parts().iter().cloned().map(Ledger::new).collect();
+    let mut covered_before = None;
     while archive.trouble().is_none() {
-        for (part, (ledger, optimum)) in ledgers.iter_mut().zip(optima).enumerate() {
+        let covered: Vec<Trie> = (0..ledgers.len()).map(|part| archive.covered(part)).collect();
+        for (ledger, trie) in ledgers.iter_mut().zip(&covered) {
+            let best = ledger.best().clone();
             *ledger = Ledger::new(ledger.problem().clone());
-            ledger.offer(optimum);
-            let _ = ledger.merge(&archive.covered(part), optimum.cost);
+            ledger.offer(&best);
+            let _ = ledger.merge(trie, best.cost);
         }
-        if ledgers.iter().all(|ledger| ledger.trie().is_finished()) {
-            let costs: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
-            return plan.preamble(&costs, &crate::assemble(instance, plan, &ledgers)?.bytes).map(Some);
+        if covered.iter().all(Trie::is_finished) {
+            let optima: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
+            return plan.preamble(&optima, &crate::assemble(instance, plan, &ledgers)?.bytes).map(Some);
         }
-        let pool = Pool::new(plan.fixed_cost(), ledgers.clone(), Some(archive));
+        if covered_before.replace(covered.clone()) == Some(covered) {
+            return Err(Failure("the search gives no proof".into()));
+        }
+        let pool = Pool::new(plan.fixed_cost(), ledgers, Some(archive));
         let search = || pool.search(threads.max(1), 0, &AtomicBool::new(false));
         thread::scope(|scope| spawn(scope, search)?.join().unwrap_or_else(|_| Err(panicked())))?;
-        if !pool.ledgers().iter().zip(optima).all(|(ledger, optimum)| ledger.best().cost == optimum.cost) {
-            return Err(Failure("the solutions to be certified are not the parts' optima".into()));
-        }
-        if ledgers.iter().enumerate().all(|(part, ledger)| *ledger.trie() == archive.covered(part)) {
-            return archive.trouble().map(|_| None).ok_or(Failure("the search gives no proof".into()));
-        }
+        ledgers = pool.ledgers();
     }
     Ok(None)
 }

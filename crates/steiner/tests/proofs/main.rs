@@ -66,5 +66,5 @@ fn a_full_archive_does_not_cost_the_answer() {
     let (archive, _) = archive(10);
     let (outcome, preamble) = local::certify(&instance, &Options::default(), &archive, |_| true).unwrap();
     assert!(matches!(outcome, Outcome::Optimal { best, .. } if Some(best.cost) == case.optimum()));
-    assert_eq!((preamble, archive.trouble()), (None, Some(ArchiveError::Full)));
+    assert_eq!((preamble, archive.trouble()), (None, Some(ArchiveError::Full(10))));
 }

@@ -1,0 +1,118 @@
+//! Certificate files: writing one from a local search or from a fleet, and checking one.
+
+use crate::progress::Line;
+use anyhow::{Context, Result, ensure};
+use api::{Client, Collection, Decimal, Edge, ErrorKind};
+use proof::Proved;
+use search::Archive;
+use std::fs::File;
+use std::io::{BufReader, Seek, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How many peers may fail in the midst of a collection before it is given up.
+const ATTEMPTS: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Limit {
+    /// The most disk that proofs may take, such as 500M or 2T. Outgrowing it never costs an answer
+    #[arg(long, value_name = "SIZE", env = "GRIDWISE_PROOF_LIMIT", default_value = "32G", value_parser = size)]
+    pub proof_limit: u64,
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    let (number, unit) =
+        text.split_at(text.find(|letter: char| letter.is_alphabetic()).unwrap_or(text.len()));
+    let power = ["", "K", "M", "G", "T"].iter().position(|known| known.eq_ignore_ascii_case(unit));
+    let bytes = number
+        .parse::<u64>()
+        .ok()
+        .zip(power)
+        .and_then(|(number, power)| number.checked_mul(1 << (10 * power)));
+    bytes.ok_or("expected a number of bytes, such as 500M or 2T")
+}
+
+/// A certificate in the making. Its start is known only at the end, so the fragments wait in a nameless file.
+pub struct Draft {
+    path: PathBuf,
+    fragments: File,
+    pub archive: Archive,
+}
+
+impl Draft {
+    pub fn new(path: &Path, limit: u64) -> Result<Self> {
+        let directory = std::path::absolute(path)?.parent().unwrap_or(path).to_owned();
+        let fragments = tempfile::tempfile_in(directory).with_context(|| path.display().to_string())?;
+        Ok(Self { path: path.to_owned(), archive: Archive::new(fragments.try_clone()?, limit), fragments })
+    }
+
+    pub fn finish(mut self, preamble: Option<Vec<u8>>) -> Result<()> {
+        self.archive.trouble().map_or(Ok(()), Err)?;
+        let preamble = preamble.context("the search did not finish")?;
+        let mut output = File::create(&self.path).with_context(|| self.path.display().to_string())?;
+        output.write_all(&preamble)?;
+        self.fragments.rewind()?;
+        std::io::copy(&mut self.fragments, &mut output)?;
+        Ok(())
+    }
+}
+
+/// Each peer's certificate is its own, so if the peer fails, another starts afresh.
+pub async fn download(client: &Client, job: &str, path: &Path, line: &Line) -> Result<()> {
+    let mut attempts = 1..ATTEMPTS;
+    loop {
+        client.collect_certificate(job).await?;
+        let outcome = download_from(&client.last_peer_only(), job, path, line).await;
+        let kind = outcome
+            .as_ref()
+            .err()
+            .and_then(|error| error.downcast_ref::<api::Error>())
+            .map(|error| error.kind);
+        if kind != Some(ErrorKind::Unavailable) || attempts.next().is_none() {
+            return outcome;
+        }
+    }
+}
+
+async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Result<()> {
+    let length = loop {
+        let collection = peer.collect_certificate(job).await?;
+        line.update(collection.to_string());
+        match collection {
+            Collection::Ready { bytes } => break bytes,
+            _ => tokio::time::sleep(POLL_EVERY).await,
+        }
+    };
+    let mut output = File::create(path).with_context(|| path.display().to_string())?;
+    let mut offset = 0;
+    while offset < length {
+        let chunk = peer.certificate_from(job, offset).await?;
+        ensure!(!chunk.is_empty(), "the peer's certificate is cut short");
+        output.write_all(&chunk)?;
+        offset += chunk.len() as u64;
+    }
+    Ok(())
+}
+
+/// Checks that the tree is optimal, or with no tree that there is none. Only the checker's own code decides.
+pub fn check(
+    file: &[u8],
+    tree: Option<(&Decimal, &[Edge])>,
+    certificate: File,
+    threads: usize,
+) -> Result<()> {
+    let instance = proof::Instance::parse(file)?;
+    let mut claimed = Proved::Infeasible;
+    if let Some((stated, edges)) = tree {
+        let ends: Vec<_> =
+            edges.iter().map(|&(from, to, _)| [from, to].map(|end| end.wrapping_sub(1))).collect();
+        let cost = instance.parse_cost(stated.as_str())?;
+        ensure!(instance.cost_of(&ends)? == cost, "the tree could cost less than {stated} by parallel edges");
+        claimed = Proved::Optimum(cost);
+    }
+    let proved =
+        proof::check(&instance, &mut BufReader::new(certificate), threads).context("the certificate")?;
+    ensure!(proved == claimed, "the certificate is sound, and shows that the answer is not the optimum");
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Certificates, from one machine and from a fleet that loses parts of them.
+
+use crate::harness::{Desk, Fleet, assert_right};
+use oracle::Case;
+use std::fs;
+
+const CHECK: &str = "check job.stp answer.json --certificate proof";
+
+/// Its terminals are every other corner. Bounds are weak on it, so the search has to branch.
+fn hypercube() -> String {
+    let corners = 0..64u32;
+    let edges = corners.clone().flat_map(|from| (0..6).map(move |bit| (from, from ^ 1 << bit, 1)));
+    let terminals = corners.filter(|corner| corner.count_ones() % 2 == 0).collect();
+    Case { vertices: 64, edges: edges.filter(|(from, to, _)| from < to).collect(), terminals, decimals: 0 }
+        .stp()
+}
+
+#[test]
+fn a_certificate_proves_its_answer_and_no_other() {
+    let desk = Desk::new();
+    for case in (0..30).map(Case::any) {
+        desk.write("job.stp", case.stp());
+        let solved = desk.run("solve job.stp --json --certificate proof").exits(0);
+        assert_right(&case, &solved.answer());
+        assert_eq!(solved.answer()["assurance"], "certify");
+        desk.write("answer.json", solved.stdout);
+        desk.run(CHECK).exits(0);
+    }
+    let triangle = Case {
+        vertices: 3,
+        edges: vec![(0, 1, 2), (1, 2, 2), (0, 2, 3)],
+        terminals: vec![0, 2],
+        decimals: 0,
+    };
+    desk.write("job.stp", triangle.stp());
+    desk.write("answer.json", r#"{"status": "optimal", "cost": 4, "edges": [[1, 2, 2], [2, 3, 2]]}"#);
+    desk.run(CHECK).complains(1, "for another file");
+    desk.run("solve job.stp --certificate proof").exits(0);
+    desk.run(CHECK).complains(1, "not the optimum");
+}
+
+#[test]
+fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
+    let desk = Desk::new();
+    desk.write("job.stp", hypercube());
+    let solved =
+        desk.run("solve job.stp --json --certificate proof --proof-limit 100").complains(0, "outgrew");
+    assert_eq!((&solved.answer()["cost"], &solved.answer()["assurance"]), (&39.into(), &"verify".into()));
+    assert!(!desk.path("proof").exists());
+}
+
+#[test]
+fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
+    let mut fleet = Fleet::of("abc");
+    fleet.desk.write("job.stp", hypercube());
+    let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
+    let job = answer["job"].as_str().unwrap();
+    let certify_at = |fleet: &Fleet, peer| {
+        let result = fleet.ask_at(&fleet.api(peer), &format!("result {job} --certificate proof")).exits(0);
+        fleet.desk.write("answer.json", result.stdout);
+        fleet.desk.run(CHECK).exits(0);
+        fs::remove_file(fleet.desk.path("proof")).unwrap();
+    };
+    let shelves = |fleet: &Fleet| [0, 1, 2].map(|peer| fleet.desk.path(format!("data-{peer}/proofs/{job}")));
+    certify_at(&fleet, 0);
+    assert!(fleet.desk.read("log-0").contains("collected the proof"));
+
+    let files = shelves(&fleet).into_iter().flat_map(fs::read_dir).flatten().map(|file| file.unwrap().path());
+    for log in files.filter(|file| file.extension().unwrap() != "0") {
+        let bytes = fs::read(&log).unwrap();
+        fs::write(log, &bytes[..bytes.len() / 2]).unwrap();
+    }
+    fleet.wipe(0);
+    certify_at(&fleet, 1);
+
+    shelves(&fleet).into_iter().for_each(|shelf| _ = fs::remove_dir_all(shelf));
+    certify_at(&fleet, 2);
+}
+
+#[test]
+fn a_fleet_says_why_it_has_no_certificate() {
+    let mut fleet = Fleet::stopped("a");
+    fleet.spawn(0, &format!("{} --proof-limit 100", fleet.peer_command(0)));
+    fleet.desk.write("job.stp", hypercube());
+    for (assurance, reason) in [("verify", "without --certify"), ("certify", "outgrew")] {
+        let answer = fleet.ask(&format!("submit job.stp --{assurance} --wait")).exits(0).answer();
+        assert_eq!((&answer["cost"], &answer["assurance"]), (&39.into(), &assurance.into()));
+        let result = fleet.ask(&format!("result {} --certificate proof", answer["job"].as_str().unwrap()));
+        assert_eq!(result.complains(4, reason).answer()["cost"], 39);
+    }
+}

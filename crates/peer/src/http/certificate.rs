@@ -1,0 +1,85 @@
+//! Collecting a job's certificate, and downloading it.
+
+use super::answer::{packed_file, settings, view};
+use super::{Outcome, Parameters, Shared, State, bad_input};
+use crate::proofs::{Certificate, Order};
+use api::{Assurance, ByteRange, Collection, ErrorKind};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Path;
+use protocol::{JobId, Reply, Request, Status};
+use std::io;
+use std::sync::Arc;
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// Have this peer collect a proved job's certificate, and say how far it has come
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/certificate", params(("job" = String, Path)),
+    responses((status = 200, body = Collection), (status = "default", body = api::Error)),
+)]
+pub async fn collect(state: Shared, Path(job): Path<String>) -> Outcome<Json<Collection>> {
+    let job = job.parse().map_err(bad_input)?;
+    if let Some(progress) = state.desk.progress(job) {
+        return Ok(Json(progress.map_err(|failure| ErrorKind::Refused.because(failure))?));
+    }
+    state.desk.start(order(&state, job).await?).map_err(|error| ErrorKind::Unavailable.because(error))?;
+    Ok(Json(Collection::Fetching { fetched: 0, listed: 0 }))
+}
+
+async fn order(state: &State, job: JobId) -> Outcome<Order> {
+    let view = view(state, Request::Status { job, seen: None }).await?;
+    match view.status {
+        Status::Optimal | Status::Infeasible => {}
+        Status::Queued | Status::Running | Status::AwaitingSecondSite => {
+            return Err(ErrorKind::Unavailable.because("the job has no final answer yet").into());
+        }
+        _ => return Err(ErrorKind::Refused.because("the job is not proved, or is forgotten").into()),
+    }
+    let settings = settings(&view.options)?;
+    if settings.assurance != Assurance::Certify {
+        return Err(ErrorKind::Refused.because("the job was submitted without --certify").into());
+    }
+    let (file, library) = (packed_file(state, job).await?, state.library.clone());
+    let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
+    let members = match state.ask(Request::Fleet).await? {
+        Reply::Fleet(members) => members.into_iter().filter(|member| member.alive),
+        other => return Err(other.into()),
+    };
+    let others = members.map(|member| member.peer).filter(|&peer| peer != state.me);
+    Ok(Order { job, instance, peers: others.chain([state.me]).collect() })
+}
+
+/// Download the certificate that this peer has collected
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/certificate", params(("job" = String, Path), ByteRange),
+    responses(
+        (status = 200, body = String, content_type = "application/octet-stream"),
+        (status = "default", body = api::Error),
+    ),
+)]
+pub async fn download(
+    state: Shared,
+    Path(job): Path<String>,
+    Parameters(range): Parameters<ByteRange>,
+) -> Outcome<Body> {
+    let certificate = state.desk.certificate(job.parse().map_err(bad_input)?);
+    let certificate =
+        certificate.ok_or_else(|| ErrorKind::Unavailable.because("this peer has not collected it"))?;
+    let start = range.offset.unwrap_or(0);
+    let end = certificate.length.min(start.saturating_add(range.length.unwrap_or(u64::MAX)));
+    let chunks =
+        futures_util::stream::try_unfold(start, move |offset| next_chunk(certificate.clone(), offset, end));
+    Ok(Body::from_stream(chunks))
+}
+
+async fn next_chunk(
+    certificate: Arc<Certificate>,
+    offset: u64,
+    end: u64,
+) -> io::Result<Option<(Vec<u8>, u64)>> {
+    let most = CHUNK_BYTES.min(end.saturating_sub(offset));
+    let chunk = tokio::task::spawn_blocking(move || certificate.read(offset, most)).await??;
+    let next = offset + chunk.len() as u64;
+    Ok((next > offset).then_some((chunk, next)))
+}

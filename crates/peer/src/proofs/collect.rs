@@ -1,0 +1,164 @@
+//! Gathers one job's fragments from the shelves of the fleet, and fills the gaps.
+
+use super::entry::Entry;
+use super::shelf::{CHUNK_BYTES, Name, Question, Shelf};
+use crate::lock;
+use crate::network::Network;
+use futures_util::{StreamExt, stream};
+use protocol::{Digest, JobId, PeerId};
+use search::local::{self, WORKER_STACK_BYTES};
+use search::{Archive, Failure, Fragment, Instance, Ledger, Plan, Trie};
+use std::collections::BTreeMap;
+use std::io::{self, BufReader, Read};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// Each slow link gives at most 16 of its 50 Mbit/s, since its site's files are read one at a time.
+const CHUNK_EVERY: Duration = Duration::from_micros(CHUNK_BYTES * 8 / 16);
+const LISTINGS_AT_ONCE: usize = 64;
+const ATTEMPTS: usize = 2;
+
+/// A proved job, and the peers that may hold some of its proof.
+pub struct Order {
+    pub job: JobId,
+    pub instance: Arc<dyn Instance>,
+    pub peers: Vec<PeerId>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub listed: AtomicU64,
+    pub fetched: AtomicU64,
+}
+
+pub struct Collector<'a> {
+    pub me: PeerId,
+    pub shelf: &'a Shelf,
+    pub network: &'a Arc<Network>,
+    pub threads: usize,
+    pub order: &'a Order,
+    pub archive: &'a Archive,
+    pub tally: &'a Tally,
+}
+
+#[derive(Clone, Copy)]
+struct Holding {
+    peer: PeerId,
+    name: Name,
+    length: u64,
+}
+
+impl Collector<'_> {
+    /// Returns the certificate's preamble, unless the archive has trouble.
+    pub fn collect(&self) -> Result<Option<Vec<u8>>, Failure> {
+        let (instance, mut holdings) = (&*self.order.instance, self.list());
+        let Some((id, plan)) = self.choose_plan(&holdings) else {
+            // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
+            let options = local::Options { threads: self.threads, ..local::Options::default() };
+            return Ok(local::certify(instance, &options, self.archive, |_| true)?.1);
+        };
+        holdings.retain(|holding| holding.name.plan == id && holding.name.boot != 0);
+        self.tally.listed.store(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
+        let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
+        std::thread::scope(|scope| {
+            for site in holdings.chunk_by(|a, b| a.peer.site == b.peer.site) {
+                let thread =
+                    std::thread::Builder::new().name("collect".into()).stack_size(WORKER_STACK_BYTES);
+                // Without a thread, this site's fragments are gaps like any other.
+                let _ =
+                    thread.spawn_scoped(scope, || site.iter().for_each(|&log| self.file_log(log, &ledgers)));
+            }
+        });
+        let fetched = self.tally.fetched.swap(u64::MAX, Ordering::Relaxed);
+        let ledgers = std::mem::take(&mut *lock(&ledgers));
+        let gaps: usize = (0..ledgers.len()).map(|part| self.archive.covered(part).frontier(&[]).len()).sum();
+        tracing::info!(job = %self.order.job, logs = holdings.len(), fetched, gaps, "collected the proof");
+        local::fill_gaps(instance, &*plan, ledgers, self.archive, self.threads)
+    }
+
+    /// Sorted by site, with this one first.
+    fn list(&self) -> Vec<Holding> {
+        let of_peer = async |peer: PeerId| {
+            let listing = self.ask(peer, Question::List(self.order.job)).await.unwrap_or_default();
+            let files: Vec<(Name, u64)> = postcard::from_bytes(&listing).unwrap_or_default();
+            files.into_iter().map(|(name, length)| Holding { peer, name, length }).collect::<Vec<_>>()
+        };
+        let listings =
+            stream::iter(self.order.peers.iter().copied()).map(of_peer).buffer_unordered(LISTINGS_AT_ONCE);
+        let mut holdings = self.network.runtime.block_on(listings.concat());
+        holdings.sort_by_key(|holding| (holding.peer.site != self.me.site, holding.peer));
+        holdings
+    }
+
+    /// A job may have been presolved twice. The plan with the most fragments is the nearest to a proof.
+    fn choose_plan(&self, holdings: &[Holding]) -> Option<(Digest, Arc<dyn Plan>)> {
+        let mut weights: BTreeMap<Digest, u64> = BTreeMap::new();
+        for log in holdings.iter().filter(|holding| holding.name.boot != 0) {
+            *weights.entry(log.name.plan).or_default() += log.length;
+        }
+        let mut copies: Vec<_> = holdings.iter().filter(|holding| holding.name.boot == 0).collect();
+        copies.sort_by_key(|copy| std::cmp::Reverse(weights.get(&copy.name.plan)));
+        copies.into_iter().find_map(|&copy| {
+            let mut bytes = Vec::new();
+            self.open(copy).read_to_end(&mut bytes).ok()?;
+            let plan = (Digest::of(&bytes) == copy.name.plan).then(|| self.order.instance.open(&bytes))?;
+            Some((copy.name.plan, plan.ok()?))
+        })
+    }
+
+    fn file_log(&self, log: Holding, ledgers: &Mutex<Vec<Ledger>>) {
+        let mut log = self.open(log);
+        while self.archive.trouble().is_none()
+            && let Some(Entry { part, best, finished, bytes }) = Entry::read(&mut log)
+        {
+            let best = Arc::new(best);
+            let is_backed = lock(ledgers).get_mut(part as usize).is_some_and(|ledger| {
+                ledger.offer(&best);
+                ledger.best().cost <= best.cost
+            });
+            if let Some(finished) = Trie::from_bytes(&finished).filter(|_| is_backed) {
+                self.archive.keep(part as usize, &Fragment { finished, bytes });
+            }
+        }
+    }
+
+    fn open(&self, holding: Holding) -> impl Read {
+        BufReader::with_capacity(CHUNK_BYTES as usize, Download { collector: self, holding, offset: 0 })
+    }
+
+    async fn ask(&self, peer: PeerId, question: Question) -> Option<Vec<u8>> {
+        let question = postcard::to_stdvec(&question).ok()?;
+        if peer == self.me {
+            return Some(self.shelf.answer(&question));
+        }
+        self.network.ask(peer.address, &question).await
+    }
+}
+
+/// A file on some peer's shelf. If the peer goes out of reach, the file ends there.
+struct Download<'a> {
+    collector: &'a Collector<'a>,
+    holding: Holding,
+    offset: u64,
+}
+
+impl Read for Download<'_> {
+    /// The buffer always holds a chunk, since a [`BufReader`] of that size is in front.
+    fn read(&mut self, mut buffer: &mut [u8]) -> io::Result<usize> {
+        let (Self { collector, holding, offset }, started) = (&*self, Instant::now());
+        if *offset >= holding.length {
+            return Ok(0);
+        }
+        let question = Question::Read { job: collector.order.job, name: holding.name, offset: *offset };
+        let fetch = |_| collector.network.runtime.block_on(collector.ask(holding.peer, question));
+        let length = io::Write::write(&mut buffer, &(0..ATTEMPTS).find_map(fetch).unwrap_or_default())?;
+        if holding.peer.site != collector.me.site {
+            let due = CHUNK_EVERY.mul_f64(length as f64 / CHUNK_BYTES as f64);
+            std::thread::sleep(due.saturating_sub(started.elapsed()));
+        }
+        collector.tally.fetched.fetch_add(length as u64, Ordering::Relaxed);
+        self.offset += length as u64;
+        Ok(length)
+    }
+}

@@ -1,0 +1,128 @@
+//! The certificates that clients have asked this peer for. It makes one at a time, and keeps each for a while.
+
+use super::collect::{Collector, Order, Tally};
+use super::shelf::Shelf;
+use crate::background::catching;
+use crate::lock;
+use crate::network::Network;
+use protocol::{JobId, PeerId};
+use search::local::WORKER_STACK_BYTES;
+use search::{Archive, Failure};
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+/// A certificate that nobody has asked for in this long is deleted. The fragments stay on their shelves.
+const KEEP_FOR: Duration = Duration::from_secs(600);
+
+pub struct Desk {
+    me: PeerId,
+    shelf: Arc<Shelf>,
+    network: Arc<Network>,
+    threads: usize,
+    commissions: Mutex<HashMap<JobId, (Arc<Commission>, Instant)>>,
+    turn: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Commission {
+    tally: Tally,
+    outcome: OnceLock<Result<Arc<Certificate>, Failure>>,
+}
+
+pub struct Certificate {
+    preamble: Vec<u8>,
+    /// It has no name, so it goes when this does.
+    fragments: File,
+    pub length: u64,
+}
+
+impl Desk {
+    pub fn new(me: PeerId, shelf: Arc<Shelf>, network: Arc<Network>, threads: usize) -> Arc<Self> {
+        Arc::new(Self { me, shelf, network, threads, commissions: Mutex::default(), turn: Mutex::default() })
+    }
+
+    /// How the job's certificate stands, if it was asked for. A failure is told once, and can then be retried.
+    pub fn progress(&self, job: JobId) -> Option<Result<api::Collection, Failure>> {
+        let commission = self.commission(job)?;
+        let [listed, fetched] =
+            [&commission.tally.listed, &commission.tally.fetched].map(|bytes| bytes.load(Ordering::Relaxed));
+        Some(match commission.outcome.get() {
+            None if fetched == u64::MAX => Ok(api::Collection::Searching),
+            None => Ok(api::Collection::Fetching { fetched, listed }),
+            Some(Ok(certificate)) => Ok(api::Collection::Ready { bytes: certificate.length }),
+            Some(Err(failure)) => {
+                lock(&self.commissions).remove(&job);
+                Err(failure.clone())
+            }
+        })
+    }
+
+    pub fn certificate(&self, job: JobId) -> Option<Arc<Certificate>> {
+        self.commission(job)?.outcome.get()?.clone().ok()
+    }
+
+    /// Does nothing if the certificate has been asked for already.
+    pub fn start(self: &Arc<Self>, order: Order) -> io::Result<()> {
+        let (mut commissions, job) = (lock(&self.commissions), order.job);
+        if commissions.contains_key(&job) {
+            return Ok(());
+        }
+        let (desk, commission) = (self.clone(), Arc::new(Commission::default()));
+        let shared = commission.clone();
+        std::thread::Builder::new().name("certify".into()).stack_size(WORKER_STACK_BYTES).spawn(
+            move || {
+                crate::workers::be_nice();
+                shared.outcome.get_or_init(|| catching(|| desk.make(&order, &shared.tally))?.map(Arc::new));
+                drop((order, shared));
+                while lock(&desk.commissions).contains_key(&job) {
+                    std::thread::sleep(KEEP_FOR / 10);
+                    lock(&desk.commissions)
+                        .retain(|_, (kept, used)| kept.outcome.get().is_none() || used.elapsed() < KEEP_FOR);
+                }
+            },
+        )?;
+        commissions.insert(job, (commission, Instant::now()));
+        Ok(())
+    }
+
+    fn commission(&self, job: JobId) -> Option<Arc<Commission>> {
+        let mut commissions = lock(&self.commissions);
+        let (commission, used) = commissions.get_mut(&job)?;
+        *used = Instant::now();
+        Some(commission.clone())
+    }
+
+    fn make(&self, order: &Order, tally: &Tally) -> Result<Certificate, Failure> {
+        let _turn = lock(&self.turn);
+        let unwritable = |error: io::Error| Failure(format!("the proof could not be written: {error}"));
+        let Self { me, shelf, network, threads, .. } = self;
+        std::fs::create_dir_all(&shelf.directory).map_err(unwritable)?;
+        let fragments = tempfile::tempfile_in(&shelf.directory).map_err(unwritable)?;
+        let archive = &Archive::new(fragments.try_clone().map_err(unwritable)?, shelf.limit);
+        let collector = Collector { me: *me, shelf, network, threads: *threads, order, archive, tally };
+        let Some(preamble) = collector.collect()? else {
+            let trouble = archive.trouble().map(|trouble| trouble.to_string()).unwrap_or_default();
+            return Err(Failure(format!("{trouble}. The answer stands, and was verified as it was found")));
+        };
+        let length = preamble.len() as u64 + fragments.metadata().map_err(unwritable)?.len();
+        Ok(Certificate { preamble, fragments, length })
+    }
+}
+
+impl Certificate {
+    /// Up to `most` bytes from `offset`, and none only at the end.
+    pub fn read(&self, offset: u64, most: u64) -> io::Result<Vec<u8>> {
+        let Some(offset) = offset.checked_sub(self.preamble.len() as u64) else {
+            return Ok(self.preamble[offset as usize..].iter().copied().take(most as usize).collect());
+        };
+        let mut chunk = vec![0; most as usize];
+        let length = self.fragments.read_at(&mut chunk, offset)?;
+        chunk.truncate(length);
+        Ok(chunk)
+    }
+}

@@ -1,0 +1,13 @@
+//! Certificates on a fleet. The protocol knows nothing of them, so they can never cost an answer.
+//!
+//! Each peer puts what its own workers prove on its [`Shelf`]. The peer that a client asks for a certificate
+//! [`collect`]s what it can reach, and searches the rest again.
+
+mod collect;
+mod desk;
+mod entry;
+mod shelf;
+
+pub use collect::Order;
+pub use desk::{Certificate, Desk};
+pub use shelf::Shelf;
