@@ -114,6 +114,8 @@ async fn converse(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::network::Network;
+    use crate::proofs::{Desk, Shelf};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::sync::{broadcast, mpsc};
 
@@ -122,7 +124,11 @@ mod tests {
         let fleet = FleetFile::generate(vec!["a".into()]).unwrap();
         let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
         let me = PeerId { site: 0, address: listener.local_addr().unwrap() };
-        let state = State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, Arc::default());
+        let (socket, data) =
+            (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let network = Network::open(&fleet, 0, socket, me.address, mpsc::channel(1).0).unwrap();
+        let desk = Desk::new(me, Arc::new(Shelf::open(data.path(), 0)), network, 1);
+        let state = State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, Arc::default(), desk);
         for (from, status) in
             [("127.0.0.9:1", "200"), ("[::ffff:127.0.0.1]:1", "200"), ("192.0.2.1:1", "401")]
         {
