@@ -134,9 +134,11 @@ fn a_junction_joins_an_equilateral_triangle_with_less_cable() {
     let towns = b"id,lat,lon\na,0,179.95\nb,0,-179.95\nc,0.0866,180";
     let imported = import(towns, Routes::WithJunctions).unwrap();
     assert!(imported.remarks[1].contains("optimum is over those routes"));
-    let costs: Vec<_> = parse(&imported.file).graph().edges().iter().map(|edge| edge.cost as f64).collect();
-    let (side, star) = (costs[0], costs[3..].iter().sum::<f64>());
-    assert!((side - 11_119.0).abs() < 2.0 && (star / side - 3f64.sqrt()).abs() < 1e-3, "{costs:?}");
+    let instance = parse(&imported.file);
+    let into =
+        |end| instance.graph().edges().iter().filter(move |edge| edge.ends[0] < 3 && edge.ends[1] == end);
+    let [side, star] = [1, 3].map(|end| into(end).map(|edge| edge.cost as f64).sum::<f64>());
+    assert!((side - 11_119.0).abs() < 2.0 && (star / side - 3f64.sqrt()).abs() < 1e-3, "{side} {star}");
 }
 
 /// Kruskal's algorithm. `None` unless the edges join every vertex.

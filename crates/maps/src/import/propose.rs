@@ -1,9 +1,10 @@
 //! Routes for towns that came without any: the Delaunay triangulation, which holds the shortest network
-//! that branches only at towns.
+//! that branches only at towns, and optionally junctions between them.
 
 use super::network::{Network, Route};
 use crate::earth::{self, Position};
 use spade::{DelaunayTriangulation, HierarchyHintGenerator, Point2, Triangulation, mitigate_underflow};
+use std::collections::BTreeSet;
 use steiner::format::Scale;
 
 pub const CAVEAT: &str = "No routes were given, so straight ones between neighbouring towns were proposed, \
@@ -13,44 +14,55 @@ pub const CAVEAT: &str = "No routes were given, so straight ones between neighbo
 const SCALE: Scale = Scale { places: 3 };
 /// Junctions are placed to about a metre.
 const STEPS_PER_DEGREE: f64 = 1e5;
+/// The second round puts junctions between junctions, so that four towns can share two.
+const ROUNDS_OF_JUNCTIONS: usize = 2;
 
 type Mesh = DelaunayTriangulation<Point2<f64>, (), (), (), HierarchyHintGenerator<f64>>;
+/// Each has its lower end first.
+type Pairs = BTreeSet<[usize; 2]>;
 
 pub fn routes(network: &mut Network, with_junctions: bool) {
-    network.scale = SCALE;
-    let positions: Vec<_> = network.positions().collect();
-    let mut mesh = Mesh::new();
-    let mut town_at = Vec::new();
-    for (town, [x, y]) in earth::flatten(&positions).into_iter().enumerate() {
-        let corner = mesh.insert(mitigate_underflow(Point2::new(x, y))).expect("the projection is bounded");
-        match town_at.get(corner.index()) {
-            Some(&twin) => network.routes.push(straight([twin, town], [positions[twin], positions[town]])),
-            None => town_at.push(town),
-        }
-    }
-    for edge in mesh.undirected_edges() {
-        let ends = edge.vertices().map(|corner| town_at[corner.index()]);
-        network.routes.push(straight(ends, ends.map(|town| positions[town])));
-    }
+    let mut places: Vec<_> = network.positions().collect();
+    let mut pairs = Pairs::new();
     if with_junctions {
-        for face in mesh.inner_faces() {
-            add_junction(network, face.vertices().map(|corner| town_at[corner.index()]));
+        for _ in 0..ROUNDS_OF_JUNCTIONS {
+            for triangle in join_neighbours(&places, &mut pairs) {
+                add_junction(triangle, &mut places, &mut pairs);
+            }
+        }
+    } else {
+        join_neighbours(&places, &mut pairs);
+    }
+    let towns = network.towns.len();
+    let straight = |ends @ [from, to]: [usize; 2]| {
+        let metres = earth::kilometres(places[from], places[to]) * 10f64.powi(SCALE.places as i32);
+        // Rounding up keeps a detour through a junction from ever gaining by rounding alone.
+        let cost = if to < towns { metres.round() } else { metres.ceil() };
+        Route { ends, cost: cost as u64, bends: Vec::new() }
+    };
+    network.routes = pairs.into_iter().map(straight).collect();
+    network.junctions = places.split_off(towns);
+    network.scale = SCALE;
+}
+
+/// Returns the triangles.
+fn join_neighbours(places: &[Position], pairs: &mut Pairs) -> Vec<[usize; 3]> {
+    let mut mesh = Mesh::new();
+    let mut place_at = Vec::new();
+    for (place, [x, y]) in earth::flatten(places).into_iter().enumerate() {
+        let corner = mesh.insert(mitigate_underflow(Point2::new(x, y))).expect("the projection is bounded");
+        match place_at.get(corner.index()) {
+            Some(&twin) => _ = pairs.insert([twin, place]),
+            None => place_at.push(place),
         }
     }
+    let sides = mesh.undirected_edges().map(|side| side.vertices().map(|corner| place_at[corner.index()]));
+    pairs.extend(sides.map(|[from, to]| [from.min(to), from.max(to)]));
+    mesh.inner_faces().map(|face| face.vertices().map(|corner| place_at[corner.index()])).collect()
 }
 
-fn add_junction(network: &mut Network, towns: [usize; 3]) {
-    let corners = towns.map(|town| network.towns[town].position);
-    let Some(point) = earth::meeting_point(corners) else { return };
-    let point = point.map(|degrees| (degrees * STEPS_PER_DEGREE).round() / STEPS_PER_DEGREE);
-    let junction = network.towns.len() + network.junctions.len();
-    network.junctions.push(point);
-    let spokes =
-        towns.into_iter().zip(corners).map(|(town, corner)| straight([town, junction], [corner, point]));
-    network.routes.extend(spokes);
-}
-
-fn straight(ends: [usize; 2], [from, to]: [Position; 2]) -> Route {
-    let units = earth::kilometres(from, to) * 10f64.powi(SCALE.places as i32);
-    Route { ends, cost: units.round() as u64, bends: Vec::new() }
+fn add_junction(triangle: [usize; 3], places: &mut Vec<Position>, pairs: &mut Pairs) {
+    let Some(point) = earth::meeting_point(triangle.map(|corner| places[corner])) else { return };
+    pairs.extend(triangle.map(|corner| [corner, places.len()]));
+    places.push(point.map(|degrees| (degrees * STEPS_PER_DEGREE).round() / STEPS_PER_DEGREE));
 }
