@@ -56,6 +56,7 @@ new ResizeObserver(() => chart.setSize({ width: frame.clientWidth, height: frame
 
 /** A bound of zero is no bound yet, and would flatten the rest. */
 export function showTimeline(moments) {
+  find("#history").hidden = moments.length < 2;
   const series = (key) => moments.map((moment) => Number(moment[key]) || null);
   chart.setData([moments.map((moment) => moment.seconds), series("cost"), series("lower_bound")]);
 }

@@ -4,6 +4,8 @@ import { colour, element, find, write } from "./dom.js";
 import { count } from "./format.js";
 
 const MOST_LABELS = 40;
+/** Further down the file, a name would win its place only by being far from the others. */
+const LABEL_CANDIDATES = 200;
 /** In pixels: the room that one town's name keeps clear. */
 const LABEL_ROOM = { x: 110, y: 45 };
 
@@ -74,14 +76,12 @@ function drawTowns(placed, isGeographic) {
   const bounds = L.latLngBounds(placed.map((town) => town.at));
   find("#map").classList.toggle("geographic", isGeographic);
   towns = placed;
-  map
-    .invalidateSize()
-    .fitBounds(bounds, {
-      paddingTopLeft: [20, 20],
-      paddingBottomRight: [20, 60],
-      maxZoom: 14,
-      animate: false,
-    });
+  map.invalidateSize().fitBounds(bounds, {
+    paddingTopLeft: [20, 20],
+    paddingBottomRight: [20, 60],
+    maxZoom: 14,
+    animate: false,
+  });
   const [served, passed] = [colour("ink"), colour("border")];
   for (const town of towns) {
     dots.addLayer(
@@ -139,7 +139,7 @@ function restyle() {
   dots.eachLayer((dot) => dot.getRadius() !== radius && dot.setRadius(radius));
   labels.clearLayers();
   const taken = [];
-  for (const town of find("#map").matches(".geographic") ? visible : []) {
+  for (const town of find("#map").matches(".geographic") ? visible.slice(0, LABEL_CANDIDATES) : []) {
     const point = map.latLngToContainerPoint(town.at);
     const clashes = (other) =>
       Math.abs(other.x - point.x) < LABEL_ROOM.x && Math.abs(other.y - point.y) < LABEL_ROOM.y;

@@ -1,0 +1,124 @@
+"""Solving on a fleet. Every request can safely be repeated, so any failure just moves on to the next peer."""
+
+import contextlib
+import http.client
+import json
+import os
+import socket
+import ssl
+import sys
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from urllib.parse import urlencode
+
+from .answer import Answer, parse_answer
+from .errors import GridwiseError, Unavailable
+
+if sys.version_info >= (3, 11):
+    import tomllib
+else:
+    import tomli as tomllib
+
+# Every peer's certificate holds this name, whatever its address.
+SERVER_NAME = "gridwise"
+OPEN_STATUSES = ("queued", "running", "awaiting_second_site")
+RETRIABLE = (http.HTTPStatus.REQUEST_TIMEOUT, http.HTTPStatus.SERVICE_UNAVAILABLE)
+
+WAIT_SECONDS = 5
+GIVE_UP_SECONDS = 5
+BETWEEN_ROUNDS_SECONDS = 0.2
+SLOWEST_BYTES_PER_SECOND = 100_000
+
+
+class Fleet:
+    """`client` is the planners' client.toml, and `peers` are API addresses as `HOST:PORT`.
+
+    They default to `$GRIDWISE_CLIENT` and `$GRIDWISE_PEER`, as for the command. `patience` is how many seconds
+    to keep trying while no peer is available: by default 10, or 600 once the job has been accepted.
+    """
+
+    def __init__(
+        self,
+        client: str | Path | None = None,
+        peers: str | Sequence[str] | None = None,
+        patience: float | None = None,
+    ) -> None:
+        client = client or os.environ.get("GRIDWISE_CLIENT")
+        peers = peers or os.environ.get("GRIDWISE_PEER")
+        if not client or not peers:
+            raise ValueError("a fleet needs a client file and peers, or GRIDWISE_CLIENT and GRIDWISE_PEER")
+        credential = tomllib.loads(Path(client).read_text())
+        if not {"token", "authority"} <= credential.keys():
+            raise ValueError(f"{client} is not a client.toml")
+        self._headers = {"Authorization": f"Bearer {credential['token']}"}
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls.load_verify_locations(cadata=credential["authority"])
+        self._peers = [_address(peer) for peer in (peers.split(",") if isinstance(peers, str) else peers)]
+        self._favourite = 0
+        self._patience, self._patience_while_waiting = (10, 600) if patience is None else (patience, patience)
+
+    def run(self, instance: bytes, name: str, limits: Mapping[str, float]) -> Answer:
+        """Submits a SteinLib file and waits for the job to end. Ctrl-C cancels it."""
+        ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]
+        target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **limits})
+        seconds = len(instance) / SLOWEST_BYTES_PER_SECOND
+        answer = parse_answer(self._ask("POST", target, self._patience, seconds, instance))
+        try:
+            return self._wait(answer)
+        except KeyboardInterrupt:
+            with contextlib.suppress(GridwiseError):
+                self._ask("POST", f"/v1/jobs/{answer['job']}/cancel?edges=false", patience=0)
+            raise
+
+    def _wait(self, answer: Answer) -> Answer:
+        while answer["status"] in OPEN_STATUSES:
+            seen = {} if answer["cost"] is None else {"seen": answer["cost"]}
+            target = f"/v1/jobs/{answer['job']}?" + urlencode(
+                {"wait": WAIT_SECONDS, "edges": "ended", **seen}
+            )
+            answer = parse_answer(self._ask("GET", target, self._patience_while_waiting, WAIT_SECONDS))
+        return answer
+
+    def _ask(self, method: str, target: str, patience: float, seconds: float = 0, body: bytes = b"") -> bytes:
+        """`seconds` is how long a healthy peer may take."""
+        deadline = time.monotonic() + patience
+        while True:
+            try:
+                return self._ask_each(method, target, seconds, body)
+            except Unavailable:
+                if time.monotonic() >= deadline:
+                    raise
+            time.sleep(BETWEEN_ROUNDS_SECONDS)
+
+    def _ask_each(self, method: str, target: str, seconds: float, body: bytes) -> bytes:
+        first, failures = self._favourite, []
+        for index in [*range(first, len(self._peers)), *range(first)]:
+            try:
+                reply = self._send(self._peers[index], method, target, seconds, body)
+            except (OSError, http.client.HTTPException, Unavailable) as failure:
+                failures.append("{}:{}: {}".format(*self._peers[index], failure))
+            else:
+                self._favourite = index
+                return reply
+        raise Unavailable("; ".join(failures))
+
+    def _send(self, peer: tuple[str, int], method: str, target: str, seconds: float, body: bytes) -> bytes:
+        with contextlib.closing(http.client.HTTPConnection(SERVER_NAME)) as connection:
+            plain = socket.create_connection(peer, GIVE_UP_SECONDS)
+            connection.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
+            connection.sock.settimeout(seconds + GIVE_UP_SECONDS)
+            connection.request(method, target, body, self._headers)
+            response = connection.getresponse()
+            reply = response.read()
+        if response.status == http.HTTPStatus.OK:
+            return reply
+        error = Unavailable if response.status in RETRIABLE else GridwiseError
+        raise error(json.loads(reply)["message"])
+
+
+def _address(peer: str) -> tuple[str, int]:
+    host, _, port = peer.strip().rpartition(":")
+    if not host or not port.isdigit():
+        raise ValueError(f"expected HOST:PORT, found {peer!r}")
+    return host.strip("[]"), int(port)

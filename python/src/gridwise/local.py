@@ -1,0 +1,37 @@
+"""Solving with the `gridwise` command on this machine."""
+
+import os
+import subprocess
+import tempfile
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .answer import Answer, parse_answer
+from .errors import GridwiseError
+
+
+@dataclass(frozen=True)
+class Local:
+    """`binary` is `$GRIDWISE_BINARY`, or else `gridwise` on the PATH. The default is to use every core."""
+
+    binary: str | Path = field(default_factory=lambda: os.environ.get("GRIDWISE_BINARY", "gridwise"))
+    threads: int | None = None
+
+    def run(self, instance: bytes, name: str, limits: Mapping[str, float]) -> Answer:
+        """Solves a SteinLib file."""
+        options = {**limits} if self.threads is None else {**limits, "threads": self.threads}
+        flags = [f"--{option.replace('_', '-')}={value}" for option, value in options.items()]
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "graph.stp")
+            file.write_bytes(instance)
+            try:
+                done = subprocess.run([self.binary, "solve", file, "--json", *flags], capture_output=True)
+            except FileNotFoundError:
+                advice = (
+                    "build it with `cargo build --release`, then put it on the PATH or set GRIDWISE_BINARY"
+                )
+                raise GridwiseError(f"cannot find {self.binary}: {advice}") from None
+        if not done.stdout:
+            raise GridwiseError(f"{name}: {done.stderr.decode().strip() or f'exit code {done.returncode}'}")
+        return parse_answer(done.stdout)

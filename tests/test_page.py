@@ -1,0 +1,194 @@
+"""The page, in headless Chromium, against a running fleet. Screenshots go to each test's temporary folder."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from conftest import PATIENCE_SECONDS, ROOT, gridwise
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=PATIENCE_SECONDS * 1000)
+
+HOSTILE = "<img src=x onerror=alert(1)>"
+# It sleeps instead of computing, for hours.
+ENDLESS = b"SYNTHETIC nodes=10000001 seed=1 pace_us=20000"
+
+COUNT_CABLE_PIXELS = """() => {
+    const canvas = document.querySelector(".leaflet-overlay-pane canvas");
+    const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+    return data.filter((green, at) => at % 4 === 1 && green > 90 && data[at - 1] < 30).length;
+}"""
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which(os.environ.get("CHROMIUM", "chromium")))
+
+
+@pytest.fixture
+def stranger(browser, lab, tmp_path):
+    """The page, not signed in. A script error, or a request to anywhere but its peer, fails the test."""
+    page, faults, origin = (
+        browser.new_page(viewport={"width": 1440, "height": 900}),
+        [],
+        f"http://{lab.apis[0]}/",
+    )
+    page.on("pageerror", faults.append)
+    page.on("request", lambda request: request.url.startswith(origin) or faults.append(request.url))
+    page.goto(origin)
+    yield page
+    page.screenshot(path=tmp_path / "page.png")
+    page.close()
+    assert faults == []
+
+
+@pytest.fixture
+def page(stranger, lab):
+    stranger.goto(f"{stranger.url}#token={lab.token}")
+    expect(stranger.locator("#no-jobs")).to_be_visible()
+    assert lab.token not in stranger.url
+    return stranger
+
+
+def upload(page, **files):
+    if not page.locator("#upload").is_visible():
+        page.click("#new-job")
+    for field, (name, content) in files.items():
+        page.set_input_files(f"[name={field}]", {"name": name, "mimeType": "text/plain", "buffer": content})
+    page.click("[name=start]")
+
+
+def download(page, kind):
+    with page.expect_download() as started:
+        page.click(f"[data-download={kind}]")
+    return Path(started.value.path()).read_text()
+
+
+def test_nothing_shows_without_the_credential(stranger, lab):
+    job = json.loads(lab.request("/v1/jobs?name=secret", ENDLESS))["job"]
+    for path in ["watch", f"watch/{job}/timeline", f"watch/{job}/plan?format=csv"]:
+        assert stranger.request.get(f"{stranger.url}v1/{path}").status == 401
+    assert stranger.request.post(f"{stranger.url}v1/import").status == 401
+    stranger.fill("#token", "guess")
+    stranger.press("#token", "Enter")
+    expect(stranger.locator("#sign-in-error")).to_contain_text("Refused")
+    assert "secret" not in stranger.content()
+    stranger.set_input_files("#credential-file", lab.client)
+    expect(stranger.locator("#job-name")).to_have_text("secret")
+    stranger.click("#sign-out")
+    expect(stranger.locator("#sign-in")).to_be_visible()
+    assert "secret" not in stranger.content()
+
+
+def test_a_spreadsheet_becomes_a_map_and_names_stay_text(page):
+    towns = f"id,name,lat,lon,serve\na,{HOSTILE},50,8,1\nb,Bonn,51,9,1\nc,Celle,50,10,1\nx,Crossing,50.4,9,0"
+    routes = "from,to,cost\na,x,1\nb,x,1\nc,x,12345678901234.5678\na,b,3"
+    upload(page, towns=(f"{HOSTILE}.csv", towns.encode()), routes=("routes.csv", f"{routes}\na,z,1".encode()))
+    expect(page.locator("#upload-error")).to_contain_text("routes.csv: row 6, column `to`")
+    upload(page, routes=("routes.csv", routes.encode()))
+
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    expect(page.locator("#cost")).to_have_text("12,345,678,901,236.5678")
+    expect(page.locator("#map-caption")).to_contain_text("3 towns to serve, 3 cables")
+    for shown in ["#job-name", "#jobs b", ".town-label >> nth=0"]:
+        expect(page.locator(shown)).to_have_text(HOSTILE)
+    page.mouse.move(*map(page.locator(".town-label").first.bounding_box().get, "xy"))
+    expect(page.locator(".leaflet-tooltip")).to_have_text(HOSTILE)
+    assert page.locator("img[src=x]").count() == 0
+
+    assert len(json.loads(download(page, "geojson"))["features"]) == 3 + 4
+    assert "\nc,x,12345678901234.5678,Celle,Crossing," in download(page, "csv")
+    assert len(json.loads(download(page, "json"))["edges"]) == 3
+    assert "SECTION Graph" in download(page, "stp")
+
+
+def test_a_running_job_shows_its_progress_and_can_be_cancelled(page, lab):
+    upload(page, instances=("long.txt", ENDLESS))
+    expect(page.locator("#job-status")).to_have_text("Searching")
+    expect(page.locator("#share-text")).to_contain_text("% done")
+    expect(page.locator("#sites .quiet")).to_have_text(["1 live, 1 busy, 0 dead"] * 3)
+    expect(page.locator("#chart canvas")).to_be_visible()
+    page.once("dialog", lambda question: question.accept())
+    page.click("#cancel")
+    expect(page.locator("#job-status")).to_have_text("Cancelled")
+    assert lab.run("result", "long")["status"] == "cancelled"
+
+
+def test_it_says_when_its_peer_is_cut_off(page, lab):
+    upload(page, instances=("long.txt", ENDLESS))
+    expect(page.locator("#job-status")).to_have_text("Searching")
+    alarm = page.locator("#alarm")
+    expect(alarm).to_be_hidden()
+    lab.signal(signal.SIGSTOP, 1, 2)
+    expect(page.locator("#job-status")).to_have_text("Unsure")
+    expect(alarm).to_contain_text("This peer is cut off from the other sites")
+    expect(page.locator("#sites .dead")).to_have_count(2)
+    lab.signal(signal.SIGCONT, 1, 2)
+    expect(alarm).to_be_hidden()
+    lab.signal(signal.SIGKILL, 0)
+    expect(alarm).to_contain_text("the peer does not answer")
+
+
+def test_6000_towns_and_900_peers_are_drawn(page, lab, tmp_path):
+    """The towns are real. The peers are patched into the real overview."""
+
+    def inflate(route):
+        overview = json.loads(lab.request("/v1/watch"))
+        for site in overview["fleet"]["sites"]:
+            site["peers"] = [
+                dict(address=HOSTILE, alive=peer >= 7, threads=1, busy=peer % 2) for peer in range(300)
+            ]
+        route.fulfill(json=overview)
+
+    page.route("**/v1/watch", inflate)
+    instance, plan = tmp_path / "germany.stp", tmp_path / "plan.geojson"
+    gridwise("import", "--towns", ROOT / "examples/germany/towns.csv", "-o", instance)
+    lab.run("result", lab.run("submit", instance)["job"], "--wait", "--geojson", plan)
+
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    expect(page.locator("#map-caption")).to_contain_text(
+        re.compile("6,000 towns to serve, 5,999 cables.*over those")
+    )
+    expect(page.locator(".town-label").first).to_have_text("Berlin")
+    expect(page.locator("#sites .quiet")).to_have_text(["293 live, 147 busy, 7 dead"] * 3)
+    assert page.evaluate(COUNT_CABLE_PIXELS) > 5000
+    assert json.loads(download(page, "geojson")) == json.loads(plan.read_text())
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_many_watchers_cost_the_fleet_no_more_than_one(lab):
+    instance = (ROOT / "examples/dense-core.stp").read_bytes()
+    solved = json.loads(lab.request("/v1/jobs?time_limit=1", instance))["job"]
+    lab.request(f"/v1/jobs/{solved}?wait=60")
+    running = [json.loads(lab.request("/v1/jobs", ENDLESS))["job"] for _ in range(3)]
+
+    def watch(until):
+        while time.monotonic() < until:
+            if all(job["answer"] for job in json.loads(lab.request("/v1/watch"))["jobs"]):
+                lab.request(f"/v1/watch/{running[0]}/timeline")
+                lab.request(f"/v1/watch/{solved}/plan?format=csv")
+            time.sleep(1)
+
+    def sent():
+        return int(re.search(r"sent_messages_total (\d+)", lab.request("/metrics"))[1])
+
+    def messages_per_second(watchers, seconds=6):
+        before, started = sent(), time.monotonic()
+        with ThreadPoolExecutor(watchers) as threads:
+            watching = []
+            for _ in range(watchers):
+                watching.append(threads.submit(watch, started + seconds))
+                time.sleep(1 / watchers)
+            [watcher.result() for watcher in watching]
+        return (sent() - before) / (time.monotonic() - started)
+
+    one, many = messages_per_second(1), messages_per_second(50)
+    print(f"messages a second: {one:.1f} with one watcher, {many:.1f} with 50")
+    assert many < 1.5 * one

@@ -1,0 +1,132 @@
+"""The Python client, as pip installed it, against the real binary."""
+
+import itertools
+import json
+import random
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import networkx as nx
+import pytest
+from conftest import eventually
+
+import gridwise
+
+WEIGHTS = {
+    "integers": lambda draw: draw.randrange(5),
+    "floats": lambda draw: draw.random() * 1000,
+    "decimals": lambda draw: 10**12 + Decimal(draw.randrange(100)) / 1000,
+}
+
+
+def random_case(seed, weight):
+    draw = random.Random(seed)
+    graph = nx.relabel_nodes(
+        nx.connected_watts_strogatz_graph(10, 4, 0.5, seed=seed), lambda node: ("town", node)
+    )
+    nx.set_edge_attributes(graph, {edge: weight(draw) for edge in graph.edges}, "weight")
+    return graph, draw.sample(list(graph), 4)
+
+
+def brute_force(graph, terminals):
+    others = [node for node in graph if node not in terminals]
+    extras = (extra for size in range(len(others) + 1) for extra in itertools.combinations(others, size))
+    spans = filter(nx.is_connected, (graph.subgraph([*terminals, *extra]) for extra in extras))
+    return min(map(cost, map(nx.minimum_spanning_tree, spans)))
+
+
+def cost(tree):
+    return sum(weight for *_, weight in tree.edges(data="weight"))
+
+
+def assert_optimal(tree, graph, terminals):
+    assert nx.is_tree(tree) and set(terminals) <= set(tree) and tree.graph["status"] == "optimal"
+    assert all(graph.edges[start, end] == data for start, end, data in tree.edges(data=True))
+    optimum = brute_force(graph, terminals)
+    assert (
+        cost(tree)
+        == tree.graph["cost"]
+        == (pytest.approx(optimum) if isinstance(optimum, float) else optimum)
+    )
+
+
+def hard_case():
+    """A hypercube with every other corner a terminal. Nobody has proved this one."""
+    graph = nx.hypercube_graph(10)
+    return graph, [corner for corner in graph if sum(corner) % 2 == 0]
+
+
+@pytest.mark.parametrize("kind", WEIGHTS)
+def test_local_trees_match_brute_force(kind):
+    for seed in range(15):
+        graph, terminals = random_case(seed, WEIGHTS[kind])
+        assert_optimal(gridwise.solve(graph, terminals), graph, terminals)
+
+
+def test_multigraphs_keep_their_keys_and_attributes():
+    graph = nx.MultiGraph(
+        [("a", "b", "road", {"km": 5}), ("b", "a", "rail", {"km": 2}), ("b", "c"), ("c", "c")]
+    )
+    graph.nodes["b"]["people"] = 7
+    tree = gridwise.solve(graph, iter("aca"), weight="km")
+    assert set(tree.edges) == {("a", "b", "rail"), ("b", "c", 0)}
+    assert (tree.nodes["b"], tree.graph["cost"], graph.graph) == ({"people": 7}, 3, {})
+
+
+def test_one_terminal_or_none_needs_no_edges():
+    assert list(gridwise.solve(nx.path_graph(3), [1])) == [1]
+    assert list(gridwise.solve(nx.path_graph(3), [])) == []
+
+
+@pytest.mark.parametrize(
+    "graph, error",
+    [
+        (nx.empty_graph(2), gridwise.Infeasible),
+        (nx.empty_graph(1), nx.NodeNotFound),
+        (nx.DiGraph([(0, 1)]), nx.NetworkXNotImplemented),
+        (nx.Graph([(0, 1, {"weight": -1})]), ValueError),
+        (nx.Graph([(0, 1, {"weight": float("nan")})]), ValueError),
+        (nx.Graph([(0, 1, {"weight": 10**30})]), gridwise.GridwiseError),
+    ],
+)
+def test_what_has_no_tree_raises(graph, error):
+    with pytest.raises(error):
+        gridwise.solve(graph, [0, 1])
+
+
+def test_a_stopped_search_is_not_called_optimal():
+    tree = gridwise.solve(*hard_case(), on=gridwise.Local(threads=1), time_limit=1)
+    assert tree.graph["status"] == "time_limit" and tree.graph["lower_bound"] < tree.graph["cost"] == len(
+        tree.edges
+    )
+
+
+def test_a_fleet_is_used_past_a_dead_and_a_frozen_peer(lab):
+    lab.signal(signal.SIGSTOP, 0)
+    fleet = gridwise.Fleet(lab.client, ["127.0.0.1:1", *lab.apis], patience=60)
+    for seed, weight in enumerate(WEIGHTS.values()):
+        graph, terminals = random_case(seed, weight)
+        assert_optimal(gridwise.solve(graph, terminals, on=fleet), graph, terminals)
+
+
+def test_a_wait_outlives_its_peer(lab):
+    with ThreadPoolExecutor() as threads:
+        solving = threads.submit(
+            gridwise.solve, *hard_case(), on=gridwise.Fleet(lab.client, lab.apis), time_limit=10
+        )
+        job = eventually(lambda: lab.jobs(peer=1))[0]["job"]
+        eventually(lambda: json.loads(lab.request(f"/v1/jobs/{job}", peer=1))["cost"])
+        lab.signal(signal.SIGKILL, 0)
+        assert not solving.done()
+        assert nx.is_tree(solving.result())
+    assert len(lab.jobs(peer=1)) == 1
+
+
+def test_a_wrong_token_and_a_dead_fleet_raise(lab, tmp_path):
+    forged = tmp_path / "client.toml"
+    forged.write_text(lab.client.read_text().replace(lab.token, "guess"))
+    with pytest.raises(gridwise.GridwiseError, match="token"):
+        gridwise.solve(nx.path_graph(2), [0, 1], on=gridwise.Fleet(forged, lab.apis))
+    with pytest.raises(gridwise.Unavailable, match="127.0.0.1:1"):
+        gridwise.solve(nx.path_graph(2), [0, 1], on=gridwise.Fleet(lab.client, "127.0.0.1:1", patience=0))
