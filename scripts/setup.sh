@@ -5,19 +5,25 @@ has() { command -v "$1" >/dev/null 2>&1; }
 
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
 
-install_system_packages() {
-    echo "Installing a C compiler, curl and iproute2" >&2
+# The packages' names for apt, then for the others, then for dnf and apk if those differ again.
+install_packages() {
+    echo "Installing $1" >&2
     if has apt-get; then
         as_root apt-get update -q
-        as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qy gcc libc6-dev curl ca-certificates iproute2
-    elif has dnf; then as_root dnf install -y gcc /usr/bin/curl iproute
-    elif has zypper; then as_root zypper --non-interactive install gcc curl iproute2
-    elif has pacman; then as_root pacman -S --needed --noconfirm gcc curl iproute2
-    elif has apk; then as_root apk add gcc musl-dev curl iproute2
+        as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qy $1
+    elif has dnf; then as_root dnf install -y ${3:-$2}
+    elif has zypper; then as_root zypper --non-interactive install $2
+    elif has pacman; then as_root pacman -S --needed --noconfirm $2
+    elif has apk; then as_root apk add ${4:-$2}
     else
         echo "No known package manager: please install them by hand" >&2
         return 1
     fi
+}
+
+install_system_packages() {
+    install_packages "gcc libc6-dev curl ca-certificates iproute2" "gcc curl iproute2" \
+        "gcc /usr/bin/curl iproute" "gcc musl-dev curl iproute2"
 }
 
 rust_is_recent() {
@@ -38,6 +44,7 @@ install_rust() {
     export PATH="$rustup_bin:$PATH" RUSTUP_TOOLCHAIN=stable
 }
 
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 rustup_bin="${CARGO_HOME:-$HOME/.cargo}/bin"
 export PATH="$PATH:$rustup_bin:/usr/sbin:/sbin"
 has cc || install_system_packages

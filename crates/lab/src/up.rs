@@ -112,12 +112,20 @@ fn describe(fleet: &Fleet, links: &[Measured], dir: &Path) -> String {
         fleet.machines[..fleet.layout.sites].iter().map(|machine| machine.api.to_string()).collect();
     lines.push(format!(
         "\nThe fleet is ready. In another terminal:\n\n  gridwise submit FILE --wait --client {} --peer {}\n\n\
-         Or leave those flags out, after `. {}/env`. Ctrl-C stops every peer.",
+         Or leave those flags out, after `. {}/env`. Ctrl-C stops every peer.\n\
+         Its page is at http://{}/#token={}",
         fleet.client_file().display(),
         contacts.join(","),
-        dir.display()
+        dir.display(),
+        contacts[0],
+        token(fleet).unwrap_or_default()
     ));
     lines.join("\n")
+}
+
+fn token(fleet: &Fleet) -> Option<String> {
+    let credential: toml::Table = fs::read_to_string(fleet.client_file()).ok()?.parse().ok()?;
+    Some(credential.get("token")?.as_str()?.to_owned())
 }
 
 fn describe_as_json(fleet: &Fleet, links: &[Measured], dir: &Path) -> String {

@@ -14,7 +14,7 @@ const line = (name) => ({
   stroke: colour(name),
   width: 2,
   paths: uPlot.paths.stepped({ align: 1 }),
-  points: { show: (chart) => chart.data[0].length < 3 },
+  points: { show: true, size: 7, fill: colour(name), filter: (chart) => [chart.data[0].length - 1] },
 });
 const widest = (labels) => Math.max(0, ...(labels ?? []).map((label) => label.length));
 

@@ -56,7 +56,8 @@ class Fleet:
         self._tls.load_verify_locations(cadata=credential["authority"])
         self._peers = [_address(peer) for peer in (peers.split(",") if isinstance(peers, str) else peers)]
         self._favourite = 0
-        self._patience, self._patience_while_waiting = (10, 600) if patience is None else (patience, patience)
+        self._patience = 10 if patience is None else patience
+        self._patience_while_waiting = 600 if patience is None else patience
 
     def run(self, instance: bytes, name: str, limits: Mapping[str, float]) -> Answer:
         """Submits a SteinLib file and waits for the job to end. Ctrl-C cancels it."""

@@ -63,7 +63,7 @@ def solve(
     chosen = [edges[min(start, end), max(start, end)] for start, end, _ in answer["edges"]]
     tree = graph.edge_subgraph(edge.name for edge in chosen).copy()
     tree.add_nodes_from((terminal, graph.nodes[terminal]) for terminal in required)
-    cost = sum(edge.weight for edge in chosen)
+    cost: Any = sum(edge.weight for edge in chosen)
     lower_bound = cost if answer["status"] == "optimal" else type(cost)(answer["lower_bound"] or 0)
     tree.graph.update(status=answer["status"], cost=cost, lower_bound=lower_bound)
     return tree
