@@ -79,7 +79,8 @@ fn each_aid_to_the_distance_tests_alone() {
 /// A grid with some diagonals, too large for brute force, where extensions go deep and pieces split.
 fn town(random: &mut Pcg64Mcg) -> Case {
     let (rows, columns) = (random.random_range(4..=9), random.random_range(8..=14));
-    let costs = [1..=2, 1..=5, 4..=7, 1..=30, 50..=100, 1..=1_000].choose(random).unwrap().clone();
+    let costs =
+        [1..=2, 1..=5, 4..=7, 1..=30, 50..=100, 1..=1_000, 1 << 47..=1 << 49].choose(random).unwrap().clone();
     let (diagonals, served) = (random.random_range(0.0..0.6), random.random_range(0.08..0.45));
     let mut edges = Vec::new();
     for vertex in 0..rows * columns {

@@ -10,6 +10,8 @@ use super::voronoi::{NONE, Voronoi};
 use crate::graph::{Graph, Vertex};
 use search::Cost;
 
+const MAX_PIECES: usize = 256;
+
 /// The tree after all the improving moves that one pass could combine, if there were any.
 pub fn improve(graph: &Graph, tree: &Tree) -> Option<Tree> {
     let rooted = Rooted::new(graph, tree);
@@ -191,6 +193,10 @@ impl<'a> Pass<'a> {
 
     /// Makes the move, which lies in the subtree of `top`, if the pieces can be joined for less than `budget`.
     fn reconnect(&mut self, top: Vertex, budget: Cost) -> bool {
+        // The work grows with the square of the pieces, and a hub of that many is hardly ever needless.
+        if self.pieces.len() > MAX_PIECES {
+            return false;
+        }
         let is_stuck = |&vertex: &Vertex| self.pinned[vertex as usize] || self.moved[vertex as usize];
         if self.removed.iter().any(is_stuck) || self.pieces.iter().any(|&piece| self.moved[piece as usize]) {
             return false;

@@ -9,14 +9,14 @@ use super::network::Network;
 use super::terminal_distances::{FAR, nearest_terminals};
 use crate::graph::{EdgeId, Vertex};
 use crate::heuristic::tree::DisjointSets;
+use rayon::slice::ParallelSliceMut;
 use search::Cost;
 
 pub(super) fn reduce(network: &mut Network) {
-    let nearest = nearest_terminals(network, 1);
-    let mut cuts = spanning_tree_cuts(network);
+    let (nearest, mut cuts) = rayon::join(|| nearest_terminals(network), || spanning_tree_cuts(network));
     cuts.retain(|&(edge, second_cheapest)| {
         network.edge(edge).is_some_and(|wire| {
-            let [a, b] = wire.ends.map(|end| nearest[end as usize][0]);
+            let [a, b] = [nearest[wire.ends[0] as usize], nearest[wire.ends[1] as usize]];
             a.terminal != b.terminal && a.distance + wire.cost + b.distance <= second_cheapest
         })
     });
@@ -29,7 +29,7 @@ pub(super) fn reduce(network: &mut Network) {
 /// Each edge of a minimum spanning tree, with the cost of the cheapest other edge across its cut.
 pub(super) fn spanning_tree_cuts(network: &Network) -> Vec<(EdgeId, Cost)> {
     let mut edges: Vec<_> = network.edges().map(|(edge, wire)| (wire.cost, edge, wire.ends)).collect();
-    edges.sort_unstable_by_key(|&(cost, ..)| cost);
+    edges.par_sort_unstable_by_key(|&(cost, ..)| cost);
     let mut sets = DisjointSets::new(network.vertex_limit());
     let mut in_tree = vec![false; network.edge_limit()];
     for &(_, edge, ends) in &edges {

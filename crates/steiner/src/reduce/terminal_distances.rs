@@ -13,6 +13,8 @@ pub(super) const FAR: Cost = 1 << 61;
 const NEAREST: usize = 3;
 const NONE: u32 = u32::MAX;
 
+const UNKNOWN: Nearby = Nearby { distance: FAR, terminal: NONE, edge: NONE };
+
 #[derive(Clone, Copy)]
 pub(super) struct Nearby {
     pub distance: Cost,
@@ -39,7 +41,7 @@ struct Join {
 
 impl TerminalDistances {
     pub fn new(network: &Network) -> Self {
-        let nearest = nearest_terminals(network, NEAREST);
+        let nearest = nearby_terminals(network);
         let joins = network.edges().filter_map(|(crossing, wire)| {
             let (a, b) = (nearest[wire.ends[0] as usize][0], nearest[wire.ends[1] as usize][0]);
             let (length, terminals) = (a.distance + wire.cost + b.distance, [a.terminal, b.terminal]);
@@ -109,50 +111,63 @@ impl TerminalDistances {
     }
 }
 
-/// Up to `wanted` terminals for each vertex, nearest first, by paths that pass no other terminal.
-pub(super) fn nearest_terminals(network: &Network, wanted: usize) -> Vec<[Nearby; NEAREST]> {
-    let unknown = Nearby { distance: FAR, terminal: NONE, edge: NONE };
-    let mut nearest = vec![[unknown; NEAREST]; network.vertex_limit()];
-    // One wide integer compares faster than a tuple.
-    let entry = |vertex: Vertex, near: Nearby| {
-        Reverse(u128::from(near.distance) << 64 | u128::from(vertex) << 32 | u128::from(near.terminal))
-    };
-    let mut queue = BinaryHeap::new();
-    for terminal in network.terminals() {
-        nearest[terminal as usize][0] = Nearby { distance: 0, terminal, edge: NONE };
-        queue.push(entry(terminal, nearest[terminal as usize][0]));
+/// Each vertex's nearest terminal.
+pub(super) fn nearest_terminals(network: &Network) -> Vec<Nearby> {
+    let mut nearest = vec![UNKNOWN; network.vertex_limit()];
+    let terminals: Vec<_> = network.terminals().collect();
+    for &terminal in &terminals {
+        nearest[terminal as usize] = Nearby { distance: 0, terminal, edge: NONE };
     }
-    while let Some(Reverse(packed)) = queue.pop() {
-        let (reached, vertex, terminal) =
-            ((packed >> 64) as Cost, (packed >> 32) as Vertex, packed as Vertex);
-        if !nearest[vertex as usize].iter().any(|near| near.terminal == terminal && near.distance == reached)
-        {
-            continue;
-        }
-        for link in network.links(vertex).iter().filter(|link| !network.is_terminal(link.vertex)) {
-            let near = Nearby { distance: reached + link.cost, terminal, edge: link.edge };
-            if note(&mut nearest[link.vertex as usize][..wanted], near) {
-                queue.push(entry(link.vertex, near));
+    // One wide integer compares faster than a pair.
+    let mut queue = BinaryHeap::<Reverse<u128>>::new();
+    let mut terminals = terminals.into_iter().map(u128::from);
+    while let Some(entry) = terminals.next().or_else(|| Some(queue.pop()?.0)) {
+        let (reached, vertex) = ((entry >> 64) as Cost, entry as Vertex);
+        let Nearby { distance, terminal, .. } = nearest[vertex as usize];
+        for link in network.links(vertex).iter().take_while(|_| distance == reached) {
+            let known = &mut nearest[link.vertex as usize];
+            if reached + link.cost < known.distance {
+                *known = Nearby { distance: reached + link.cost, terminal, edge: link.edge };
+                queue.push(Reverse(u128::from(known.distance) << 64 | u128::from(link.vertex)));
             }
         }
     }
     nearest
 }
 
+/// The nearest terminal first, and then others that are near by paths that pass no terminal. One sweep each way
+/// finds nearly all that Dijkstra's algorithm would, and reads memory in order.
+fn nearby_terminals(network: &Network) -> Vec<[Nearby; NEAREST]> {
+    let listed = |nearest| std::array::from_fn(|slot| if slot == 0 { nearest } else { UNKNOWN });
+    let mut nearby: Vec<[Nearby; NEAREST]> = nearest_terminals(network).into_iter().map(listed).collect();
+    for vertex in
+        network.vertices().chain(network.vertices().rev()).filter(|&vertex| !network.is_terminal(vertex))
+    {
+        let mut known = nearby[vertex as usize];
+        for link in network.links(vertex) {
+            for near in &nearby[link.vertex as usize] {
+                let distance = near.distance + link.cost;
+                if distance >= known[NEAREST - 1].distance {
+                    break;
+                }
+                note(&mut known, Nearby { distance, terminal: near.terminal, edge: link.edge });
+            }
+        }
+        nearby[vertex as usize] = known;
+    }
+    nearby
+}
+
 /// Enters a terminal in a sorted list, if that improves the list.
-fn note(known: &mut [Nearby], new: Nearby) -> bool {
-    // Ties go to the lower terminal everywhere, so that a first edge leads to the same nearest one.
-    let beats = |other: Nearby| (new.distance, new.terminal) < (other.distance, other.terminal);
-    let mut slot = known.iter().position(|near| near.terminal == new.terminal).unwrap_or(known.len() - 1);
-    if !beats(known[slot]) {
-        return false;
+fn note(known: &mut [Nearby; NEAREST], new: Nearby) {
+    let mut slot = known.iter().position(|near| near.terminal == new.terminal).unwrap_or(NEAREST - 1);
+    if new.distance < known[slot].distance {
+        while slot > 0 && new.distance < known[slot - 1].distance {
+            known[slot] = known[slot - 1];
+            slot -= 1;
+        }
+        known[slot] = new;
     }
-    while slot > 0 && beats(known[slot - 1]) {
-        known[slot] = known[slot - 1];
-        slot -= 1;
-    }
-    known[slot] = new;
-    true
 }
 
 /// The longest edge on the path between two terminals of a spanning tree.

@@ -308,13 +308,8 @@ impl Network {
     fn detach(&mut self, edge: EdgeId) -> Option<Wire> {
         let wire = self.wires[edge as usize].take()?;
         for (end, slot) in wire.ends.into_iter().zip(wire.slots) {
-            let links = &mut self.nodes[end as usize].links;
-            links.swap_remove(slot as usize);
-            if let Some(moved) =
-                links.get(slot as usize).and_then(|link| self.wires[link.edge as usize].as_mut())
-            {
-                moved.slots[usize::from(moved.ends[1] == end)] = slot;
-            }
+            self.nodes[end as usize].links.swap_remove(slot as usize);
+            self.note_slot(end, slot);
             self.touch(end);
         }
         self.edge_count -= 1;
@@ -324,11 +319,33 @@ impl Network {
     /// Whether an edge of this cost is wanted between the two. If so, a dearer one there is deleted.
     fn make_room(&mut self, [a, b]: [Vertex; 2], cost: Cost) -> bool {
         match self.link_between(a, b) {
-            Some(rival) if rival.cost <= cost => return false,
+            Some(rival) if rival.cost <= cost => {
+                self.move_to_front(rival.edge);
+                return false;
+            }
             Some(rival) => _ = self.detach(rival.edge),
             None => {}
         }
         true
+    }
+
+    /// Two hubs with many neighbours in common are asked for their edge again and again.
+    fn move_to_front(&mut self, edge: EdgeId) {
+        let Some(&Wire { ends, slots, .. }) = self.edge(edge) else { return };
+        for (end, slot) in ends.into_iter().zip(slots) {
+            self.nodes[end as usize].links.swap(0, slot as usize);
+            self.note_slot(end, 0);
+            self.note_slot(end, slot);
+        }
+    }
+
+    /// Tells the edge in this slot of a vertex's links, if there is one, where it now sits.
+    fn note_slot(&mut self, vertex: Vertex, slot: u32) {
+        if let Some(link) = self.nodes[vertex as usize].links.get(slot as usize)
+            && let Some(wire) = &mut self.wires[link.edge as usize]
+        {
+            wire.slots[usize::from(wire.ends[1] == vertex)] = slot;
+        }
     }
 
     /// Fixes the edge, and returns the end that survives.
