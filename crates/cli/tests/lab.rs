@@ -1,0 +1,98 @@
+//! Real peers under the lab's faults. The searches are paced by sleeping, so all scenarios fit on two cores at once.
+
+use serde_json::Value;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+const SCENARIOS: [&str; 8] = [
+    "random-kills",
+    "three-way-partition",
+    "broken-links",
+    "site-wiped",
+    "blackout",
+    "paused-site",
+    "old-disk",
+    "lone-survivor",
+];
+
+fn gridwise(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_gridwise"));
+    command.args(arguments.split(' '));
+    command
+}
+
+fn printed(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
+}
+
+/// A failed run keeps its folder, which the output names.
+fn play(name: &str) -> Result<(), String> {
+    let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let mut dir = tempfile::tempdir().unwrap();
+    let run = |arguments| gridwise(arguments).arg(&scenario).arg("--out").arg(dir.path()).output().unwrap();
+    let mut output = run("lab run --json");
+    if printed(&output).contains("cannot shape links") {
+        eprintln!("{name}: no namespaces here, so it runs unshaped, or not at all if it cuts links");
+        fs::remove_dir_all(&dir).unwrap();
+        output = run("lab run --json --unshaped");
+        if printed(&output).contains("this scenario cuts links") {
+            return Ok(());
+        }
+    }
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let job = &report["jobs"][0];
+    let whole_tree = job["status"] == "optimal" && job["tree_nodes"] == job["known_nodes"];
+    let passed = output.status.success() && whole_tree && report["load_jobs"].as_u64() > Some(0);
+    dir.disable_cleanup(!passed);
+    if passed { Ok(()) } else { Err(printed(&output)) }
+}
+
+#[test]
+fn no_promise_is_broken_in_any_scenario() {
+    let runs = SCENARIOS.map(|name| thread::spawn(move || play(name)));
+    let failures: Vec<_> = runs.into_iter().filter_map(|run| run.join().unwrap().err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+#[test]
+fn no_peer_outlives_a_lab_that_is_killed() {
+    let temporary = tempfile::tempdir().unwrap();
+    let mut up = gridwise("lab up --json --peers-per-site 1");
+    let mut lab = up.env("TMPDIR", temporary.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(lab.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let fleet: Value = serde_json::from_str(&line).unwrap();
+    // A process that has ended has no command line, even before it is reaped.
+    let runs = |peer: &&Value| fs::read(format!("/proc/{}/cmdline", peer["pid"])).is_ok_and(|line| !line.is_empty());
+    let running = || fleet["peers"].as_array().unwrap().iter().filter(runs).count();
+    assert_eq!(running(), 3);
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    let killed = Instant::now();
+    while running() > 0 {
+        assert!(killed.elapsed() < Duration::from_secs(30), "peers are still running");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn the_benchmark_catches_an_answer_that_differs_from_the_table() {
+    let dir = tempfile::tempdir().unwrap();
+    let case = oracle::Case::tied(1);
+    let optimum = case.optimum().unwrap();
+    let (right, wrong) = (case.format_cost(optimum), case.format_cost(optimum + 1));
+    let table = format!("suite,file,optimum\nright,case.stp,{right}\nwrong,case.stp,{wrong}\n");
+    fs::write(dir.path().join("case.stp"), case.stp()).unwrap();
+    fs::write(dir.path().join("table.csv"), table).unwrap();
+    for (arguments, code, summary) in [
+        ("--suite right", 0, "proved 1 of 1, 0 wrong"),
+        ("--suite right --local-fleet 3x1 --kills 1 --kill-every 0.01", 0, "proved 1 of 1, 0 wrong"),
+        ("--parallel 2", 1, "proved 1 of 2, 1 wrong"),
+    ] {
+        let output = gridwise(&format!("bench table.csv {arguments}")).current_dir(&dir).output().unwrap();
+        let text = printed(&output);
+        assert!(output.status.code() == Some(code) && text.lines().last().unwrap().starts_with(summary), "{text}");
+    }
+}
