@@ -43,9 +43,9 @@ fn play(name: &str) -> Result<(), String> {
         }
     }
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-    let job = &report["jobs"][0];
-    let whole_tree = job["status"] == "optimal" && job["tree_nodes"] == job["known_nodes"];
-    let passed = output.status.success() && whole_tree && report["load_jobs"].as_u64() > Some(0);
+    let whole_tree = |job: &Value| job["status"] == "optimal" && job["tree_nodes"] == job["known_nodes"];
+    let proved = report["jobs"].as_array().is_some_and(|jobs| jobs.iter().all(whole_tree));
+    let passed = output.status.success() && proved && report["load_jobs"].as_u64() > Some(0);
     dir.disable_cleanup(!passed);
     if passed { Ok(()) } else { Err(printed(&output)) }
 }
@@ -65,7 +65,8 @@ fn no_peer_outlives_a_lab_that_is_killed() {
     let line = BufReader::new(lab.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let fleet: Value = serde_json::from_str(&line).unwrap();
     // A process that has ended has no command line, even before it is reaped.
-    let runs = |peer: &&Value| fs::read(format!("/proc/{}/cmdline", peer["pid"])).is_ok_and(|line| !line.is_empty());
+    let runs =
+        |peer: &&Value| fs::read(format!("/proc/{}/cmdline", peer["pid"])).is_ok_and(|line| !line.is_empty());
     let running = || fleet["peers"].as_array().unwrap().iter().filter(runs).count();
     assert_eq!(running(), 3);
     lab.kill().unwrap();
@@ -93,6 +94,9 @@ fn the_benchmark_catches_an_answer_that_differs_from_the_table() {
     ] {
         let output = gridwise(&format!("bench table.csv {arguments}")).current_dir(&dir).output().unwrap();
         let text = printed(&output);
-        assert!(output.status.code() == Some(code) && text.lines().last().unwrap().starts_with(summary), "{text}");
+        assert!(
+            output.status.code() == Some(code) && text.lines().last().unwrap().starts_with(summary),
+            "{text}"
+        );
     }
 }

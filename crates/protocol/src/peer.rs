@@ -88,6 +88,9 @@ impl Peer {
         self.out.next_tick = Time::MAX;
         let on_beat = self.out.is_due(self.next_beat) && !self.has_left;
         if on_beat {
+            if self.out.since(self.next_beat) > self.out.timing.lease() / 2 {
+                self.overlay.wake_from_pause(&self.out);
+            }
             self.next_beat = self.out.timer(self.out.timing.beat);
             self.beat();
         }

@@ -14,6 +14,7 @@ mod timeline;
 use crate::evidence::{Evidence, Manifest};
 use anyhow::Result;
 use figures::Figures;
+use jobs::JobSummary;
 use plots::Plots;
 use samples::Samples;
 use std::path::PathBuf;
@@ -41,9 +42,8 @@ impl Report {
             plots.work()?;
         }
         plots.links(&figures.links, &Samples::covering(&evidence.manifest.samples, &timeline.span))?;
-        let longest =
-            figures.jobs.iter().max_by_key(|job| job.seconds.map_or(u64::MAX, |seconds| seconds as u64));
-        longest.map_or(Ok(()), |job| plots.bound(job))?;
+        let improvements = |job: &&JobSummary| job.bounds.chunk_by(|one, other| one.1 == other.1).count();
+        figures.jobs.iter().max_by_key(improvements).map_or(Ok(()), |job| plots.bound(job))?;
         println!(
             "{}",
             if self.json { serde_json::to_string(&figures)? } else { text::render(&figures, &self.dir)? }

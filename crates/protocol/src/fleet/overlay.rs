@@ -79,6 +79,11 @@ impl Overlay {
         self.gateway_since
     }
 
+    /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
+    pub fn wake_from_pause(&mut self, out: &Outbox) {
+        self.gateway_since = self.gateway_since.map(|_| out.now);
+    }
+
     pub fn usable(&self, site: Site) -> &[PeerId] {
         self.usable.get(usize::from(site)).map_or(&[], Vec::as_slice)
     }
