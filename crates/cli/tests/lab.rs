@@ -3,8 +3,8 @@
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
 const SCENARIOS: [&str; 8] = [
@@ -57,13 +57,56 @@ fn no_promise_is_broken_in_any_scenario() {
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
+/// Three peers in three sites, and their description.
+fn lab_up(dir: &Path) -> (Child, Value) {
+    let mut up = gridwise("lab up --json --trace --peers-per-site 1 --dir fleet");
+    let mut lab = up.current_dir(dir).env("TMPDIR", dir).stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(lab.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    (lab, serde_json::from_str(&line).unwrap())
+}
+
+#[test]
+fn a_fleet_that_the_lab_did_not_start_is_judged_by_its_fault_log() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    let (mut lab, fleet) = lab_up(dir);
+    let peer = |peer: &Value| format!("{}={}", peer["site"], peer["api"]).replace('"', "");
+    let peers: Vec<_> = fleet["peers"].as_array().unwrap().iter().map(peer).collect();
+    let jobs =
+        "timeout = 120\nhold = 3\n[[jobs]]\nname = 'tree'\nsynthetic = { nodes = 1001, pace_us = 1000 }";
+    fs::write(dir.join("jobs.toml"), jobs).unwrap();
+    let micros = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros();
+    let record =
+        format!("lab record jobs.toml --out run --client fleet/client.toml --peer {}", peers.join(","));
+    let recorded = gridwise(&record).current_dir(dir).output().unwrap();
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    assert!(recorded.status.success(), "{}", printed(&recorded));
+    fs::rename(dir.join("fleet/traces"), dir.join("run/traces")).unwrap();
+    let report = || {
+        let output = gridwise("lab report run --json").current_dir(dir).output().unwrap();
+        (output.status.code(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    };
+
+    let (code, calm) = report();
+    assert!(code == Some(0) && calm["nodes"].as_u64() >= Some(1001), "{calm}");
+    assert!(calm["shaped"] == false && calm["link_mbit_mean"].is_null(), "{calm}");
+
+    // Had the sites really been cut apart, nothing could have been acknowledged.
+    let links = r#"[["a","b"], ["b","a"], ["a","c"], ["c","a"], ["b","c"], ["c","b"]]"#;
+    fs::write(
+        dir.join("run/faults.jsonl"),
+        format!(r#"{{"t": {micros}, "event": "cut", "links": {links}}}"#),
+    )
+    .unwrap();
+    let (code, cut) = report();
+    assert!(code == Some(1) && cut["promises_broken"].to_string().contains("two_sites"), "{cut}");
+}
+
 #[test]
 fn no_peer_outlives_a_lab_that_is_killed() {
     let temporary = tempfile::tempdir().unwrap();
-    let mut up = gridwise("lab up --json --peers-per-site 1");
-    let mut lab = up.env("TMPDIR", temporary.path()).stdout(Stdio::piped()).spawn().unwrap();
-    let line = BufReader::new(lab.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let fleet: Value = serde_json::from_str(&line).unwrap();
+    let (mut lab, fleet) = lab_up(temporary.path());
     // A process that has ended has no command line, even before it is reaped.
     let runs =
         |peer: &&Value| fs::read(format!("/proc/{}/cmdline", peer["pid"])).is_ok_and(|line| !line.is_empty());

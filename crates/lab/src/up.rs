@@ -31,6 +31,9 @@ pub struct Up {
     /// Keep credentials, disks and logs here, and not in a temporary folder. DIR/env appears once the fleet is ready
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Have each peer write a trace in DIR/traces
+    #[arg(long)]
+    trace: bool,
     /// Describe the fleet as one line of JSON
     #[arg(long)]
     json: bool,
@@ -52,7 +55,8 @@ impl Up {
         fs::remove_file(dir.join("env")).ok();
         let Self { sites, peers_per_site, threads, .. } = self;
         let layout = Layout { sites, peers_per_site, threads, spares_per_site: 0 };
-        let fleet = Fleet::new(layout, self.shaped.then(Shape::default), &self.binary, dir)?;
+        let mut fleet = Fleet::new(layout, self.shaped.then(Shape::default), &self.binary, dir)?;
+        fleet.traces = self.trace.then(|| dir.join(crate::evidence::TRACES));
         let links = fleet.network.measure()?;
         fleet.boot()?;
         write_environment(&fleet, dir)?;

@@ -70,7 +70,7 @@ impl Machine {
     }
 
     /// Asks the peer to leave, and waits until it has. One that fails to is killed.
-    pub fn stop(&self) -> Result<()> {
+    pub(super) fn stop(&self) -> Result<()> {
         let Some(mut process) = std::mem::take(&mut *self.state()).process else { return Ok(()) };
         signal(&process, Signal::SIGTERM);
         signal(&process, Signal::SIGCONT);

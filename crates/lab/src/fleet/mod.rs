@@ -120,7 +120,7 @@ impl Fleet {
             thread::sleep(Duration::from_millis(5));
         }
         let deadline = Instant::now() + BOOTING;
-        (0..self.layout.peers()).try_for_each(|peer| self.await_ready(peer, deadline))
+        (0..self.layout.peers()).try_for_each(|peer| self.await_route(peer, "readyz", deadline))
     }
 
     /// Does nothing to a peer that is up.
@@ -132,6 +132,14 @@ impl Fleet {
             state.process = Some(spawned.with_context(|| format!("starting peer {peer}"))?);
         }
         Ok(())
+    }
+
+    /// A process that was started a moment ago cannot have asked for the signal yet, so it first has to answer.
+    pub fn stop(&self, peer: usize) -> Result<()> {
+        if self.machines[peer].is_running() {
+            self.await_route(peer, "healthz", Instant::now() + BOOTING)?;
+        }
+        self.machines[peer].stop()
     }
 
     pub fn kill(&self, peers: &[usize]) {
@@ -160,17 +168,17 @@ impl Fleet {
         first.iter().chain(running).map(|machine| machine.listen.to_string()).collect::<Vec<_>>().join(",")
     }
 
-    fn await_ready(&self, peer: usize, deadline: Instant) -> Result<()> {
+    fn await_route(&self, peer: usize, route: &str, deadline: Instant) -> Result<()> {
         let machine = &self.machines[peer];
         let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(5)));
         let agent = agent.build().new_agent();
-        while let Err(error) = agent.get(format!("http://{}/readyz", machine.api)).call() {
+        while let Err(error) = agent.get(format!("http://{}/{route}", machine.api)).call() {
             if let Some(status) = machine.reap() {
                 bail!("peer {peer} did not start ({status}): {}", machine.last_words());
             }
             ensure!(
                 Instant::now() < deadline,
-                "peer {peer} never became ready ({error}): {}",
+                "peer {peer} never answered /{route} ({error}): {}",
                 machine.last_words()
             );
             thread::sleep(Duration::from_millis(20));

@@ -215,7 +215,7 @@ impl<'a> Script<'a> {
     /// Leaving takes a while, so other scripts go on meanwhile.
     fn stop(&self, peer: usize) -> Result<()> {
         self.stage.record(Event::Note { text: format!("peer {peer} is asked to leave") });
-        let left = self.stage.fleet.machines[peer].stop();
+        let left = self.stage.fleet.stop(peer);
         self.stage.record(Event::Killed { peers: vec![peer] });
         left
     }

@@ -1,0 +1,28 @@
+# Measuring a run from outside
+
+**The problem.** The report has to describe peers that get SIGKILL, and has to be the same for a fleet on real
+machines. Polling `/metrics` would miss each dead peer's last moments, load 900 peers, and time nothing finer than the poll.
+
+**The choice.** A run leaves files, and the report is a function of them alone: the clients' history, each peer's trace,
+and the lab's samples. `lab run` ends by calling `lab report`, so there is one code path for both kinds of fleet, and an
+old run can be measured again. That paid off within minutes, since two of the figures were wrong at first.
+
+**Repeated work came out negative.** Workers report their nodes once a second, and traces show the count up to half a
+second later. A killed peer's last nodes are never counted, and they are exactly the ones that get repeated. The first
+estimate ran from the trace line that showed the last count, and took a peer's rate from its counted nodes over all
+its busy time. Both err low, and `site-wiped` gave -0.0017. The estimate now starts half a line earlier and uses busy time. It is
+reported as `nodes_estimated_at_deaths`: 110 to 150 nodes for each death at 200 nodes a second. Leaving it out would
+flatter the fleet. Counting exactly would need a write for each node.
+
+**Recovery looked too good.** A death is recovered at the last rescue that names the dead peer. But a peer that restarts
+at once has a new incarnation, and its old claims then name nobody. `old-disk` reported 0.5 s, which was only the
+restart. Now a nameless rescue counts for the latest death, and that scenario reports 10 s. The rule errs high, and that
+found a bug: see the paused gateway in [bugs-found.md](bugs-found.md).
+
+**Side jobs find what the main job cannot.** The first broken promise was a submission acknowledged by one site. It needs
+a job that is submitted during a partition and solved within 3 s. No scenario's own job does that; the clients' stream of
+tiny jobs did it in three scenarios out of eight, on the first try.
+
+**A fault that comes too late tests nothing.** The solver proved `i320-315` in 162 s of one core, and in 2 s once it had the
+flow bound. A script that kills "in mid-search" would have gone on passing. So scripts say `expect running`, and a trigger that
+never fires fails the run.
