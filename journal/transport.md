@@ -2,7 +2,7 @@
 
 **The problem.** The protocol wants messages that may be lost but are otherwise prompt: a solution must not wait
 behind a file, a dead peer must not hold up a live one, and a restarted peer must be reachable at once. These
-choices were made by reasoning, and each is pinned by a test in `crates/peer`. Only the figures were measured.
+choices were made by reasoning, not by comparing builds. Tests in `crates/peer` pin the behaviour.
 
 - **A stream a message, not a stream a lane, and not datagrams.** On a shared stream one lost packet holds up all
   that follows. Datagrams would leave us to split a 6 KB solution and resend its pieces. Lanes are stream
@@ -24,6 +24,10 @@ choices were made by reasoning, and each is pinned by a test in `crates/peer`. O
   the ALPN name, and the list of sites is mixed into the key.
 - **ring, not aws-lc.** rustls now deprecates ring for its lack of a post-quantum key exchange. It stays for its
   short build and its small handshakes; `api::cryptography` is the one place to change.
+
+Measured on a loaded machine, with 90 idle peers on loopback for 20 s: the median peer took 0.11% of a core and
+14 MiB (2.5 MiB of it private), and the busiest 0.48% and 18 MiB. Each had 6 threads. A tiny job takes 14 ms from
+starting `gridwise submit --wait` to its exit, on three unshaped sites.
 
 ## The client
 

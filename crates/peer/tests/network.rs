@@ -25,10 +25,14 @@ struct Node {
 
 impl Node {
     fn at(fleet: &FleetFile, version: u32, address: &str) -> Self {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let socket = UdpSocket::bind(address).unwrap();
         let address = socket.local_addr().unwrap();
+        Self::advertising(fleet, version, socket, address)
+    }
+
+    fn advertising(fleet: &FleetFile, version: u32, socket: UdpSocket, address: SocketAddr) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (sender, events) = mpsc::channel(16);
         let network =
             runtime.block_on(async { Network::open(fleet, version, socket, address, sender).unwrap() });
@@ -109,6 +113,23 @@ fn the_first_message_to_a_restarted_peer_arrives() {
         drop(receiver);
         receiver = Node::at(&fleet, 1, &address.to_string());
     }
+}
+
+/// A peer that advertises another address cannot reset the old connection, which only falls silent.
+#[test]
+fn a_silent_connection_is_replaced() {
+    let fleet = fleet();
+    let (sender, mut receiver) = (Node::new(&fleet), Node::at(&fleet, 1, "127.77.0.2:0"));
+    let address = receiver.address;
+    sender.send(address, Lane::Urgent, b"before");
+    receiver.receive();
+    drop(receiver);
+    let elsewhere = "127.0.0.1:1".parse().unwrap();
+    let mut receiver = Node::advertising(&fleet, 1, UdpSocket::bind(address).unwrap(), elsewhere);
+    eventually(|| {
+        sender.send(address, Lane::Urgent, b"after");
+        receiver.events.try_recv().is_ok()
+    });
 }
 
 #[test]
