@@ -127,6 +127,6 @@ pub struct Table {
     pub sinks: Vec<Vertex>,
     pub vertices: Vec<Vertex>,
     /// Each potential is multiplied by this.
-    pub unit: u32,
+    pub unit: u64,
     pub potentials: Vec<u32>,
 }

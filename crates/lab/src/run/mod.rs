@@ -1,5 +1,6 @@
 //! `gridwise lab run`: plays a scenario on a local fleet, and reports.
 
+mod certificates;
 mod faults;
 mod record;
 mod sampler;
@@ -63,6 +64,12 @@ impl Run {
             let play = session.start_clients(&scenario, &fleet.client_file())?;
             session.manifest.failures = perform(&scenario, &submissions, &fleet, &session, &play);
             session.close(play)?;
+            session.manifest.failures.extend(certificates::check_all(
+                &submissions,
+                &fleet,
+                &self.binary,
+                &session.dir,
+            ));
             thread::sleep(LAST_TRACE);
             drop(sampling);
             anyhow::Ok(sampler.join().expect("the sampler panicked"))

@@ -82,7 +82,7 @@ pub struct Play {
 impl Play {
     /// Submits each job at its time, and returns once all have ended or the time is up.
     pub fn jobs(&self, submissions: &[Submission], recorder: &Recorder) {
-        for Submission { at, via, job } in submissions {
+        for Submission { at, via, job, .. } in submissions {
             thread::sleep(time_until(self.began + *at));
             self.clients.submit(job.clone(), Some(*via));
         }

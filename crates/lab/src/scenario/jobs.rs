@@ -23,6 +23,9 @@ pub struct Jobs {
     priority: i8,
     /// Techniques to switch off, with commas.
     without: Option<String>,
+    /// Its certificate is collected and checked once the faults are over.
+    #[serde(default)]
+    certify: bool,
     /// The peer that is tried first.
     #[serde(default)]
     via: usize,
@@ -51,6 +54,7 @@ pub struct Submission {
     pub at: Duration,
     pub via: usize,
     pub job: Job,
+    pub is_certified: bool,
 }
 
 pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Submission>> {
@@ -68,7 +72,8 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
             let mut job = Job::new(name, file, group.optimum());
             job.parameters.push(("priority".into(), group.priority.to_string()));
             job.parameters.extend(group.without.clone().map(|names| ("without".into(), names)));
-            submissions.push(Submission { at: group.at.0, via: group.via, job });
+            job.parameters.extend(group.certify.then(|| ("assurance".into(), "certify".into())));
+            submissions.push(Submission { at: group.at.0, via: group.via, job, is_certified: group.certify });
         }
     }
     submissions.sort_by_key(|submission| submission.at);

@@ -17,6 +17,8 @@ use std::collections::BinaryHeap;
 /// of 64 bits, so nothing overflows.
 type Scaled = i128;
 
+const MAX_UNIT: u64 = 1 << 48;
+
 /// The tree costs at least `bound` plus the reduced costs of its arcs.
 struct Prices {
     bound: Scaled,
@@ -115,6 +117,7 @@ impl Prices {
     fn charge_table(&mut self, node: &Node, root: Vertex, table: &Table) -> Verdict {
         let width = table.sinks.len();
         ensure!(table.potentials.len() == width * table.vertices.len(), "the table has the wrong size");
+        ensure!(table.unit <= MAX_UNIT, "the table's unit is too large");
         if width == 0 {
             return Ok(());
         }

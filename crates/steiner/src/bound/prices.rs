@@ -102,6 +102,13 @@ impl Prices {
         self.bound as f64 / f64::from(self.scale.factor())
     }
 
+    /// What [`Self::settle`] charged for entering each vertex, in the units of a witness. The checker could find
+    /// these itself, but on its smaller graph it might find others, and then miss an elimination.
+    pub fn tolls(&self) -> Vec<(Vertex, i64)> {
+        let charged = (0..).zip(&self.entry).filter(|&(_, &entry)| entry != 0);
+        charged.map(|(vertex, entry)| (vertex, entry.saturating_mul(1 << self.scale.down()))).collect()
+    }
+
     /// What an arc adds to the bound, in scaled units.
     fn excess(&self, link: usize, arc: usize, head: Vertex) -> i64 {
         self.reduced[link][arc] - self.entry[head as usize]

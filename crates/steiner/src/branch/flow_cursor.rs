@@ -133,7 +133,7 @@ impl FlowCursor {
     }
 
     fn note_dual(&self) {
-        self.notes.dual(|| self.flow.witness(self.node.root, self.prices.scale));
+        self.notes.dual(|| self.flow.witness(self.node.root, &self.prices));
     }
 
     /// The undecided vertex that hands on most, among those that the relaxation is unsure of.

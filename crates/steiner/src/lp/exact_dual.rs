@@ -14,7 +14,7 @@ pub struct ExactDual {
     pub reduced: Vec<u64>,
     /// One for each row. Those of `Single` rows are zero, since the best ones follow from the others.
     pub multipliers: Vec<u64>,
-    /// What entering a vertex costs, where that is positive.
+    /// What entering a vertex costs, where that is not nothing.
     pub entries: Vec<(Vertex, i64)>,
 }
 
@@ -44,7 +44,8 @@ impl ExactDual {
             let cheapest = arcs().map(|arc| left[arc]).min().unwrap_or(0);
             let entry = if network.required[vertex as usize] { cheapest } else { cheapest.min(0) };
             scaled_bound += entry;
-            entries.extend((entry > 0).then(|| (vertex, entry.try_into().unwrap_or(i64::MAX))));
+            entries
+                .extend((entry != 0).then(|| (vertex, entry.clamp(i64::MIN.into(), i64::MAX.into()) as i64)));
             arcs().for_each(|arc| reduced[arc] = (left[arc] - entry).try_into().unwrap_or(u64::MAX));
         }
         Self { shift, scaled_bound, reduced, multipliers, entries }

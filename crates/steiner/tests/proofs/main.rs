@@ -59,6 +59,42 @@ fn every_answer_is_certified_with_any_mix_of_techniques() {
     }
 }
 
+/// A random graph that is too large for brute force, with costs from ties to the most that a file may have.
+fn larger(seed: u64) -> Case {
+    let mut random = Pcg64Mcg::seed_from_u64(seed);
+    let vertices = random.random_range(30..70u32);
+    let terminals = vertices / random.random_range(2..6);
+    let (base, spread) = [(1, 1), (100, 20), (1, 1000), (1 << 47, 1 << 45)][seed as usize % 4];
+    let ends = |index: u32, random: &mut Pcg64Mcg| match index + 1 < vertices {
+        true => (index, index + 1),
+        false => (random.random_range(0..vertices), random.random_range(terminals..vertices)),
+    };
+    let edges = (0..vertices * random.random_range(2..7)).map(|index| {
+        let (from, to) = ends(index, &mut random);
+        let dear_ends = u64::from(from < terminals) + u64::from(to < terminals);
+        (from, to, base * (1 + dear_ends) + random.random_range(0..spread))
+    });
+    Case {
+        vertices: vertices as usize,
+        edges: edges.collect(),
+        terminals: (0..terminals).collect(),
+        decimals: 0,
+    }
+}
+
+#[test]
+fn the_checker_follows_longer_searches() {
+    for seed in 0..200 {
+        let case = larger(seed);
+        let off = [Technique::Presolve, Technique::Heuristics, Technique::CutLp, Technique::FlowBound];
+        let off = off.into_iter().enumerate().filter(|(bit, _)| seed >> (2 + bit) & 1 == 1);
+        let certificate =
+            certify(&case, certifying(off.map(|(_, technique)| technique)), 1 + seed as usize % 3);
+        let file = proof::Instance::parse(case.stp().as_bytes()).unwrap();
+        assert!(proof::check(&file, &mut &certificate[..], 2).is_ok(), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_full_archive_does_not_cost_the_answer() {
     let case = Case::tied(1);

@@ -113,12 +113,8 @@ fn mutate_dual(dual: &mut Dual, random: &mut Random) {
         5 => disorder(&mut dual.layers, random),
         6 => {
             let vertices = vec![vertex(random)];
-            dual.table = Table {
-                sinks: vertices.clone(),
-                vertices,
-                unit: price as u32,
-                potentials: vec![price as u32],
-            };
+            dual.table =
+                Table { sinks: vertices.clone(), vertices, unit: price, potentials: vec![price as u32] };
         }
         7 => dual
             .table

@@ -27,7 +27,8 @@ impl Flow {
     }
 
     /// What the checker needs in order to repeat the last pricing.
-    pub fn witness(&self, root: Vertex, scale: Scale) -> Dual {
+    pub fn witness(&self, root: Vertex, prices: &Prices) -> Dual {
+        let scale = prices.scale;
         let whole_row = |&vertex: &Vertex| {
             let lanes = self.rounded[row(vertex, self.width)].iter().flat_map(|lanes| lanes.0);
             lanes.take(self.sinks.len()).map(i32::unsigned_abs)
@@ -38,8 +39,7 @@ impl Flow {
             root,
             scale: 1 << scale.up(),
             table: Table { sinks, vertices, unit: 1 << scale.down(), potentials },
-            // The checker lowers each toll to the cheapest way in.
-            tolls: self.live.iter().map(|&vertex| (vertex, i64::MAX)).collect(),
+            tolls: prices.tolls(),
             ..Dual::default()
         }
     }
