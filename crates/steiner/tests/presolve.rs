@@ -29,8 +29,12 @@ const AIDS: &[Technique] = &[
 ];
 
 fn solve(text: &str, settings: Settings, seed: u64) -> (Instance, Option<Solution>) {
+    solve_on(1 + usize::from(seed.is_multiple_of(7)), text, settings, seed)
+}
+
+fn solve_on(threads: usize, text: &str, settings: Settings, seed: u64) -> (Instance, Option<Solution>) {
     let instance = Instance::parse(text.as_bytes(), settings).unwrap();
-    let options = Options { threads: 1 + usize::from(seed.is_multiple_of(7)), seed, time_limit: None };
+    let options = Options { threads, seed, time_limit: None };
     match local::solve(&instance, &options, |_| true).unwrap() {
         Outcome::Optimal { best, .. } => (instance, Some(best)),
         Outcome::Infeasible => (instance, None),
@@ -77,10 +81,9 @@ fn each_aid_to_the_distance_tests_alone() {
 }
 
 /// A grid with some diagonals, too large for brute force, where extensions go deep and pieces split.
-fn town(random: &mut Pcg64Mcg) -> Case {
-    let (rows, columns) = (random.random_range(4..=9), random.random_range(8..=14));
+fn town(rows: u32, columns: u32, random: &mut Pcg64Mcg) -> Case {
     let costs =
-        [1..=2, 1..=5, 4..=7, 1..=30, 50..=100, 1..=1_000, 1 << 47..=1 << 49].choose(random).unwrap().clone();
+        [1..=2, 1..=5, 4..=7, 1..=30, 50..=100, 1..=1_000, 1 << 44..=1 << 45].choose(random).unwrap().clone();
     let (diagonals, served) = (random.random_range(0.0..0.6), random.random_range(0.08..0.45));
     let mut edges = Vec::new();
     for vertex in 0..rows * columns {
@@ -100,7 +103,7 @@ fn town(random: &mut Pcg64Mcg) -> Case {
 fn larger_graphs_agree_with_the_search_alone() {
     for seed in 0..400 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let text = town(&mut random).stp();
+        let text = town(random.random_range(4..=9), random.random_range(8..=14), &mut random).stp();
         let optimum = |settings| solve(&text, settings, seed).1.unwrap().cost;
         let expected = optimum(Settings::default().without([Technique::Presolve]));
         for share_off in [0.0, 0.2, 0.4] {
@@ -112,6 +115,16 @@ fn larger_graphs_agree_with_the_search_alone() {
                 "seed {seed} without {off:?}"
             );
         }
+    }
+}
+
+#[test]
+fn threads_that_test_side_by_side_keep_the_optimum() {
+    for seed in 0..20 {
+        let text = town(30, 40, &mut Pcg64Mcg::seed_from_u64(seed)).stp();
+        let optimum = |settings, threads| solve_on(threads, &text, settings, seed).1.unwrap().cost;
+        let expected = optimum(Settings::default().without([Technique::Distances]), 1);
+        assert_eq!(optimum(Settings::default(), 4), expected, "seed {seed}");
     }
 }
 

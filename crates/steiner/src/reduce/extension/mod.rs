@@ -50,9 +50,9 @@ pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reac
     }
     network.trail.start_attempts(reach.width, reach.depth);
     let mut pass = Pass { network, distances, dual, reach, probers, run };
-    pass.sweep(pass.network.edge_limit(), test_edge);
+    pass.sweep(pass.network.edges().map(|(edge, _)| edge).collect(), test_edge);
     if run.settings.uses(Technique::Replacement) {
-        pass.sweep(pass.network.vertex_limit(), test_vertex);
+        pass.sweep(pass.network.vertices().collect(), test_vertex);
     }
     network.trail.finish_attempts();
 }
@@ -67,48 +67,45 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    /// Tests everything below `limit`. Each thread has a range of its own, and verdicts are applied in between
-    /// short batches, since each helps the tests around it.
-    fn sweep(&mut self, limit: usize, test: fn(&mut Prober, &Evidence, u32) -> Option<Verdict>) {
-        let share = limit.div_ceil(self.probers.len());
-        let batch = if self.probers.len() == 1 { 1 } else { BATCH_PER_THREAD };
-        for start in (0..share).step_by(batch) {
-            if self.run.stopped() {
-                return;
-            }
-            let evidence = Evidence {
-                network: self.network,
-                distances: &self.distances,
-                dual: self.dual.as_ref(),
-                reach: self.reach,
-            };
-            let test_batch = |(thread, prober): (usize, &mut Prober)| -> Vec<Verdict> {
-                let items = thread * share + start..limit.min(thread * share + share.min(start + batch));
-                items.filter_map(|item| test(prober, &evidence, item as u32)).collect()
+    /// Tests the edges or vertices in short batches, since each verdict helps the tests around it.
+    fn sweep(&mut self, mut items: Vec<u32>, test: fn(&mut Prober, &Evidence, u32) -> Option<Verdict>) {
+        let share = if self.probers.len() == 1 { 1 } else { BATCH_PER_THREAD };
+        let mut done = 0;
+        while done < items.len() && !self.run.stopped() {
+            let batch = &items[done..items.len().min(done + share * self.probers.len())];
+            done += batch.len();
+            let (network, distances, dual) = (&*self.network, &self.distances, self.dual.as_ref());
+            let evidence = Evidence { network, distances, dual, reach: self.reach };
+            let test_all = |(prober, items): (&mut Prober, &[u32])| -> Vec<Verdict> {
+                items.iter().filter_map(|&item| test(prober, &evidence, item)).collect()
             };
             let verdicts = match &mut self.probers[..] {
-                [only] => test_batch((0, only)),
-                probers => probers.par_iter_mut().enumerate().flat_map_iter(test_batch).collect(),
+                [only] => test_all((only, batch)),
+                probers => {
+                    probers.par_iter_mut().zip(batch.par_chunks(share)).flat_map_iter(test_all).collect()
+                }
             };
-            let known_edges = self.network.edge_limit();
+            let known_edges = self.network.edge_limit() as EdgeId;
             for verdict in verdicts {
-                self.apply(verdict, known_edges);
+                match verdict {
+                    Verdict::Delete(edge) => self.network.delete_edge(edge),
+                    Verdict::Replace(vertex, pairs) => {
+                        if self.network.links(vertex).iter().all(|link| link.edge < known_edges) {
+                            self.replace(vertex, pairs);
+                        } else {
+                            items.push(vertex);
+                        }
+                    }
+                }
             }
         }
     }
 
-    fn apply(&mut self, verdict: Verdict, known_edges: usize) {
-        match verdict {
-            Verdict::Delete(edge) => self.network.delete_edge(edge),
-            Verdict::Replace(vertex, mut pairs) => {
-                if self.network.links(vertex).iter().all(|link| (link.edge as usize) < known_edges) {
-                    pairs.retain(|pair| pair.iter().all(|link| self.network.edge(link.edge).is_some()));
-                    self.network.replace_vertex(vertex, &pairs);
-                    if let Some(dual) = &mut self.dual {
-                        dual.add_bypasses(self.network, vertex, &pairs);
-                    }
-                }
-            }
+    fn replace(&mut self, vertex: Vertex, mut pairs: Vec<[Neighbour; 2]>) {
+        pairs.retain(|pair| pair.iter().all(|link| self.network.edge(link.edge).is_some()));
+        self.network.replace_vertex(vertex, &pairs);
+        if let Some(dual) = &mut self.dual {
+            dual.add_bypasses(self.network, vertex, &pairs);
         }
     }
 }
