@@ -68,7 +68,7 @@ def upload(page, **files):
 def download(page, kind):
     with page.expect_download() as started:
         page.click(f"[data-download={kind}]")
-    return Path(started.value.path()).read_text()
+    return Path(started.value.path())
 
 
 def test_nothing_shows_without_the_credential(stranger, lab):
@@ -92,6 +92,7 @@ def test_a_spreadsheet_becomes_a_map_and_names_stay_text(page):
     routes = "from,to,cost\na,x,1\nb,x,1\nc,x,12345678901234.5678\na,b,3"
     upload(page, towns=(f"{HOSTILE}.csv", towns.encode()), routes=("routes.csv", f"{routes}\na,z,1".encode()))
     expect(page.locator("#upload-error")).to_contain_text("routes.csv: row 6, column `to`")
+    page.check("[name=certify]")
     upload(page, routes=("routes.csv", routes.encode()))
 
     expect(page.locator("#job-status")).to_have_text("Optimal")
@@ -103,10 +104,9 @@ def test_a_spreadsheet_becomes_a_map_and_names_stay_text(page):
     expect(page.locator(".leaflet-tooltip")).to_have_text(HOSTILE)
     assert page.locator("img[src=x]").count() == 0
 
-    assert len(json.loads(download(page, "geojson"))["features"]) == 3 + 4
-    assert "\nc,x,12345678901234.5678,Celle,Crossing," in download(page, "csv")
-    assert len(json.loads(download(page, "json"))["edges"]) == 3
-    assert "SECTION Graph" in download(page, "stp")
+    assert len(json.loads(download(page, "geojson").read_text())["features"]) == 3 + 4
+    assert "\nc,x,12345678901234.5678,Celle,Crossing," in download(page, "csv").read_text()
+    gridwise("check", download(page, "stp"), download(page, "json"), "--certificate", download(page, "proof"))
 
 
 def test_a_running_job_shows_its_progress_and_can_be_cancelled(page, lab):
@@ -159,7 +159,7 @@ def test_6000_towns_and_900_peers_are_drawn(page, lab, tmp_path):
     expect(page.locator(".town-label").first).to_have_text("Berlin")
     expect(page.locator("#sites .quiet")).to_have_text(["293 live, 147 busy, 7 dead"] * 3)
     assert page.evaluate(COUNT_CABLE_PIXELS) > 5000
-    assert json.loads(download(page, "geojson")) == json.loads(plan.read_text())
+    assert json.loads(download(page, "geojson").read_text()) == json.loads(plan.read_text())
     page.unroute_all(behavior="ignoreErrors")
 
 
@@ -189,6 +189,7 @@ def test_many_watchers_cost_the_fleet_no_more_than_one(lab):
             [watcher.result() for watcher in watching]
         return (sent() - before) / (time.monotonic() - started)
 
+    messages_per_second(1, seconds=3)  # Lets the first stealing die down.
     one, many = messages_per_second(1), messages_per_second(50)
     print(f"messages a second: {one:.1f} with one watcher, {many:.1f} with 50")
     assert many < 1.5 * one

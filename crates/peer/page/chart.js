@@ -54,9 +54,11 @@ new ResizeObserver(() => chart.setSize({ width: frame.clientWidth, height: frame
   frame,
 );
 
-/** A bound of zero is no bound yet, and would flatten the rest. */
+/** The first rough figures would flatten all that came after, so they are left out. */
 export function showTimeline(moments) {
   find("#history").hidden = moments.length < 2;
-  const series = (key) => moments.map((moment) => Number(moment[key]) || null);
+  const last = moments.at(-1);
+  const isRough = (moment, key) => moment.seconds < last.seconds / 20 || moment[key] <= last[key] / 2;
+  const series = (key) => moments.map((moment) => (isRough(moment, key) ? null : Number(moment[key])));
   chart.setData([moments.map((moment) => moment.seconds), series("cost"), series("lower_bound")]);
 }

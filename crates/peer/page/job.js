@@ -11,6 +11,7 @@ const DOWNLOADS = {
   csv: (job) => `watch/${job}/plan?format=csv`,
   json: (job) => `jobs/${job}`,
   stp: (job) => `jobs/${job}/file`,
+  proof: (job) => `jobs/${job}/certificate`,
 };
 
 const ACKNOWLEDGEMENTS = {
@@ -81,14 +82,22 @@ function showFigures(job) {
     "#gap": format.gap(answer?.gap),
     "#elapsed": answer ? format.duration(answer.seconds) : "–",
     "#nodes": answer ? format.count(answer.nodes, "search node") : "",
-    "#share-text": `About ${Math.floor(100 * answer?.share_done)}% done`,
+    "#share-text": `About ${Math.min(99, Math.floor(100 * answer?.share_done))}% done`,
     "#time-left": format.timeLeft(job.time_left),
   };
   for (const [selector, text] of Object.entries(texts)) write(find(selector), text);
   format.showStatus(find("#job-status"), job);
   find("#share-done").value = answer?.share_done ?? 0;
   find("#outlook").hidden = !format.isSearching(answer) || !!job.doubt;
+  find("[data-download=proof]").hidden = answer?.assurance !== "certify" || answer.status !== "optimal";
   find("#cancel").hidden = !format.isSearching(answer);
+}
+
+/** The peer first has to fetch its pieces from the whole fleet. */
+async function collectCertificate(job) {
+  while ((await api.json(`jobs/${job}/certificate`, { method: "POST" })).stage !== "ready") {
+    await new Promise((resume) => setTimeout(resume, 500));
+  }
 }
 
 function onClick(button, action) {
@@ -102,7 +111,10 @@ function onClick(button, action) {
 
 for (const button of document.querySelectorAll("[data-download]")) {
   const kind = button.dataset.download;
-  onClick(button, async ({ job, name }) => save(await api.request(DOWNLOADS[kind](job)), `${name}.${kind}`));
+  onClick(button, async ({ job, name }) => {
+    if (kind === "proof") await collectCertificate(job);
+    save(await api.request(DOWNLOADS[kind](job), { seconds: 3600 }), `${name}.${kind}`);
+  });
 }
 
 onClick(find("#cancel"), async ({ job, name }) => {

@@ -13,14 +13,16 @@ const map = L.map("map", {
   preferCanvas: true,
   attributionControl: false,
   zoomSnap: 0.25,
+  wheelPxPerZoomLevel: 160,
   minZoom: 1,
   maxZoom: 18,
 });
 // Land has a canvas of its own, so that it lies under the tree whenever it arrives.
 map.createPane("land").style.zIndex = 300;
 const land = L.layerGroup().addTo(map);
-const cables = L.polyline([], { color: colour("accent"), interactive: false }).addTo(map);
+const cables = L.polyline([], { color: colour("accent"), lineCap: "butt", interactive: false }).addTo(map);
 const dots = L.featureGroup().addTo(map);
+const scale = L.control.scale({ position: "topright", imperial: false });
 const labels = L.layerGroup().addTo(map);
 
 // Leaflet would take a string for HTML, so it is only ever handed elements.
@@ -32,6 +34,7 @@ let countries = null;
 
 export function clearPlan() {
   towns = null;
+  scale.remove();
   cables.setLatLngs([]);
   for (const group of [land, dots, labels]) group.clearLayers();
 }
@@ -72,16 +75,19 @@ function placeOnPlane(points) {
   return ([x, y]) => L.latLng((y - min.y) / size, (x - min.x) / size);
 }
 
+function showWhole() {
+  const margins = { paddingTopLeft: [20, 20], paddingBottomRight: [20, 60], maxZoom: 14, animate: false };
+  map.invalidateSize().fitBounds(
+    towns.map((town) => town.at),
+    margins,
+  );
+}
+
 function drawTowns(placed, isGeographic) {
-  const bounds = L.latLngBounds(placed.map((town) => town.at));
   find("#map").classList.toggle("geographic", isGeographic);
   towns = placed;
-  map.invalidateSize().fitBounds(bounds, {
-    paddingTopLeft: [20, 20],
-    paddingBottomRight: [20, 60],
-    maxZoom: 14,
-    animate: false,
-  });
+  showWhole();
+  if (isGeographic) scale.addTo(map);
   const [served, passed] = [colour("ink"), colour("border")];
   for (const town of towns) {
     dots.addLayer(
@@ -94,7 +100,7 @@ function drawTowns(placed, isGeographic) {
     );
   }
   restyle();
-  if (isGeographic) drawLand(bounds.pad(3)).catch(() => (countries = null));
+  if (isGeographic) drawLand(map.getBounds().pad(3)).catch(() => (countries = null));
 }
 
 async function drawLand(bounds) {
@@ -151,3 +157,4 @@ function restyle() {
 }
 
 map.on("moveend", restyle);
+find("#whole-map").onclick = showWhole;

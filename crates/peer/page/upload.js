@@ -46,6 +46,7 @@ async function submit(file) {
   const query = new URLSearchParams({ name: stem(file) });
   if (fields.minutes.value) query.set("time_limit", fields.minutes.value * 60);
   if (fields.percent.value) query.set("gap", fields.percent.value / 100);
+  if (fields.certify.checked) query.set("assurance", "certify");
   const key = `${query} ${file.size}`;
   try {
     if (!tickets.has(key)) tickets.set(key, (await api.json("tickets", { method: "POST" })).ticket);
