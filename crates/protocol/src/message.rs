@@ -145,7 +145,8 @@ pub struct Vote {
 pub struct Steal {
     /// The jobs that the thief can work on, each with its plan if it has one.
     pub ready: Vec<(JobId, Option<Digest>)>,
-    pub want: u16,
+    /// Only a node that has been open for this long is wanted. Its age is the best guess at its size.
+    pub min_age: Duration,
     /// A lifeline is remembered for a few beats, even by a peer with nothing to give.
     pub lifeline: bool,
 }

@@ -95,6 +95,7 @@ impl Peer {
             self.beat();
         }
         self.out.timer(self.out.timing.beat);
+        self.jobs.wake_for_timers();
         self.advance(on_beat);
     }
 

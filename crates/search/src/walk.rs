@@ -14,12 +14,15 @@ pub struct Walk {
     finished: Option<u64>,
     /// Whether the cursor is at the current node.
     positioned: bool,
+    expanded: u64,
 }
 
 /// An ancestor of the current node.
 struct Frame {
     bound: Cost,
     other_child: Sibling,
+    /// How many nodes the walk had expanded before this one.
+    after: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,7 +43,7 @@ pub enum Step {
 
 impl Walk {
     pub fn new(code: Code) -> Self {
-        Self { code, frames: Vec::new(), bound: 0, finished: None, positioned: false }
+        Self { code, frames: Vec::new(), bound: 0, finished: None, positioned: false, expanded: 0 }
     }
 
     /// Expands one node. `context.raise_bound` hears only of bounds on the whole problem.
@@ -52,13 +55,15 @@ impl Walk {
             cursor.jump(&self.code);
         }
         let mut node = NodeContext { outer: context, bound: &mut self.bound, is_root: self.code.is_empty() };
+        let after = self.expanded;
+        self.expanded += 1;
         match cursor.expand(&mut node)? {
             Expansion::Interrupted => {
                 self.positioned = false;
                 Ok(Step::Interrupted)
             }
             Expansion::Split(decision) => {
-                self.frames.push(Frame { bound: self.bound, other_child: Sibling::Open });
+                self.frames.push(Frame { bound: self.bound, other_child: Sibling::Open, after });
                 self.code.push(decision);
                 cursor.descend(decision);
                 Ok(Step::Expanded)
@@ -90,6 +95,12 @@ impl Walk {
         }
         self.finished = Some(nodes);
         Step::Done
+    }
+
+    /// The share of this walk's nodes that were expanded while its shallowest open node has been waiting.
+    pub fn age_of_next_gift(&self) -> Option<f64> {
+        let frame = &self.frames[self.shallowest_open()? - self.base()];
+        Some((self.expanded - frame.after) as f64 / self.expanded as f64)
     }
 
     /// Gives up the shallowest open node, which is likely to be the largest.

@@ -88,6 +88,17 @@ impl Overlay {
         self.usable.get(usize::from(site)).map_or(&[], Vec::as_slice)
     }
 
+    pub fn has_relays(&self, out: &Outbox) -> bool {
+        self.usable(out.me().site).len() > FLAT_SITE
+    }
+
+    /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
+    /// If hundreds of such peers each rescued the whole search, they would keep each other overloaded.
+    pub fn doubts_itself(&self, out: &Outbox) -> bool {
+        let lately = self.roster.site(out.me().site).filter(|member| !member.is_lost(out)).count();
+        lately > FLAT_SITE && 2 * self.usable(out.me().site).len() < lately
+    }
+
     pub fn links(&self) -> impl Iterator<Item = PeerId> {
         let only_attached = self.attached.keys().filter(|peer| !self.chosen.contains_key(peer));
         self.chosen.keys().chain(only_attached).copied()

@@ -27,8 +27,11 @@ fn bucket(job: JobId) -> usize {
 #[derive(Default)]
 pub struct Jobs {
     all: BTreeMap<JobId, Job>,
-    /// Those with something going on. Old jobs cost nothing between requests.
+    running: BTreeSet<JobId>,
+    /// Those that wait for a timer, and so are advanced at every tick. Old jobs cost nothing between requests.
     awake: BTreeSet<JobId>,
+    /// Those that an event has touched since they were last advanced.
+    touched: BTreeSet<JobId>,
 }
 
 impl Jobs {
@@ -37,7 +40,7 @@ impl Jobs {
     }
 
     pub fn wake(&mut self, job: JobId) -> Option<&mut Job> {
-        self.all.get_mut(&job).inspect(|_| _ = self.awake.insert(job))
+        self.all.get_mut(&job).inspect(|_| _ = self.touched.insert(job))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Job> {
@@ -45,11 +48,11 @@ impl Jobs {
     }
 
     pub fn running(&self) -> impl Iterator<Item = &Job> {
-        self.awake.iter().filter_map(|job| self.all.get(job)).filter(|job| job.is_running())
+        self.running.iter().filter_map(|job| self.all.get(job)).filter(|job| job.is_running())
     }
 
     pub fn for_each_running(&mut self, mut visit: impl FnMut(&mut Job)) {
-        for job in &self.awake {
+        for job in &self.running {
             self.all.get_mut(job).filter(|job| job.is_running()).map(&mut visit);
         }
     }
@@ -59,6 +62,7 @@ impl Jobs {
         let id = spec.id();
         if !self.all.contains_key(&id) && self.all.len() < MOST_JOBS && spec.is_valid(out) {
             self.all.insert(id, Job::new(spec, None, out));
+            self.running.insert(id);
         }
         self.wake(id)
     }
@@ -66,7 +70,8 @@ impl Jobs {
     pub fn restore(&mut self, key: Key, bytes: &[u8], out: &mut Outbox) {
         match Job::from_record(key, bytes, out) {
             Some(job) => {
-                self.awake.insert(job.id);
+                self.touched.insert(job.id);
+                self.running.extend(job.is_running().then_some(job.id));
                 self.all.insert(job.id, job);
             }
             None => {
@@ -75,9 +80,20 @@ impl Jobs {
         }
     }
 
+    pub fn wake_for_timers(&mut self) {
+        self.touched.append(&mut self.awake);
+    }
+
     pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) {
-        self.awake
-            .retain(|job| self.all.get_mut(job).is_some_and(|job| job.advance(overlay, downloads, out)));
+        for id in std::mem::take(&mut self.touched) {
+            let Some(job) = self.all.get_mut(&id) else { continue };
+            if job.advance(overlay, downloads, out) {
+                self.awake.insert(id);
+            }
+            if !job.is_running() {
+                self.running.remove(&id);
+            }
+        }
     }
 
     pub fn catalog(&self) -> Catalog {

@@ -40,8 +40,8 @@ struct Slot {
     is_heuristic: bool,
     since: Time,
     heard: Time,
-    /// When it was told to share, if it has not yet.
-    asked: Option<Time>,
+    /// When it was told to share, and a node of what age, if it has not yet.
+    asked: Option<(Time, Duration)>,
     aborted: bool,
 }
 
@@ -84,10 +84,18 @@ impl Crew {
         self.workers_on(job) + self.queue.len_of(job) > 0
     }
 
+    /// Whether any of the jobs has work here that is, or will soon be, as old as a thief wants.
+    pub fn might_share(&self, wanted: impl Fn(JobId) -> bool, min_age: Duration, out: &Outbox) -> bool {
+        let is_old = |slot: &Slot| out.since(slot.since) + out.timing.steal() >= min_age;
+        let mut searching =
+            self.slots.values().filter(|slot| slot.is_working() && slot.subtree.part.is_some());
+        searching.any(|slot| is_old(slot) && wanted(slot.job)) || self.queue.jobs().any(&wanted)
+    }
+
     /// Shares that were asked for a moment ago, and so should come soon.
     pub fn shares_due(&self, out: &mut Outbox) -> usize {
         let asked = self.slots.values().filter(|slot| slot.is_working()).filter_map(|slot| slot.asked);
-        asked.filter(|&asked| !out.is_due(asked + out.timing.moment())).count()
+        asked.filter(|&(asked, _)| !out.is_due(asked + out.timing.moment())).count()
     }
 
     /// Asks the worker with the largest subtree for a node. Returns whether there was one to ask.
@@ -99,13 +107,14 @@ impl Crew {
     ) -> bool {
         let searching =
             self.slots.iter_mut().filter(|(_, slot)| slot.is_working() && slot.subtree.part.is_some());
-        let able = searching.filter(|(_, slot)| slot.asked.is_none() && wanted(slot.job));
+        let able =
+            searching.filter(|(_, slot)| slot.asked.is_none_or(|(_, age)| age > min_age) && wanted(slot.job));
         let old_enough = able.filter(|(_, slot)| out.is_due(slot.since + min_age));
         let Some((&worker, slot)) = old_enough.min_by_key(|(_, slot)| slot.subtree.code.len()) else {
             return false;
         };
-        slot.asked = Some(out.now);
-        out.effects.push(Effect::Order(worker, Order::Share));
+        slot.asked = Some((out.now, min_age));
+        out.effects.push(Effect::Order(worker, Order::Share(min_age)));
         true
     }
 

@@ -5,12 +5,13 @@ use super::queue::End;
 use crate::fleet::Overlay;
 use crate::job::{Job, Jobs};
 use crate::message::{Body, Gift, Steal};
-use crate::outbox::Outbox;
+use crate::outbox::{EPOCH, Outbox};
 use crate::{JobId, PeerId, Time};
 use rand::seq::IndexedRandom;
-use std::time::Duration;
 
 const MOST_WAITING: usize = 64;
+/// A thief gets half of what is queued, up to this many subtrees.
+const LARGEST_GIFT: usize = 128;
 
 #[derive(Default)]
 pub struct Giver {
@@ -24,15 +25,15 @@ struct Waiting {
 }
 
 impl Steal {
-    fn suits(&self, job: &Job) -> bool {
-        self.ready.contains(&(job.id, job.plan()))
+    fn suits(&self, job: JobId, jobs: &Jobs) -> bool {
+        jobs.get(job).is_some_and(|job| self.ready.contains(&(job.id, job.plan())))
     }
 }
 
 impl Giver {
-    pub fn on_steal(&mut self, thief: PeerId, steal: Steal, crew: &Crew, jobs: &Jobs, out: &mut Outbox) {
-        let has_work = jobs.running().any(|job| steal.suits(job) && crew.holds(job.id));
-        if !steal.lifeline && !has_work {
+    pub fn on_steal(&mut self, thief: PeerId, mut steal: Steal, crew: &Crew, jobs: &Jobs, out: &mut Outbox) {
+        steal.min_age = steal.min_age.min(EPOCH);
+        if !steal.lifeline && !crew.might_share(|job| steal.suits(job, jobs), steal.min_age, out) {
             return out.send(thief, Body::NothingToGive);
         }
         self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.lifeline != steal.lifeline);
@@ -51,18 +52,16 @@ impl Giver {
         let mut fed = Vec::new();
         let mut shares_due = if self.waiting.is_empty() { 0 } else { crew.shares_due(out) };
         for Waiting { thief, steal, .. } in &self.waiting {
-            let suits = |job: JobId| jobs.get(job).is_some_and(|job| steal.suits(job));
-            let queued = crew.queue.jobs().find(|&job| suits(job));
+            let queued = crew.queue.jobs().find(|&job| steal.suits(job, jobs));
             if fed.contains(thief) {
                 continue;
             } else if let Some(job) = queued.and_then(|job| jobs.wake(job)) {
-                let count = usize::from(steal.want).min(crew.queue.len_of(job.id).div_ceil(2));
+                let count = crew.queue.len_of(job.id).div_ceil(2).min(LARGEST_GIFT);
                 fed.extend(give(*thief, job, count, crew, out).then_some(*thief));
             } else if shares_due > 0 {
                 shares_due -= 1;
             } else {
-                let suits = |job: JobId| jobs.get(job).is_some_and(|job| steal.suits(job));
-                crew.ask_to_share(suits, worth_moving(*thief, out), out);
+                crew.ask_to_share(|job| steal.suits(job, jobs), steal.min_age, out);
             }
         }
         self.waiting.retain(|waiting| !fed.contains(&waiting.thief));
@@ -86,11 +85,6 @@ impl Giver {
             {}
         });
     }
-}
-
-/// A task younger than this is likely to end before a share of it could repay the move.
-fn worth_moving(thief: PeerId, out: &Outbox) -> Duration {
-    if out.is_abroad(thief) { out.timing.beat / 5 } else { out.timing.beat / 50 }
 }
 
 /// The gift stays under this peer's last claim until that runs out, and is not finished by being given (rule 5).

@@ -3,7 +3,7 @@
 use crate::job::Job;
 use crate::outbox::Outbox;
 use crate::{Digest, JobId};
-use search::Code;
+use search::{Code, Trie};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -70,11 +70,10 @@ impl Queue {
                 End::Shallowest => subtrees.keys().min_by_key(|subtree| subtree.code.len()),
             };
             let (subtree, generation) = subtrees.remove_entry(&chosen?.clone())?;
-            let leaves = open_leaves(job, &subtree, out);
-            if leaves.first() == Some(&subtree) {
-                return Some((subtree, generation));
+            match break_up(job, &subtree, out) {
+                None => return Some((subtree, generation)),
+                Some(pieces) => pieces.into_iter().for_each(|piece| self.push(job, piece, generation, out)),
             }
-            leaves.into_iter().for_each(|leaf| self.push(job, leaf, generation, out));
         }
     }
 
@@ -82,11 +81,12 @@ impl Queue {
     pub fn renew(&mut self, job: &mut Job, out: &Outbox) {
         self.drop_if_stale(job);
         let Some(Backlog { subtrees, .. }) = self.jobs.remove(&job.id) else { return };
-        for (subtree, generation) in subtrees {
+        let mut subtrees: Vec<_> = subtrees.into_iter().collect();
+        while let Some((subtree, generation)) = subtrees.pop() {
             if is_contested(job, &subtree, out) {
-                open_leaves(job, &subtree, out)
-                    .into_iter()
-                    .for_each(|leaf| self.push(job, leaf, generation, out));
+                subtrees.extend(
+                    break_up(job, &subtree, out).into_iter().flatten().map(|piece| (piece, generation)),
+                );
             } else {
                 self.push(job, subtree, generation, out);
             }
@@ -110,11 +110,21 @@ pub fn is_contested(job: &Job, Subtree { part, code }: &Subtree, out: &Outbox) -
     trie.wanted(code).is_none() || claims.rivals(code, trie, out).next().is_some()
 }
 
-/// The ledger's open leaves in the subtree, less those that other peers are working on.
-fn open_leaves(job: &Job, Subtree { part, code }: &Subtree, out: &Outbox) -> Vec<Subtree> {
-    let Some((trie, claims)) = job.trie(*part).zip(job.claims(*part)) else { return Vec::new() };
-    let rivals: Vec<&Code> = claims.rivals(code, trie, out).collect();
-    let is_free =
-        |leaf: &Code| !rivals.iter().any(|rival| leaf.starts_with(rival) || rival.starts_with(leaf));
-    trie.frontier(code).into_iter().filter(is_free).map(|code| Subtree { part: *part, code }).collect()
+/// `None` if the subtree is an open leaf that nobody else holds. Otherwise its children that may have work left.
+///
+/// Going down one level at a time keeps the queue short, however much of the tree was rescued.
+fn break_up(job: &Job, Subtree { part, code }: &Subtree, out: &Outbox) -> Option<Vec<Subtree>> {
+    let Some((trie, claims)) = job.trie(*part).zip(job.claims(*part)) else { return Some(Vec::new()) };
+    let (node, rival) = (trie.wanted(code), claims.rivals(code, trie, out).next());
+    match node.and_then(Trie::split) {
+        None if node.is_some() && rival.is_none() => None,
+        Some(split) if rival != Some(code) => {
+            let open = split.branches().filter(|(_, child)| !child.is_finished());
+            Some(
+                open.map(|(decision, _)| Subtree { part: *part, code: [code, &[decision][..]].concat() })
+                    .collect(),
+            )
+        }
+        _ => Some(Vec::new()),
+    }
 }

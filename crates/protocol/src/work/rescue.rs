@@ -18,37 +18,45 @@ const SECOND_GATEWAY_WAITS_BEATS: u32 = 2;
 const NEXT_SITE_WAITS_BEATS: u32 = 4;
 
 pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let waits: Vec<Duration> = (0..out.config.sites).map(|site| wait_for(site, overlay, out)).collect();
+    let is_idle = crew.free_threads(out) > 0;
+    let patience: Vec<Duration> =
+        (0..out.config.sites).map(|site| patience(site, is_idle, overlay, out)).collect();
     let longest =
-        waits.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
+        patience.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
+    let on_duty = overlay.gateway_since().filter(|_| !crew.leaving && !overlay.doubts_itself(out));
     jobs.for_each_running(|job| {
-        if let Some(since) = overlay.gateway_since().filter(|_| !crew.leaving) {
-            // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
-            let wait = waits[usize::from(job.id.0[1]) % waits.len()];
+        if let Some(since) =
+            on_duty.filter(|_| job.is_ready() && !job.awaits_plan() && !job.is_said_to_have_ended())
+        {
             let watched = out.since(since.max(job.watched_since));
-            if watched >= out.timing.lease()
-                && job.is_ready()
-                && !job.awaits_plan()
-                && !job.is_said_to_have_ended()
-            {
-                rescue_job(job, &waits, watched >= out.timing.lease() + wait, crew, overlay, out);
+            // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
+            let unclaimed_too = watched >= patience[usize::from(job.id.0[1]) % patience.len()];
+            if watched >= patience[usize::from(out.me().site)] {
+                rescue_job(job, &patience, unclaimed_too, crew, overlay, out);
             }
         }
-        job.drop_claims_expired_before(out.now - longest - out.timing.beat * 2);
+        job.drop_claims_expired_before(
+            out.now - longest.saturating_sub(out.timing.lease()) - out.timing.beat * 2,
+        );
     });
 }
 
-/// How long after its lease runs out this peer waits to rescue the work of a peer in `site`.
-fn wait_for(site: Site, overlay: &Overlay, out: &Outbox) -> Duration {
+/// How long after its last renewal this peer rescues the claim of a peer in `site`.
+fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Duration {
+    // An idle peer has nothing to lose by recomputing, so it waits only until a renewal is plainly overdue.
+    if is_idle && site == out.me().site && overlay.place() == 0 {
+        return out.timing.silence() + out.timing.beat * if overlay.has_relays(out) { 2 } else { 0 };
+    }
     let order = (site..out.config.sites).chain(0..site).take_while(|&site| site != out.me().site);
     let sites_before = order.filter(|&site| !overlay.usable(site).is_empty()).count() as u32;
     let second = u32::from(overlay.place() > 0);
-    out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
+    out.timing.lease()
+        + out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
 }
 
 fn rescue_job(
     job: &mut Job,
-    waits: &[Duration],
+    patience: &[Duration],
     unclaimed_too: bool,
     crew: &mut Crew,
     overlay: &Overlay,
@@ -59,7 +67,8 @@ fn rescue_job(
     let (mut subtrees, mut holders) = (0, BTreeSet::new());
     for part in parts {
         let Some((trie, claims)) = job.trie(part).zip(job.claims(part)) else { continue };
-        let mut scan = Scan { claims, trie, waits, now: out.now, orphans: Vec::new() };
+        let mut scan =
+            Scan { claims, trie, patience, horizon: out.now + out.timing.lease(), orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);
         for (code, lease) in scan.orphans.into_iter().filter(|(_, lease)| lease.is_some() || unclaimed_too) {
             subtrees += 1;
@@ -78,8 +87,9 @@ fn rescue_job(
 struct Scan<'a> {
     claims: &'a Claims,
     trie: &'a Trie,
-    waits: &'a [Duration],
-    now: Time,
+    patience: &'a [Duration],
+    /// When a lease that was renewed just now would expire.
+    horizon: Time,
     /// Each with the last lease that covered it.
     orphans: Vec<(Code, Option<Lease>)>,
 }
@@ -89,7 +99,8 @@ impl Scan<'_> {
         if node.is_finished() {
             return;
         }
-        let covers = |lease: &Lease| lease.expires + self.waits[usize::from(lease.holder.site)] > self.now;
+        let covers =
+            |lease: &Lease| lease.expires + self.patience[usize::from(lease.holder.site)] > self.horizon;
         let mut leases =
             self.claims.under(code).filter(|(under, _)| self.trie.wanted(under).is_some()).peekable();
         if let Some((_, lease)) = leases.next_if(|(under, _)| under.len() == code.len()) {

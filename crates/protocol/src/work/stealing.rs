@@ -1,9 +1,12 @@
 //! The thief's side of stealing.
 //!
-//! A peer with a free thread asks a few peers of its own site, then leaves its name with a few lifelines
-//! (Saraswat et al. 2011) and goes quiet. Only a site's scouts ask abroad, and only when that has failed, so a
-//! whole site has a few such requests in flight. A busy peer steals too, when it sees a job with too small a
-//! share of the fleet: that is how jobs share it without a scheduler.
+//! A peer with a free thread asks a few random peers of its own site, then leaves its name with a few lifelines
+//! (Saraswat et al. 2011) and goes quiet. Now and then it also asks abroad, but only for a subtree that looks
+//! much larger than those it has lately found at home. So work flows to a site that is getting poor, before it
+//! starves, and hardly moves between sites that are alike.
+//!
+//! A busy peer steals too, when it sees a job with too small a share of the fleet. That is how jobs share it
+//! without a scheduler.
 
 use super::{Crew, Holder};
 use crate::fleet::Overlay;
@@ -15,17 +18,24 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use search::MAX_DEPTH;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const RANDOM_TRIES: u32 = 3;
-const SCOUTS: usize = 4;
-/// A scout takes enough to feed others too.
-const SCOUT_APPETITE: u16 = 4;
+/// The chance that a peer that has just run out of work asks abroad as well.
+const ABROAD_CHANCE: f64 = 0.2;
+/// It asks for a subtree this many times as old as its recent meals were long.
+const ABROAD_GREED: u32 = 8;
+/// Of a starving site's peers, about this many ask abroad at a time.
+const SCOUTS: usize = 8;
 /// Of this many claims drawn at random, the shallowest names the victim.
-const CLAIMS_SAMPLED: usize = 3;
+const CLAIMS_SAMPLED: usize = 8;
 
 #[derive(Default)]
 pub struct Thief {
     hunger: Option<Hunger>,
+    fed_since: Option<Time>,
+    /// How long stolen work has lately lasted: a measure of how rich this site is.
+    meal: Duration,
 }
 
 struct Hunger {
@@ -64,6 +74,7 @@ impl Thief {
 
     fn stop(&mut self, out: &mut Outbox) {
         if let Some(hunger) = self.hunger.take() {
+            self.fed_since = Some(out.now);
             out.multicast(hunger.lifelines, Body::NoLongerHungry);
         }
     }
@@ -77,20 +88,25 @@ impl Thief {
         let ready: Vec<_> =
             jobs.running().filter(|job| job.is_ready()).map(|job| (job.id, job.plan())).collect();
         if ready.is_empty() {
-            self.hunger = None;
+            *self = Self::default();
             return;
         }
+        if let Some(since) = self.fed_since.take() {
+            self.meal = (self.meal + out.since(since)) / 2;
+            if out.rng.random_bool(ABROAD_CHANCE) {
+                ask_abroad(ready.clone(), self.meal * ABROAD_GREED, jobs, overlay, out);
+            }
+        }
         let hunger = self.hunger.get_or_insert_with(|| Hunger::new(out));
-        if ready.iter().any(|job| !hunger.ready.contains(job)) {
+        if ready.iter().any(|job| hunger.ready.binary_search(job).is_err()) {
             *hunger = Hunger { lifelines: std::mem::take(&mut hunger.lifelines), ..Hunger::new(out) };
         }
         hunger.ready = ready;
-        let want = u16::try_from(free).unwrap_or(u16::MAX);
         if out.is_due(hunger.next_try) {
-            hunger.try_at_home(want, jobs, overlay, out);
+            hunger.try_at_home(overlay, out);
         }
         if !hunger.lifelines.is_empty() || overlay.usable(out.me().site).len() <= 1 {
-            hunger.try_abroad(want, jobs, overlay, out);
+            hunger.try_abroad(jobs, overlay, out);
         }
     }
 
@@ -109,7 +125,7 @@ impl Thief {
         if theirs > 0.0 && 2.0 * theirs + 1.0 / job.weight() <= mine && out.rng.random_bool(theirs / mine) {
             let at_home = claimant(std::iter::once(job), false, overlay, out);
             if let Some(victim) = at_home.or_else(|| claimant(std::iter::once(job), true, overlay, out)) {
-                ask(victim, vec![(job.id, job.plan())], 1, false, out);
+                ask(victim, vec![(job.id, job.plan())], Duration::ZERO, false, out);
             }
         }
     }
@@ -128,13 +144,12 @@ impl Hunger {
         }
     }
 
-    fn try_at_home(&mut self, want: u16, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    fn try_at_home(&mut self, overlay: &Overlay, out: &mut Outbox) {
         let home = overlay.usable(out.me().site);
         if self.tries_left > 0 && home.len() > 1 {
             self.tries_left -= 1;
-            let anyone = home[(overlay.place() + out.rng.random_range(1..home.len())) % home.len()];
-            let victim = claimant(jobs.running(), false, overlay, out).unwrap_or(anyone);
-            ask(victim, self.ready.clone(), want, false, out);
+            let victim = home[(overlay.place() + out.rng.random_range(1..home.len())) % home.len()];
+            ask(victim, self.ready.clone(), Duration::ZERO, false, out);
             (self.asked, self.next_try) = (Some(victim), out.timer(out.timing.steal()));
             return;
         }
@@ -143,37 +158,48 @@ impl Hunger {
             std::iter::successors(Some(1), |step| Some(step * 3)).take_while(|&step| step < home.len());
         self.lifelines = steps.map(|step| home[(overlay.place() + step) % home.len()]).collect();
         for &lifeline in &self.lifelines {
-            ask(lifeline, self.ready.clone(), want, true, out);
+            ask(lifeline, self.ready.clone(), Duration::ZERO, true, out);
         }
         (self.asked, self.tries_left) = (None, 1);
         self.next_try = out.timer(out.timing.lifeline() * 3 / 4);
     }
 
-    fn try_abroad(&mut self, want: u16, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let (starved, beat) = (out.since(self.since), out.timing.beat);
-        let is_scout = overlay.place() < SCOUTS;
-        if out.config.sites < 2 || !(is_scout || starved > beat) || !out.is_due(self.next_trip) {
-            return;
-        }
-        self.next_trip = out.timer(if is_scout { (starved / 2).clamp(beat / 6, beat) } else { beat * 3 });
-        // The scouts may all be stuck in long nodes, so now and then another peer goes.
-        if !is_scout && out.rng.random_range(0..overlay.usable(out.me().site).len()) >= SCOUTS {
-            return;
-        }
-        let sites = (0..out.config.sites).filter(|&site| site != out.me().site);
-        let scouts: Vec<PeerId> =
-            sites.flat_map(|site| overlay.usable(site).iter().take(SCOUTS)).copied().collect();
-        let victim =
-            claimant(jobs.running(), true, overlay, out).or_else(|| scouts.choose(&mut out.rng).copied());
-        if let Some(victim) = victim {
-            ask(victim, self.ready.clone(), want.saturating_mul(SCOUT_APPETITE), false, out);
+    fn try_abroad(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        if out.config.sites > 1 && out.is_due(self.next_trip) {
+            let beat = out.timing.beat;
+            self.next_trip = out.timer((out.since(self.since) / 2).clamp(beat / 6, beat));
+            if out.rng.random_range(0..=overlay.usable(out.me().site).len()) < SCOUTS {
+                ask_abroad(self.ready.clone(), Duration::ZERO, jobs, overlay, out);
+            }
         }
     }
 }
 
-fn ask(victim: PeerId, ready: Vec<(JobId, Option<Digest>)>, want: u16, lifeline: bool, out: &mut Outbox) {
+fn ask_abroad(
+    ready: Vec<(JobId, Option<Digest>)>,
+    age: Duration,
+    jobs: &Jobs,
+    overlay: &Overlay,
+    out: &mut Outbox,
+) {
+    let anyone = |out: &mut Outbox| {
+        let sites = (0..out.config.sites).filter(|&site| site != out.me().site);
+        sites
+            .flat_map(|site| overlay.usable(site))
+            .collect::<Vec<_>>()
+            .choose(&mut out.rng)
+            .map(|&&peer| peer)
+    };
+    if let Some(victim) = claimant(jobs.running(), true, overlay, out).or_else(|| anyone(out)) {
+        ask(victim, ready, age, false, out);
+    }
+}
+
+fn ask(victim: PeerId, ready: Vec<(JobId, Option<Digest>)>, age: Duration, lifeline: bool, out: &mut Outbox) {
+    // A younger subtree is likely too small to repay the move.
+    let worth_moving = out.timing.beat / if out.is_abroad(victim) { 5 } else { 40 };
     out.stats.steal_requests += 1;
-    out.send(victim, Body::Steal(Steal { ready, want, lifeline }));
+    out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), lifeline }));
 }
 
 /// A peer, at home or abroad, that lately claimed a large subtree of one of the jobs.
@@ -184,11 +210,16 @@ fn claimant<'a>(
     out: &mut Outbox,
 ) -> Option<PeerId> {
     let me = Holder::me(out);
-    let leases =
-        jobs.filter(|job| job.is_ready()).flat_map(Job::all_claims).flat_map(|claims| claims.live(out));
-    let there = leases.filter(|(_, lease)| lease.holder != me && (lease.holder.site != me.site) == abroad);
-    let there: Vec<(usize, Holder)> = there.map(|(code, lease)| (code.len(), lease.holder)).collect();
-    let (_, holder) =
-        (0..CLAIMS_SAMPLED).filter_map(|_| there.choose(&mut out.rng)).min_by_key(|(depth, _)| depth)?;
+    let mut there: Vec<Vec<(usize, Holder)>> = Vec::new();
+    for job in jobs.filter(|job| job.is_ready()) {
+        let leases = job.all_claims().flat_map(|claims| claims.live(out));
+        let leases =
+            leases.filter(|(_, lease)| lease.holder != me && (lease.holder.site != me.site) == abroad);
+        there.push(leases.map(|(code, lease)| (code.len(), lease.holder)).collect());
+    }
+    // Depths say nothing across jobs, so the job is drawn first.
+    let claims = there.choose_weighted(&mut out.rng, Vec::len).ok()?;
+    let sample = (0..CLAIMS_SAMPLED).filter_map(|_| claims.choose(&mut out.rng));
+    let (_, holder) = sample.min_by_key(|(depth, _)| depth)?;
     overlay.roster.peer_of(*holder).filter(|&peer| peer != out.me())
 }

@@ -25,8 +25,8 @@ pub(crate) enum Work {
 pub enum Order {
     /// Prune with this from now on.
     Solution(Arc<Solution>),
-    /// Give away one open node, as soon as there is one.
-    Share,
+    /// Give away one node, as soon as one has been open for this long. It replaces the last such order.
+    Share(Duration),
     /// Stop after the current node.
     Yield,
     /// Stop at once.
@@ -94,6 +94,7 @@ struct Running {
     work: Work,
     inbox: Inbox,
     walk: Option<Walk>,
+    started: Option<Time>,
     reported: Option<Time>,
     nodes: u64,
 }
@@ -102,7 +103,7 @@ struct Running {
 #[derive(Default)]
 struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
-    shares: Cell<u32>,
+    share: Cell<Option<Duration>>,
     yielding: Cell<bool>,
     aborted: Cell<bool>,
     report_every: Duration,
@@ -112,7 +113,7 @@ struct Inbox {
 impl Worker {
     pub fn start(&mut self, Task { job, work, best, report_every }: Task) {
         let inbox = Inbox { best: RefCell::new(best), report_every, ..Inbox::default() };
-        self.task = Some(Running { job, work, inbox, walk: None, reported: None, nodes: 0 });
+        self.task = Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0 });
     }
 
     /// Expands one node, or presolves. Returns false once the task has ended.
@@ -134,6 +135,7 @@ impl Worker {
                 let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
+                task.started.get_or_insert_with(|| line.now());
                 let walk = task.walk.get_or_insert_with(|| Walk::new(code.clone()));
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
@@ -174,13 +176,14 @@ impl Running {
         if is_over {
             return Some(progress(walk, None));
         }
-        while inbox.shares.get() > 0
+        let now = line.now();
+        if let Some((min_age, age)) = inbox.share.get().zip(walk.age_of_next_gift())
+            && now.saturating_sub(self.started?).mul_f64(age) >= min_age
             && let Some(gift) = walk.give_away()
         {
-            inbox.shares.set(inbox.shares.get() - 1);
+            inbox.share.set(None);
             line.report(Report::Progress(progress(walk, Some(gift))));
         }
-        let now = line.now();
         if now >= *self.reported.get_or_insert(now) + inbox.report_every {
             self.reported = Some(now);
             line.report(Report::Progress(progress(walk, None)));
@@ -219,7 +222,7 @@ impl Inbox {
             match order {
                 Order::Solution(best) if best.cost < self.cutoff() => *self.best.borrow_mut() = Some(best),
                 Order::Solution(_) => {}
-                Order::Share => self.shares.set(self.shares.get().saturating_add(1)),
+                Order::Share(min_age) => self.share.set(Some(min_age)),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
             }
