@@ -7,12 +7,15 @@ machines. Polling `/metrics` would miss each dead peer's last moments, load 900 
 and the lab's samples. `lab run` ends by calling `lab report`, so there is one code path for both kinds of fleet, and an
 old run can be measured again. That paid off within minutes, since two of the figures were wrong at first.
 
-**Repeated work came out negative.** Workers report their nodes once a second, and traces show the count up to half a
-second later. A killed peer's last nodes are never counted, and they are exactly the ones that get repeated. The first
-estimate ran from the trace line that showed the last count, and took a peer's rate from its counted nodes over all
-its busy time. Both err low, and `site-wiped` gave -0.0017. The estimate now starts half a line earlier and uses busy time. It is
-reported as `nodes_estimated_at_deaths`: 110 to 150 nodes for each death at 200 nodes a second. Leaving it out would
-flatter the fleet. Counting exactly would need a write for each node.
+**A dead peer's last nodes.** Workers report their nodes once a second, and traces show the count up to half a second
+later. So a killed peer's last nodes are never counted, and they are the very ones that get repeated. Leaving them out
+would flatter the fleet, and counting them would need a write for each node. They are estimated from busy time, and
+reported as `nodes_estimated_at_deaths`: 100 to 150 for each death, at 200 nodes a second.
+
+**Repeated work came out negative**, at -0.0017 in `site-wiped`. We first blamed that estimate, and were wrong: a run with
+no deaths was negative too. A job that presolve settles is said to have one node, which no worker expands, and the run
+had about 40 such side jobs. The estimate did have a fault of its own: a peer killed before its first count had a rate
+of 0 (`four-wiped`, -0.0013). It now uses the fleet's rate.
 
 **Recovery looked too good.** A death is recovered at the last rescue that names the dead peer. But a peer that restarts
 at once has a new incarnation, and its old claims then name nobody. `old-disk` reported 0.5 s, which was only the

@@ -108,7 +108,7 @@ impl Figures {
 
     fn add_counters(&mut self, boots: &[Boot], timeline: &Timeline, distinct_nodes: Option<u64>) {
         let totals = || boots.iter().map(Boot::last_stats);
-        let uncounted = boots.iter().map(jobs::uncounted_nodes).sum();
+        let uncounted = jobs::uncounted_nodes(boots);
         let nodes = totals().map(|stats| stats.nodes).sum::<u64>() + uncounted;
         (self.nodes, self.nodes_estimated_at_deaths) = (Some(nodes), Some(uncounted));
         self.repeated_fraction =

@@ -78,24 +78,35 @@ impl JobSummary {
 
 /// The nodes that would have been expanded with no repeats. Side jobs count, since peers' counters include them.
 pub fn distinct_nodes(jobs: &[JobSummary]) -> Option<u64> {
-    let nodes = |job: &JobSummary| match job.seconds {
-        Some(_) => job.known_nodes.or(job.tree_nodes),
-        None => job.load.then_some(job.tree_nodes.unwrap_or(0)),
+    let nodes = |job: &JobSummary| {
+        // A job that presolve settles is said to have one node, which no worker expanded.
+        let reported = job.tree_nodes.map(|nodes| if nodes == 1 { 0 } else { nodes });
+        match job.seconds {
+            Some(_) => job.known_nodes.or(reported),
+            None => job.load.then_some(reported.unwrap_or(0)),
+        }
     };
     jobs.iter().map(nodes).sum()
 }
 
-/// What a peer expanded between its last count and its death, at the rate that it had kept until then.
-/// Those nodes are all repeated, and leaving them out would flatter the fleet.
-pub fn uncounted_nodes(boot: &Boot) -> u64 {
-    let Some((at, last)) = boot.stats.last().filter(|_| boot.killed) else { return 0 };
+/// What killed peers expanded after their last counts, at the fleet's mean rate.
+/// Most of those nodes are repeated, and leaving them out would flatter the fleet.
+pub fn uncounted_nodes(boots: &[Boot]) -> u64 {
+    let total = |amount: &dyn Fn(&Boot) -> f64| boots.iter().map(amount).sum::<f64>();
+    let nodes = total(&|boot| boot.last_stats().nodes as f64);
+    let rate = super::ratio(nodes, total(&|boot| boot.last_stats().busy_micros as f64 / 1e6));
+    (rate.unwrap_or(0.0) * total(&uncounted_seconds)).round() as u64
+}
+
+fn uncounted_seconds(boot: &Boot) -> Seconds {
+    // A worker that has gone idle has reported all.
+    let Some((at, last)) = boot.stats.last().filter(|(_, last)| boot.killed && last.busy > 0) else {
+        return 0.0;
+    };
     // The last count was made at some time between the first line that shows it and the line before.
     let shown = boot.stats.partition_point(|(_, stats)| stats.nodes < last.nodes).min(boot.stats.len() - 1);
     let busy_seconds = |line: usize| boot.stats[line].1.busy_micros as f64 / 1e6;
     let counted = f64::midpoint(busy_seconds(shown.saturating_sub(1)), busy_seconds(shown));
     let untraced = boot.live_until(*at).map_or(0.0, |until| until - at);
-    let busy = last.busy_micros as f64 / 1e6 + last.busy as f64 * untraced;
-    // A worker that has gone idle has reported all.
-    let rate = super::ratio(last.nodes as f64, counted).filter(|_| last.busy > 0);
-    (rate.unwrap_or(0.0) * (busy - counted)).round() as u64
+    busy_seconds(boot.stats.len() - 1) - counted + last.busy as f64 * untraced
 }

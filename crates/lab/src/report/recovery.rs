@@ -14,7 +14,7 @@ pub struct Recovery {
     /// For each death, until the last rescue that names the dead peer. One that names nobody counts for the
     /// latest death.
     pub rescues: Vec<Seconds>,
-    /// For each restart or join, until the peer searches, dies again, or the jobs end.
+    /// For each restart or join, until the peer searches, dies or is paused, or the jobs end.
     pub restarts: Vec<Seconds>,
     /// Deaths of busy peers with no such rescue, as when the peer handed its work on.
     pub unattributed_deaths: usize,
@@ -48,7 +48,8 @@ pub fn measure(boots: &[Boot], span: &Range<Seconds>) -> Recovery {
     }
     for boot in boots.iter().filter(|boot| span.contains(&boot.started)) {
         let searching = boot.stats.iter().find(|(_, stats)| stats.busy > 0 || stats.busy_micros > 0);
-        recovery.restarts.push(searching.map_or(boot.life.end, |&(at, _)| at).min(span.end) - boot.started);
+        let next_fault = boot.live_until(boot.life.start).unwrap_or(boot.life.start).min(span.end);
+        recovery.restarts.push(searching.map_or(next_fault, |&(at, _)| at.min(next_fault)) - boot.started);
     }
     recovery
 }
