@@ -42,7 +42,12 @@ fn small_job(name: String, seed: u64) -> Job {
     let exact = |cost| case.format_cost(cost).parse().map_or(Optimum::Unknown, Optimum::Cost);
     let optimum = case.optimum().map_or(Optimum::Infeasible, exact);
     let file = if seed & 1 == 0 { case.stp() } else { case.gr() };
-    // Heuristics find a small optimum at once, which would hide a lost subtree.
-    let parameters = if seed & 6 == 0 { vec![] } else { vec![("without".into(), "heuristics".into())] };
+    // Heuristics find a small optimum at once, which would hide a lost subtree, and presolve leaves no search at all.
+    let without = match seed & 6 {
+        0 => None,
+        2 => Some("heuristics"),
+        _ => Some("heuristics,presolve,flow-bound,cut-lp,reduced-costs"),
+    };
+    let parameters = Vec::from_iter(without.map(|names| ("without".into(), names.into())));
     Job { name, file, optimum, load: true, parameters }
 }
