@@ -2,6 +2,7 @@
 
 use crate::checks::{Promise, Violation};
 use crate::dice::Dice;
+use crate::parallel::in_parallel;
 use crate::run::{Onlooker, Run};
 use crate::setup::Setup;
 use crate::world::{Sighting, World};
@@ -11,7 +12,6 @@ use serde::Serialize;
 use std::io::Write;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
 
 /// What some runs added up to. The counts show that the runs were not trivial.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -123,21 +123,16 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
 
 /// Plays every seed. `watch` sees the total after each.
 pub fn campaign(seeds: Range<u64>, threads: usize, watch: &(dyn Fn(&Tally) + Sync)) -> Tally {
-    let shared = Mutex::new((seeds, Tally::default()));
-    let lock = || shared.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-    let next_seed = || lock().0.next();
-    std::thread::scope(|scope| {
-        for _ in 0..threads.max(1) {
-            scope.spawn(|| {
-                while let Some(seed) = next_seed() {
-                    let (tally, total) = (play(seed, None), &mut lock().1);
-                    total.add(tally);
-                    watch(total);
-                }
-            });
-        }
-    });
-    let mut total = std::mem::take(&mut lock().1);
+    let mut total = Tally::default();
+    in_parallel(
+        seeds,
+        threads,
+        |seed| play(seed, None),
+        |tally| {
+            total.add(tally);
+            watch(&total);
+        },
+    );
     total.promises_broken.sort_by_key(|violation| violation.seed);
     total
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A client gives up on a peer that does not answer for this long.
-const PATIENCE: Duration = Duration::from_secs(4);
+const PATIENCE_BEATS: u32 = 4;
 
 /// What the planners mean to do with one subject. Errands and subjects share their numbers.
 #[derive(Clone, Debug, Default)]
@@ -115,7 +115,11 @@ impl Clients {
         for client in 0..self.clients.len() {
             if self.clients[client].due <= world.now() {
                 let called = self.choose(client, world).map(|call| self.send(call, world));
-                let rest = if called.is_some() { PATIENCE } else { self.dice.up_to(self.rest) };
+                let rest = if called.is_some() {
+                    world.physics.timing.beat * PATIENCE_BEATS
+                } else {
+                    self.dice.up_to(self.rest)
+                };
                 self.rest(client, called, rest, world);
             }
         }
@@ -206,7 +210,7 @@ impl Clients {
                 job.ticket = Some(ticket.clone());
             }
             Reply::Job(view) => {
-                job.acknowledged |= view.acknowledged.is_some();
+                job.acknowledged |= view.acknowledged.is_some() || call.ask == Ask::Submit;
                 job.latest = Some(view.status);
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);

@@ -8,10 +8,15 @@ mod checks;
 mod clients;
 mod dice;
 mod faults;
+#[cfg(test)]
+mod fuzz;
+mod parallel;
 mod run;
+mod scale;
 mod setup;
 mod workload;
 mod world;
 
 pub use campaign::{Tally, campaign, play};
 pub use checks::{Promise, Violation};
+pub use scale::{Report, Scenario, plot};

@@ -165,7 +165,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn step(&mut self) -> Verdict {
+    pub fn step(&mut self) -> Verdict {
         self.steps += 1;
         if self.world.advance() {
             self.nemesis.act(&mut self.world);

@@ -2,7 +2,7 @@
 
 use crate::clients::Errand;
 use crate::dice::Dice;
-use crate::faults::{Fault, keeper_trial, random_faults};
+use crate::faults::{Fault, keeper_trial, random_faults, split_brain};
 use crate::workload::Subject;
 use crate::world::Physics;
 use protocol::{JobOptions, Site, Time, Timing};
@@ -27,25 +27,39 @@ pub(crate) struct Setup {
     pub endless: bool,
 }
 
+/// Some weak spots take several faults in the right order, which chance seldom draws.
+#[derive(Clone, Copy, PartialEq)]
+enum Theme {
+    Anything,
+    Keepers,
+    SplitBrain,
+}
+
 impl Setup {
     pub fn random(dice: &mut Dice) -> Self {
-        let tries_keepers = dice.percent(15);
-        let sites = if tries_keepers { 3 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3]) };
+        let theme =
+            dice.pick(&[[Theme::Anything; 5].as_slice(), &[Theme::Keepers, Theme::SplitBrain]].concat());
+        let sites = if theme == Theme::Keepers { 3 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3]) };
         let machines = fleet(sites, dice);
-        let calm_at = dice.millis(4000.0, if machines.len() > 20 { 16_000.0 } else { 64_000.0 });
+        let longest = if machines.len() > 20 { 16_000.0 } else { 64_000.0 };
+        let calm_at = dice.millis(if theme == Theme::SplitBrain { longest / 2.0 } else { 4000.0 }, longest);
         let endless = dice.percent(4);
-        let mut subjects: Vec<Subject> = (0..dice.pick(&[1, 1, 1, 2, 3])).map(|_| subject(dice)).collect();
+        let mut subjects: Vec<Subject> =
+            (0..dice.pick(&[1, 1, 1, 2, 3])).map(|_| subject(theme, dice)).collect();
         let mut errands: Vec<Errand> =
             (0..subjects.len()).map(|index| errand(index, calm_at, dice)).collect();
 
         // The search should last about as long as the faults do.
         let nodes: u64 = subjects.iter().map(|subject| subject.nodes).sum();
         let mut node_time =
-            (calm_at * dice.pick(&[1, 2, 4, 8]) / 2 / nodes as u32).min(Duration::from_secs(1));
+            (calm_at * dice.pick(&[1, 2, 4, 8, 16]) / 2 / nodes as u32).min(Duration::from_secs(1));
         if endless {
             subjects[0] = Subject::synthetic(Synthetic::new(ENDLESS_NODES, dice.number()), 1, 0);
             errands[0] = Errand { options: options(0), ..Errand::default() };
             node_time = dice.millis(50.0, 200.0);
+        }
+        if theme == Theme::SplitBrain && !endless {
+            node_time = dice.millis(250.0, 1000.0);
         }
         let disk_time = dice.millis(1.0, 256.0);
         Self {
@@ -53,9 +67,13 @@ impl Setup {
             machines,
             subjects,
             errands,
-            clients: if tries_keepers { 6 } else { dice.within(1..=4) },
+            clients: if theme == Theme::Keepers { 6 } else { dice.within(1..=4) },
             rest: dice.millis(250.0, 2000.0),
-            faults: if tries_keepers { keeper_trial(calm_at, dice) } else { random_faults(calm_at, dice) },
+            faults: match theme {
+                Theme::Anything => random_faults(calm_at, dice),
+                Theme::Keepers => keeper_trial(calm_at, dice),
+                Theme::SplitBrain => split_brain(calm_at, dice),
+            },
             calm_at,
             endless,
         }
@@ -73,8 +91,10 @@ fn fleet(sites: u8, dice: &mut Dice) -> Vec<(Site, usize)> {
     homes.map(|site| (site, dice.within(1..=most_threads))).collect()
 }
 
-fn subject(dice: &mut Dice) -> Subject {
-    dice.pick(&[Subject::steiner, Subject::steiner, Subject::tables, synthetic])(dice)
+fn subject(theme: Theme, dice: &mut Dice) -> Subject {
+    // A synthetic tree always branches alike, so it has nothing to disagree about.
+    let last = if theme == Theme::SplitBrain { Subject::tables } else { synthetic };
+    dice.pick(&[Subject::steiner, Subject::steiner, Subject::tables, last])(dice)
 }
 
 fn synthetic(dice: &mut Dice) -> Subject {

@@ -1,11 +1,13 @@
 //! `gridwise sim`: the real protocol and solver under a virtual network, clock and disk.
 
 use crate::exit::Exit;
-use sim::Tally;
+use anyhow::Result;
+use sim::{Scenario, Tally};
 use std::io::{BufWriter, stderr};
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-/// Simulate fleets under random faults, and check every promise at every step
+/// Simulate fleets under random faults and check every promise, or measure a scenario that is too large to run
 #[derive(clap::Args)]
 pub struct Args {
     /// The first seed. A seed replays its run exactly
@@ -16,56 +18,87 @@ pub struct Args {
     #[arg(long, default_value_t = 1)]
     runs: u64,
 
+    /// Play and measure this file's fleets instead of random ones
+    #[arg(long, value_name = "SCENARIO.toml")]
+    scenario: Option<PathBuf>,
+
+    /// Write the scenario's plots into this folder
+    #[arg(long, value_name = "DIR", requires = "scenario", conflicts_with = "runs")]
+    plots: Option<PathBuf>,
+
     /// Print every message, fault and answer of one run to standard error
-    #[arg(long, conflicts_with = "runs")]
+    #[arg(long, conflicts_with_all = ["runs", "scenario"])]
     transcript: bool,
 
-    /// How many seeds to play at once [default: every core]
+    /// How many runs to play at once [default: every core]
     #[arg(long)]
     threads: Option<usize>,
 
-    /// Print the report as JSON
+    /// Print each report as one line of JSON
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let start = Instant::now();
-    let tally = if args.transcript {
-        sim::play(args.seed, Some(&mut BufWriter::new(stderr())))
-    } else {
-        let threads =
-            args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-        sim::campaign(args.seed..args.seed.saturating_add(args.runs), threads, &|tally| {
-            if tally.runs % 5000 == 0 {
-                eprintln!(
-                    "{} runs, {} broke a promise, {:.0?}",
-                    tally.runs,
-                    tally.promises_broken.len(),
-                    start.elapsed()
-                );
-            }
-        })
+pub fn run(args: Args) -> Result<Exit> {
+    let all_held = match &args.scenario {
+        Some(path) => args.measure(path)?,
+        None => args.check()?,
     };
-    if args.json {
-        println!("{}", serde_json::to_string(&tally)?);
-    } else {
-        print_tally(&tally);
-    }
-    Ok(if tally.promises_broken.is_empty() { Exit::Done } else { Exit::CheckFailed })
+    Ok(if all_held { Exit::Done } else { Exit::CheckFailed })
 }
 
-fn print_tally(tally: &Tally) {
-    let Tally { runs, simulated_seconds, steps, nodes, faults, steals, rescues, replies, jobs, .. } = tally;
-    tally.promises_broken.iter().for_each(|violation| println!("{violation}"));
-    println!("{runs} simulated runs, of which {} broke a promise", tally.promises_broken.len());
-    println!(
-        "{simulated_seconds} virtual seconds, {steps} steps, {faults} faults, {replies} replies to clients"
-    );
-    println!("{jobs} jobs, {nodes} nodes, {steals} steals, {rescues} rescues");
-    println!("{} jobs lost every disk that held them, at two sites or more", tally.jobs_destroyed);
-    println!(
-        "within the gaps that docs/promises.md states, {} reads went back for want of a quorum, and {} after lost disks",
-        tally.reads_back_without_quorum, tally.reads_back_after_lost_disks
-    );
+impl Args {
+    fn seeds(&self) -> std::ops::Range<u64> {
+        self.seed..self.seed.saturating_add(self.runs)
+    }
+
+    fn threads(&self) -> usize {
+        self.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn check(&self) -> Result<bool> {
+        let start = Instant::now();
+        let show_progress = |Tally { runs, promises_broken, .. }: &Tally| {
+            if runs % 5000 == 0 {
+                eprintln!("{runs} runs, {} broke a promise, {:.0?}", promises_broken.len(), start.elapsed());
+            }
+        };
+        let tally = if self.transcript {
+            sim::play(self.seed, Some(&mut BufWriter::new(stderr())))
+        } else {
+            sim::campaign(self.seeds(), self.threads(), &show_progress)
+        };
+        if !self.json {
+            tally.promises_broken.iter().for_each(|violation| println!("{violation}"));
+        }
+        self.print(&tally);
+        Ok(tally.promises_broken.is_empty())
+    }
+
+    fn measure(&self, path: &Path) -> Result<bool> {
+        let (scenario, mut all_held) = (Scenario::read(path)?, true);
+        for seed in self.seeds() {
+            let reports = scenario.play(seed, self.threads(), &|report| self.print(report));
+            if !self.json {
+                reports.iter().flat_map(|report| &report.promises_broken).for_each(|how| println!("{how}"));
+            }
+            all_held &= reports.iter().all(|report| report.promises_broken.is_empty());
+            self.plots.iter().try_for_each(|dir| sim::plot(&reports, dir))?;
+        }
+        Ok(all_held)
+    }
+
+    /// For people it is a line for each key, without the lists' entries.
+    fn print(&self, report: &impl serde::Serialize) {
+        let encode = if self.json { serde_json::to_string } else { serde_json::to_string_pretty };
+        let text = encode(report).expect("a report is plain data");
+        let keys = text.lines().filter_map(|line| line.strip_prefix("  \"")?.split_once("\": "));
+        let line = |(key, value): (&str, &str)| match value.trim_end_matches(',') {
+            "[]" => format!("{key:30} none\n"),
+            "[" => format!("{key:30} SOME\n"),
+            "null" => format!("{key:30} not measured\n"),
+            value => format!("{key:30} {value}\n"),
+        };
+        println!("{}", if self.json { text.clone() } else { keys.map(line).collect() });
+    }
 }

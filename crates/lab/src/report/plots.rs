@@ -6,20 +6,8 @@ use super::timeline::{Slot, Timeline};
 use crate::network::Measured;
 use anyhow::Result;
 use history::{Cost, Seconds};
-use plotters::prelude::*;
+use plot::{Chart, Line};
 use std::path::Path;
-
-const COLOURS: [RGBColor; 6] = [
-    RGBColor(0, 114, 178),
-    RGBColor(213, 94, 0),
-    RGBColor(0, 158, 115),
-    RGBColor(204, 121, 167),
-    RGBColor(230, 159, 0),
-    RGBColor(86, 180, 233),
-];
-
-/// A label and its points.
-type Line = (String, Vec<(Seconds, f64)>);
 
 pub struct Plots<'a> {
     pub dir: &'a Path,
@@ -72,31 +60,12 @@ impl Plots<'_> {
     }
 
     fn draw(&self, name: &str, title: &str, least: f64, lines: &[Line]) -> Result<()> {
-        let Some(most) = super::largest(lines.iter().flat_map(|(_, points)| points).map(|&(_, value)| value))
-        else {
-            return Ok(());
-        };
-        let (span, room) = (&self.timeline.span, if most > least { (most - least) * 0.05 } else { 1.0 });
-        let path = self.dir.join(name).with_extension("svg");
-        let area = SVGBackend::new(&path, (900, 360)).into_drawing_area();
-        area.fill(&WHITE)?;
-        let mut chart = ChartBuilder::on(&area);
-        chart.caption(title, ("sans-serif", 20)).margin(12).x_label_area_size(40).y_label_area_size(75);
-        let mut chart =
-            chart.build_cartesian_2d(0.0..(span.end - span.start).max(0.01), least..most + room)?;
-        let axis = "seconds since submission (triangles mark faults and repairs)";
-        chart.configure_mesh().max_light_lines(0).bold_line_style(BLACK.mix(0.1)).x_desc(axis).draw()?;
-        chart
-            .draw_series(self.faults.iter().map(|&at| TriangleMarker::new((at, least), 4, BLACK.filled())))?;
-        for ((label, points), &colour) in lines.iter().zip(COLOURS.iter().cycle()) {
-            let points =
-                points.iter().map(|&(at, value)| (at.clamp(span.start, span.end) - span.start, value));
-            let series = chart.draw_series(LineSeries::new(points, colour.stroke_width(2)))?;
-            series
-                .label(label)
-                .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], colour.stroke_width(2)));
-        }
-        chart.configure_series_labels().background_style(WHITE.mix(0.8)).draw()?;
-        Ok(area.present()?)
+        let span = &self.timeline.span;
+        let since_start =
+            |&(at, value): &(Seconds, f64)| (at.clamp(span.start, span.end) - span.start, value);
+        let shifted = |(label, points): &Line| (label.clone(), points.iter().map(since_start).collect());
+        let lines = &lines.iter().map(shifted).collect::<Vec<_>>();
+        let x_label = "seconds since submission (triangles mark faults and repairs)";
+        Chart { title, x_label, lines, least, marks: &self.faults }.save(self.dir, name)
     }
 }

@@ -4,6 +4,8 @@
 //! a client is shown a verdict only after a [`Poll`] has read a quorum of them and written it back.
 
 mod keeper;
+#[cfg(test)]
+mod model;
 mod poll;
 mod quorum;
 mod verdict;

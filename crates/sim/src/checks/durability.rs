@@ -1,7 +1,7 @@
 //! Promise 4 and rule 8: whatever is acknowledged was first synced, with its file, at two sites.
 
 use super::{Breach, Promise::Durable, Verdict, require};
-use crate::clients::{Job, has_ended};
+use crate::clients::{Ask, Job, has_ended};
 use crate::world::World;
 use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};
 use search::Cost;
@@ -24,8 +24,8 @@ impl Durability {
         }
     }
 
-    pub fn answer(&self, view: &JobView, world: &World) -> Verdict {
-        if view.status == Status::AwaitingSecondSite && view.best.is_none() {
+    pub fn answer(&self, ask: Ask, view: &JobView, world: &World) -> Verdict {
+        if view.status == Status::AwaitingSecondSite && view.best.is_none() && ask != Ask::Submit {
             return Ok(());
         }
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);

@@ -94,7 +94,7 @@ impl Checks {
         if let Reply::Job(view) = reply {
             optimum::answer(view, &world.library.subjects[call.job])?;
             completion::status(view.status, call.job, job, world)?;
-            self.durability.answer(view, world)?;
+            self.durability.answer(call.ask, view, world)?;
         }
         self.reads.reply(call, reply, job, world)
     }

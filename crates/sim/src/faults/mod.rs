@@ -4,7 +4,7 @@ mod nemesis;
 mod schedule;
 
 pub(crate) use nemesis::Nemesis;
-pub(crate) use schedule::{keeper_trial, random_faults};
+pub(crate) use schedule::{keeper_trial, random_faults, split_brain};
 
 use crate::world::{Damage, Weather};
 use protocol::Time;

@@ -21,7 +21,9 @@ const MOMENTS: &[Moment] = &[
     Moment::Boot,
 ];
 
-const KINDS: &[fn(&mut Dice) -> (Harm, Victims)] = &[
+type Kind = fn(&mut Dice) -> (Harm, Victims);
+
+const KINDS: &[Kind] = &[
     |dice| (Harm::Crash(Damage::None), some(dice)),
     |dice| (Harm::Crash(Damage::Wiped), some(dice)),
     |dice| (Harm::Crash(Damage::RolledBack), some(dice)),
@@ -100,6 +102,20 @@ pub(crate) fn keeper_trial(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
         lasts: calm_at,
     });
     faults
+}
+
+/// Rules 1 and 3 are at their weakest when sides that have searched apart for long meet again.
+pub(crate) fn split_brain(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
+    let mut start = dice.up_to(Duration::from_secs(3));
+    let split = std::iter::from_fn(|| {
+        let (trigger, lasts) =
+            (Trigger::At(start), Duration::from_secs(10) + dice.up_to(Duration::from_secs(12)));
+        start += lasts + dice.up_to(Duration::from_secs(4));
+        let cut = dice.pick(&[Cut::BetweenAllSites, Cut::AroundVictims]);
+        let harm = Harm::Partition { cut, one_way: false, flapping: None };
+        (start < calm_at).then_some(Fault { trigger, victims: Victims::Share(40), harm, lasts })
+    });
+    split.collect()
 }
 
 fn some(dice: &mut Dice) -> Victims {

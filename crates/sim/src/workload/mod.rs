@@ -1,7 +1,7 @@
 //! What the fleet is asked to solve, and the truth about it.
 
 mod census;
-mod reference;
+pub(crate) mod reference;
 mod table;
 mod watched;
 
@@ -108,7 +108,7 @@ impl Subject {
 }
 
 /// Mostly few techniques and no heuristics: a strong solver closes these instances at the root.
-fn weak_settings(dice: &mut Dice) -> Settings {
+pub(crate) fn weak_settings(dice: &mut Dice) -> Settings {
     let chance = dice.pick(&[0, 0, 15, 30, 50, 90]);
     let heuristics = dice.percent(10);
     let mut is_on = |technique| match technique {

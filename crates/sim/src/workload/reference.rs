@@ -59,15 +59,25 @@ impl Context for Alone {
     }
 }
 
-/// The nodes that a whole search takes, unless they are more than `most`.
+/// The plan, unless the instance is infeasible.
+pub(crate) fn presolve(instance: &dyn Instance) -> Option<Vec<u8>> {
+    match instance.presolve(1, 0, &mut Alone::below(Cost::MAX)).expect("presolve works alone") {
+        Presolved::Plan(plan) => Some(plan),
+        Presolved::Infeasible => None,
+    }
+}
+
+/// The nodes that a search takes. It stops once they are more than `most`.
+pub(crate) fn part_size(part: &Arc<dyn Problem>, most: u64) -> u64 {
+    Alone::holding(part.first_solution()).search(part, &[], |alone| alone.nodes > most).nodes
+}
+
+/// The nodes that all parts take, unless they are more than `most`.
 pub(super) fn tree_size(instance: &dyn Instance, most: u64) -> Option<u64> {
-    let presolved = instance.presolve(1, 0, &mut Alone::below(Cost::MAX)).expect("presolve works alone");
-    let Presolved::Plan(plan) = presolved else { return Some(1) };
-    let size = |part: &Arc<dyn Problem>| {
-        Alone::holding(part.first_solution()).search(part, &[], |alone| alone.nodes > most).nodes
-    };
+    let Some(plan) = presolve(instance) else { return Some(1) };
     let plan = instance.open(&plan).expect("a fresh plan opens");
-    Some(1 + plan.parts().iter().map(size).sum::<u64>()).filter(|&nodes| nodes <= most)
+    Some(1 + plan.parts().iter().map(|part| part_size(part, most)).sum::<u64>())
+        .filter(|&nodes| nodes <= most)
 }
 
 pub(super) fn optimum(problem: &Arc<dyn Problem>) -> Cost {

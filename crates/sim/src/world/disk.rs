@@ -39,18 +39,16 @@ impl Disk {
         self.synced.get(&key)
     }
 
-    #[expect(dead_code)]
     pub fn bytes(&self) -> usize {
         self.synced.values().map(|bytes| bytes.len()).sum()
     }
 
-    pub fn records_for_boot(&self) -> Vec<(Key, Bytes)> {
-        let wanted = self.synced.iter().filter(|(key, _)| key.is_read_at_boot());
-        wanted.map(|(&key, bytes)| (key, bytes.clone())).collect()
+    pub fn image(&self) -> impl Iterator<Item = (Key, Bytes)> {
+        self.synced.iter().map(|(&key, bytes)| (key, bytes.clone()))
     }
 
-    pub fn operations_pending(&self) -> usize {
-        self.pending.values().map(VecDeque::len).sum()
+    pub fn operations_pending(&self, key: Key) -> usize {
+        self.pending.get(&key).map_or(0, VecDeque::len)
     }
 
     /// Returns when to call [`Disk::complete`]. Only operations on one key keep their order.
@@ -119,7 +117,7 @@ impl Disk {
         }
     }
 
-    fn set(&mut self, key: Key, bytes: Option<Bytes>) -> Option<Bytes> {
+    pub fn set(&mut self, key: Key, bytes: Option<Bytes>) -> Option<Bytes> {
         match bytes {
             Some(bytes) => self.synced.insert(key, bytes),
             None => self.synced.remove(&key),

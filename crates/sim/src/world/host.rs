@@ -12,8 +12,8 @@ use std::time::Duration;
 /// About how long a thread or a chore takes to react.
 const REACTION: Duration = Duration::from_millis(5);
 
-/// A peer may not queue more disk operations than this, however slow its disk.
-const MOST_DISK_OPERATIONS: usize = 200;
+/// A peer may not queue more operations on one key than this, however slow its disk.
+const MOST_DISK_OPERATIONS: usize = 8;
 
 impl World {
     pub fn boot(&mut self, index: usize) {
@@ -32,7 +32,8 @@ impl World {
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
         machine.clock = Clock::new(now, uptime);
         let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();
-        let peer = Peer::boot(config, uptime, machine.disk.records_for_boot());
+        let records = machine.disk.image().filter(|(key, _)| key.is_read_at_boot()).collect();
+        let peer = Peer::boot(config, uptime, records);
         machine.process = Some(Process { peer, leaving: false, threads, backlog: None, tick_due: None });
         self.sightings.push((index, Sighting::Booted));
         self.carry_out_effects(index);
@@ -189,7 +190,7 @@ impl World {
         let latency = self.dice.up_to(self.physics.disk_time) * machine.slowdown;
         let done = machine.disk.begin(key, operation, now, latency);
         self.agenda.at(done, Happening::DiskDone { machine: index, life: machine.life, key });
-        if machine.disk.operations_pending() > MOST_DISK_OPERATIONS {
+        if machine.disk.operations_pending(key) > MOST_DISK_OPERATIONS {
             self.complain(index, format!("its queue of disk operations has no bound: {key}"));
         }
     }

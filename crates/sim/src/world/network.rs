@@ -45,7 +45,8 @@ impl Partition {
         let (Some(Some(from)), Some(Some(to))) = (self.sides.get(from), self.sides.get(to)) else {
             return false;
         };
-        let in_force = self.flapping.is_none_or(|period| (now.as_nanos() / period.as_nanos()) % 2 == 0);
+        let in_force =
+            self.flapping.is_none_or(|period| (now.as_nanos() / period.as_nanos()).is_multiple_of(2));
         let turn = self.revolving.map(|turn| (now.as_nanos() / turn.as_nanos() % 3) as u8);
         in_force
             && turn.is_none_or(|turn| turn == *from || turn == *to)

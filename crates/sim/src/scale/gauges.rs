@@ -1,0 +1,223 @@
+//! Measures a run from outside the peers, for the report's keys.
+
+use crate::checks::Verdict;
+use crate::run::Onlooker;
+use crate::setup::Setup;
+use crate::world::{Sighting, World};
+use protocol::{Note, Reply, Status, Time};
+use search::Cost;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The link's peak is taken over this many beats.
+const PEAK_BEATS: usize = 10;
+
+/// Every figure is simulated. One that was not measured is `None`.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    pub simulated: bool,
+    pub seed: u64,
+    pub peers: usize,
+    pub threads: usize,
+    pub tree_nodes: u64,
+    /// A real fleet's is 1. Recovery and the tail grow in step with it, and traffic falls.
+    pub beat_seconds: f64,
+    pub seconds: Option<f64>,
+    pub nodes: u64,
+    pub deaths: usize,
+    pub promises_broken: Vec<String>,
+    pub busy_fraction: Option<f64>,
+    pub repeated_fraction: Option<f64>,
+    pub cross_site_steal_fraction: Option<f64>,
+    pub bound_spread_ms: Option<f64>,
+    pub ledger_bytes_max: usize,
+    pub link_mbit_mean: Option<f64>,
+    pub link_mbit_peak: Option<f64>,
+    /// What the busiest link would carry if the beat were not stretched, less what does not follow the beat.
+    pub link_mbit_per_beat: Option<f64>,
+    pub recovery_seconds_max: Option<f64>,
+    pub tail_seconds: Option<f64>,
+    pub disk_bytes_max: usize,
+    #[serde(skip)]
+    pub(super) samples: Vec<Sample>,
+}
+
+/// The fleet at the end of one beat.
+#[derive(Debug)]
+pub(super) struct Sample {
+    pub time: Time,
+    pub live_workers: usize,
+    pub busy_workers: usize,
+    pub ledger_bytes: usize,
+    pub disk_bytes: usize,
+    /// Each slow link's bytes so far.
+    pub links: Vec<u64>,
+    /// The whole simulator's, where the system tells it.
+    pub resident_bytes: Option<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Gauges {
+    report: Report,
+    submitted: Time,
+    answered: Option<Time>,
+    searching: Duration,
+    steals: usize,
+    steals_across_sites: usize,
+    /// The cost that each machine prunes with.
+    held: Vec<Cost>,
+    /// Solutions on their way: when each was found, and how many more peers must hear of it.
+    spreading: BTreeMap<Cost, (Time, usize)>,
+    spreads: Vec<Duration>,
+    died: BTreeMap<usize, Time>,
+    restarted: BTreeMap<usize, Time>,
+    recovery: Option<Duration>,
+}
+
+impl Onlooker for Gauges {
+    fn see(&mut self, machine: usize, sighting: &Sighting, world: &World) {
+        let now = world.now();
+        match sighting {
+            _ if self.answered.is_some() => {}
+            Sighting::Searched { time, .. } if !time.is_zero() => {
+                self.searching += *time;
+                self.recovery = self.recovery.max(self.restarted.remove(&machine).map(|boot| now - boot));
+            }
+            Sighting::Stopped => {
+                self.report.deaths += 1;
+                self.died.insert(machine, now);
+            }
+            Sighting::Booted if self.died.contains_key(&machine) => _ = self.restarted.insert(machine, now),
+            Sighting::Noted(Note::Rescued { holders, .. }) => {
+                let deaths =
+                    holders.iter().filter_map(|holder| self.died.get(&world.machine_at(holder.address)?));
+                // A rescue long after a death is of some other orphan.
+                let waits =
+                    deaths.map(|death| now - *death).filter(|&wait| wait < world.physics.timing.beat * 60);
+                self.recovery = self.recovery.max(waits.max());
+            }
+            Sighting::Noted(Note::Stole { across_sites, .. }) => {
+                self.steals += 1;
+                self.steals_across_sites += usize::from(*across_sites);
+            }
+            &Sighting::Noted(Note::Solution { cost, found, .. }) => self.hear(machine, cost, found, world),
+            Sighting::Replied(_, Reply::Job(view)) if view.status == Status::Optimal => {
+                self.answered = Some(now)
+            }
+            _ => {}
+        }
+    }
+
+    fn audit(&mut self, world: &World) {
+        if world.now() < self.submitted || self.answered.is_some() {
+            return;
+        }
+        let stats: Vec<_> = world
+            .live()
+            .filter_map(|machine| Some(world.peer(machine)?.stats(world.time_at(machine))))
+            .collect();
+        let sample = Sample {
+            time: world.now() - self.submitted,
+            live_workers: stats.iter().map(|stats| stats.threads).sum(),
+            busy_workers: stats.iter().map(|stats| stats.busy.min(stats.threads)).sum(),
+            ledger_bytes: stats.iter().map(|stats| stats.ledger_bytes).max().unwrap_or(0),
+            disk_bytes: world.machines.iter().map(|machine| machine.disk.bytes()).max().unwrap_or(0),
+            links: world.network.links.iter().map(|link| link.bytes).collect(),
+            resident_bytes: resident_bytes(),
+        };
+        let report = &mut self.report;
+        report.ledger_bytes_max =
+            stats.iter().map(|stats| stats.ledger_bytes_max).fold(report.ledger_bytes_max, usize::max);
+        report.disk_bytes_max = report.disk_bytes_max.max(sample.disk_bytes);
+        report.samples.push(sample);
+    }
+}
+
+impl Gauges {
+    pub fn new(setup: &Setup, seed: u64) -> Self {
+        let report = Report {
+            simulated: true,
+            seed,
+            peers: setup.machines.len(),
+            threads: setup.machines[0].1,
+            tree_nodes: setup.subjects[0].nodes,
+            beat_seconds: setup.physics.timing.beat.as_secs_f64(),
+            ..Report::default()
+        };
+        Self {
+            submitted: setup.errands[0].submit_at,
+            held: vec![Cost::MAX; report.peers],
+            report,
+            ..Self::default()
+        }
+    }
+
+    fn hear(&mut self, machine: usize, cost: Cost, found: bool, world: &World) {
+        if found && self.held.iter().all(|&held| held > cost) {
+            self.spreading.insert(cost, (world.now(), (world.live().count() * 99).div_ceil(100)));
+        }
+        let Some(held) = self.held.get_mut(machine).filter(|held| cost < **held) else { return };
+        for (found_at, missing) in self.spreading.range_mut(cost..*held).map(|(_, spread)| spread) {
+            self.spreads.extend((*missing == 1).then(|| world.now() - *found_at));
+            *missing = missing.saturating_sub(1);
+        }
+        *held = cost;
+    }
+
+    pub fn report(mut self, verdict: Verdict, world: &World) -> Report {
+        let seconds = self.answered.map(|answered| (answered - self.submitted).as_secs_f64());
+        let (nodes, samples, beat) =
+            (world.library.meter.nodes(), &self.report.samples, self.report.beat_seconds);
+        let live_workers =
+            ratio(samples.iter().map(|sample| sample.live_workers as f64).sum(), samples.len() as f64);
+        let last_busy = samples.iter().rfind(|sample| sample.busy_workers * 10 >= sample.live_workers * 9);
+        let link_mbit_mean =
+            samples.first().zip(samples.last()).and_then(|(first, last)| link_mbit(first, last));
+        let peaks =
+            samples.windows(PEAK_BEATS + 1).filter_map(|window| link_mbit(&window[0], &window[PEAK_BEATS]));
+        // A solution that never reached 99% of the peers counts as taking until the end.
+        let stragglers = self.spreading.values().filter(|(_, missing)| *missing > 0);
+        self.spreads.extend(stragglers.map(|(found_at, _)| self.answered.unwrap_or(world.now()) - *found_at));
+        self.spreads.sort();
+        Report {
+            seconds,
+            nodes,
+            promises_broken: Vec::from_iter(
+                verdict.err().map(|(promise, how)| format!("{promise:?}: {how}")),
+            ),
+            busy_fraction: seconds
+                .zip(live_workers)
+                .and_then(|(time, live)| ratio(self.searching.as_secs_f64(), time * live)),
+            repeated_fraction: seconds
+                .and(ratio(nodes.saturating_sub(self.report.tree_nodes) as f64, nodes as f64)),
+            cross_site_steal_fraction: ratio(self.steals_across_sites as f64, self.steals as f64),
+            bound_spread_ms: self
+                .spreads
+                .get(self.spreads.len() * 99 / 100)
+                .map(|spread| spread.as_secs_f64() * 1e3),
+            link_mbit_mean,
+            link_mbit_peak: peaks.reduce(f64::max).or(link_mbit_mean),
+            link_mbit_per_beat: link_mbit_mean.map(|mbit| mbit * beat),
+            recovery_seconds_max: self.recovery.map(|wait| wait.as_secs_f64()),
+            tail_seconds: seconds.zip(last_busy).map(|(end, sample)| end - sample.time.as_secs_f64()),
+            ..self.report
+        }
+    }
+}
+
+fn ratio(part: f64, whole: f64) -> Option<f64> {
+    (whole > 0.0).then(|| part / whole)
+}
+
+/// The busiest link's rate between two samples.
+pub(super) fn link_mbit(from: &Sample, to: &Sample) -> Option<f64> {
+    let bytes = from.links.iter().zip(&to.links).map(|(before, after)| after - before).max()?;
+    ratio(bytes as f64 * 8e-6, (to.time - from.time).as_secs_f64())
+}
+
+fn resident_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.trim().strip_suffix("kB")?;
+    kib.trim().parse().ok().map(|kib: usize| kib << 10)
+}

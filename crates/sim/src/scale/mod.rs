@@ -1,0 +1,156 @@
+//! Runs too long or too large for real processes: a scenario file, on the synthetic tree.
+//!
+//! Workers skip through subtrees by their size. A run of many hours also has its beat stretched, and with it
+//! every timer of the protocol, so figures in seconds and Mbit/s come with the beat that they were measured at.
+
+mod gauges;
+mod plots;
+
+pub use gauges::Report;
+pub use plots::plot;
+
+use crate::clients::Errand;
+use crate::dice::Dice;
+use crate::faults::{Fault, Harm, Trigger, Victims};
+use crate::parallel::in_parallel;
+use crate::run::Run;
+use crate::setup::{Setup, options};
+use crate::workload::Subject;
+use crate::world::{Damage, Physics};
+use anyhow::{Context, Result, ensure};
+use gauges::Gauges;
+use protocol::Timing;
+use search::synthetic::Synthetic;
+use serde::Deserialize;
+use std::path::Path;
+use std::time::Duration;
+
+/// A step skips through at most this share of a beat, so that workers still report and share on time.
+const STEPS_PER_BEAT: u32 = 4;
+
+/// Every fleet is run on every size of tree.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    fleets: Vec<Fleet>,
+    nodes: Vec<u64>,
+    node_micros: u64,
+    /// A run that would take more beats than this has its beat stretched to fit.
+    most_beats: u32,
+    improvements: u64,
+    solution_bytes: u64,
+    file_bytes: usize,
+    /// Spread over the run. Every other one restarts.
+    deaths: u32,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Fleet {
+    sites: u8,
+    peers_per_site: usize,
+    threads: usize,
+}
+
+impl Scenario {
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || Self::parse(&std::fs::read_to_string(path)?);
+        read().with_context(|| format!("{} is not a scenario for the simulator", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        let Self { fleets, nodes, node_micros, most_beats, improvements, solution_bytes, file_bytes, deaths } =
+            &scenario;
+        for Fleet { sites, peers_per_site, threads } in fleets {
+            ensure!((1..=8).contains(sites), "a fleet has 1 to 8 sites");
+            ensure!((1..=5000).contains(peers_per_site), "a site has 1 to 5,000 peers");
+            ensure!((1..=64).contains(threads), "a peer has 1 to 64 threads");
+        }
+        ensure!((1..=1_000_000).contains(node_micros), "a node takes 1 to 1,000,000 microseconds");
+        ensure!(
+            nodes.iter().all(|nodes| nodes.saturating_mul(*node_micros) < 1 << 52),
+            "a tree is too large"
+        );
+        ensure!(*most_beats >= 100, "a run needs at least 100 beats");
+        ensure!(
+            *improvements == 0 || (200..=100_000).contains(improvements),
+            "improvements is 0, or 200 to 100,000"
+        );
+        ensure!(*solution_bytes <= 1 << 20 && *file_bytes <= 64 << 20, "a solution or the file is too large");
+        ensure!(*deaths <= 10_000, "there are at most 10,000 deaths");
+        Ok(scenario)
+    }
+
+    /// `watch` sees each report as its run ends.
+    pub fn play(&self, seed: u64, threads: usize, watch: &(dyn Fn(&Report) + Sync)) -> Vec<Report> {
+        let runs =
+            self.fleets.iter().flat_map(|&fleet| self.nodes.iter().map(move |&nodes| (fleet, nodes | 1)));
+        let mut reports = Vec::new();
+        in_parallel(
+            runs,
+            threads,
+            |(fleet, nodes)| self.play_one(fleet, nodes, seed),
+            |report| {
+                watch(&report);
+                reports.push(report);
+            },
+        );
+        reports.sort_by_key(|report| (report.threads, report.peers, report.tree_nodes));
+        reports
+    }
+
+    fn play_one(&self, fleet: Fleet, nodes: u64, seed: u64) -> Report {
+        let mut dice = Dice::new(seed);
+        let setup = self.setup(fleet, nodes, &mut dice);
+        let mut gauges = Gauges::new(&setup, seed);
+        let mut run = Run::new(setup, &mut gauges, &mut dice);
+        run.checks.coverage.is_off = true;
+        let verdict = run.play();
+        let world = run.world;
+        gauges.report(verdict, &world)
+    }
+
+    fn setup(&self, fleet: Fleet, nodes: u64, dice: &mut Dice) -> Setup {
+        let machines: Vec<_> =
+            (0..fleet.sites).flat_map(|site| vec![(site, fleet.threads); fleet.peers_per_site]).collect();
+        let node_time = Duration::from_micros(self.node_micros);
+        let shortest = node_time.mul_f64(nodes as f64 / (machines.len() * fleet.threads) as f64);
+        let stretch = (shortest / self.most_beats).as_secs_f64().ceil().max(1.0) as u32;
+        let Timing { beat, request, quorum } = Timing::default();
+        let timing = Timing { beat: beat * stretch, request: request * stretch, quorum: quorum * stretch };
+
+        let (improvements, solution_bytes) = (self.improvements, self.solution_bytes);
+        let tree = Synthetic { improvements, solution_bytes, ..Synthetic::new(nodes, dice.number()) };
+        // The tree's luck is by the step, so a step must be short of the stretch between two improvements.
+        let grain = (timing.beat / STEPS_PER_BEAT).div_duration_f64(node_time) as u64;
+        let grain = grain.min(nodes / (4 * improvements + 1)).max(1);
+
+        let submit_at = timing.beat * 5;
+        let death = |index: u32| Fault {
+            trigger: Trigger::At(
+                submit_at + shortest / self.deaths * index + dice.up_to(shortest / self.deaths),
+            ),
+            victims: Victims::Target,
+            harm: if index.is_multiple_of(2) { Harm::Death } else { Harm::Crash(Damage::None) },
+            lasts: dice.up_to(timing.beat * 30),
+        };
+        Setup {
+            physics: Physics {
+                sites: fleet.sites,
+                timing,
+                node_time,
+                erratic: false,
+                disk_time: Duration::from_millis(8),
+            },
+            faults: (0..self.deaths).map(death).collect(),
+            machines,
+            subjects: vec![Subject::synthetic(tree, grain, self.file_bytes)],
+            errands: vec![Errand { options: options(0), submit_at, ..Errand::default() }],
+            clients: 2,
+            rest: timing.beat,
+            calm_at: submit_at + shortest,
+            endless: false,
+        }
+    }
+}
