@@ -2,7 +2,6 @@
 
 use crate::branch::Part;
 use crate::evidence::{Auditor, Evidence};
-use crate::format::MAX_TOTAL_COST;
 use crate::graph::{Edge, EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::{Assurance, Settings, bitmap};
@@ -88,7 +87,7 @@ impl PartBlueprint {
     fn is_searchable(&self) -> bool {
         let total = self.edges.iter().fold(0, |total: Cost, edge| total.saturating_add(edge.cost));
         let is_proper = |edge: &Edge| edge.cost > 0 && edge.ends[0] != edge.ends[1];
-        total <= MAX_TOTAL_COST && self.edges.iter().all(is_proper) && !self.terminals.is_empty() && {
+        total <= Cost::MAX / 8 && self.edges.iter().all(is_proper) && !self.terminals.is_empty() && {
             let graph = Graph::new(self.vertex_count as usize, self.edges.clone(), self.terminals.clone());
             Tree::spanning(&graph, &vec![true; graph.vertex_count()]).is_some()
         }

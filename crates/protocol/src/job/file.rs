@@ -108,7 +108,7 @@ impl Job {
                 file.on_disk = OnDisk::Reading;
                 out.effects.push(Effect::Read(Key::File(self.id)));
             }
-            (None, OnDisk::No) if needed && !file.looked_for => {
+            (None, OnDisk::No) if !file.looked_for => {
                 file.looked_for = true;
                 out.effects.push(Effect::Read(Key::File(self.id)));
             }
