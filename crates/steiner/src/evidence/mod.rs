@@ -12,6 +12,8 @@ mod layers;
 mod notes;
 mod shortcuts;
 mod supposition;
+#[cfg(test)]
+mod tests;
 mod trail;
 mod walks;
 

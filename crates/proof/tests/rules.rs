@@ -1,0 +1,232 @@
+//! Each rule by itself, against brute force. Steps are drawn blindly on tiny graphs with many ties, and
+//! whatever the checker lets through must never raise the optimum.
+
+use gridwise_proof::format::{Case, Dual, Ends, Layer, Literal, Move, Step, Table};
+use gridwise_proof::reduce::{Graph, Piece, Sequel};
+use gridwise_proof::search::{Coverage, Search};
+use gridwise_proof::{Cost, Instance, Outline, Vertex};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+fn tiny_piece(random: &mut Pcg64Mcg) -> Piece {
+    let vertices = random.random_range(4..9u32);
+    let (least, most, factor) =
+        (u64::from(random.random_ratio(9, 10)), random.random_range(1..7), random.random_range(1..3));
+    let edges = (1..random.random_range(vertices..2 * vertices + 2)).map(|index| {
+        let from = if index < vertices { index } else { random.random_range(1..vertices) };
+        (from, random.random_range(0..from), factor * random.random_range(least..=most))
+    });
+    let edges = edges.collect();
+    let count = random.random_range(2..5);
+    let terminals = (0..vertices).choose_multiple(random, count);
+    let case = oracle::Case { vertices: vertices as usize, edges, terminals, decimals: 0 };
+    Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap())
+}
+
+fn optimum(graph: &Graph) -> Cost {
+    let edges = graph.edges().map(|([a, b], cost)| (a, b, cost)).collect();
+    let case = oracle::Case {
+        vertices: graph.vertex_count(),
+        edges,
+        terminals: graph.terminals().collect(),
+        decimals: 0,
+    };
+    if case.terminals.is_empty() { 0 } else { case.optimum().unwrap_or(Cost::MAX) }
+}
+
+/// Draws witnesses that are likely to be well formed, with no regard for whether they are true.
+struct Dice<'a>(&'a mut Pcg64Mcg, &'a Graph);
+
+impl Dice<'_> {
+    fn some<T>(&mut self, most: usize, mut draw: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.0.random_range(0..=most)).map(|_| draw(self)).collect()
+    }
+
+    fn vertex(&mut self) -> Vertex {
+        self.0.random_range(0..self.1.vertex_count().max(1) as Vertex)
+    }
+
+    fn likely_terminal(&mut self) -> Vertex {
+        self.1
+            .terminals()
+            .choose(self.0)
+            .filter(|_| self.0.random_ratio(7, 8))
+            .unwrap_or_else(|| self.vertex())
+    }
+
+    fn next_to(&mut self, vertex: Vertex) -> Vertex {
+        self.1.links(vertex).choose(self.0).map_or(vertex, |&(next, _)| next)
+    }
+
+    fn edge(&mut self) -> Ends {
+        let vertex = self.vertex();
+        [vertex, self.next_to(vertex)]
+    }
+
+    fn subset(&mut self, with: Vertex) -> Vec<Vertex> {
+        let share = self.0.random();
+        (0..self.1.vertex_count() as Vertex)
+            .filter(|&vertex| vertex == with || self.0.random_bool(share))
+            .collect()
+    }
+
+    fn walk(&mut self, from: Vertex) -> Vec<Vertex> {
+        let mut walk = vec![from];
+        for _ in 0..self.0.random_range(0..3) {
+            let next = if self.0.random_ratio(2, 3) {
+                self.next_to(walk[walk.len() - 1])
+            } else {
+                self.likely_terminal()
+            };
+            walk.push(next);
+        }
+        walk
+    }
+
+    fn cases(&mut self, centre: Vertex, inside: &[Ends], depth: u32) -> Vec<Case> {
+        let member =
+            |dice: &mut Self| inside.choose(dice.0).map_or(centre, |edge| edge[dice.0.random_range(0..2)]);
+        if depth > 0 && self.0.random() {
+            let from = member(self);
+            let edge = [from, self.next_to(from)];
+            let with = self.cases(centre, &[inside, &[edge]].concat(), depth - 1);
+            return [vec![Case::Split(edge)], with, self.cases(centre, inside, depth - 1)].concat();
+        }
+        if inside.len() != 1 && self.0.random() {
+            return vec![Case::Passes];
+        }
+        let remove = inside.iter().copied().filter(|_| self.0.random_ratio(3, 4)).collect();
+        let walks = self.some(2, |dice| {
+            let from = member(dice);
+            [dice.walk(from), vec![member(dice)]].concat()
+        });
+        vec![Case::Exchange { remove, walks }]
+    }
+
+    fn dual(&mut self) -> Dual {
+        let scale = self.0.random_range(1..3);
+        let layers = self.some(3, |dice| {
+            let sink = dice.likely_terminal();
+            let mut vertices = dice.walk(sink);
+            vertices.dedup();
+            Layer {
+                sink,
+                levels: (1..4).rev().map(|top| (dice.0.random_range(1..=2 * top), 1)).collect(),
+                vertices,
+            }
+        });
+        let (sinks, vertices) = (self.some(1, Self::likely_terminal), self.some(3, Self::vertex));
+        let potentials = (0..sinks.len() * vertices.len()).map(|_| self.0.random_range(0..4)).collect();
+        Dual {
+            root: self.likely_terminal(),
+            scale,
+            layers,
+            table: Table { sinks, vertices, unit: scale, potentials },
+            tolls: self.some(8, |dice| (dice.vertex(), dice.0.random_range(-3..12))),
+            balances: self.some(1, |dice| (dice.vertex(), dice.0.random_range(0..3))),
+            feeds: self.some(1, |dice| (dice.edge(), dice.0.random_range(0..3))),
+        }
+    }
+
+    fn next_move(&mut self) -> Move {
+        match self.0.random_range(0..6) {
+            0 => Move::Assume(Literal { vertex: self.vertex(), inside: self.0.random() }),
+            1 => Move::Retract,
+            _ => Move::Bound(Arc::new(self.dual())),
+        }
+    }
+
+    fn step(&mut self, piece: u32, optimum: Cost) -> Step {
+        let (edge, cap) = (self.edge(), optimum.saturating_add(self.0.random_range(0..3)));
+        let [vertex, other] = edge;
+        match self.0.random_range(0..16) {
+            0..6 => Step::Delete { edge, cases: self.cases(vertex, &[edge], 2) },
+            6..8 => {
+                let pairs = self.some(3, |dice| [dice.next_to(vertex), dice.next_to(vertex)]);
+                Step::Bypass { vertex, pairs, cases: self.cases(vertex, &[], 3) }
+            }
+            8..10 => {
+                let path = self.walk(vertex).into_iter().rev().chain(self.walk(other)).collect();
+                Step::Contract { edge, side: self.subset(vertex), path }
+            }
+            10 => Step::Survey,
+            11 if self.0.random() => Step::Detach { piece, gate: vertex, vertices: self.subset(vertex) },
+            11 => {
+                let mut vertices = self.subset(vertex);
+                vertices.shuffle(self.0);
+                Step::Renumber { vertices }
+            }
+            12 => Step::Close { cap, moves: self.some(3, Self::next_move) },
+            _ => {
+                let (edges, terminals) = (self.some(1, Self::edge), self.some(1, Self::vertex));
+                Step::Prune { cap, moves: self.some(2, Self::next_move), edges, terminals }
+            }
+        }
+    }
+}
+
+#[test]
+fn no_step_that_passes_raises_the_optimum() {
+    let mut passed = HashMap::new();
+    for seed in 0..20_000 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let mut pieces = vec![tiny_piece(random)];
+        let truth = optimum(pieces[0].graph());
+        for _ in 0..200 {
+            let index = random.random_range(0..pieces.len());
+            let mut piece = pieces[index].clone();
+            let step = Dice(random, piece.graph())
+                .step(pieces.len() as u32, truth.saturating_sub(piece.summary().fixed));
+            match piece.apply(step.clone()) {
+                Ok(Sequel::Nothing) => {}
+                Ok(Sequel::Detached(new)) if new.graph().vertex_count() > 1 => pieces.push(*new),
+                Ok(Sequel::Lemma(lemma)) => {
+                    if lemma.check().is_err() {
+                        continue;
+                    }
+                }
+                _ => continue,
+            }
+            let before = std::mem::replace(&mut pieces[index], piece);
+            let outline = Outline(pieces.iter().map(|piece| (piece.id(), piece.summary())).collect());
+            let optima: Vec<_> = pieces.iter().map(|piece| (piece.id(), optimum(piece.graph()))).collect();
+            let bound = outline.lower_bound(&optima);
+            assert!(bound <= truth, "seed {seed}: {step:?} on {:?}", before.graph());
+            *passed.entry(std::mem::discriminant(&step)).or_insert(0) += 1;
+            // Slack would hide later errors, and so would a cap that the optimum has reached.
+            if bound < truth || pieces[index].summary().cap <= truth {
+                pieces.truncate(pieces.len() - usize::from(matches!(step, Step::Detach { .. })));
+                pieces[index] = before;
+            }
+        }
+    }
+    assert!(passed.len() == 8 && passed.values().all(|&count| count > 1000), "{passed:?}");
+}
+
+#[test]
+fn no_moves_refute_a_piece_that_has_a_tree_below_the_target() {
+    let mut refuted_at_the_optimum = 0;
+    for seed in 0..20_000 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let piece = tiny_piece(random);
+        let (problem, truth) = (Arc::new(piece.problem()), optimum(piece.graph()));
+        let mut refutes = |target| {
+            let mut coverage = Coverage::default();
+            for _ in 0..2 {
+                let mut search = Search::new(problem.clone(), target);
+                for _ in 0..30 {
+                    // A rejected move is skipped, which leaves the search no worse informed than its parent.
+                    let _ = search.make(&Dice(random, piece.graph()).next_move());
+                    search.refuted_codes().into_iter().for_each(|code| coverage.insert(code));
+                }
+            }
+            coverage.gap().is_none()
+        };
+        assert!(!refutes(truth + 1), "seed {seed}");
+        refuted_at_the_optimum += usize::from(refutes(truth));
+    }
+    assert!(refuted_at_the_optimum > 5000, "only {refuted_at_the_optimum}");
+}

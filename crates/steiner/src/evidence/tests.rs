@@ -1,0 +1,82 @@
+//! Bugs planted in a bound and in the reductions must be caught as they happen.
+
+use super::{Auditor, Dossier, Trail};
+use crate::branch::Part;
+use crate::{Assurance, Instance, Settings};
+use oracle::Case;
+use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Solution, Step, Walk};
+use std::sync::Arc;
+
+/// Holds a solution of this cost, and hears of no other.
+struct Holding(Cost);
+
+impl Context for Holding {
+    fn cutoff(&self) -> Cost {
+        self.0
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        None
+    }
+
+    fn offer(&mut self, _solution: Solution) {}
+
+    fn raise_bound(&mut self, _bound: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+/// A search whose bounds are too high by one.
+struct OffByOne(Box<dyn Cursor>);
+
+impl Cursor for OffByOne {
+    fn jump(&mut self, code: &[Decision]) {
+        self.0.jump(code);
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        self.0.expand(&mut Holding(context.cutoff() - 1))
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        self.0.descend(decision);
+    }
+
+    fn ascend(&mut self) {
+        self.0.ascend();
+    }
+}
+
+#[test]
+fn a_bound_that_is_too_high_by_one_never_finishes_a_search() {
+    for case in (0..200).map(Case::tied) {
+        let settings = Settings::default().with_assurance(Assurance::Verify);
+        let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
+        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let mut cursor = Auditor::new(part.graph(), 0, &settings)
+            .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
+        let (mut walk, mut context) = (Walk::new(Vec::new()), Holding(case.optimum().unwrap() + 1));
+        let mut steps = std::iter::repeat_with(|| walk.step(&mut *cursor, &mut context));
+        let end = steps.find(|step| *step != Ok(Step::Expanded)).unwrap();
+        assert!(end.is_err_and(|failure| failure.0.contains("the checker rejected")), "{}", case.stp());
+    }
+}
+
+#[test]
+fn a_false_reduction_fails_presolve_and_is_named() {
+    // Three terminals, whose optimum is the star at vertex 3.
+    let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
+    let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
+    let after = |reduce: fn(&mut Trail)| {
+        let dossier = Dossier::open(case.stp().as_bytes(), Assurance::Verify).unwrap();
+        reduce(&mut dossier.first_trail());
+        dossier.conclude().err().map(|failure| failure.0).unwrap_or_default()
+    };
+    assert_eq!(after(|trail| _ = trail.delete([0, 1])), "");
+    assert!(after(|trail| _ = trail.delete([0, 3])).contains("edge [0, 3]"));
+    assert!(after(|trail| trail.contract([0, 1])).contains("contracting [0, 1]"));
+    assert!(after(|trail| _ = trail.bypass(3, [[0, 1], [0, 2], [1, 2]].into_iter())).contains("bypassing 3"));
+    assert!(after(|trail| trail.close(7, &trail.notes())).contains("short of 7"));
+}
