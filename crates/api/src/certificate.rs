@@ -7,7 +7,7 @@ use utoipa::{IntoParams, ToSchema};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "stage", rename_all = "snake_case")]
 pub enum Collection {
-    /// From the peers that made the fragments. Both figures are bytes.
+    /// From the peers that made the fragments, while what has yet to arrive is searched again. Both figures are bytes.
     Fetching {
         fetched: u64,
         listed: u64,

@@ -87,8 +87,11 @@ impl Dice<'_> {
     }
 
     fn cases(&mut self, centre: Vertex, inside: &[Ends], depth: u32) -> Vec<Case> {
-        let member =
-            |dice: &mut Self| inside.choose(dice.0).map_or(centre, |edge| edge[dice.0.random_range(0..2)]);
+        let member = |dice: &mut Self| match inside.choose(dice.0) {
+            _ if dice.0.random_ratio(1, 10) => dice.vertex(),
+            Some(edge) => edge[dice.0.random_range(0..2)],
+            None => centre,
+        };
         if depth > 0 && self.0.random() {
             let from = member(self);
             let edge = [from, self.next_to(from)];
@@ -229,4 +232,19 @@ fn no_moves_refute_a_piece_that_has_a_tree_below_the_target() {
         refuted_at_the_optimum += usize::from(refutes(truth));
     }
     assert!(refuted_at_the_optimum > 5000, "only {refuted_at_the_optimum}");
+}
+
+/// Blind draws hardly ever reach this.
+#[test]
+fn a_stale_survey_settles_no_tie() {
+    let edges = vec![(0, 4, 2), (4, 1, 3), (0, 3, 5), (1, 3, 4), (3, 2, 1)];
+    let case = oracle::Case { vertices: 5, edges, terminals: vec![0, 1, 2], decimals: 0 };
+    let tie = Step::Delete {
+        edge: [0, 3],
+        cases: vec![Case::Exchange { remove: vec![[0, 3]], walks: vec![vec![0, 1, 3]] }],
+    };
+    let mut piece = Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap());
+    assert!(piece.apply(Step::Survey).is_ok() && piece.clone().apply(tie.clone()).is_ok());
+    let prune = Step::Prune { cap: 9, moves: Vec::new(), edges: Vec::new(), terminals: Vec::new() };
+    assert!(piece.apply(prune).is_ok() && piece.apply(tie).is_err());
 }

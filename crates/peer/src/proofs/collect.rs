@@ -10,13 +10,14 @@ use search::local::{self, WORKER_STACK_BYTES};
 use search::{Archive, Failure, Fragment, Instance, Ledger, Plan, Trie};
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// Each slow link gives at most 16 of its 50 Mbit/s, since its site's files are read one at a time.
 const CHUNK_EVERY: Duration = Duration::from_micros(CHUNK_BYTES * 8 / 16);
 const LISTINGS_AT_ONCE: usize = 64;
+const FIRST_ROUND: Duration = Duration::from_secs(1);
 const ATTEMPTS: usize = 2;
 
 /// A proved job, and the peers that may hold some of its proof.
@@ -61,20 +62,56 @@ impl Collector<'_> {
         holdings.retain(|holding| holding.name.plan == id && holding.name.boot != 0);
         self.tally.listed.store(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
         let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
+        let (near, far) = holdings.split_at(holdings.partition_point(|log| log.peer.site == self.me.site));
+        near.iter().for_each(|&log| self.file_log(log, &ledgers));
         std::thread::scope(|scope| {
-            for site in holdings.chunk_by(|a, b| a.peer.site == b.peer.site) {
+            let fetch = |site: &[Holding]| site.iter().for_each(|&log| self.file_log(log, &ledgers));
+            let spawn = |site| {
                 let thread =
                     std::thread::Builder::new().name("collect".into()).stack_size(WORKER_STACK_BYTES);
-                // Without a thread, this site's fragments are gaps like any other.
-                let _ =
-                    thread.spawn_scoped(scope, || site.iter().for_each(|&log| self.file_log(log, &ledgers)));
-            }
-        });
+                thread.spawn_scoped(scope, move || fetch(site)).ok()
+            };
+            let sites: Vec<_> = far.chunk_by(|a, b| a.peer.site == b.peer.site).filter_map(spawn).collect();
+            self.search_while(&*plan, &ledgers, &|| !sites.iter().all(|site| site.is_finished()))
+        })?;
         let fetched = self.tally.fetched.swap(u64::MAX, Ordering::Relaxed);
         let ledgers = std::mem::take(&mut *lock(&ledgers));
         let gaps: usize = (0..ledgers.len()).map(|part| self.archive.covered(part).frontier(&[]).len()).sum();
         tracing::info!(job = %self.order.job, logs = holdings.len(), fetched, gaps, "collected the proof");
         local::fill_gaps(instance, &*plan, ledgers, self.archive, self.threads)
+    }
+
+    /// One core makes proof faster than a slow link carries it, so the two race. The search starts afresh at
+    /// ever longer intervals, to leave out what has arrived.
+    fn search_while(
+        &self,
+        plan: &dyn Plan,
+        ledgers: &Mutex<Vec<Ledger>>,
+        is_fetching: &(dyn Fn() -> bool + Sync),
+    ) -> Result<(), Failure> {
+        let started = Instant::now();
+        while is_fetching() && self.wants_more(ledgers) {
+            let (stop, due) = (AtomicBool::new(false), Instant::now() + FIRST_ROUND + started.elapsed() / 8);
+            let known = lock(ledgers).clone();
+            let found = std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    while is_fetching() && Instant::now() < due && !stop.load(Ordering::Relaxed) {
+                        std::thread::sleep(FIRST_ROUND / 20);
+                    }
+                    stop.store(true, Ordering::Relaxed);
+                });
+                local::search_gaps(plan, &known, self.archive, self.threads, &stop)
+            })?;
+            for (ledger, found) in lock(ledgers).iter_mut().zip(found) {
+                ledger.offer(found.best());
+            }
+        }
+        Ok(())
+    }
+
+    fn wants_more(&self, ledgers: &Mutex<Vec<Ledger>>) -> bool {
+        let parts = lock(ledgers).len();
+        self.archive.trouble().is_none() && !(0..parts).all(|part| self.archive.covered(part).is_finished())
     }
 
     /// Sorted by site, with this one first.
@@ -109,7 +146,7 @@ impl Collector<'_> {
 
     fn file_log(&self, log: Holding, ledgers: &Mutex<Vec<Ledger>>) {
         let mut log = self.open(log);
-        while self.archive.trouble().is_none()
+        while self.wants_more(ledgers)
             && let Some(Entry { part, best, finished, bytes }) = Entry::read(&mut log)
         {
             let best = Arc::new(best);

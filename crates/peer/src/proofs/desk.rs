@@ -103,7 +103,7 @@ impl Desk {
         let Self { me, shelf, network, threads, .. } = self;
         std::fs::create_dir_all(&shelf.directory).map_err(unwritable)?;
         let fragments = tempfile::tempfile_in(&shelf.directory).map_err(unwritable)?;
-        let archive = &Archive::new(fragments.try_clone().map_err(unwritable)?, shelf.limit);
+        let archive = &Archive::new(fragments.try_clone().map_err(unwritable)?, shelf.room());
         let collector = Collector { me: *me, shelf, network, threads: *threads, order, archive, tally };
         let Some(preamble) = collector.collect()? else {
             let trouble = archive.trouble().map(|trouble| trouble.to_string()).unwrap_or_default();

@@ -15,9 +15,12 @@ use std::sync::Mutex;
 /// One of these at a time crosses a slow link, where it takes 20 ms.
 pub const CHUNK_BYTES: u64 = 128 << 10;
 
+/// Proofs leave this much of the disk free, for the answers.
+const RESERVE_BYTES: u64 = 1 << 30;
+
 pub struct Shelf {
     pub(super) directory: PathBuf,
-    pub(super) limit: u64,
+    limit: u64,
     /// Each boot has logs of its own, so that none goes on after a torn end.
     boot: u64,
     stock: Mutex<Stock>,
@@ -100,10 +103,17 @@ impl Shelf {
         }
     }
 
+    /// The most that one more file may take. The directory must exist.
+    pub(super) fn room(&self) -> u64 {
+        let free = rustix::fs::statvfs(&self.directory)
+            .map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        self.limit.min(free.saturating_sub(RESERVE_BYTES))
+    }
+
     fn write(&self, stock: &mut Stock, mut file: File, bytes: &[u8]) -> io::Result<()> {
         let total = stock.bytes.saturating_add(bytes.len() as u64);
-        if total > self.limit {
-            return Err(io::Error::other(format!("--proof-limit is {} bytes", self.limit)));
+        if total > self.limit || bytes.len() as u64 > self.room() {
+            return Err(io::Error::other("it has reached --proof-limit, or the disk is nearly full"));
         }
         stock.bytes = total;
         file.write_all(bytes)

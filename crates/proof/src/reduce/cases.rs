@@ -89,10 +89,6 @@ impl Piece {
         let (mut spent, mut is_doubtful) = (0, false);
         for walk in walks {
             let [first, .., last] = walk[..] else { return Err(rejection!("a walk is too short")) };
-            for end in [first, last] {
-                let is_known = inside().any(|edge| edge.contains(&end));
-                ensure!(is_known || self.graph.is_terminal(end), "a walk ends at {end}, outside the tree");
-            }
             let longest = self.longest_stretch(goal, walk)?;
             spent += u128::from(longest.cost);
             is_doubtful |= longest.is_doubtful;

@@ -3,7 +3,7 @@
 mod pool;
 mod proving;
 
-pub use proving::{certify, fill_gaps};
+pub use proving::{certify, fill_gaps, search_gaps};
 
 use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
 use pool::Pool;

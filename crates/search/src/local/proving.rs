@@ -35,26 +35,37 @@ pub fn fill_gaps(
     archive: &Archive,
     threads: usize,
 ) -> Result<Option<Vec<u8>>, Failure> {
-    let mut covered_before = None;
+    let covered = || (0..plan.parts().len()).map(|part| archive.covered(part)).collect::<Vec<Trie>>();
     while archive.trouble().is_none() {
-        let covered: Vec<Trie> = (0..ledgers.len()).map(|part| archive.covered(part)).collect();
-        for (ledger, trie) in ledgers.iter_mut().zip(&covered) {
-            let best = ledger.best().clone();
-            *ledger = Ledger::new(ledger.problem().clone());
-            ledger.offer(&best);
-            let _ = ledger.merge(trie, best.cost);
-        }
-        if covered.iter().all(Trie::is_finished) {
+        let before = covered();
+        ledgers = search_gaps(plan, &ledgers, archive, threads, &AtomicBool::new(false))?;
+        if before.iter().all(Trie::is_finished) {
             let optima: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
             return plan.preamble(&optima, &crate::assemble(instance, plan, &ledgers)?.bytes).map(Some);
         }
-        if covered_before.replace(covered.clone()) == Some(covered) {
+        if covered() == before && archive.trouble().is_none() {
             return Err(Failure("the search gives no proof".into()));
         }
-        let pool = Pool::new(plan.fixed_cost(), ledgers, Some(archive));
-        let search = || pool.search(threads.max(1), 0, &AtomicBool::new(false));
-        thread::scope(|scope| spawn(scope, search)?.join().unwrap_or_else(|_| Err(panicked())))?;
-        ledgers = pool.ledgers();
     }
     Ok(None)
+}
+
+/// One round of [`fill_gaps`], which `stop` can cut short, and sets when it ends.
+pub fn search_gaps(
+    plan: &dyn Plan,
+    ledgers: &[Ledger],
+    archive: &Archive,
+    threads: usize,
+    stop: &AtomicBool,
+) -> Result<Vec<Ledger>, Failure> {
+    let reopen = |(part, old): (usize, &Ledger)| {
+        let mut ledger = Ledger::new(old.problem().clone());
+        ledger.offer(old.best());
+        let _ = ledger.merge(&archive.covered(part), old.best().cost);
+        ledger
+    };
+    let pool = Pool::new(plan.fixed_cost(), ledgers.iter().enumerate().map(reopen).collect(), Some(archive));
+    let search = || pool.search(threads.max(1), 0, stop);
+    thread::scope(|scope| spawn(scope, search)?.join().unwrap_or_else(|_| Err(panicked())))?;
+    Ok(pool.ledgers())
 }
