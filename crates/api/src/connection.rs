@@ -105,7 +105,10 @@ impl Connections {
     reason = "ring has no post-quantum key exchange, but it builds in seconds with only a C compiler"
 )]
 pub fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // Left to itself a handshake uses P-384, which cost more than all the rest of the protocol.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(rustls::crypto::CryptoProvider { kx_groups, ..default_provider() })
 }
 
 fn trusting(authority: &str) -> Option<TlsConnector> {

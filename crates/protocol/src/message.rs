@@ -21,9 +21,23 @@ pub struct Envelope {
 pub enum Body {
     // Who is alive, and which jobs exist.
     Beat(Beat),
+    /// An [`Envelope`] on its way through the gateways.
+    Forward {
+        to: PeerId,
+        message: ByteBuf,
+    },
     Summaries(Vec<Summary>),
-    WantChunk { job: JobId, blob: BlobId, index: u32 },
-    Chunk { job: JobId, blob: BlobId, index: u32, bytes: ByteBuf },
+    WantChunk {
+        job: JobId,
+        blob: BlobId,
+        index: u32,
+    },
+    Chunk {
+        job: JobId,
+        blob: BlobId,
+        index: u32,
+        bytes: ByteBuf,
+    },
 
     // The ledger.
     Solution(PartId, Arc<Solution>),
@@ -54,6 +68,11 @@ impl Body {
             Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
             _ => None,
         }
+    }
+
+    /// Whether it is small, and goes to a peer that the sender seldom talks to.
+    pub fn is_occasional(&self) -> bool {
+        matches!(self, Self::Steal(_) | Self::Gift(_) | Self::NothingToGive | Self::Keep(_) | Self::Vote(_))
     }
 
     pub fn lane(&self) -> Lane {

@@ -1,5 +1,6 @@
 //! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
 
+use crate::fleet::Routes;
 use crate::message::{Body, Envelope};
 use crate::{Bytes, Config, Effect, Key, Note, PeerId, Stats, Time, Timing, WriteId, codec};
 use rand::SeedableRng;
@@ -20,6 +21,7 @@ pub struct Outbox {
     pub effects: Vec<Effect>,
     /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
     pub to_self: VecDeque<Body>,
+    pub routes: Routes,
     pub next_tick: Time,
     pub writes: BTreeMap<WriteId, Key>,
     last_write: WriteId,
@@ -34,6 +36,7 @@ impl Outbox {
             stats: Stats { threads: config.threads, ..Stats::default() },
             effects: Vec::new(),
             to_self: VecDeque::new(),
+            routes: Routes::default(),
             next_tick: now,
             writes: BTreeMap::new(),
             last_write: 0,
@@ -70,14 +73,6 @@ impl Outbox {
     pub fn timer(&mut self, wait: Duration) -> Time {
         self.is_due(self.now + wait);
         self.now + wait
-    }
-
-    pub fn send(&mut self, to: PeerId, body: Body) {
-        if to == self.me() {
-            self.to_self.push_back(body);
-        } else {
-            self.multicast([to], body);
-        }
     }
 
     /// Encodes once for all receivers, none of which may be this peer. Returns the message's size.

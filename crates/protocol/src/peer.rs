@@ -54,12 +54,7 @@ impl Peer {
         self.set_time(now);
         let Self { out, overlay, jobs, crew, .. } = self;
         match event {
-            Event::Received(bytes) => match codec::decode(&bytes) {
-                Some(Envelope { from, body }) if from.site < out.config.sites && from != out.me() => {
-                    self.receive(from, body);
-                }
-                _ => out.stats.messages_refused += 1,
-            },
+            Event::Received(bytes) => self.receive_envelope(codec::decode(&bytes)),
             Event::Request(id, request) => self.requests.add(id, request, out),
             Event::Written(id, result) => self.on_written(id, result),
             Event::Read(key, bytes) => {
@@ -195,6 +190,15 @@ impl Peer {
         }
     }
 
+    fn receive_envelope(&mut self, envelope: Option<Envelope>) {
+        match envelope {
+            Some(Envelope { from, body }) if from.site < self.out.config.sites && from != self.out.me() => {
+                self.receive(from, body);
+            }
+            _ => self.out.stats.messages_refused += 1,
+        }
+    }
+
     fn receive(&mut self, from: PeerId, body: Body) {
         let Self { out, overlay, jobs, crew, downloads, .. } = self;
         match body {
@@ -203,6 +207,11 @@ impl Peer {
                 let catalog = jobs.catalog();
                 overlay.on_beat(from, &beat, catalog, out);
                 jobs.repair(from, catalog, beat.catalog, out);
+            }
+            Body::Forward { to, message } => {
+                if let Some(envelope) = out.on_forward(from, to, message) {
+                    self.receive_envelope(Some(envelope));
+                }
             }
             Body::Summaries(summaries) => {
                 summaries.into_iter().for_each(|summary| jobs.on_summary(from, summary, downloads, out));

@@ -2,6 +2,8 @@
 
 mod overlay;
 mod roster;
+mod routing;
 
 pub use overlay::{Attachment, Audience, Overlay};
 pub use roster::{Roster, RosterEntry};
+pub use routing::Routes;

@@ -5,7 +5,7 @@
 //! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
 //! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
 
-use super::{Roster, RosterEntry};
+use super::{Roster, RosterEntry, Routes};
 use crate::job::Catalog;
 use crate::message::{Beat, Body};
 use crate::names::mix;
@@ -198,6 +198,9 @@ impl Overlay {
         let me = out.me();
         self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
         self.gateway_since = (self.place < GATEWAYS).then(|| self.gateway_since.unwrap_or(out.now));
+
+        let routed = self.usable.iter().filter(|_| self.has_relays(out));
+        out.routes = Routes(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
 
         let wanted = self.wanted_links(me);
         let before = std::mem::take(&mut self.chosen);

@@ -99,7 +99,10 @@ impl Thief {
         }
         let hunger = self.hunger.get_or_insert_with(|| Hunger::new(out));
         if ready.iter().any(|job| hunger.ready.binary_search(job).is_err()) {
-            *hunger = Hunger { lifelines: std::mem::take(&mut hunger.lifelines), ..Hunger::new(out) };
+            // Hardly anyone has work on a new job, so its first nodes are better awaited than hunted.
+            let tries_left = if self.meal.is_zero() { 0 } else { RANDOM_TRIES };
+            *hunger =
+                Hunger { lifelines: std::mem::take(&mut hunger.lifelines), tries_left, ..Hunger::new(out) };
         }
         hunger.ready = ready;
         if out.is_due(hunger.next_try) {

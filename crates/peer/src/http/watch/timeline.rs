@@ -11,8 +11,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const TICK: Duration = Duration::from_secs(1);
-/// A glance walks the ledger, so an older job gets fewer: 30 hours take about 400.
-const GLANCES_PER_AGE: u32 = 50;
+/// A glance walks the ledger, so an older job gets fewer: 30 hours take about 150.
+const GLANCES_PER_AGE: u32 = 15;
 const MOST_TIMELINES: usize = 256;
 
 #[derive(Default)]

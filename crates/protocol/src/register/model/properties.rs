@@ -104,7 +104,9 @@ impl Register {
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
         let checker = self.checker().threads(threads).spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
-        if let Some((name, path)) = checker.discoveries().into_iter().find(|(name, _)| !expected.contains(name)) {
+        if let Some((name, path)) =
+            checker.discoveries().into_iter().find(|(name, _)| !expected.contains(name))
+        {
             panic!("unexpected: {name}: {:#?}", path.into_actions());
         }
         assert_eq!(checker.discoveries().len(), expected.len(), "only {:?}", checker.discoveries().keys());
