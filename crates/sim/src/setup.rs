@@ -63,7 +63,14 @@ impl Setup {
         }
         let disk_time = dice.millis(1.0, 256.0);
         Self {
-            physics: Physics { sites, timing: Timing::default(), node_time, erratic: !endless, disk_time },
+            physics: Physics {
+                sites,
+                timing: Timing::default(),
+                node_time,
+                erratic: !endless,
+                disk_time,
+                deaf_leaves: false,
+            },
             machines,
             subjects,
             errands,
@@ -100,6 +107,7 @@ fn subject(theme: Theme, dice: &mut Dice) -> Subject {
 fn synthetic(dice: &mut Dice) -> Subject {
     let is_large = dice.percent(3);
     let tree = Synthetic {
+        improvements: dice.pick(&[0, 0, 20]),
         solution_bytes: dice.pick(&[8, 8, 300]),
         plan_bytes: if is_large { dice.pick(&[0, 300_000]) } else { 0 },
         ..Synthetic::new(dice.within(1..=400) as u64, dice.number())

@@ -78,7 +78,8 @@ impl Args {
     fn measure(&self, path: &Path) -> Result<bool> {
         let (scenario, mut all_held) = (Scenario::read(path)?, true);
         for seed in self.seeds() {
-            let reports = scenario.play(seed, self.threads(), &|report| self.print(report));
+            let reports = scenario
+                .play(seed, self.threads(), &|line| eprintln!("{line}"), &|report| self.print(report));
             if !self.json {
                 reports.iter().flat_map(|report| &report.promises_broken).for_each(|how| println!("{how}"));
             }

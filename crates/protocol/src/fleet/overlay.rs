@@ -75,6 +75,11 @@ impl Overlay {
         self.place
     }
 
+    /// Whether this peer is no gateway, and no other peer is attached to it.
+    pub fn is_leaf(&self) -> bool {
+        self.gateway_since.is_none() && self.attached.is_empty()
+    }
+
     pub fn gateway_since(&self) -> Option<Time> {
         self.gateway_since
     }

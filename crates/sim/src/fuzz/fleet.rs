@@ -10,15 +10,15 @@ use protocol::{Bytes, Digest, Event, Key};
 use std::cell::RefCell;
 use std::time::Duration;
 
-/// The messages that were sent, each with its receiver.
-struct Wiretap<'a>(&'a RefCell<Vec<(usize, Bytes)>>);
+/// The messages that were sent, each with its receiver and whether it holds a job's spec.
+struct Wiretap<'a>(&'a RefCell<Vec<(usize, Bytes, bool)>>);
 
 impl Onlooker for Wiretap<'_> {
     fn see(&mut self, _machine: usize, sighting: &Sighting, _world: &World) {
         if let Sighting::Sent { to, message } = sighting
             && message.len() < 4096
         {
-            self.0.borrow_mut().push((*to, message.clone()));
+            self.0.borrow_mut().push((*to, message.clone(), message.windows(4).any(|name| name == b"job ")));
         }
     }
 }
@@ -48,21 +48,27 @@ pub(super) fn messages(dice: &mut Dice) -> u64 {
     let (length, mut wiretap, mut inputs) = (setup.calm_at, Wiretap(&heard), 0);
     let run = &mut Run::new(setup, &mut wiretap, dice);
     run.checks.coverage.is_off = true;
-    run_for(run, dice.up_to(length / 2));
-    for _ in 0..40 {
-        run_for(run, length / 100);
-        for _ in 0..50 {
+    run_for(run, dice.up_to(length));
+    // A mutated spec is a new job, and hundreds of those would make every step slow.
+    let mut specs_left = 20;
+    for _ in 0..20 {
+        run_for(run, Duration::from_millis(100));
+        for _ in 0..200 {
             let heard = heard.borrow();
             let recent = &heard[heard.len().saturating_sub(dice.pick(&[20, 200, 2000]))..];
             if recent.is_empty() {
                 break;
             }
-            let ((to, message), (_, other)) = (dice.pick(recent), dice.pick(recent));
-            inputs += u64::from(run.world.peer(to).is_some());
+            let ((to, message, has_spec), (_, other, _)) = (dice.pick(recent), dice.pick(recent));
+            if run.world.peer(to).is_none() || (has_spec && specs_left == 0) {
+                continue;
+            }
+            specs_left -= usize::from(has_spec);
+            inputs += 1;
             run.world.tell(to, Event::Received(mutate(&message, &other, VARINTS, dice).into()));
         }
     }
-    run_for(run, Duration::from_secs(10));
+    run_for(run, Duration::from_secs(3));
     inputs
 }
 

@@ -1,5 +1,6 @@
 //! Measures a run from outside the peers, for the report's keys.
 
+use super::Progress;
 use crate::checks::Verdict;
 use crate::run::Onlooker;
 use crate::setup::Setup;
@@ -23,6 +24,8 @@ pub struct Report {
     pub tree_nodes: u64,
     /// A real fleet's is 1. Recovery and the tail grow in step with it, and traffic falls.
     pub beat_seconds: f64,
+    /// Whether ledgers were kept from the overlay's leaves, to save the simulator's memory.
+    pub deaf_leaves: bool,
     pub seconds: Option<f64>,
     pub nodes: u64,
     pub deaths: usize,
@@ -34,7 +37,7 @@ pub struct Report {
     pub ledger_bytes_max: usize,
     pub link_mbit_mean: Option<f64>,
     pub link_mbit_peak: Option<f64>,
-    /// What the busiest link would carry if the beat were not stretched, less what does not follow the beat.
+    /// What the busiest link would carry if the beat were one second.
     pub link_mbit_per_beat: Option<f64>,
     pub recovery_seconds_max: Option<f64>,
     pub tail_seconds: Option<f64>,
@@ -58,7 +61,8 @@ pub(super) struct Sample {
 }
 
 #[derive(Default)]
-pub(super) struct Gauges {
+pub(super) struct Gauges<'a> {
+    progress: Option<Progress<'a>>,
     report: Report,
     submitted: Time,
     answered: Option<Time>,
@@ -75,7 +79,7 @@ pub(super) struct Gauges {
     recovery: Option<Duration>,
 }
 
-impl Onlooker for Gauges {
+impl Onlooker for Gauges<'_> {
     fn see(&mut self, machine: usize, sighting: &Sighting, world: &World) {
         let now = world.now();
         match sighting {
@@ -130,12 +134,19 @@ impl Onlooker for Gauges {
         report.ledger_bytes_max =
             stats.iter().map(|stats| stats.ledger_bytes_max).fold(report.ledger_bytes_max, usize::max);
         report.disk_bytes_max = report.disk_bytes_max.max(sample.disk_bytes);
+        if let Some(progress) = self.progress.filter(|_| report.samples.len().is_multiple_of(10)) {
+            let Sample { time, live_workers, busy_workers, .. } = sample;
+            let (nodes, all) = (world.library.meter.nodes(), report.tree_nodes);
+            progress(&format!(
+                "{time:.0?}: {busy_workers} of {live_workers} workers busy, {nodes} of {all} nodes"
+            ));
+        }
         report.samples.push(sample);
     }
 }
 
-impl Gauges {
-    pub fn new(setup: &Setup, seed: u64) -> Self {
+impl<'a> Gauges<'a> {
+    pub fn new(setup: &Setup, seed: u64, progress: Progress<'a>) -> Self {
         let report = Report {
             simulated: true,
             seed,
@@ -143,10 +154,12 @@ impl Gauges {
             threads: setup.machines[0].1,
             tree_nodes: setup.subjects[0].nodes,
             beat_seconds: setup.physics.timing.beat.as_secs_f64(),
+            deaf_leaves: setup.physics.deaf_leaves,
             ..Report::default()
         };
         Self {
             submitted: setup.errands[0].submit_at,
+            progress: Some(progress),
             held: vec![Cost::MAX; report.peers],
             report,
             ..Self::default()

@@ -28,6 +28,8 @@ use std::time::Duration;
 /// A step skips through at most this share of a beat, so that workers still report and share on time.
 const STEPS_PER_BEAT: u32 = 4;
 
+type Progress<'a> = &'a (dyn Fn(&str) + Sync);
+
 /// Every fleet is run on every size of tree.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,8 +37,6 @@ pub struct Scenario {
     fleets: Vec<Fleet>,
     nodes: Vec<u64>,
     node_micros: u64,
-    /// A run that would take more beats than this has its beat stretched to fit.
-    most_beats: u32,
     improvements: u64,
     solution_bytes: u64,
     file_bytes: usize,
@@ -50,6 +50,12 @@ struct Fleet {
     sites: u8,
     peers_per_site: usize,
     threads: usize,
+    /// A run that would take more beats than this has its beat stretched to fit.
+    most_beats: u32,
+    /// Loses every ledger on its way down to a leaf of the overlay. Each peer holds a ledger that grows with the
+    /// fleet, and beyond a few thousand workers all those copies do not fit in one machine.
+    #[serde(default)]
+    deaf_leaves: bool,
 }
 
 impl Scenario {
@@ -60,37 +66,39 @@ impl Scenario {
 
     pub fn parse(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
-        let Self { fleets, nodes, node_micros, most_beats, improvements, solution_bytes, file_bytes, deaths } =
-            &scenario;
-        for Fleet { sites, peers_per_site, threads } in fleets {
+        let Self { fleets, nodes, node_micros, improvements, solution_bytes, file_bytes, deaths } = &scenario;
+        for Fleet { sites, peers_per_site, threads, most_beats, .. } in fleets {
             ensure!((1..=8).contains(sites), "a fleet has 1 to 8 sites");
             ensure!((1..=5000).contains(peers_per_site), "a site has 1 to 5,000 peers");
             ensure!((1..=64).contains(threads), "a peer has 1 to 64 threads");
+            ensure!(*most_beats >= 30, "a run needs at least 30 beats");
         }
         ensure!((1..=1_000_000).contains(node_micros), "a node takes 1 to 1,000,000 microseconds");
         ensure!(
             nodes.iter().all(|nodes| nodes.saturating_mul(*node_micros) < 1 << 52),
             "a tree is too large"
         );
-        ensure!(*most_beats >= 100, "a run needs at least 100 beats");
-        ensure!(
-            *improvements == 0 || (200..=100_000).contains(improvements),
-            "improvements is 0, or 200 to 100,000"
-        );
+        ensure!(*improvements <= 100_000, "there are at most 100,000 improvements");
         ensure!(*solution_bytes <= 1 << 20 && *file_bytes <= 64 << 20, "a solution or the file is too large");
         ensure!(*deaths <= 10_000, "there are at most 10,000 deaths");
         Ok(scenario)
     }
 
-    /// `watch` sees each report as its run ends.
-    pub fn play(&self, seed: u64, threads: usize, watch: &(dyn Fn(&Report) + Sync)) -> Vec<Report> {
+    /// `progress` hears a line every few beats, and `watch` sees each report as its run ends.
+    pub fn play(
+        &self,
+        seed: u64,
+        threads: usize,
+        progress: Progress,
+        watch: &(dyn Fn(&Report) + Sync),
+    ) -> Vec<Report> {
         let runs =
             self.fleets.iter().flat_map(|&fleet| self.nodes.iter().map(move |&nodes| (fleet, nodes | 1)));
         let mut reports = Vec::new();
         in_parallel(
             runs,
             threads,
-            |(fleet, nodes)| self.play_one(fleet, nodes, seed),
+            |(fleet, nodes)| self.play_one(fleet, nodes, seed, progress),
             |report| {
                 watch(&report);
                 reports.push(report);
@@ -100,10 +108,10 @@ impl Scenario {
         reports
     }
 
-    fn play_one(&self, fleet: Fleet, nodes: u64, seed: u64) -> Report {
+    fn play_one(&self, fleet: Fleet, nodes: u64, seed: u64, progress: Progress) -> Report {
         let mut dice = Dice::new(seed);
         let setup = self.setup(fleet, nodes, &mut dice);
-        let mut gauges = Gauges::new(&setup, seed);
+        let mut gauges = Gauges::new(&setup, seed, progress);
         let mut run = Run::new(setup, &mut gauges, &mut dice);
         run.checks.coverage.is_off = true;
         let verdict = run.play();
@@ -116,7 +124,7 @@ impl Scenario {
             (0..fleet.sites).flat_map(|site| vec![(site, fleet.threads); fleet.peers_per_site]).collect();
         let node_time = Duration::from_micros(self.node_micros);
         let shortest = node_time.mul_f64(nodes as f64 / (machines.len() * fleet.threads) as f64);
-        let stretch = (shortest / self.most_beats).as_secs_f64().ceil().max(1.0) as u32;
+        let stretch = (shortest / fleet.most_beats).as_secs_f64().ceil().max(1.0) as u32;
         let Timing { beat, request, quorum } = Timing::default();
         let timing = Timing { beat: beat * stretch, request: request * stretch, quorum: quorum * stretch };
 
@@ -142,6 +150,7 @@ impl Scenario {
                 node_time,
                 erratic: false,
                 disk_time: Duration::from_millis(8),
+                deaf_leaves: fleet.deaf_leaves,
             },
             faults: (0..self.deaths).map(death).collect(),
             machines,

@@ -229,8 +229,13 @@ impl Cursor for Skipping {
             return Ok(Expansion::Split(Decision::new(subtree.variable(), true)));
         }
         remembered.visit(&self.code);
-        lock(&self.part.census).visit(&self.code);
-        if let Some(solution) = self.tree.find(subtree, context.cutoff()) {
+        let mut census = lock(&self.part.census);
+        census.visit(&self.code);
+        // Improvements reach the optimum only by luck, so the very last leaf to be visited holds it as well.
+        let whole = self.tree.subtree(&[]).filter(|_| self.tree.improvements > 0 && census.covers(&[]));
+        let optimum =
+            whole.and_then(|whole| Synthetic { improvements: 0, ..self.tree }.find(whole, Cost::MAX));
+        if let Some(solution) = optimum.or_else(|| self.tree.find(subtree, context.cutoff())) {
             context.offer(solution);
         }
         Ok(Expansion::Closed)

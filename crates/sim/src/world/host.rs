@@ -170,7 +170,9 @@ impl World {
         }
         let (now, Some(to)) = (self.now(), self.machine_at(address)) else { return };
         self.sightings.push((from, Sighting::Sent { to, message: message.clone() }));
-        if !self.network.connects(from, to, now) {
+        let is_deaf =
+            self.physics.deaf_leaves && lane == Lane::Gossip && self.peer(to).is_some_and(Peer::is_leaf);
+        if is_deaf || !self.network.connects(from, to, now) {
             return;
         }
         let (sender, receiver) = (&self.machines[from], &self.machines[to]);

@@ -37,6 +37,8 @@ pub(crate) struct Physics {
     pub erratic: bool,
     /// The longest that a synced write takes.
     pub disk_time: Duration,
+    /// Every ledger that is sent to a leaf of the overlay is lost.
+    pub deaf_leaves: bool,
 }
 
 pub(crate) struct Machine {
