@@ -8,12 +8,15 @@ use search::Cost;
 const NEAREST_TERMINALS: usize = 3;
 /// The solver knows the nearest terminals however far they are, so its narrowest searches are too narrow here.
 const LEAST_WIDTH: usize = 24;
+const MOST_RECENT: usize = 1 << 10;
 
 pub(super) struct Shortcuts {
     /// How many vertices a search around one may settle.
     width: usize,
     /// Filled on demand.
     around: Vec<Option<Box<Surroundings>>>,
+    /// Recent distances, by a hash of their ends.
+    recent: Vec<([Vertex; 2], Cost)>,
     walker: Walker,
 }
 
@@ -26,12 +29,18 @@ struct Surroundings {
 impl Shortcuts {
     pub fn new(piece: &Piece, width: usize) -> Self {
         let around = std::iter::repeat_with(|| None).take(piece.graph().vertex_count()).collect();
-        Self { width: width.max(LEAST_WIDTH), around, walker: Walker::default() }
+        let recent = vec![([0; 2], 0); piece.graph().vertex_count().min(MOST_RECENT).next_power_of_two() * 8];
+        Self { width: width.max(LEAST_WIDTH), around, recent, walker: Walker::default() }
     }
 
     /// `Cost::MAX` if no walk is known.
     pub fn distance(&mut self, piece: &Piece, ends: [Vertex; 2]) -> Cost {
-        self.best(piece, ends).map_or(Cost::MAX, |(cost, _)| cost)
+        let ends = [ends[0].min(ends[1]), ends[0].max(ends[1])];
+        let slot = (ends[0].wrapping_mul(0x9E37_79B9) >> 8 ^ ends[1]) as usize & (self.recent.len() - 1);
+        if self.recent[slot].0 != ends {
+            self.recent[slot] = (ends, self.best(piece, ends).map_or(Cost::MAX, |(cost, _)| cost));
+        }
+        self.recent[slot].1
     }
 
     pub fn walk(&mut self, piece: &Piece, ends: [Vertex; 2]) -> Vec<Vertex> {
