@@ -56,6 +56,12 @@ impl Graph {
         Self { edges, terminals, is_terminal, first, neighbours }
     }
 
+    /// The same vertices and terminals, with only these edges, which are numbered afresh.
+    pub fn with_edges(&self, edges: impl IntoIterator<Item = EdgeId>) -> Self {
+        let edges = edges.into_iter().map(|edge| self.edges[edge as usize]).collect();
+        Self::new(self.vertex_count(), edges, self.terminals.clone())
+    }
+
     pub fn vertex_count(&self) -> usize {
         self.is_terminal.len()
     }

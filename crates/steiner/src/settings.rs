@@ -68,6 +68,10 @@ techniques! {
 
     /// The multi-commodity flow bound at the nodes of the search.
     FlowBound = "flow-bound",
+    /// The bound by independent stars, at the nodes of quasi-bipartite parts.
+    StarBound = "star-bound",
+    /// Dives and annealing from the root's relaxation, beside the search.
+    Exploring = "exploring",
     /// The dual-ascent bound at the nodes of parts that no other bound suits.
     DualAscent = "dual-ascent",
     /// Dropping what a node's reduced costs rule out.
@@ -90,6 +94,8 @@ const CHECKABLE: &[Technique] = &[
     Technique::CutLp,
     Technique::FeedRows,
     Technique::FlowBound,
+    Technique::StarBound,
+    Technique::Exploring,
     Technique::DualAscent,
     Technique::ReducedCosts,
 ];

@@ -4,12 +4,13 @@ use gridwise_steiner::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
 use gridwise_steiner::branch::Part;
 use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::heuristic::{self, Tree};
-use gridwise_steiner::{Settings, Technique};
+use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Code, Context, Cost, Cursor, Expansion, Problem, Solution};
+use search::{Code, Context, Cost, Cursor, Expansion, Problem, Solution, local};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 fn case(seed: u64) -> (Graph, Cost) {
@@ -88,9 +89,10 @@ fn shared_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> Co
 }
 
 /// Settings under which each bound in turn is the one that is used.
-fn each_bound() -> [Settings; 3] {
-    use Technique::{CutLp, FlowBound};
-    [&[][..], &[CutLp], &[CutLp, FlowBound]].map(|off| Settings::default().without(off.iter().copied()))
+fn each_bound() -> [Settings; 4] {
+    use Technique::{CutLp, FlowBound, StarBound};
+    [&[StarBound][..], &[StarBound, CutLp], &[CutLp, FlowBound], &[StarBound, CutLp, FlowBound]]
+        .map(|off| Settings::default().without(off.iter().copied()))
 }
 
 #[test]
@@ -98,7 +100,7 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
     for seed in 0..4000 {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let mut settings = each_bound()[random.random_range(0..3)];
+        let mut settings = each_bound()[random.random_range(0..4)];
         settings = settings.without(random.random_bool(0.8).then_some(Technique::Heuristics));
         if graph.vertex_count() <= 16 {
             settings = settings.without(Technique::ALL.iter().copied().filter(|_| random.random_bool(0.2)));
@@ -107,27 +109,55 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
     }
 }
 
-/// Too large for brute force, and with a real gap: terminals touch only other vertices, at nearly equal costs.
+/// Too large for brute force, and with a real gap: terminals must be covered, at nearly equal costs.
 fn covering_graph(random: &mut Pcg64Mcg) -> Graph {
-    let (terminals, others) = (random.random_range(10..36), random.random_range(12..22));
-    let (unit, spread) =
-        *[(1, 1), (3, 2), (100, 10), (1 << 45, 1 << 41), (1 << 45, 3)].choose(random).unwrap();
-    let mut ends: Vec<[u32; 2]> = (1..others).map(|other| [other - 1, other]).collect();
-    for vertex in 2..others + terminals {
-        let reach = if vertex < others { vertex - 1 } else { others };
-        ends.extend((0..reach).choose_multiple(random, 3).into_iter().map(|other| [other, vertex]));
+    let costs = [(1, 1, 18), (3, 2, 20), (100, 10, 20), (1 << 45, 1 << 41, 20), (1 << 45, 3, 8)];
+    // No float tells the last kind of costs apart, so that search is close to an enumeration.
+    let (unit, spread, others) = *costs.choose(random).unwrap();
+    let terminals = random.random_range(others..2 * others);
+    let is_quasi_bipartite = random.random_bool(0.5);
+    let terminal_range = others..others + terminals;
+    let mut ends = BTreeSet::new();
+    for terminal in terminal_range.clone() {
+        // The first two keep the graph connected.
+        let chosen = (0..others).choose_multiple(random, 2);
+        ends.extend(
+            [terminal % others, (terminal + 1) % others]
+                .iter()
+                .chain(&chosen)
+                .map(|&other| [other, terminal]),
+        );
+    }
+    for _ in 0..random.random_range(0..20) {
+        let mut pair =
+            if is_quasi_bipartite { terminal_range.clone() } else { 0..others }.choose_multiple(random, 2);
+        pair.sort_unstable();
+        ends.insert([pair[0], pair[1]]);
     }
     let edges =
         ends.into_iter().map(|ends| Edge { ends, cost: unit + random.random_range(0..spread) }).collect();
     Graph::new((others + terminals) as usize, edges, (others..others + terminals).collect())
 }
 
+fn verifies(graph: &Graph, settings: Settings) {
+    let edges = graph.edges().iter().map(|edge| (edge.ends[0], edge.ends[1], edge.cost)).collect();
+    let case =
+        Case { vertices: graph.vertex_count(), edges, terminals: graph.terminals().to_vec(), decimals: 0 };
+    let settings = settings.without([Technique::Presolve]).with_assurance(Assurance::Verify);
+    let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
+    local::solve(&instance, &local::Options::default(), |_| true).unwrap();
+}
+
 #[test]
 fn the_bounds_agree_on_larger_graphs_with_any_size_of_costs() {
-    for seed in 0..150 {
+    for seed in 0..120 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let graph = covering_graph(&mut random);
         let off = random.random_bool(0.5).then_some(Technique::Heuristics);
+        // The checker follows every node of a verified run.
+        if seed % 2 == 0 {
+            verifies(&graph, each_bound()[1 + seed as usize / 2 % 2].without(off));
+        }
         let optima =
             each_bound().map(|settings| shared_optimum(graph.clone(), settings.without(off), &mut random));
         assert!(optima.iter().all(|&optimum| optimum == optima[0]), "seed {seed}: {optima:?}");

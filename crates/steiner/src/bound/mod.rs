@@ -3,11 +3,13 @@
 //! All of them see a tree as an arborescence that grows from a root terminal, so each edge is two arcs.
 
 pub mod dual_ascent;
-pub mod flow;
+pub(crate) mod flow;
 mod lanes;
-pub mod prices;
+mod prices;
 pub mod reduced_cost;
-pub mod subgraph;
+pub(crate) mod relaxation;
+pub(crate) mod star;
+pub(crate) mod subgraph;
 
 use crate::graph::{EdgeId, Vertex};
 

@@ -5,8 +5,8 @@
 //! each vertex is charged its cheapest arc in. What remains is never negative, and adds up along the paths
 //! from the root to an arc and from there to a leaf (Duin 1993; Polzin and Vahdati Daneshmand 2001).
 
-use super::subgraph::{Status, Subgraph};
-use crate::graph::Vertex;
+use super::subgraph::{Link, Status, Subgraph};
+use crate::graph::{EdgeId, Vertex};
 use search::{Cost, Decision};
 
 /// The reduced cost of a closed arc. Real ones are far smaller, and a few of these add without overflow.
@@ -35,6 +35,11 @@ impl Scale {
         self.0.min(0).unsigned_abs()
     }
 
+    /// Whether this scale is `other`, or only a little coarser.
+    pub fn serves_for(self, other: Self) -> bool {
+        (other.0 - 2..=other.0).contains(&self.0)
+    }
+
     pub fn factor(self) -> f32 {
         2f32.powi(self.0)
     }
@@ -46,13 +51,13 @@ impl Scale {
     }
 
     /// The least whole cost that a scaled lower bound allows.
-    fn undo(self, bound: i64) -> Cost {
+    pub fn undo(self, bound: i64) -> Cost {
         let cost = ((bound.max(0) as u128) << self.down()).div_ceil(1 << self.up());
         cost.min(Cost::MAX.into()) as Cost
     }
 
     /// The least scaled bound that rules out all costs below `closing`, unless that is beyond all bounds.
-    fn threshold(self, closing: Cost) -> i64 {
+    pub fn threshold(self, closing: Cost) -> i64 {
         let scaled = (u128::from(closing.saturating_sub(1)) << self.up()) >> self.down();
         scaled.min(CLOSED as u128) as i64 + 1
     }
@@ -112,6 +117,25 @@ impl Prices {
     /// What an arc adds to the bound, in scaled units.
     fn excess(&self, link: usize, arc: usize, head: Vertex) -> i64 {
         self.reduced[link][arc] - self.entry[head as usize]
+    }
+
+    /// After [`Self::settle`]: the edges of the `count` links that add least to the bound.
+    pub fn most_promising(&self, node: &Subgraph, count: usize) -> Vec<EdgeId> {
+        let mut way_in = vec![CLOSED; self.entry.len()];
+        for (index, link) in node.links().iter().enumerate() {
+            for (arc, &head) in link.ends.iter().enumerate() {
+                way_in[head as usize] = way_in[head as usize].min(self.excess(index, arc, head));
+            }
+        }
+        way_in[node.root as usize] = 0;
+        let price = |(index, link): (usize, &Link)| {
+            let through =
+                |arc: usize| way_in[link.ends[1 - arc] as usize] + self.excess(index, arc, link.ends[arc]);
+            (through(0).min(through(1)), link.edge)
+        };
+        let mut ranked: Vec<_> = node.links().iter().enumerate().map(price).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().take(count).map(|(_, edge)| edge).collect()
     }
 
     /// After [`Self::settle`]: removes from `node` what no tree cheaper than `closing` uses, and marks `In`

@@ -69,7 +69,7 @@ impl Subgraph {
         (0..).zip(&self.status).filter(move |&(_, &status)| status == wanted).map(|(vertex, _)| vertex)
     }
 
-    /// False if the decision contradicts what is known. Call [`Self::tidy`] afterwards.
+    /// False if the decision contradicts what is known. The links stay until [`Self::tidy`].
     pub fn decide(&mut self, decision: Decision) -> bool {
         let wanted = if decision.included() { Status::In } else { Status::Out };
         let Some(status) = self.status.get_mut(decision.variable() as usize) else {
@@ -124,9 +124,11 @@ impl Subgraph {
         }
     }
 
-    /// The links as a plain graph whose terminals are the `In` vertices. Edge `i` is link `i`.
+    /// The links as a plain graph whose terminals are the `In` vertices.
     pub fn to_graph(&self) -> Graph {
-        let edges = self.links.iter().map(|link| Edge { ends: link.ends, cost: link.cost }).collect();
+        let links =
+            self.links.iter().filter(|link| link.ends.iter().all(|&end| self.status(end) != Status::Out));
+        let edges = links.map(|link| Edge { ends: link.ends, cost: link.cost }).collect();
         Graph::new(self.status.len(), edges, self.vertices(Status::In).collect())
     }
 }

@@ -1,17 +1,17 @@
 //! The ancestors' states of the relaxation, in bounded memory: in a deep search the oldest are overwritten.
 
-use crate::bound::flow::State;
+use crate::bound::relaxation::Hint;
 
 /// About how many bytes the states may take.
 const MEMORY: usize = 64 << 20;
 
 #[derive(Default)]
-pub struct Hints {
+pub struct Hints<State> {
     /// A ring of states, each with the depth of its node.
     slots: Vec<(usize, State)>,
 }
 
-impl Hints {
+impl<State: Hint> Hints<State> {
     pub fn save(&mut self, depth: usize, state: &State) {
         if self.slots.is_empty() {
             self.slots.resize_with((MEMORY / state.bytes()).clamp(2, 256), Default::default);
@@ -21,9 +21,9 @@ impl Hints {
         self.slots[index].1.copy_from(state);
     }
 
-    /// Fetches what was last saved at `depth`. False if that is gone.
-    pub fn restore(&self, depth: usize, state: &mut State) -> bool {
-        let slot = depth.checked_rem(self.slots.len()).map(|index| &self.slots[index]);
-        slot.filter(|slot| slot.0 == depth).map(|slot| state.copy_from(&slot.1)).is_some()
+    /// What was last saved at `depth`, unless it is gone.
+    pub fn saved_at(&self, depth: usize) -> Option<&State> {
+        let (saved_depth, state) = &self.slots[depth.checked_rem(self.slots.len())?];
+        (*saved_depth == depth).then_some(state)
     }
 }

@@ -1,19 +1,28 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 
 mod ascent_cursor;
-mod flow_cursor;
+mod engine;
+mod explorer;
 mod hints;
+mod relaxed;
+mod relaxed_cursor;
+mod rounding;
 mod scout;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
+use crate::bound::{flow::Flow, star::Stars};
 use crate::evidence::{Auditor, Notes};
 use crate::exact;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
 use crate::settings::{Settings, Technique};
+use ascent_cursor::AscentCursor;
+use engine::Engine;
+use explorer::Explorer;
+use relaxed_cursor::RelaxedCursor;
 use search::{Context, Cost, Cursor, Problem, Solution};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Sweeps of annealing in one round of heuristics.
 const SWEEPS: usize = 500;
@@ -28,6 +37,7 @@ pub struct Part {
     /// Every tree costs a multiple of this.
     divisor: Cost,
     auditor: Option<Auditor>,
+    engine: OnceLock<Engine>,
 }
 
 impl Part {
@@ -37,7 +47,7 @@ impl Part {
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
         let divisor = graph.cost_divisor();
-        Self { graph, first, settings: *settings, divisor, auditor: None }
+        Self { graph, first, settings: *settings, divisor, auditor: None, engine: OnceLock::new() }
     }
 
     /// Has every node checked from now on.
@@ -47,13 +57,27 @@ impl Part {
 
     /// A cursor that nobody checks, and that leaves its witnesses in `notes`.
     pub(crate) fn noting_cursor(self: Arc<Self>, notes: Notes) -> Box<dyn Cursor> {
-        if exact::suits_lp(&self.graph, self.settings) {
-            return Box::new(exact::LpCursor::new(self.clone(), self.settings, notes));
+        match self.engine() {
+            Engine::Stars => Box::new(RelaxedCursor::<Stars>::new(self, notes)),
+            Engine::Flow => Box::new(RelaxedCursor::<Flow>::new(self, notes)),
+            Engine::Cuts => Box::new(exact::LpCursor::new(self.clone(), self.settings, notes)),
+            Engine::Ascent => Box::new(AscentCursor::new(self, notes)),
         }
-        if flow_cursor::suits(&self.graph, self.settings) {
-            return Box::new(flow_cursor::FlowCursor::new(self, notes));
-        }
-        Box::new(ascent_cursor::AscentCursor::new(self, notes))
+    }
+
+    fn engine(&self) -> Engine {
+        *self.engine.get_or_init(|| Engine::for_part(self))
+    }
+
+    /// Anneals a tree that follows a dual ascent.
+    fn anneal(&self, seed: u64, context: &mut dyn Context) {
+        let (graph, terminals) = (&self.graph, self.graph.terminals());
+        let stop = || context.interrupted();
+        let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
+        let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return };
+        let guided = heuristic::local_search(graph, guided, &stop);
+        let fresh = anneal(graph, guided, SWEEPS, seed, &stop);
+        self.offer(&fresh.vertices(graph), context);
     }
 
     pub fn graph(&self) -> &Graph {
@@ -99,16 +123,14 @@ impl Problem for Part {
     }
 
     fn improve(&self, seed: u64, context: &mut dyn Context) {
-        let (graph, terminals) = (&self.graph, self.graph.terminals());
-        if !self.settings.uses(Technique::Heuristics) || terminals.len() < 2 {
+        if !self.settings.uses(Technique::Heuristics) || self.graph.terminals().len() < 2 {
             return;
         }
-        let stop = || context.interrupted();
-        let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
-        let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return };
-        let guided = heuristic::local_search(graph, guided, &stop);
-        let fresh = anneal(graph, guided, SWEEPS, seed, &stop);
-        self.offer(&fresh.vertices(graph), context);
+        match self.settings.uses(Technique::Exploring).then(|| self.engine()) {
+            Some(Engine::Stars) => Explorer::<Stars>::improve(self, seed, context),
+            Some(Engine::Flow) => Explorer::<Flow>::improve(self, seed, context),
+            _ => self.anneal(seed, context),
+        }
     }
 }
 

@@ -1,51 +1,71 @@
-//! Heuristics that follow the relaxation, on a fixed share of a thread's work.
+//! Decides how much of a thread's work goes to heuristics.
 
 use super::Part;
-use crate::bound::flow::{Flow, Pipe};
-use crate::graph::Graph;
-use crate::heuristic::{Tree, local_search, shortest_paths};
-use rand::{SeedableRng, seq::IndexedRandom};
+use super::explorer::Explorer;
+use super::rounding::round;
+use crate::bound::relaxation::{Hint, Relaxation};
+use crate::settings::Technique;
+use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::Context;
+use search::{Context, Decision};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
-/// The relaxation works this many times as much as the heuristics.
-const BOUND_TO_SCOUT: u64 = 7;
-/// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
-const PROMISING: u64 = 500;
+/// The first shares of rounding at the nodes and of exploring from the root, against the bound's work.
+const ROUNDING_SHARE: f64 = 0.07;
+const EXPLORING_SHARE: f64 = 0.3;
+/// Beyond this much work, the shares fall with its square root.
+const PATIENCE: f64 = 1e9;
 
-pub struct Scout {
+pub struct Scout<R: Relaxation> {
     random: Pcg64Mcg,
-    /// In the units of [`Flow::work`].
-    work: u64,
+    explorer: Option<Box<Explorer<R>>>,
+    /// The bound's work at the last visit.
+    seen: u64,
+    /// The work that each heuristic may still do.
+    rounding_credit: f64,
+    exploring_credit: f64,
+    /// In a fleet most tasks lie deep, and a few explorers are enough.
+    exploring_weight: f64,
 }
 
-impl Scout {
-    pub fn new() -> Self {
-        Self { random: Pcg64Mcg::seed_from_u64(0), work: 0 }
+impl<R: Relaxation> Default for Scout<R> {
+    fn default() -> Self {
+        Self {
+            random: Pcg64Mcg::seed_from_u64(0),
+            explorer: None,
+            seen: 0,
+            rounding_credit: 0.0,
+            exploring_credit: 0.0,
+            exploring_weight: 1.0,
+        }
+    }
+}
+
+impl<R: Relaxation> Scout<R> {
+    pub fn jump(&mut self, code: &[Decision]) {
+        let mut hasher = DefaultHasher::new();
+        (self.random.random::<u64>(), code).hash(&mut hasher);
+        self.random = Pcg64Mcg::seed_from_u64(hasher.finish());
+        self.exploring_weight = 0.8f64.powf(code.len() as f64);
     }
 
-    /// Looks for a good tree among the edges that the relaxation uses, unless the share is spent.
-    pub fn visit(&mut self, part: &Part, flow: &Flow, context: &mut dyn Context) -> Option<()> {
-        if self.work * BOUND_TO_SCOUT > flow.work() {
-            return None;
+    /// Runs what is due at a node.
+    pub fn visit(&mut self, part: &Part, relaxation: &R, context: &mut dyn Context) {
+        let earned =
+            (relaxation.work() - self.seen) as f64 / (1.0 + 2.0 * relaxation.work() as f64 / PATIENCE).sqrt();
+        self.seen = relaxation.work();
+        self.rounding_credit += ROUNDING_SHARE * earned;
+        self.exploring_credit += EXPLORING_SHARE * self.exploring_weight * earned;
+        if self.rounding_credit > 0.0 {
+            self.rounding_credit -= round(part, relaxation, &mut self.random, context) as f64;
         }
-        let graph = &part.graph;
-        let usage = |pipe: &Pipe| (pipe.capacity[0] + pipe.capacity[1]).min(1.0);
-        let used: Vec<&Pipe> = flow.pipes().iter().filter(|pipe| usage(pipe) > 0.0).collect();
-        let edges = used.iter().map(|pipe| graph.edges()[pipe.edge as usize]).collect();
-        let support = Graph::new(graph.vertex_count(), edges, graph.terminals().to_vec());
-        self.work += 600 * used.len() as u64;
-        let stop = || context.interrupted();
-        let start = *graph.terminals().choose(&mut self.random)?;
-        let tree = shortest_paths::construct(&support, start, |_, next| {
-            (64.0 * next.cost as f32 * (1.02 - usage(used[next.edge as usize]))) as u64
-        })?;
-        let tree = local_search(&support, tree, &stop);
-        if tree.cost - tree.cost / PROMISING < context.cutoff() {
-            self.work += 100 * graph.edges().len() as u64;
-            let tree = local_search(graph, Tree::spanning(graph, &tree.vertices(&support))?, &stop);
-            part.offer(&tree.vertices(graph), context);
+        // Starting costs as much as several nodes, which the shortest searches never earn.
+        let start = if self.explorer.is_some() { 0 } else { 15 * relaxation.state().bytes() };
+        if self.exploring_credit > start as f64 && part.settings.uses(Technique::Exploring) {
+            let before = self.explorer.as_ref().map_or(0, |explorer| explorer.work());
+            let explorer = self.explorer.get_or_insert_with(|| Box::new(Explorer::new(part, context)));
+            explorer.explore(part, &mut self.random, context);
+            self.exploring_credit -= (explorer.work() - before) as f64;
         }
-        Some(())
     }
 }

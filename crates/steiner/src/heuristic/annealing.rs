@@ -9,8 +9,8 @@ use rand_pcg::Pcg64Mcg;
 use search::Cost;
 
 /// Uphill moves wanted in the first and in the last sweep, for each movable vertex in the tree.
-const HOT: f32 = 0.15;
-const COLD: f32 = 0.03;
+const HOT: f32 = 0.5;
+const COLD: f32 = 0.08;
 
 /// The best tree seen in `sweeps` tries at each vertex, starting from `start`.
 pub fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, stop: &dyn Fn() -> bool) -> Tree {

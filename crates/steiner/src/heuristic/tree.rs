@@ -34,8 +34,7 @@ impl Tree {
 
     /// The graph with only the tree's edges.
     pub fn as_graph(&self, graph: &Graph) -> Graph {
-        let edges = self.edges.iter().map(|&edge| graph.edges()[edge as usize]).collect();
-        Graph::new(graph.vertex_count(), edges, graph.terminals().to_vec())
+        graph.with_edges(self.edges.iter().copied())
     }
 
     /// Whether each vertex of the graph is in the tree.

@@ -5,29 +5,32 @@
 //! makes one sweep over the edges, in random order, for each dual step (Sun, Luo and Ye 2020). Commodities
 //! lie side by side in memory, so an edge is a few vector operations.
 //!
-//! Floating point only suggests potentials. [`Flow::price`] rounds them, and bounds the node in integers.
+//! Floating point only suggests potentials. [`pricing`] rounds them, and bounds the node in integers.
 
 mod pricing;
 mod sweep;
 
 use super::lanes::{LANES, Lanes, WholeLanes, vectorise};
+use super::prices::Prices;
+use super::relaxation::{BARRED, Hint, Reading, Relaxation, shuffle};
 use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
+use proof::format::Dual;
+use search::Cost;
 use std::ops::Range;
 
-/// The cost of a closed arc.
-const BARRED: f32 = 1e30;
-
+/// Sweeps between two pricings.
+const ROUND: usize = 8;
 /// The sweeps after which rounding errors are cleared.
 const RECOUNT_EVERY: usize = 256;
 
 /// An edge that the method works on. The others carry nothing.
 #[derive(Clone, Copy)]
-pub struct Pipe {
-    pub ends: [Vertex; 2],
-    pub edge: EdgeId,
+struct Pipe {
+    ends: [Vertex; 2],
+    edge: EdgeId,
     /// Of the arcs into each end.
-    pub capacity: [f32; 2],
+    capacity: [f32; 2],
     cost: [f32; 2],
 }
 
@@ -39,11 +42,13 @@ struct Entry {
     least_toll: f32,
 }
 
-/// A point on the method's way. It is only ever a hint, so any node may start from any state.
-/// Its prices are in units of the penalty.
+/// Prices are in units of the penalty.
 #[derive(Default)]
 pub struct State {
     penalty: f32,
+    stride: f32,
+    /// An edge becomes a pipe once its reduced cost is below this.
+    margin: f32,
     /// Sweeps since the pressures were last worked out afresh, if they ever were.
     age: Option<usize>,
     pipes: Vec<Pipe>,
@@ -56,14 +61,15 @@ pub struct State {
     entries: Vec<Entry>,
 }
 
-impl State {
-    pub fn bytes(&self) -> usize {
+impl Hint for State {
+    fn bytes(&self) -> usize {
         size_of::<Lanes>() * (self.flows.len() + 2 * self.potentials.len())
             + size_of::<Pipe>() * self.pipes.len()
     }
 
-    pub fn copy_from(&mut self, other: &Self) {
-        (self.penalty, self.age) = (other.penalty, other.age);
+    fn copy_from(&mut self, other: &Self) {
+        (self.penalty, self.stride, self.margin, self.age) =
+            (other.penalty, other.stride, other.margin, other.age);
         self.pipes.clone_from(&other.pipes);
         self.flows.clone_from(&other.flows);
         self.potentials.clone_from(&other.potentials);
@@ -73,7 +79,7 @@ impl State {
 }
 
 pub struct Flow {
-    pub state: State,
+    state: State,
     /// The terminal of each commodity.
     sinks: Vec<Vertex>,
     /// The length of a row.
@@ -89,56 +95,15 @@ pub struct Flow {
     rounded: Vec<WholeLanes>,
     row_sums: Vec<i32>,
     ceilings: Vec<Lanes>,
+    prices: Prices,
     wanted: Vec<bool>,
+    outflow: Vec<f32>,
     work: u64,
 }
 
 impl Flow {
     /// The most commodities that [`sweep`] can count.
     pub const MOST_TERMINALS: usize = sweep::COUNT_BASE as usize - 1;
-
-    pub fn new(graph: &Graph, root: Vertex) -> Self {
-        let sinks: Vec<Vertex> =
-            graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
-        let (vertices, width) = (graph.vertex_count(), sinks.len().div_ceil(LANES));
-        let table = vec![Lanes::default(); vertices * width];
-        let entries = vec![Entry::default(); vertices];
-        Self {
-            state: State {
-                penalty: 1.0,
-                potentials: table.clone(),
-                pressures: table.clone(),
-                entries,
-                ..State::default()
-            },
-            sinks,
-            width,
-            live: Vec::new(),
-            order: Vec::new(),
-            sweeps: 0,
-            average: table,
-            freshness: 1.0,
-            rounded: vec![WholeLanes::default(); vertices * width],
-            row_sums: vec![0; vertices],
-            ceilings: vec![Lanes::default(); width],
-            wanted: vec![false; graph.edges().len()],
-            work: 0,
-        }
-    }
-
-    /// How much of the vertex the relaxation uses, from 0 to about 1.
-    pub fn share(&self, vertex: Vertex) -> f32 {
-        self.state.entries[vertex as usize].capacity
-    }
-
-    pub fn pipes(&self) -> &[Pipe] {
-        &self.state.pipes
-    }
-
-    /// All work so far, in units of about a nanosecond.
-    pub fn work(&self) -> u64 {
-        self.work
-    }
 
     /// Works the pressures out afresh. Sweeps only ever adjust them, so their rounding errors pile up.
     fn recount(&mut self, root: Vertex) {
@@ -158,8 +123,73 @@ impl Flow {
         vectorise!(self.add_up_flows());
     }
 
-    /// Turns to `node`. The state may be that of any other node.
-    pub fn enter(&mut self, graph: &Graph, node: &Subgraph, penalty: f32) {
+    /// Returns an estimate of the relaxation's value.
+    fn iterate(&mut self, sweeps: usize, penalty: f32) -> f64 {
+        if penalty != self.state.penalty {
+            vectorise!(self.rescale(penalty));
+        }
+        self.state.age = self.state.age.map(|age| age + sweeps);
+        self.order.clear();
+        self.order.extend(0..self.state.pipes.len() as u32);
+        let mut correction = 0.0;
+        for _ in 0..sweeps {
+            self.sweeps += 1;
+            shuffle(&mut self.order, self.sweeps);
+            vectorise!(self.sweep());
+            correction = vectorise!(self.step_duals());
+        }
+        self.work +=
+            (sweeps * (self.order.len() * (self.width + 3) * 3 + self.live.len() * self.width)) as u64;
+        let spent = |pipe: &Pipe| pipe.cost[0] * pipe.capacity[0] + pipe.cost[1] * pipe.capacity[1];
+        self.state.pipes.iter().map(spent).chain([correction * self.state.penalty]).map(f64::from).sum()
+    }
+}
+
+impl Relaxation for Flow {
+    type State = State;
+
+    fn new(graph: &Graph, root: Vertex) -> Self {
+        let sinks: Vec<Vertex> =
+            graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
+        let (vertices, width) = (graph.vertex_count(), sinks.len().div_ceil(LANES));
+        let table = vec![Lanes::default(); vertices * width];
+        let entries = vec![Entry::default(); vertices];
+        Self {
+            state: State {
+                penalty: 1.0,
+                stride: 1.0,
+                potentials: table.clone(),
+                pressures: table.clone(),
+                entries,
+                ..State::default()
+            },
+            sinks,
+            width,
+            live: Vec::new(),
+            order: Vec::new(),
+            sweeps: 0,
+            average: table,
+            freshness: 1.0,
+            rounded: vec![WholeLanes::default(); vertices * width],
+            row_sums: vec![0; vertices],
+            ceilings: vec![Lanes::default(); width],
+            wanted: vec![false; graph.edges().len()],
+            prices: Prices::default(),
+            outflow: vec![0.0; vertices],
+            work: 0,
+        }
+    }
+
+    fn state(&self) -> &State {
+        &self.state
+    }
+
+    fn restore(&mut self, state: &State) {
+        self.state.copy_from(state);
+    }
+
+    fn enter(&mut self, graph: &Graph, node: &mut Subgraph, penalty: f32) {
+        node.tidy();
         // Low penalties make large potentials, and so large rounding errors.
         if penalty != self.state.penalty || self.state.age.is_none_or(|age| age > RECOUNT_EVERY) {
             vectorise!(self.rescale(penalty));
@@ -178,26 +208,47 @@ impl Flow {
         self.freshness = 1.0;
     }
 
-    /// Returns an estimate of the relaxation's value. It is no bound, but it settles long before the bound does.
-    /// A high penalty finds that value fast, and a low one brings the bound close to it.
-    pub fn iterate(&mut self, sweeps: usize, penalty: f32) -> f64 {
-        if penalty != self.state.penalty {
-            vectorise!(self.rescale(penalty));
+    fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading {
+        let estimate = self.iterate(ROUND, penalty);
+        self.price(node);
+        let bound = self.prices.settle(node);
+        self.choose_pipes(node);
+        Reading { estimate, lag: estimate - self.prices.value(), bound }
+    }
+
+    fn stride(&mut self) -> &mut f32 {
+        &mut self.state.stride
+    }
+
+    fn eliminate(&mut self, node: &mut Subgraph, closing: Cost) -> bool {
+        self.prices.eliminate(node, closing)
+    }
+
+    fn witness(&self, node: &Subgraph) -> Dual {
+        self.as_dual(node.root)
+    }
+
+    fn free_vertices(&mut self, node: &Subgraph, mut visit: impl FnMut(Vertex, f32, f32)) {
+        self.outflow.fill(0.0);
+        for pipe in &self.state.pipes {
+            (0..2).for_each(|arc| self.outflow[pipe.ends[1 - arc] as usize] += pipe.capacity[arc]);
         }
-        self.state.age = self.state.age.map(|age| age + sweeps);
-        self.order.clear();
-        self.order.extend(0..self.state.pipes.len() as u32);
-        let mut correction = 0.0;
-        for _ in 0..sweeps {
-            self.sweeps += 1;
-            sweep::shuffle(&mut self.order, self.sweeps);
-            vectorise!(self.sweep());
-            correction = vectorise!(self.step_duals());
+        for vertex in node.vertices(Status::Free) {
+            visit(vertex, self.state.entries[vertex as usize].capacity, self.outflow[vertex as usize]);
         }
-        self.work +=
-            (sweeps * (self.order.len() * (self.width + 3) * 3 + self.live.len() * self.width)) as u64;
-        let spent = |pipe: &Pipe| pipe.cost[0] * pipe.capacity[0] + pipe.cost[1] * pipe.capacity[1];
-        self.state.pipes.iter().map(spent).chain([correction * self.state.penalty]).map(f64::from).sum()
+    }
+
+    fn usage(&self) -> Vec<(EdgeId, f32)> {
+        let usage = self.state.pipes.iter().map(|pipe| (pipe.edge, pipe.capacity[0] + pipe.capacity[1]));
+        usage.filter(|&(_, used)| used > 0.0).collect()
+    }
+
+    fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId> {
+        self.prices.most_promising(node, 2 * self.state.pipes.len())
+    }
+
+    fn work(&self) -> u64 {
+        self.work
     }
 }
 

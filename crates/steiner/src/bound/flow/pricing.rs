@@ -4,9 +4,10 @@
 //! ends. So for any potentials whatever, a tree costs at least the sum of those differences, plus, for each
 //! of its arcs, the cost less what all commodities climb along it.
 
-use super::{BARRED, Flow, Pipe, row};
+use super::{Flow, Pipe, State, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, WholeLanes, Wide, vectorise};
-use crate::bound::prices::{CLOSED, Prices, Scale};
+use crate::bound::prices::{CLOSED, Scale};
+use crate::bound::relaxation::BARRED;
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use proof::format::{Dual, Table};
@@ -14,21 +15,20 @@ use search::Cost;
 
 impl Flow {
     /// Rounds the potentials to integers, and prices every arc of the node with them.
-    pub fn price(&mut self, node: &Subgraph, prices: &mut Prices) {
-        prices.scale = vectorise!(self.round_potentials(node));
+    pub(super) fn price(&mut self, node: &Subgraph) {
+        self.prices.scale = vectorise!(self.round_potentials(node));
         let climb = |(commodity, &sink): (usize, _)| {
             let [top, foot] =
                 [sink, node.root].map(|end| self.rounded[row(end, self.width)][commodity / LANES]);
             i64::from(top.0[commodity % LANES] - foot.0[commodity % LANES])
         };
-        prices.base = self.sinks.iter().enumerate().map(climb).sum();
-        vectorise!(self.reduce_costs(node, prices));
+        self.prices.base = self.sinks.iter().enumerate().map(climb).sum();
+        vectorise!(self.reduce_costs(node));
         self.work += (node.links().len() * (self.width + 16) + 2 * self.live.len() * self.width) as u64;
     }
 
-    /// What the checker needs in order to repeat the last pricing.
-    pub fn witness(&self, root: Vertex, prices: &Prices) -> Dual {
-        let scale = prices.scale;
+    pub(super) fn as_dual(&self, root: Vertex) -> Dual {
+        let scale = self.prices.scale;
         let whole_row = |&vertex: &Vertex| {
             let lanes = self.rounded[row(vertex, self.width)].iter().flat_map(|lanes| lanes.0);
             lanes.take(self.sinks.len()).map(i32::unsigned_abs)
@@ -39,7 +39,7 @@ impl Flow {
             root,
             scale: 1 << scale.up(),
             table: Table { sinks, vertices, unit: 1 << scale.down(), potentials },
-            tolls: prices.tolls(),
+            tolls: self.prices.tolls(),
             ..Dual::default()
         }
     }
@@ -76,7 +76,8 @@ impl Flow {
     }
 
     #[inline(always)]
-    fn reduce_costs<S: Simd>(&self, simd: S, node: &Subgraph, prices: &mut Prices) {
+    fn reduce_costs<S: Simd>(&mut self, simd: S, node: &Subgraph) {
+        let prices = &mut self.prices;
         prices.reduced.resize(node.links().len(), [CLOSED; 2]);
         for (link, reduced) in node.links().iter().zip(&mut prices.reduced) {
             // What is climbed from the tail is the higher of the two ends less the tail.
@@ -93,14 +94,15 @@ impl Flow {
         }
     }
 
-    /// Keeps as pipes the edges that are in use or that `prices` show to be worth using, and no others.
-    pub fn choose_pipes(&mut self, node: &Subgraph, prices: &Prices) {
-        let (width, state) = (self.width, &mut self.state);
+    /// Keeps as pipes the edges that are in use or that the prices show to be nearly worth using, and no others.
+    pub(super) fn choose_pipes(&mut self, node: &Subgraph) {
+        let (width, state, prices) = (self.width, &mut self.state, &self.prices);
         let toll_unit = state.penalty * prices.scale.factor();
+        let margin = state.adjust_margin(self.live.len()) * prices.scale.factor();
         for (link, reduced) in node.links().iter().zip(&prices.reduced) {
             let price =
                 |arc: usize| reduced[arc] as f32 + state.entries[link.ends[arc] as usize].toll * toll_unit;
-            self.wanted[link.edge as usize] = (price(0) < 0.0) | (price(1) < 0.0);
+            self.wanted[link.edge as usize] = (price(0) < margin) | (price(1) < margin);
         }
         let mut index = 0;
         while let Some(pipe) = state.pipes.get(index) {
@@ -119,5 +121,18 @@ impl Flow {
             }
         }
         state.flows.resize(state.pipes.len() * width, Lanes::default());
+    }
+}
+
+impl State {
+    /// Steers the margin towards a few idle pipes for each busy one, and a pipe for each of `vertices` at least.
+    /// With none to spare, potentials run away whenever a branch takes out a busy one.
+    fn adjust_margin(&mut self, vertices: usize) -> f32 {
+        let busy = self.pipes.iter().filter(|pipe| pipe.capacity != [0.0; 2]).count();
+        let idle = (self.pipes.len() - busy).max(1);
+        let wanted = 0.15 * busy as f32 + vertices.saturating_sub(busy) as f32;
+        let margin = self.margin * (wanted / idle as f32).clamp(0.5, 3.0);
+        self.margin = margin.max(self.penalty * 1e-3).min(self.penalty * 1e3);
+        self.margin
     }
 }

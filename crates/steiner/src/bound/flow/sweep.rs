@@ -2,6 +2,7 @@
 
 use super::{Entry, Flow, Pipe, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
+use crate::bound::relaxation::larger;
 use std::cell::Cell;
 
 /// The commodities that press on a pipe's two arcs are counted as two digits of one number, to this base.
@@ -62,6 +63,7 @@ impl Flow {
         let fresh = Wide::splat(simd, self.freshness * state.penalty);
         let stale = Wide::splat(simd, 1.0 - self.freshness);
         self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(LEAST_FRESHNESS);
+        let stride = Wide::splat(simd, state.stride);
         let (mut conservation, mut entering) = (Wide::splat(simd, 0.0), 0.0);
         for &vertex in &self.live {
             let row = row(vertex, self.width);
@@ -70,11 +72,11 @@ impl Flow {
                 let (old, new) = (potential.get(simd), pressure.get(simd));
                 conservation = (new - old).mul_add(new + old, conservation);
                 average.set(new.mul_add(fresh, average.get(simd) * stale));
-                potential.set(new);
-                pressure.set(new + (new - old));
+                potential.set((new - old).mul_add(stride, old));
+                pressure.set((new - old).mul_add(stride, new));
             }
             let entry = &mut state.entries[vertex as usize];
-            entry.toll = entry.next_toll();
+            entry.toll += state.stride * (entry.next_toll() - entry.toll);
             entering += entry.toll * (entry.capacity - 1.0);
         }
         conservation.sum() + entering
@@ -142,21 +144,5 @@ fn reroute<S: Simd>(simd: S, pipe: &Pipe, flows: &mut [Lanes], pressures: &[Cell
         flow.set(new);
         first.set((new - old).mul_add(Wide::splat(simd, -0.5), at_first).lanes());
         second.set((new - old).mul_add(Wide::splat(simd, 0.5), at_second).lanes());
-    }
-}
-
-/// Unlike `f32::max`, this is one instruction.
-#[inline(always)]
-fn larger(a: f32, b: f32) -> f32 {
-    if a > b { a } else { b }
-}
-
-/// Fisher and Yates's shuffle, with a generator that is just good enough, and far faster than the library's.
-pub(super) fn shuffle(items: &mut [u32], seed: u64) {
-    let mut state = seed.wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    for index in 1..items.len() {
-        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mixed = (state ^ state >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32;
-        items.swap(index, ((mixed * (index as u64 + 1)) >> 32) as usize);
     }
 }

@@ -1,0 +1,124 @@
+//! A node together with its relaxation, and how to steer that to a verdict.
+
+use super::Part;
+use crate::bound::relaxation::{Reading, Relaxation};
+use crate::bound::subgraph::Subgraph;
+use crate::graph::Vertex;
+use crate::heuristic::shortest_paths;
+use search::Context;
+
+/// The rounds that a node gets at most, once it is warm, and the most that warming may take.
+const MOST_ROUNDS: usize = 30;
+const MOST_WARMING_ROUNDS: usize = 100;
+/// The penalty that finds the relaxation's value fastest, as a share of the cost of a tree's mean edge.
+const HOT: f32 = 0.4;
+/// While a node looks closed, each round multiplies the penalty by `COOLING`, down to `COLD` times the hot one.
+const COOLING: f32 = 0.55;
+const COLD: f32 = 0.01;
+
+pub struct Relaxed<R> {
+    pub node: Subgraph,
+    pub relaxation: R,
+    hot: f32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// The prices show that nothing in the node beats the cutoff.
+    Closed,
+    /// The relaxation's value is below the cutoff.
+    Open,
+    /// It may not be, but the bound did not get there.
+    Stalled,
+    Interrupted,
+}
+
+impl<R: Relaxation> Relaxed<R> {
+    pub fn new(part: &Part) -> Self {
+        let graph = &part.graph;
+        let root = graph.terminals().iter().copied().max_by_key(|&terminal| graph.neighbours(terminal).len());
+        let root = root.unwrap_or_default();
+        let tree = shortest_paths::construct(graph, root, |_, next| next.cost).unwrap_or_default();
+        Self {
+            node: Subgraph::new(graph, root),
+            relaxation: R::new(graph, root),
+            hot: HOT * tree.cost as f32 / tree.edges.len() as f32,
+        }
+    }
+
+    /// The mean cost of an edge in a good tree.
+    pub fn edge_cost(&self) -> f32 {
+        self.hot / HOT
+    }
+
+    /// Must follow every change of the node or of the relaxation's state.
+    pub fn enter(&mut self, part: &Part) {
+        self.relaxation.enter(&part.graph, &mut self.node, self.hot);
+    }
+
+    pub fn hot_round(&mut self) -> Reading {
+        self.relaxation.round(&self.node, self.hot)
+    }
+
+    /// On long paths the primal lags behind the dual, and full dual steps make both swing ever wider.
+    /// This shortens the steps if they do, and slowly lengthens them if not.
+    fn steady(&mut self, swings: bool) {
+        let stride = self.relaxation.stride();
+        *stride = (*stride * if swings { 0.7 } else { 1.05 }).clamp(0.1, 1.0);
+    }
+
+    /// Brings a state that may come from anywhere near to this node's optimum. Gives up once that is moot.
+    pub fn warm_up(&mut self, part: &Part, context: &dyn Context) {
+        let (mut previous, mut calm_rounds) = (f64::NEG_INFINITY, 0);
+        for _ in (0..MOST_WARMING_ROUNDS).take_while(|_| !context.interrupted()) {
+            let Reading { estimate, lag, bound } = self.hot_round();
+            let closing = part.closing_bound(context.cutoff());
+            let tolerance = 0.03 * (closing as f64 - estimate).abs().max(0.1 * lag);
+            calm_rounds += usize::from((estimate - previous).abs() < tolerance);
+            if bound >= closing || calm_rounds >= 2 && lag < 0.03 * estimate {
+                return;
+            }
+            self.steady(lag < 0.0);
+            previous = estimate;
+        }
+    }
+
+    /// Iterates until the bound closes the node, or the estimate shows that it will not.
+    pub fn bound(&mut self, part: &Part, context: &mut dyn Context) -> Outcome {
+        let (mut penalty, mut previous) = (self.hot, None);
+        for _ in 0..MOST_ROUNDS {
+            if context.interrupted() {
+                return Outcome::Interrupted;
+            }
+            let Reading { estimate, lag, bound } = self.relaxation.round(&self.node, penalty);
+            let closing = part.closing_bound(context.cutoff());
+            if bound >= closing {
+                return Outcome::Closed;
+            }
+            context.raise_bound(bound.next_multiple_of(part.divisor));
+            let gap = (closing - 1) as f64 - estimate;
+            let change = previous.replace(estimate).map(|previous: f64| (estimate - previous).abs());
+            let swings = lag < 0.0 || change.is_some_and(|change| change > 0.3 * lag.max(gap.abs()));
+            self.steady(swings);
+            if gap <= 0.0 {
+                penalty = (penalty * COOLING).max(self.hot * COLD);
+            } else if change.is_some() && !swings {
+                return Outcome::Open;
+            }
+        }
+        Outcome::Stalled
+    }
+
+    /// The undecided vertex with the highest `score(share, outflow)`: how much of it the relaxation uses,
+    /// and how much capacity leaves it.
+    pub fn best_vertex(&mut self, mut score: impl FnMut(f32, f32) -> f32) -> Option<(f32, Vertex)> {
+        let mut best = None;
+        self.relaxation.free_vertices(&self.node, |vertex, share, outflow| {
+            let score = score(share, outflow);
+            if best.is_none_or(|(highest, _)| score > highest) {
+                best = Some((score, vertex));
+            }
+        });
+        best
+    }
+}

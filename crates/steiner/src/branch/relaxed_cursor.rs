@@ -1,0 +1,153 @@
+//! Depth-first branch and bound on an LP relaxation. Each child starts from its parent's state.
+
+use super::Part;
+use super::hints::Hints;
+use super::relaxed::{Outcome, Relaxed};
+use super::scout::Scout;
+use crate::bound::dual_ascent::noted_dual_ascent;
+use crate::bound::relaxation::Relaxation;
+use crate::bound::subgraph::Status;
+use crate::evidence::Notes;
+use crate::settings::Technique;
+use search::{Context, Cursor, Decision, Expansion, Failure};
+use std::sync::Arc;
+
+/// If no vertex scores this much, the relaxation's solution is as good as whole.
+const SURE: f32 = 0.05;
+
+pub struct RelaxedCursor<R: Relaxation> {
+    part: Arc<Part>,
+    notes: Notes,
+    relaxed: Relaxed<R>,
+    /// The last decisions contradict what is known.
+    is_empty: bool,
+    /// Where to undo to, for each ancestor since the last jump.
+    checkpoints: Vec<usize>,
+    /// The relaxation's state is that of the node's parent.
+    is_warm: bool,
+    hints: Hints<R::State>,
+    scout: Scout<R>,
+}
+
+impl<R: Relaxation> RelaxedCursor<R> {
+    pub fn new(part: Arc<Part>, notes: Notes) -> Self {
+        Self {
+            notes,
+            relaxed: Relaxed::new(&part),
+            is_empty: false,
+            checkpoints: Vec::new(),
+            is_warm: false,
+            hints: Hints::default(),
+            scout: Scout::default(),
+            part,
+        }
+    }
+
+    fn bound(&mut self, context: &mut dyn Context) -> Outcome {
+        self.relaxed.enter(&self.part);
+        if !self.is_warm {
+            self.relaxed.warm_up(&self.part, context);
+        }
+        self.relaxed.bound(&self.part, context)
+    }
+
+    /// False if that leaves no tree that beats the cutoff.
+    fn eliminate(&mut self, context: &dyn Context) -> bool {
+        let Relaxed { node, relaxation, .. } = &mut self.relaxed;
+        let before = node.checkpoint();
+        let is_open = !self.part.settings.uses(Technique::ReducedCosts)
+            || relaxation.eliminate(node, self.part.closing_bound(context.cutoff()));
+        if !is_open || node.checkpoint() > before || self.checkpoints.is_empty() {
+            self.note_dual();
+        }
+        if !is_open {
+            self.notes.cut_off(self.relaxed.node.root);
+        }
+        is_open
+    }
+
+    fn note_dual(&self) {
+        self.notes.dual(|| self.relaxed.relaxation.witness(&self.relaxed.node));
+    }
+
+    /// Dual ascent is exact on graphs that are nearly trees, where the method stalls, and it sees the
+    /// cycles that a weak relaxation's whole solutions may have.
+    fn closes_by_ascent(&self, context: &dyn Context) -> bool {
+        let node = &self.relaxed.node;
+        noted_dual_ascent(&node.to_graph(), node.root, &|| context.interrupted(), &self.notes)
+            .is_none_or(|dual| dual.bound >= self.part.closing_bound(context.cutoff()))
+    }
+
+    /// Branches on the vertex that hands on most, among those that the relaxation is unsure of.
+    fn split(&mut self, has_stalled: bool, context: &mut dyn Context) -> Expansion {
+        let best = self.relaxed.best_vertex(|share, outflow| {
+            let share = share.clamp(1e-4, 1.0 - 1e-4);
+            let doubt = (10.0 * share.min(1.0 - share)).min(1.0);
+            doubt * doubt * outflow * (1.0 - share).sqrt().sqrt()
+        });
+        if let Some((score, vertex)) = best {
+            let tries_ascent =
+                self.part.settings.uses(Technique::DualAscent) && (has_stalled || score < SURE);
+            if tries_ascent && self.closes_by_ascent(context) {
+                return Expansion::Closed;
+            }
+            self.hints.save(self.checkpoints.len(), self.relaxed.relaxation.state());
+            return Expansion::Split(Decision::new(vertex, true));
+        }
+        // All is decided, so the best tree spans what is in.
+        let node = &self.relaxed.node;
+        let chosen: Vec<bool> = node.statuses().iter().map(|&status| status == Status::In).collect();
+        self.part.offer(&chosen, context);
+        if self.notes.are_wanted() {
+            noted_dual_ascent(&node.to_graph(), node.root, &|| false, &self.notes);
+        }
+        Expansion::Closed
+    }
+
+    fn decide(&mut self, decisions: &[Decision]) {
+        self.is_empty = !decisions.iter().all(|&decision| self.relaxed.node.decide(decision));
+    }
+}
+
+impl<R: Relaxation> Cursor for RelaxedCursor<R> {
+    fn jump(&mut self, code: &[Decision]) {
+        self.checkpoints.clear();
+        self.relaxed.node.undo(0);
+        self.decide(code);
+        self.is_warm = false;
+        self.scout.jump(code);
+    }
+
+    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+        if self.is_empty {
+            self.notes.cut_off(self.relaxed.node.root);
+            return Ok(Expansion::Closed);
+        }
+        let outcome = self.bound(context);
+        if outcome == Outcome::Interrupted {
+            return Ok(Expansion::Interrupted);
+        } else if outcome == Outcome::Closed {
+            self.note_dual();
+            return Ok(Expansion::Closed);
+        }
+        if self.part.settings.uses(Technique::Heuristics) {
+            self.scout.visit(&self.part, &self.relaxed.relaxation, context);
+        }
+        Ok(if self.eliminate(context) {
+            self.split(outcome == Outcome::Stalled, context)
+        } else {
+            Expansion::Closed
+        })
+    }
+
+    fn descend(&mut self, decision: Decision) {
+        let hint = self.hints.saved_at(self.checkpoints.len());
+        self.is_warm = hint.inspect(|state| self.relaxed.relaxation.restore(state)).is_some();
+        self.checkpoints.push(self.relaxed.node.checkpoint());
+        self.decide(&[decision]);
+    }
+
+    fn ascend(&mut self) {
+        self.relaxed.node.undo(self.checkpoints.pop().unwrap_or(0));
+    }
+}
