@@ -58,6 +58,8 @@ pub enum Step {
     Prune { cap: Cost, moves: Vec<Move>, edges: Vec<Ends>, terminals: Vec<Vertex> },
     /// The moves show that no tree of the piece costs less than `cap`.
     Close { cap: Cost, moves: Vec<Move> },
+    /// Drops any earlier noise, and then breaks ties: each cost gains `shift` low bits, which hold its noise.
+    Perturb { shift: u32, noise: Vec<(Ends, Cost)> },
 }
 
 /// A node of a tree of cases about one optimal tree, written in prefix order.

@@ -26,7 +26,10 @@ fn tiny_piece(random: &mut Pcg64Mcg) -> Piece {
     Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap())
 }
 
-fn optimum(graph: &Graph) -> Cost {
+fn optimum(piece: &Piece) -> Cost {
+    let mut piece = piece.clone();
+    assert!(piece.apply(Step::Perturb { shift: 0, noise: Vec::new() }).is_ok());
+    let graph = piece.graph();
     let edges = graph.edges().map(|([a, b], cost)| (a, b, cost)).collect();
     let case = oracle::Case {
         vertices: graph.vertex_count(),
@@ -155,7 +158,14 @@ impl Dice<'_> {
                 let path = self.walk(vertex).into_iter().rev().chain(self.walk(other)).collect();
                 Step::Contract { edge, side: self.subset(vertex), path }
             }
-            10 => Step::Survey,
+            10 if self.0.random_ratio(2, 3) => Step::Survey,
+            10 => {
+                let shift = self.0.random_range(0..3);
+                Step::Perturb {
+                    shift,
+                    noise: self.some(2, |dice| (dice.edge(), dice.0.random_range(0..=1 << shift))),
+                }
+            }
             11 if self.0.random() => Step::Detach { piece, gate: vertex, vertices: self.subset(vertex) },
             11 => {
                 let mut vertices = self.subset(vertex);
@@ -177,7 +187,7 @@ fn no_step_that_passes_raises_the_optimum() {
     for seed in 0..20_000 {
         let random = &mut Pcg64Mcg::seed_from_u64(seed);
         let mut pieces = vec![tiny_piece(random)];
-        let truth = optimum(pieces[0].graph());
+        let truth = optimum(&pieces[0]);
         for _ in 0..200 {
             let index = random.random_range(0..pieces.len());
             let mut piece = pieces[index].clone();
@@ -195,7 +205,7 @@ fn no_step_that_passes_raises_the_optimum() {
             }
             let before = std::mem::replace(&mut pieces[index], piece);
             let outline = Outline(pieces.iter().map(|piece| (piece.id(), piece.summary())).collect());
-            let optima: Vec<_> = pieces.iter().map(|piece| (piece.id(), optimum(piece.graph()))).collect();
+            let optima: Vec<_> = pieces.iter().map(|piece| (piece.id(), optimum(piece))).collect();
             let bound = outline.lower_bound(&optima);
             assert!(bound <= truth, "seed {seed}: {step:?} on {:?}", before.graph());
             *passed.entry(std::mem::discriminant(&step)).or_insert(0) += 1;
@@ -206,7 +216,7 @@ fn no_step_that_passes_raises_the_optimum() {
             }
         }
     }
-    assert!(passed.len() == 8 && passed.values().all(|&count| count > 1000), "{passed:?}");
+    assert!(passed.len() == 9 && passed.values().all(|&count| count > 1000), "{passed:?}");
 }
 
 #[test]
@@ -215,7 +225,7 @@ fn no_moves_refute_a_piece_that_has_a_tree_below_the_target() {
     for seed in 0..20_000 {
         let random = &mut Pcg64Mcg::seed_from_u64(seed);
         let piece = tiny_piece(random);
-        let (problem, truth) = (Arc::new(piece.problem()), optimum(piece.graph()));
+        let (problem, truth) = (Arc::new(piece.problem()), optimum(&piece));
         let mut refutes = |target| {
             let mut coverage = Coverage::default();
             for _ in 0..2 {

@@ -89,6 +89,7 @@ const CHECKABLE: &[Technique] = &[
     Technique::Distances,
     Technique::Replacement,
     Technique::Extension,
+    Technique::TieBreaking,
     Technique::RootBounds,
     Technique::SmallParts,
     Technique::CutLp,

@@ -112,6 +112,20 @@ impl Graph {
         Ok(copy)
     }
 
+    pub(super) fn change_costs(&mut self, change: impl Fn(Cost) -> Cost) {
+        self.links.iter_mut().flatten().for_each(|(_, cost)| *cost = change(*cost));
+    }
+
+    /// The edge must exist.
+    pub(super) fn add_cost(&mut self, [a, b]: Ends, amount: Cost) {
+        for (from, to) in [(a, b), (b, a)] {
+            self.links[from as usize]
+                .iter_mut()
+                .filter(|(next, _)| *next == to)
+                .for_each(|(_, cost)| *cost += amount);
+        }
+    }
+
     fn attach(&mut self, [a, b]: Ends, cost: Cost) {
         self.links[a as usize].push((b, cost));
         self.links[b as usize].push((a, cost));

@@ -19,6 +19,8 @@ pub struct Piece {
     id: PieceId,
     graph: Graph,
     survey: Option<Survey>,
+    /// How many low bits of each cost are noise.
+    shift: u32,
     summary: Summary,
 }
 
@@ -46,7 +48,7 @@ impl Piece {
     }
 
     fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
-        Self { id, graph, survey: None, summary: Summary { parent, fixed: 0, cap: Cost::MAX } }
+        Self { id, graph, survey: None, shift: 0, summary: Summary { parent, fixed: 0, cap: Cost::MAX } }
     }
 
     pub fn id(&self) -> PieceId {
@@ -81,12 +83,19 @@ impl Piece {
 
     /// What is left, for a search.
     pub fn problem(&self) -> Problem {
-        Problem::new(self.graph.vertex_count(), self.graph.edges(), self.graph.terminals())
+        let edges = self.graph.edges().map(|(ends, cost)| (ends, cost >> self.shift));
+        Problem::new(self.graph.vertex_count(), edges, self.graph.terminals())
     }
 
     /// After a rejection the piece must not be used again.
     pub fn apply(&mut self, step: Step) -> Verdict<Sequel> {
+        let allows_noise =
+            matches!(step, Step::Delete { .. } | Step::Bypass { .. } | Step::Survey | Step::Perturb { .. });
+        ensure!(allows_noise || self.shift == 0, "the costs have noise");
         match step {
+            Step::Perturb { shift, noise } => {
+                self.perturb(shift, &noise).map_err(|why| why.at("perturbing"))?
+            }
             Step::Delete { edge, cases } => {
                 self.delete(edge, &cases).map_err(|why| why.at(format_args!("deleting {edge:?}")))?;
             }
@@ -127,6 +136,26 @@ impl Piece {
             }
         }
         Ok(Sequel::Nothing)
+    }
+
+    /// All the noise together is less than one unit, so it cannot hide a cheaper tree.
+    fn perturb(&mut self, shift: u32, noise: &[(Ends, Cost)]) -> Verdict {
+        let (before, most) = (self.shift, MAX_COST.checked_shr(shift).unwrap_or(0));
+        ensure!(
+            most > 0 && self.graph.edges().all(|(_, cost)| cost >> before < most),
+            "the shift is too large"
+        );
+        ensure!(
+            noise.iter().map(|&(_, amount)| u128::from(amount)).sum::<u128>() < 1 << shift,
+            "too much noise"
+        );
+        self.graph.change_costs(|cost| cost >> before << shift);
+        for &(edge, amount) in noise {
+            self.graph.existing(edge)?;
+            self.graph.add_cost(edge, amount);
+        }
+        (self.shift, self.survey) = (shift, None);
+        Ok(())
     }
 
     fn delete(&mut self, edge: Ends, cases: &[Case]) -> Verdict {

@@ -110,6 +110,14 @@ impl Trail {
         }
     }
 
+    /// The edges now have these costs, whose `shift` low bits are noise. A shift of 0 takes the noise away.
+    pub fn perturb(&mut self, shift: u32, edges: impl Iterator<Item = (Ends, Cost)>) {
+        self.with_log(|log| {
+            let noise = edges.map(|(ends, cost)| (ends, cost % (1 << shift))).filter(|&(_, noise)| noise > 0);
+            log.take(Step::Perturb { shift, noise: noise.collect() }).map(drop)
+        });
+    }
+
     /// The second end is merged into the first.
     pub fn contract(&mut self, edge: Ends) {
         self.with_log(|log| {

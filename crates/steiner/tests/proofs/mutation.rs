@@ -87,6 +87,10 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
         Step::Prune { edges, .. } if random.random_ratio(1, 3) => edges.push(ends(random)),
         Step::Prune { cap, .. } | Step::Close { cap, .. } if random.random() => inflate(cap, random),
         Step::Prune { moves, .. } | Step::Close { moves, .. } => mutate_moves(moves, random),
+        Step::Perturb { noise, .. } if random.random() => {
+            noise.choose_mut(random).into_iter().for_each(|(_, amount)| inflate(amount, random))
+        }
+        Step::Perturb { shift, .. } => *shift = random.random_range(0..70),
         Step::Survey => *step = false_step(random),
     }
 }

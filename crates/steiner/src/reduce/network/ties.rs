@@ -20,22 +20,23 @@ impl Network {
         // Few edges get much noise, and so lose nearly every tie that they are in.
         let most = (1 << shift) / (2 * self.edge_count as Cost + 1);
         let in_tree: Vec<_> = self.nodes.iter().map(|node| node.in_tree).collect();
-        self.reprice(|wire| {
+        self.reprice(shift, |wire| {
             let noise = most >> random.random_range(0..=NOISE_OCTAVES);
             let is_favoured = wire.ends.iter().all(|&end| in_tree[end as usize]);
             (wire.cost << shift)
                 + random.random_range(0..=if is_favoured { noise >> NOISE_OCTAVES } else { noise })
         });
         reduce(self);
-        self.reprice(|wire| wire.cost >> shift);
+        self.reprice(0, |wire| wire.cost >> shift);
     }
 
-    fn reprice(&mut self, mut price: impl FnMut(&Wire) -> Cost) {
+    fn reprice(&mut self, shift: u32, mut price: impl FnMut(&Wire) -> Cost) {
         for wire in self.wires.iter_mut().flatten() {
             wire.cost = price(wire);
             for (end, slot) in wire.ends.into_iter().zip(wire.slots) {
                 self.nodes[end as usize].links[slot as usize].cost = wire.cost;
             }
         }
+        self.trail.perturb(shift, self.wires.iter().flatten().map(|wire| (wire.ends, wire.cost)));
     }
 }
