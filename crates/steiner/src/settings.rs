@@ -54,8 +54,6 @@ techniques! {
     TieBreaking = "tie-breaking",
     /// Dual ascent from several roots in presolve, and deleting what its reduced costs rule out.
     RootBounds = "root-bounds",
-    /// Finishing small parts in presolve, by a short search.
-    SmallParts = "small-parts",
 
     /// The directed-cut LP, in presolve and for the search of sparse parts.
     CutLp = "cut-lp",
@@ -91,7 +89,6 @@ const CHECKABLE: &[Technique] = &[
     Technique::Extension,
     Technique::TieBreaking,
     Technique::RootBounds,
-    Technique::SmallParts,
     Technique::CutLp,
     Technique::FeedRows,
     Technique::FlowBound,

@@ -16,7 +16,6 @@ const REDUCTIONS: &[Technique] = &[
     Technique::ShortLinks,
     Technique::Distances,
     Technique::RootBounds,
-    Technique::SmallParts,
 ];
 
 /// These only strengthen [`Technique::Distances`].

@@ -16,7 +16,6 @@ mod progress;
 mod root_bounds;
 mod schedule;
 mod short_links;
-mod small_parts;
 mod split;
 mod terminal_distances;
 

@@ -4,7 +4,7 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, small_parts, split};
+use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, split};
 use crate::Technique;
 use crate::heuristic::local_search;
 use std::cell::Cell;
@@ -100,9 +100,6 @@ fn run_stage(piece: &mut Piece, run: Run) {
             let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(piece, run));
             extend(piece, dual.flatten(), DEEP, run);
             apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
-            if run.settings.uses(Technique::SmallParts) {
-                small_parts::finish(piece, run);
-            }
         }
         Stage::Exact => exact_methods::reduce(piece, run),
         Stage::Start | Stage::Done => {}
