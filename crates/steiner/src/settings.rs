@@ -38,14 +38,12 @@ techniques! {
     Bottleneck = "bottleneck",
     /// Contracting an edge when every other way across a cut is longer.
     ShortLinks = "short-links",
-    /// The tests by distances around each vertex, which the next six strengthen.
+    /// The tests by distances around each vertex, which the next five strengthen.
     Distances = "distances",
     /// Letting a path earn what a tree would save at the terminals beside it.
     Profits = "profits",
     /// Replacing a vertex that cannot branch by edges between its neighbours.
     Replacement = "replacement",
-    /// Remembering that two edges which replaced one vertex exclude each other.
-    Conflicts = "conflicts",
     /// Ruling out an edge or a star by following every way that a tree could go on from it.
     Extension = "extension",
     /// Ending those ways early by reduced costs.

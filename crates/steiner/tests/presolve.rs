@@ -22,7 +22,7 @@ const REDUCTIONS: &[Technique] = &[
 const AIDS: &[Technique] = &[
     Technique::Profits,
     Technique::Replacement,
-    Technique::Conflicts,
+    Technique::ExtensionBounds,
     Technique::Extension,
     Technique::TieBreaking,
 ];

@@ -122,7 +122,6 @@ fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run)
         if dual.is_none() {
             network.compact();
         }
-        network.tracks_conflicts = run.settings.uses(Technique::Conflicts);
         let dual = dual.filter(|_| run.settings.uses(Technique::ExtensionBounds));
         let reduce = |network: &mut Network| extension::reduce(network, dual, reach, run);
         if run.settings.uses(Technique::TieBreaking) {

@@ -54,9 +54,6 @@ impl Prober {
         self.steps_left = MAX_STEPS;
         let mut distances = Table::<Distance>::default();
         for link in links {
-            if self.conflicts(evidence, link, 1) {
-                return true;
-            }
             for (index, distance) in distances[..self.tree.members.len()].iter_mut().enumerate() {
                 let member = self.tree.members[index];
                 *distance = self.distance(evidence, link.vertex, member.vertex);
@@ -79,12 +76,6 @@ impl Prober {
             *slot = (ends, evidence.distances.between(a, b));
         }
         slot.1
-    }
-
-    /// Whether the link excludes the edge of a member from `first` on.
-    fn conflicts(&self, evidence: &Evidence, link: &Neighbour, first: usize) -> bool {
-        let edges = self.tree.members[first..].iter().map(|member| member.edge);
-        evidence.network.conflicts_with_any(link.edge, edges)
     }
 
     /// The tests of the whole subtree.
@@ -116,9 +107,7 @@ impl Prober {
 
     /// An edge is impossible if it closes a cycle, or leads to a vertex with a shortcut to the subtree.
     fn list_if_possible(&mut self, evidence: &Evidence, link: &Neighbour, ways: &Table<Way>) {
-        if self.tree.members.iter().any(|member| member.vertex == link.vertex)
-            || self.conflicts(evidence, link, 1)
-        {
+        if self.tree.members.iter().any(|member| member.vertex == link.vertex) {
             return;
         }
         let mut onward = Onward { link: *link, may_go_alone: true, distances: Table::default() };
@@ -159,9 +148,6 @@ impl Prober {
     /// Adds a listed edge, unless it clashes with its siblings, which are the members from `size` on.
     fn go_on(&mut self, evidence: &Evidence, leaf: usize, size: usize, listed: usize) -> bool {
         let link = self.onward[listed].link;
-        if self.conflicts(evidence, &link, size) {
-            return false;
-        }
         for index in size..self.tree.members.len() {
             let sibling = self.tree.members[index];
             let distance = self.distance(evidence, link.vertex, sibling.vertex);

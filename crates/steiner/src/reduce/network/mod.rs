@@ -13,10 +13,6 @@ use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Each replacement is named by the first edge that it made.
-type Passes = Box<[Origin]>;
-
-const MAX_PASSES: usize = 24;
 const NOWHERE: u32 = u32::MAX;
 
 #[derive(Clone)]
@@ -24,8 +20,6 @@ pub(crate) struct Wire {
     pub ends: [Vertex; 2],
     pub cost: Cost,
     pub origin: Origin,
-    /// The replaced vertices that it passes through. No optimum has two edges that share one.
-    passes: Passes,
     /// Where it sits in each end's links.
     slots: [u32; 2],
 }
@@ -47,7 +41,6 @@ pub(crate) struct Network {
     terminal_count: usize,
     /// Vertices whose edges have changed since the degree tests last saw them.
     touched: VecDeque<Vertex>,
-    pub tracks_conflicts: bool,
     pub history: Arc<History>,
     /// Contracted edges, which every solution gets.
     pub fixed: Vec<Origin>,
@@ -75,7 +68,7 @@ impl Network {
             for next in earlier() {
                 if cheapest[next.vertex as usize] == next.edge {
                     cheapest[next.vertex as usize] = NOWHERE;
-                    network.add_edge([next.vertex, vertex], next.cost, next.edge, Passes::default());
+                    network.add_edge([next.vertex, vertex], next.cost, next.edge);
                 }
             }
         }
@@ -94,7 +87,6 @@ impl Network {
             edge_count: 0,
             terminal_count: 0,
             touched: VecDeque::new(),
-            tracks_conflicts: false,
             history,
             fixed: Vec::new(),
             fixed_cost: 0,
@@ -149,13 +141,6 @@ impl Network {
         self.links(from).iter().find(|link| link.vertex == to).map(|&link| Neighbour { vertex: b, ..link })
     }
 
-    /// Whether no optimum has `edge` together with one of the `others`.
-    pub fn conflicts_with_any(&self, edge: EdgeId, mut others: impl Iterator<Item = EdgeId>) -> bool {
-        let passes = |edge| self.edge(edge).map_or(&[][..], |wire| &wire.passes);
-        let own = passes(edge);
-        !own.is_empty() && others.any(|other| passes(other).iter().any(|pass| own.contains(pass)))
-    }
-
     pub fn next_touched(&mut self) -> Option<Vertex> {
         let vertex = self.touched.pop_front()?;
         self.nodes[vertex as usize].is_touched = false;
@@ -194,17 +179,13 @@ impl Network {
         if !self.trail.bypass(vertex, pairs.iter().map(|pair| pair.map(|link| link.vertex))) {
             return;
         }
-        let mut name = None;
         for &[first, second] in pairs {
             let (ends, cost) = ([first.vertex, second.vertex], first.cost + second.cost);
-            if !self.conflicts_with_any(first.edge, [second.edge].into_iter())
-                && self.make_room(ends, cost)
+            if self.make_room(ends, cost)
                 && let (Some(a), Some(b)) = (self.edge(first.edge), self.edge(second.edge))
             {
                 let origin = self.history.join([a.origin, b.origin]);
-                let own = (self.tracks_conflicts && pairs.len() > 1).then(|| *name.get_or_insert(origin));
-                let passes = own.iter().chain(&a.passes).chain(&b.passes).copied().take(MAX_PASSES).collect();
-                self.add_edge(ends, cost, origin, passes);
+                self.add_edge(ends, cost, origin);
             }
         }
         while let Some(link) = self.links(vertex).last() {
@@ -238,7 +219,7 @@ impl Network {
                 }
                 numbering[end as usize]
             });
-            piece.add_edge(ends, wire.cost, wire.origin, wire.passes.clone());
+            piece.add_edge(ends, wire.cost, wire.origin);
         }
         for end in wires().flat_map(|wire| wire.ends) {
             numbering[end as usize] = NOWHERE;
@@ -289,9 +270,9 @@ impl Network {
         }
     }
 
-    fn add_edge(&mut self, ends: [Vertex; 2], cost: Cost, origin: Origin, passes: Passes) {
+    fn add_edge(&mut self, ends: [Vertex; 2], cost: Cost, origin: Origin) {
         self.wires.push(None);
-        self.attach(self.wires.len() as EdgeId - 1, Wire { ends, cost, origin, passes, slots: [0; 2] });
+        self.attach(self.wires.len() as EdgeId - 1, Wire { ends, cost, origin, slots: [0; 2] });
     }
 
     fn attach(&mut self, edge: EdgeId, mut wire: Wire) {
