@@ -1,0 +1,67 @@
+# What each reduction buys, and the order that they run in
+
+**Problem.** The first presolve had the classic tests: degree, bottleneck distance, short links, reduced costs and
+cut vertices. It left about 14,000 vertices of a `fibre` network, and none of 13 was proved in 2 s. Dual ascent was
+within 0.1% on most, but that gap is the cost of dozens of edges, so reduced costs removed next to nothing. A large
+graph has to be shrunk by local arguments before any bound is of use.
+
+## Ablation
+
+One technique off at a time, at commit 2fb61b3. Each figure is CPU seconds on one thread, as a geometric mean shifted
+by 1 s, from single runs on a loaded machine. The same build gave 0.84 and 0.89 s on `fibre`, so differences under
+10% mean nothing. A count in brackets is how many were proved, if not all. Every proved cost was the published
+optimum, and on the maps all runs agreed with each other.
+
+- `fibre`: 49 files, 20 s limit. SCIP-Jack's mean in the reference table is 3.60 s.
+- Track 2: the 94 PACE track 2 files numbered below 190, less 079, with a 10 s limit. SCIP-Jack's is 0.62 s.
+- Maps: 9 scratch road graphs and grids, of 2,000 or 6,000 towns, most with flat tariffs. 20 s limit.
+
+| Switched off | `fibre` | Track 2 | Maps |
+|---|---|---|---|
+| Nothing | 0.86 | 0.10 | 0.42 |
+| `distances`, and so the next five | 4.63 (42) | 0.17 | 18.3 (1) |
+| `extension` | 1.85 (48) | 0.12 | 3.48 (6) |
+| `replacement` | 1.39 | 0.11 | 0.61 |
+| `profits` | 1.03 | 0.12 | 0.90 |
+| `extension-bounds` | 0.94 | 0.11 | 0.46 |
+| `tie-breaking` | 0.92 | 0.14 | 6.06 (5) |
+| `split` | 1.09 (48) | 0.11 | 1.45 (8) |
+| `short-links` | 0.87 | 0.12 | 0.45 |
+| `bottleneck` | 0.92 | 0.10 | 0.50 |
+| `root-bounds` | 0.89 | 0.09 | 0.37 |
+| Conflicts between replacing edges | 0.86 | 0.10 | 0.42 |
+| A short search of small parts | 0.87 | 0.10 | 0.41 |
+
+The last two bought nothing and were removed; 2fb61b3 still has them. `root-bounds` looks idle too, since the LP
+comes straight after it. It stays because dense graphs get no LP, and it is what finds a good tree and a first bound
+for a run that is stopped early.
+
+## The order
+
+Each stage repeats while a step removes enough edges (`reduce/schedule.rs`).
+
+- **No bounds at first.** Four dual ascents with local search took about 0.3 s a round on 25,000 edges.
+- **Short extensions before long ones.** Every replaced vertex brings the rest within fewer hops, so the first
+  passes look at 8 neighbours and one step. Wider or deeper first passes were no better.
+- **The LP early.** Leaving the deep stage when a step removes under 20% rather than 2%, with two roots rather than
+  four, took 22 `fibre` files from 1.36 s to 1.13 s. Every other threshold and width that was tried made no difference
+  beyond the noise. A second sweep on the same distances was no better either.
+
+## The first tree
+
+The aim was a tree within 0.1% of the optimum in the first tenth of the time. **That is missed**: it holds for 5 of
+the 49 files, and for 27 if the time is SCIP-Jack's. Reading the file and building one tree already take much of a
+tenth. On 22 files:
+
+| Passes of local search at the start | Mean time | Share of the time until a tree within 0.1% |
+|---|---|---|
+| 2 | 0.92 s | 90% |
+| **3** | 0.93 s | 51% |
+| 5 | 0.98 s | 45% |
+| Until none helps | 1.27 s | 44% |
+
+## Threads
+
+Pieces are tasks that wait for no other. Within a piece, the distance rows and the tests run in parallel, which is
+safe because every such test keeps all optima. Four threads gave only about 1.6 times on the largest `fibre` files,
+on a loaded machine: the Voronoi diagram, the rebuilding of the graph and the LP are serial.
