@@ -6,3 +6,11 @@
 | A test was wrong: the checker took every synthetic tree's optimum to be 1,000,000. With `improvements` that floor is reached only by luck, so a slow run that ended at 1,000,020 was called wrong, and such a tree could not have shown a lost optimum either | lab: `tessera-900-short`, seed 2388821851, on an overloaded machine | Only a planted optimum counts as known, and each fault scenario now runs a planted tree beside the other |
 | A gateway that woke from a pause saw every lease as expired, and at once rescued the whole fleet's work, up to 62 subtrees. It cost time, not answers | lab: `random-kills`, whose `recovery_seconds_max` was 22 and 24 s, since these rescues named peers long dead | After a gap of half a lease, a gateway watches for a whole lease before it rescues |
 | A test was wrong: it sent SIGTERM a millisecond after starting a peer, before any program can catch it, and demanded a clean exit | lab: `random-kills`, seed 472160180 | `stop` waits until the peer answers `/healthz`, and then demands the same |
+| A peer whose job record was torn never looked at the intact file beside it. With the other copies of the file torn, the job hung for ever though a whole copy existed | sim: seeds 1070, 2528 and 4784 of the first 20,000 | A peer looks at its disk once for every job that it learns of |
+| That fix looked only if the job was running, so a cancelled job hung the same way | sim: seed 1870, at f44e5f5 | It looks whatever the job's state |
+| Rule 9's second gap is wider than the design says. Two of four keepers came back with old disks while the others were down, and a job that was `optimal` read `queued` | sim: seed 16118 of the first 20,000 | None is possible while a blackout may not deadlock: see [the simulator](simulator.md). The gap is now stated exactly |
+| A wiped keeper wrote the job to its disk before it had caught up. One more boot made it look like a keeper with an old disk, which others may rely on | Reading the code for the model | The record says whether its keeper has its votes |
+| After a double rescue, two workers of one peer searched the same subtree in step, for a minute. Claims do not tell a peer's own workers apart, and neither was ever ahead | sim: seed 13587, with 87% of the time on new nodes | A peer drops a subtree that one of its workers covers |
+| A worker that had been written off as wedged was never told to abort, and went on after its job had ended | sim: seeds 2333 and 14271 | It is aborted like any other |
+| A damaged plan could be disconnected or overflow its costs, and opening it panicked. Only a lying peer or a collision of hashes could deliver one | Fuzzing plans, sessions 4 and 14 | `open` refuses it |
+| Four checks of the simulator were wrong, each before it was first committed or run at size. (1) `recovery` counted work as repeated that every disk had forgotten. (2) `reads` took `forgotten` for an end that no peer may go back on, which is not promised. (3) The bound on queued disk operations was for a peer, but is for a key. (4) A tree with `improvements` was taken to reach its floor | sim: seeds 15250 and 17392; 4211 and 7921; fuzzing messages; a 900-peer scenario | (1) After lost disks or deaths, repeats count from the calm on. (2) After `forgotten`, only the final answer may still be shown. (3) Eight for each key. (4) The last leaf to be visited holds the optimum, so any early end is a wrong cost |

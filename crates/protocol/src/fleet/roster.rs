@@ -42,6 +42,10 @@ pub struct Roster {
     pub unsaved: bool,
 }
 
+fn place_of(peer: PeerId) -> (Site, u64) {
+    (peer.site, peer.rank())
+}
+
 impl Roster {
     pub fn len(&self) -> usize {
         self.members.len()
@@ -55,7 +59,7 @@ impl Roster {
     pub fn remember(&mut self, peers: Vec<PeerId>, out: &Outbox) {
         for peer in peers.into_iter().filter(|peer| peer.site < out.config.sites).take(MOST_MEMBERS) {
             let member = Member { peer, incarnation: 0, heard: Time::ZERO, threads: 0, busy: 0 };
-            self.members.entry((peer.site, peer.rank())).or_insert(member);
+            self.members.entry(place_of(peer)).or_insert(member);
         }
     }
 
@@ -68,17 +72,31 @@ impl Roster {
         );
     }
 
+    /// Entries come in the roster's own order and seldom hold more than a new age, so most need no search.
     pub fn merge(&mut self, entries: &[RosterEntry], out: &Outbox) {
+        let Some(first) = entries.first() else { return };
+        let mut known = self.members.range_mut(place_of(first.peer)..).peekable();
+        let (toll, mut others) = (out.timing.toll(), Vec::new());
         for &RosterEntry { peer, incarnation, age, threads, busy } in entries {
-            if peer != out.me() && peer.site < out.config.sites {
-                let heard = out.now - (out.timing.toll() * (u32::from(age) + 1)).min(EPOCH);
-                self.update(Member { peer, incarnation, heard, threads, busy }, out);
+            if peer == out.me() || peer.site >= out.config.sites {
+                continue;
+            }
+            let heard = out.now - (toll * (u32::from(age) + 1)).min(EPOCH);
+            let (member, place) = (Member { peer, incarnation, heard, threads, busy }, place_of(peer));
+            while known.next_if(|(other, _)| **other < place).is_some() {}
+            match known.next_if(|(other, _)| **other == place) {
+                Some((_, known)) if known.heard > heard => {}
+                Some((_, known)) if known.incarnation == incarnation && !known.is_lost(out) => {
+                    *known = member
+                }
+                _ => others.push(member),
             }
         }
+        others.into_iter().for_each(|member| self.update(member, out));
     }
 
     fn update(&mut self, member: Member, out: &Outbox) {
-        let key = (member.peer.site, member.peer.rank());
+        let key = place_of(member.peer);
         let known = self.members.get(&key).copied();
         match known {
             Some(known) if known.heard > member.heard => return,
