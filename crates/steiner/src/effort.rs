@@ -32,6 +32,10 @@ impl<'a> Effort<'a> {
         !self.stopped && self.spent < self.limit
     }
 
+    pub fn interrupted(&self) -> bool {
+        (self.interrupted)()
+    }
+
     pub fn left(&self) -> u64 {
         self.limit.saturating_sub(self.spent)
     }

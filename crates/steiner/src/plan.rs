@@ -53,6 +53,19 @@ impl Blueprint {
         Self { fixed_cost, fixed, parts, evidence }
     }
 
+    pub fn is_solved(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// The fixed edges and those of each part's first tree, perhaps with repeats.
+    pub fn first_tree(&self) -> Vec<EdgeId> {
+        let of_parts = self
+            .parts
+            .iter()
+            .flat_map(|part| part.first_tree.iter().flat_map(|&edge| &part.origins[edge as usize]));
+        self.fixed.iter().chain(of_parts).copied().collect()
+    }
+
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
         postcard::to_stdvec(self).map_err(|error| Failure(format!("cannot encode the plan: {error}")))
     }

@@ -57,6 +57,12 @@ techniques! {
     CutLp = "cut-lp",
     /// The LP's rows that keep an edge from feeding itself.
     FeedRows = "feed-rows",
+    /// Trying a few vertices with the LP before branching on one.
+    Probing = "probing",
+    /// Looking for the best tree among the edges that the LP uses.
+    LpSupport = "lp-support",
+    /// Presolving again at a node where the LP has ruled out much of the graph.
+    Subproblems = "subproblems",
     /// Dynamic programming over every set of terminals.
     AllSubsets = "all-subsets",
     /// Dynamic programming over the sets of terminals that survive pruning.
@@ -89,6 +95,8 @@ const CHECKABLE: &[Technique] = &[
     Technique::RootBounds,
     Technique::CutLp,
     Technique::FeedRows,
+    Technique::Probing,
+    Technique::LpSupport,
     Technique::FlowBound,
     Technique::StarBound,
     Technique::Exploring,

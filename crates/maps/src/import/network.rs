@@ -45,7 +45,7 @@ impl Network {
     pub fn summary(&self) -> String {
         let junctions = match self.junctions.len() {
             0 => String::new(),
-            count => format!(", {count} proposed junctions"),
+            count => format!(", {count} junctions"),
         };
         let (towns, served, routes) = (self.towns.len(), self.served().count(), self.routes.len());
         format!("{towns} towns ({served} to serve){junctions} and {routes} routes.")

@@ -3,32 +3,32 @@
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
 //! cutoff or has a needless leaf, so no optimum is lost to a tie (design rule 3).
 
-use super::{Incumbent, best_dual};
+use super::probing::{self, Candidate, Prober};
+use super::progress::Progress;
+use super::{Incumbent, best_dual, subproblem};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::{self, Tree};
-use crate::lp::exact_dual::ExactDual;
+use crate::lp::Relaxation;
 use crate::lp::network::Network;
-use crate::lp::{Progress, Relaxation};
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 
-/// An inflow this close to 0 or 1 is not worth a branch.
-const SETTLED: f64 = 0.05;
-/// A node is split once so many rounds have closed less than such a share of its gap.
-const ROOT_ROUNDS: usize = 4;
-const ROOT_SHARE: f64 = 0.1;
-const CHILD_ROUNDS: usize = 2;
-const CHILD_SHARE: f64 = 0.2;
-/// It gets this many times the rounds while its cuts fall far short, or it has nothing to branch on.
-const PATIENCE: usize = 4;
-const FAR_SHORT: f64 = 0.02;
+/// While the cuts fall this far short for each sink, the LP's values say little.
+const FAR_SHORT: f64 = 0.03;
+/// The LP's support is searched after each so much work for every terminal.
+const SUPPORT_EVERY: u64 = 300_000;
+const IN_SUPPORT: f64 = 0.1;
+const PRESOLVE_BELOW: f64 = 0.7;
 
-#[derive(Clone)]
 struct Node {
     relaxation: Relaxation,
     bound: Cost,
+    /// How many edges were left when presolve last ran, here or above.
+    presolved_edges: usize,
+    /// The vertex that it was split on, and where probing left each side.
+    probed: Option<(Vertex, [Relaxation; 2])>,
 }
 
 pub(crate) struct BranchAndCut {
@@ -38,11 +38,23 @@ pub(crate) struct BranchAndCut {
     code: Vec<Decision>,
     path: Vec<Node>,
     notes: Notes,
+    prober: Prober,
+    support_pause: u64,
+    work_since_support: u64,
 }
 
 impl BranchAndCut {
     pub fn new(graph: &Graph, settings: Settings, notes: Notes) -> Self {
-        Self { settings, divisor: graph.cost_divisor(), code: vec![], path: vec![], notes }
+        Self {
+            settings,
+            divisor: graph.cost_divisor(),
+            code: vec![],
+            path: vec![],
+            notes,
+            prober: Prober::new(graph),
+            support_pause: SUPPORT_EVERY,
+            work_since_support: 0,
+        }
     }
 
     pub fn jump(&mut self, code: &[Decision]) {
@@ -51,9 +63,12 @@ impl BranchAndCut {
     }
 
     pub fn descend(&mut self, decision: Decision) {
-        let Some(mut child) = self.path.last().cloned() else { return };
-        child.relaxation.decide(decision.variable(), decision.included());
-        self.path.push(child);
+        let Some(parent) = self.path.last() else { return };
+        let probed = parent.probed.as_ref().filter(|probed| probed.0 == decision.variable());
+        let mut relaxation =
+            probed.map_or(&parent.relaxation, |probed| &probed.1[usize::from(decision.included())]).clone();
+        relaxation.decide(decision.variable(), decision.included());
+        self.path.push(Node { relaxation, probed: None, ..*parent });
     }
 
     pub fn ascend(&mut self) {
@@ -71,9 +86,8 @@ impl BranchAndCut {
     }
 
     pub fn expand(&mut self, graph: &Graph, held: &mut dyn Incumbent, effort: &mut Effort) -> Expansion {
-        let fresh = self.path.is_empty();
         let mut node = self.path.pop().unwrap_or_else(|| self.build(graph, held, effort));
-        let expansion = self.tighten(graph, &mut node, fresh, held, effort);
+        let expansion = self.tighten(graph, &mut node, held, effort);
         self.path.push(node);
         expansion
     }
@@ -109,64 +123,95 @@ impl BranchAndCut {
         {
             relaxation.decide(decision.variable(), decision.included());
         }
-        Node { relaxation, bound: 0 }
+        Node { relaxation, bound: 0, presolved_edges: graph.edges().len(), probed: None }
     }
 
     fn tighten(
-        &self,
+        &mut self,
         graph: &Graph,
         node: &mut Node,
-        fresh: bool,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> Expansion {
         let mut progress = Progress::default();
-        let (rounds, share) = if fresh { (ROOT_ROUNDS, ROOT_SHARE) } else { (CHILD_ROUNDS, CHILD_SHARE) };
-        let inherited_rounds = node.relaxation.rounds;
-        while let Some(dual) = self.evaluate(graph, node, held.cutoff(), effort) {
+        while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor)
+            && let Some(dual) = node.relaxation.evaluate(graph, dearest, &self.notes, effort)
+        {
+            node.bound = node.bound.max(dual.bound().next_multiple_of(self.divisor));
             let relaxation = &mut node.relaxation;
             if !effort.remains() {
                 return Expansion::Interrupted;
             }
-            let Some((vertex, inflow)) = choose_vertex(graph, relaxation) else {
-                // Only the required vertices are left, so their spanning tree is the best one here.
-                Tree::spanning(graph, &relaxation.network.required)
-                    .into_iter()
-                    .for_each(|tree| held.offer(tree));
-                let network = &relaxation.network;
-                let is_alive = |edge| network.edge_alive(edge as usize);
-                self.notes.spanning_tree(graph, is_alive, &network.required, network.root);
+            let Some(&first) = probing::candidates(graph, relaxation).first() else {
+                self.close_by_spanning_tree(graph, &relaxation.network, held);
                 break;
             };
-            if relaxation.rounds > inherited_rounds {
-                progress.record(&dual);
+            progress.record(dual.estimate(), relaxation.saddle_value);
+            if first.is_fractional() && relaxation.shortfall < FAR_SHORT && progress.settled(dearest)
+                || progress.stuck(dearest)
+            {
+                return self.split(graph, node, first, held, effort);
             }
-            let ripe = (SETTLED..1.0 - SETTLED).contains(&inflow) && relaxation.shortfall < FAR_SHORT;
-            if progress.stalled(held.cutoff(), if ripe { rounds } else { PATIENCE * rounds }, share) {
-                return Expansion::Split(Decision::new(vertex, inflow >= 0.5));
-            }
+            let before = effort.spent();
             relaxation.improve(graph, effort);
-            self.round(graph, relaxation, held, effort);
+            self.work_since_support += effort.spent() - before;
+            self.look_for_trees(graph, relaxation, held, effort);
         }
         Expansion::Closed
     }
 
-    /// `None` if nothing in the node beats the cutoff.
-    fn evaluate(
+    /// Only the required vertices are left, so their spanning tree is the best one here.
+    fn close_by_spanning_tree(&self, graph: &Graph, network: &Network, held: &mut dyn Incumbent) {
+        Tree::spanning(graph, &network.required).into_iter().for_each(|tree| held.offer(tree));
+        let is_alive = |edge| network.edge_alive(edge as usize);
+        self.notes.spanning_tree(graph, is_alive, &network.required, network.root);
+    }
+
+    fn split(
+        &mut self,
+        graph: &Graph,
+        node: &mut Node,
+        first: Candidate,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) -> Expansion {
+        let is_root = self.path.is_empty() && self.code.is_empty();
+        if !is_root && self.presolve_again(graph, node, held, effort) {
+            return Expansion::Closed;
+        }
+        let probe = || self.prober.choose(graph, &node.relaxation, held.cutoff(), effort);
+        let probe = self.settings.uses(Technique::Probing).then(probe).flatten();
+        let chosen = probe.as_ref().map_or(first, |probe| probe.candidate);
+        node.probed = probe.map(|probe| (chosen.vertex, probe.sides));
+        Expansion::Split(Decision::new(chosen.vertex, chosen.inflow >= 0.5))
+    }
+
+    /// Whether presolve found the best tree of what is left.
+    fn presolve_again(
         &self,
         graph: &Graph,
         node: &mut Node,
-        cutoff: Cost,
+        held: &mut dyn Incumbent,
         effort: &mut Effort,
-    ) -> Option<ExactDual> {
-        let dearest = cutoff.checked_sub(1)? / self.divisor * self.divisor;
-        let dual = node.relaxation.evaluate(graph, dearest, &self.notes, effort)?;
-        node.bound = node.bound.max(dual.bound().next_multiple_of(self.divisor));
-        Some(dual)
+    ) -> bool {
+        let network = &node.relaxation.network;
+        if !self.settings.uses(Technique::Subproblems)
+            || network.edge_count() as f64 > PRESOLVE_BELOW * node.presolved_edges as f64
+        {
+            return false;
+        }
+        node.presolved_edges = network.edge_count();
+        let required = network.sinks.iter().copied().chain([network.root]).collect();
+        let solved =
+            subproblem::solve(graph, |edge| network.edge_alive(edge), required, self.settings, effort);
+        solved.is_some_and(|solved| {
+            held.offer(solved.tree);
+            solved.proved
+        })
     }
 
-    fn round(
-        &self,
+    fn look_for_trees(
+        &mut self,
         graph: &Graph,
         relaxation: &mut Relaxation,
         held: &mut dyn Incumbent,
@@ -176,26 +221,37 @@ impl BranchAndCut {
         let Some(mut tree) = relaxation.round(graph) else { return };
         if self.settings.uses(Technique::Heuristics) && relaxation.rounds.is_multiple_of(2) {
             effort.spend(600 * graph.edges().len() as u64);
-            tree = heuristic::local_search(graph, tree, &|| false);
+            tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
         }
         held.offer(tree);
+        let wanted = self.settings.uses(Technique::Heuristics) && self.settings.uses(Technique::LpSupport);
+        let due = self.work_since_support > self.support_pause * graph.terminals().len() as u64;
+        if wanted
+            && due
+            && relaxation.shortfall < FAR_SHORT
+            && relaxation.saddle_value + 1.0 < held.cutoff() as f64
+        {
+            self.search_support(graph, relaxation, held, effort);
+        }
     }
-}
 
-/// The undecided vertex with the most cost at stake, and its inflow.
-fn choose_vertex(graph: &Graph, relaxation: &Relaxation) -> Option<(Vertex, f64)> {
-    let network = &relaxation.network;
-    let undecided =
-        |&vertex: &Vertex| !network.required[vertex as usize] && !network.links(vertex).is_empty();
-    let stake = |&(vertex, inflow): &(Vertex, f64)| {
-        let used = |arc: usize| relaxation.values[arc] + relaxation.values[arc ^ 1];
-        let cost = |arc: usize| used(arc) * graph.edges()[arc / 2].cost as f64;
-        let doubt = (inflow.min(1.0 - inflow) - SETTLED).max(1e-9);
-        doubt * network.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>()
-    };
-    let candidates = network.vertices().filter(undecided).map(|vertex| (vertex, relaxation.inflow(vertex)));
-    candidates
-        .map(|candidate| (stake(&candidate), candidate))
-        .max_by(|a, b| a.0.total_cmp(&b.0))
-        .map(|best| best.1)
+    /// Looks among the edges that the LP or the best tree uses. Each failure doubles the next pause.
+    fn search_support(
+        &mut self,
+        graph: &Graph,
+        relaxation: &Relaxation,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) {
+        let mut kept: Vec<bool> =
+            relaxation.values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
+        let best = held.tree();
+        best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
+        let solved =
+            subproblem::solve(graph, |edge| kept[edge], graph.terminals().to_vec(), self.settings, effort);
+        let improved = solved.as_ref().is_some_and(|solved| solved.tree.cost < best.cost);
+        self.support_pause = if improved { SUPPORT_EVERY } else { 2 * self.support_pause };
+        self.work_since_support = 0;
+        solved.into_iter().for_each(|solved| held.offer(solved.tree));
+    }
 }

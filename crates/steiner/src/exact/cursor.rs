@@ -6,7 +6,7 @@ use crate::branch::Part;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::heuristic::Tree;
-use search::{Context, Cost, Cursor, Decision, Expansion, Failure};
+use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Problem};
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -24,8 +24,9 @@ impl Incumbent for Held<'_, '_> {
     }
 
     fn tree(&self) -> Tree {
-        let edges = self.1.borrow().best().map(|best| self.0.edges_of(&best.bytes));
-        Tree::new(self.0.graph(), edges.unwrap_or_default())
+        let bytes =
+            self.1.borrow().best().map_or_else(|| self.0.first_solution().bytes, |best| best.bytes.clone());
+        Tree::new(self.0.graph(), self.0.edges_of(&bytes))
     }
 
     fn offer(&mut self, tree: Tree) {

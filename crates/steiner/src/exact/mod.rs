@@ -5,6 +5,9 @@
 mod all_subsets;
 mod branch_and_cut;
 mod cursor;
+mod probing;
+mod progress;
+mod subproblem;
 mod subsets;
 
 use branch_and_cut::BranchAndCut;
@@ -20,6 +23,7 @@ use crate::{Settings, Technique};
 use search::{Cost, Expansion};
 
 const MOST_EDGES_PER_VERTEX: f64 = 2.9;
+const NARROW_GAP: f64 = 0.01;
 const ROOTS_TRIED: usize = 4;
 /// With more terminals, the reductions and the LP nearly always beat an early try of the subsets.
 pub(crate) const FEW_TERMINALS: usize = 64;
@@ -65,10 +69,13 @@ pub(crate) struct Verdict {
     pub useful: Vec<bool>,
 }
 
+fn is_sparse(graph: &Graph) -> bool {
+    graph.edges().len() as f64 <= MOST_EDGES_PER_VERTEX * graph.vertex_count() as f64
+}
+
 /// Whether the LP is the better bound for this graph. On dense graphs its cuts are long and its gap is wide.
 pub(crate) fn suits_lp(graph: &Graph, settings: Settings) -> bool {
-    let sparse = graph.edges().len() as f64 <= MOST_EDGES_PER_VERTEX * graph.vertex_count() as f64;
-    settings.uses(Technique::CutLp) && graph.terminals().len() > 1 && sparse
+    settings.uses(Technique::CutLp) && graph.terminals().len() > 1 && is_sparse(graph)
 }
 
 /// Improves `tree`, and says whether a short run of the pruned dynamic program proved it optimal.
@@ -79,8 +86,14 @@ pub(crate) fn try_early(graph: &Graph, tree: &mut Tree, settings: Settings, effo
     {
         tree.offer(heuristic::local_search(graph, guided, &|| false));
     }
-    let edges = graph.edges().len().min(3 * graph.vertex_count());
-    let budget = EARLY_WORK * edges * (edges / graph.terminals().len()).min(WIDEST_SPACING);
+    let edges = graph.edges().len();
+    // Dense graphs have too many near ties for the pruning, unless the bound is all but tight.
+    if !is_sparse(graph) && (tree.cost - dual.bound) as f64 > NARROW_GAP * tree.cost as f64 {
+        return false;
+    }
+    let budget = EARLY_WORK
+        * edges.min(3 * graph.vertex_count())
+        * (edges / graph.terminals().len()).min(WIDEST_SPACING);
     let network = || Network::new(graph, dual.root);
     dual.bound == tree.cost
         || effort.within(budget as u64, |effort| subsets::solve(graph, &network(), tree, effort))

@@ -55,6 +55,11 @@ impl ExactDual {
         (-(-self.scaled_bound >> self.shift)).clamp(0, Cost::MAX.into()) as Cost
     }
 
+    /// The bound before it is rounded up. It is only fit for guessing.
+    pub fn estimate(&self) -> f64 {
+        self.scaled_bound as f64 / f64::from(1 << self.shift)
+    }
+
     /// The most reduced cost that a tree of at most `dearest` can have, if there can be one.
     pub fn room(&self, dearest: Cost) -> Option<u64> {
         let room = (i128::from(dearest) << self.shift) - self.scaled_bound;

@@ -11,14 +11,17 @@ use crate::effort::Effort;
 use crate::graph::Graph;
 
 /// The weight of an arc that is not in use, against one that is.
-const IDLE_ARC: f64 = 0.1;
+const IDLE_ARC: f64 = 0.03;
 /// A row's weight grows with its dual, up to this many typical duals.
-const HEAVIEST_ROW: f64 = 10.0;
+const HEAVIEST_ROW: f64 = 4.0;
 /// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
 const HOPELESS: f64 = 2.0;
-/// The least share of the steps that the dual side gets: ever, and after a branch.
+/// The dual side's share of the steps: at first, at least, and at least after a branch.
+const FIRST_SHARE: f64 = 2.0;
 const LEAST_SHARE: f64 = 0.01;
 const LOOSE_SHARE: f64 = 0.3;
+/// The share follows the ratio of the distances that the sides move, times this.
+const DUAL_BIAS: f64 = 0.7;
 const SITS_OUT: u32 = u32::MAX;
 
 /// How the steps are shared between the primal and the dual side.
@@ -59,7 +62,7 @@ impl Steps {
     pub fn new(rows: &[Row]) -> Self {
         let mut duals: Vec<f64> = rows.iter().map(|row| row.dual).collect();
         duals.sort_unstable_by(f64::total_cmp);
-        Self { typical_dual: duals.get(duals.len() / 2).copied().unwrap_or(1.0), dual_share: 1.0 }
+        Self { typical_dual: duals.get(duals.len() / 2).copied().unwrap_or(1.0), dual_share: FIRST_SHARE }
     }
 
     /// Prepares for a change to the LP, after which the primal side has far to go again.
@@ -95,7 +98,7 @@ impl Steps {
             primal.finish(|arc, change| values[arc] = (values[arc] + change).clamp(0.0, 1.0));
         let dual_distance = dual.finish(|row, change| rows[row].dual = (rows[row].dual + change).max(0.0));
         if primal_distance > 0.0 && dual_distance > 0.0 {
-            let correction = (dual_distance / primal_distance).clamp(0.1, 10.0).sqrt();
+            let correction = (DUAL_BIAS * dual_distance / primal_distance).clamp(0.1, 10.0).sqrt();
             self.dual_share = (self.dual_share * correction).clamp(LEAST_SHARE, 1.0 / LEAST_SHARE);
         }
     }

@@ -14,4 +14,4 @@ mod separate;
 mod witness;
 
 pub use ascent::first_cuts;
-pub use relaxation::{Progress, Relaxation};
+pub use relaxation::Relaxation;

@@ -17,15 +17,15 @@ use search::Cost;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-const FEWEST_ITERATIONS: u64 = 100;
-const MOST_ITERATIONS: u64 = 1000;
+const FEWEST_ITERATIONS: f64 = 60.0;
+const MOST_ITERATIONS: f64 = 1000.0;
 /// The gradient steps get about this much work for each unit spent on finding cuts.
 const BALANCE: f64 = 0.3;
 /// A row goes after this many rounds in which it is slack.
 const MOST_IDLE: u8 = 3;
 /// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
-const CREEP_MARGIN: f64 = 10.0;
-const FIRST_CREEP: f64 = 3e-3;
+const CREEP_MARGIN: f64 = 7.0;
+const FIRST_CREEP: f64 = 0.02;
 
 /// It holds every tree that obeys the decisions, beats the cutoffs that it was shown, and has no needless leaf.
 #[derive(Clone)]
@@ -37,30 +37,13 @@ pub struct Relaxation {
     pub rounds: u32,
     /// By how much the last cuts were violated, for each sink.
     pub shortfall: f64,
+    /// A guess at the LP's optimum. Errors in the values and in the duals multiply in it, so it settles long
+    /// before the bound does.
+    pub saddle_value: f64,
     steps: Steps,
     feeds: bool,
     creep: f64,
     random: Pcg64Mcg,
-}
-
-/// The bounds of the rounds so far, from which we guess whether more rounds will pay.
-#[derive(Default)]
-pub struct Progress {
-    best: Vec<f64>,
-}
-
-impl Progress {
-    pub fn record(&mut self, dual: &ExactDual) {
-        let bound = dual.scaled_bound as f64 / f64::from(1 << dual.shift);
-        self.best.push(self.best.last().map_or(bound, |last| last.max(bound)));
-    }
-
-    /// Whether the last `rounds` closed less than `share` of the gap.
-    pub fn stalled(&self, cutoff: Cost, rounds: usize, share: f64) -> bool {
-        let mut recent = self.best.iter().rev();
-        let (Some(&now), Some(&then)) = (recent.next(), recent.nth(rounds - 1)) else { return false };
-        now - then <= share * (cutoff as f64 - 1.0 - then).max(0.0)
-    }
 }
 
 impl Relaxation {
@@ -69,7 +52,18 @@ impl Relaxation {
         let rows = ascent::first_cuts(graph, &network, effort);
         let (values, steps) = (vec![0.0; network.alive.len()], Steps::new(&rows));
         let random = Pcg64Mcg::seed_from_u64(network.root.into());
-        Self { network, rows, values, rounds: 0, shortfall: 1.0, steps, feeds, creep: FIRST_CREEP, random }
+        Self {
+            network,
+            rows,
+            values,
+            rounds: 0,
+            shortfall: 1.0,
+            saddle_value: 0.0,
+            steps,
+            feeds,
+            creep: FIRST_CREEP,
+            random,
+        }
     }
 
     /// Takes a good tree as the first guess at the values.
@@ -141,15 +135,16 @@ impl Relaxation {
         let cuts = separate::violated_cuts(&self.network, &self.values, &sinks, self.creep, effort);
         self.shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks.len() as f64;
         if self.rounds > 1 && self.shortfall < CREEP_MARGIN * self.creep {
-            self.creep = (0.3 * self.creep).max(1e-6);
+            self.creep = (self.creep / 2.0).max(1e-6);
         }
         self.rows.extend(cuts);
-        self.rows.extend(violated_at_vertices(&self.network, &self.values, self.feeds));
+        self.rows.extend(violated_at_vertices(&self.network, &self.values, self.feeds, self.creep / 8.0));
         self.purge();
         let iteration_work = self.size() + 3 * self.network.edge_count() + self.rows.len();
         let balanced = BALANCE * (effort.spent() - before) as f64 / iteration_work as f64;
-        let count = (balanced as u64).clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
-        self.steps.run(graph, &self.network.alive, &mut self.rows, &mut self.values, count as u32, effort);
+        let count = balanced.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as u32;
+        self.steps.run(graph, &self.network.alive, &mut self.rows, &mut self.values, count, effort);
+        self.saddle_value = self.lagrangian(graph);
     }
 
     /// Upstream sinks come first, so that each finds a source close by.
@@ -177,6 +172,15 @@ impl Relaxation {
                 }
             }
         }
+    }
+
+    fn lagrangian(&self, graph: &Graph) -> f64 {
+        let cost = graph
+            .edges()
+            .iter()
+            .zip(self.values.chunks(2))
+            .map(|(edge, arcs)| edge.cost as f64 * (arcs[0] + arcs[1]));
+        cost.sum::<f64>() - self.rows.iter().map(|row| row.dual * row.slack(&self.values)).sum::<f64>()
     }
 
     /// The number of nonzeros.

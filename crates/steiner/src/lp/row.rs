@@ -4,9 +4,6 @@
 use super::network::{Arc, Network};
 use crate::graph::Vertex;
 
-/// A row is added once it is violated by this much.
-const VIOLATED: f64 = 1e-4;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Some arc enters a set that holds this sink and not the root (Wong 1984).
@@ -89,21 +86,21 @@ fn scramble(arc: Arc) -> u64 {
     (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32)
 }
 
-/// The rows about single vertices that `values` violates.
-pub(super) fn violated_at_vertices(network: &Network, values: &[f64], feeds: bool) -> Vec<Row> {
+/// The rows about single vertices that `values` violates by more than `margin`.
+pub(super) fn violated_at_vertices(network: &Network, values: &[f64], feeds: bool, margin: f64) -> Vec<Row> {
     let mut rows = vec![];
     for vertex in network.vertices().filter(|&vertex| vertex != network.root) {
         let entering = || network.incoming(vertex).map(|link| link.1);
         let leaving = || network.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
         let (inflow, outflow): (f64, f64) = (entering().map(value).sum(), leaving().map(value).sum());
-        if inflow > 1.0 + VIOLATED {
+        if inflow > 1.0 + margin {
             rows.push(Row::new(Kind::Single(vertex), [], entering()));
         }
-        if inflow > outflow + VIOLATED && !network.required[vertex as usize] {
+        if inflow > outflow + margin && !network.required[vertex as usize] {
             rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
         }
-        for arc in leaving().filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + VIOLATED) {
+        for arc in leaving().filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + margin) {
             rows.push(Row::new(Kind::Feed(arc), entering().filter(|&other| other != arc ^ 1), [arc]));
         }
     }

@@ -1,0 +1,129 @@
+//! Which vertex to branch on: strong branching, with its results remembered (Achterberg, Koch and Martin 2005).
+//!
+//! A sparse graph's LP is fractional in many places, and most of them are mere ties. Branching on one of
+//! those doubles the search for nothing. Places hardly affect each other, so what a vertex gained at one node
+//! is a good guess at the next.
+
+use crate::effort::Effort;
+use crate::graph::{Graph, Vertex};
+use crate::lp::Relaxation;
+use search::Cost;
+
+/// An inflow this close to 0 or 1 is not worth a branch.
+const SETTLED: f64 = 0.05;
+/// The most vertices that are tried for the first time at one node.
+const NEW_PROBES: usize = 4;
+const PROBE_ROUNDS: usize = 2;
+/// A vertex is taken at once if it scores this share of the gap.
+const GOOD_ENOUGH: f64 = 0.2;
+
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub vertex: Vertex,
+    pub inflow: f64,
+    /// The cost of the edges around it that are in doubt.
+    stake: f64,
+}
+
+pub struct Probe {
+    pub candidate: Candidate,
+    /// Without the vertex and with it. Nothing has been ruled out in them, so they are the children's start.
+    pub sides: [Relaxation; 2],
+    score: f64,
+}
+
+pub struct Prober {
+    /// For each vertex, the geometric mean of what its two sides gained when it was last tried.
+    scores: Vec<Option<f64>>,
+}
+
+impl Candidate {
+    pub fn is_fractional(&self) -> bool {
+        (SETTLED..1.0 - SETTLED).contains(&self.inflow)
+    }
+}
+
+/// The undecided vertices that still have edges, with the most at stake first.
+pub fn candidates(graph: &Graph, relaxation: &Relaxation) -> Vec<Candidate> {
+    let network = &relaxation.network;
+    let undecided =
+        |&vertex: &Vertex| !network.required[vertex as usize] && !network.links(vertex).is_empty();
+    let cost = |arc: usize| {
+        (relaxation.values[arc] + relaxation.values[arc ^ 1]) * graph.edges()[arc / 2].cost as f64
+    };
+    let candidate = |vertex| {
+        let inflow = relaxation.inflow(vertex);
+        let doubt = (inflow.min(1.0 - inflow) - SETTLED).max(1e-9);
+        Candidate {
+            vertex,
+            inflow,
+            stake: doubt * network.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
+        }
+    };
+    let mut candidates: Vec<_> = network.vertices().filter(undecided).map(candidate).collect();
+    candidates.sort_unstable_by(|a, b| b.stake.total_cmp(&a.stake));
+    candidates
+}
+
+impl Prober {
+    pub fn new(graph: &Graph) -> Self {
+        Self { scores: vec![None; graph.vertex_count()] }
+    }
+
+    /// `None` if no vertex is fractional.
+    pub fn choose(
+        &mut self,
+        graph: &Graph,
+        relaxation: &Relaxation,
+        cutoff: Cost,
+        effort: &mut Effort,
+    ) -> Option<Probe> {
+        let bound = relaxation.saddle_value.min(cutoff as f64 - 1.0);
+        let fractional = candidates(graph, relaxation).into_iter().filter(Candidate::is_fractional);
+        let (mut known, new): (Vec<_>, Vec<_>) =
+            fractional.partition(|candidate| self.scores[candidate.vertex as usize].is_some());
+        let score = |candidate: &Candidate| self.scores[candidate.vertex as usize].unwrap_or(f64::INFINITY);
+        known.sort_by(|a, b| score(b).total_cmp(&score(a)));
+        let queue: Vec<_> = known
+            .iter()
+            .take(NEW_PROBES)
+            .chain(new.iter().take(NEW_PROBES))
+            .map(|candidate| (*candidate, score(candidate)))
+            .collect();
+        let gap = (cutoff as f64 - bound).max(f64::MIN_POSITIVE);
+        let mut best: Option<Probe> = None;
+        for (candidate, expected) in queue {
+            if best
+                .as_ref()
+                .is_some_and(|best| best.score >= expected.min(GOOD_ENOUGH * gap) || !effort.remains())
+            {
+                continue;
+            }
+            let probe = try_both_sides(graph, relaxation, candidate, bound, cutoff, effort);
+            self.scores[candidate.vertex as usize] = Some(probe.score);
+            best = best.into_iter().chain([probe]).max_by(|a, b| a.score.total_cmp(&b.score));
+        }
+        best
+    }
+}
+
+fn try_both_sides(
+    graph: &Graph,
+    relaxation: &Relaxation,
+    candidate: Candidate,
+    bound: f64,
+    cutoff: Cost,
+    effort: &mut Effort,
+) -> Probe {
+    let gap = cutoff as f64 - bound;
+    let mut product = 1.0;
+    let sides = [false, true].map(|included| {
+        let mut side = relaxation.clone();
+        side.decide(candidate.vertex, included);
+        (0..PROBE_ROUNDS).for_each(|_| side.improve(graph, effort));
+        let gain = side.saddle_value - bound;
+        product *= gain.min(gap).max(gap / 100.0);
+        side
+    });
+    Probe { candidate, sides, score: product.sqrt() }
+}
