@@ -15,8 +15,6 @@ use crate::lp::network::Network;
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 
-/// While the cuts fall this far short for each sink, the LP's values say little.
-const FAR_SHORT: f64 = 0.03;
 /// The LP's support is searched after each so much work for every terminal.
 const SUPPORT_EVERY: u64 = 300_000;
 const IN_SUPPORT: f64 = 0.1;
@@ -147,7 +145,7 @@ impl BranchAndCut {
                 break;
             };
             progress.record(dual.estimate(), relaxation.saddle_value);
-            if first.is_fractional() && relaxation.shortfall < FAR_SHORT && progress.settled(dearest)
+            if first.is_fractional() && relaxation.has_its_cuts() && progress.settled(dearest)
                 || progress.stuck(dearest)
             {
                 return self.split(graph, node, first, held, effort);
@@ -228,7 +226,7 @@ impl BranchAndCut {
         let due = self.work_since_support > self.support_pause * graph.terminals().len() as u64;
         if wanted
             && due
-            && relaxation.shortfall < FAR_SHORT
+            && relaxation.is_nearly_feasible()
             && relaxation.saddle_value + 1.0 < held.cutoff() as f64
         {
             self.search_support(graph, relaxation, held, effort);

@@ -13,7 +13,7 @@ use search::Cost;
 const SETTLED: f64 = 0.05;
 /// The most vertices that are tried for the first time at one node.
 const NEW_PROBES: usize = 4;
-const PROBE_ROUNDS: usize = 2;
+const PROBE_ROUNDS: usize = 1;
 /// A vertex is taken at once if it scores this share of the gap.
 const GOOD_ENOUGH: f64 = 0.2;
 

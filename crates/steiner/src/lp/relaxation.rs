@@ -25,7 +25,11 @@ const BALANCE: f64 = 0.3;
 const MOST_IDLE: u8 = 3;
 /// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
 const CREEP_MARGIN: f64 = 7.0;
-const FIRST_CREEP: f64 = 0.02;
+const FIRST_CREEP_PER_CUT: f64 = 0.3;
+const MOST_CREEP: f64 = 0.02;
+/// Below these, the values are close to obeying every cut.
+const SMALL_SHORTFALL: f64 = 0.03;
+const SMALL_CREEP: f64 = 1e-3;
 
 /// It holds every tree that obeys the decisions, beats the cutoffs that it was shown, and has no needless leaf.
 #[derive(Clone)]
@@ -36,7 +40,7 @@ pub struct Relaxation {
     pub values: Vec<f64>,
     pub rounds: u32,
     /// By how much the last cuts were violated, for each sink.
-    pub shortfall: f64,
+    shortfall: f64,
     /// A guess at the LP's optimum. Errors in the values and in the duals multiply in it, so it settles long
     /// before the bound does.
     pub saddle_value: f64,
@@ -51,6 +55,9 @@ impl Relaxation {
     pub fn new(graph: &Graph, network: Network, feeds: bool, effort: &mut Effort) -> Self {
         let rows = ascent::first_cuts(graph, &network, effort);
         let (values, steps) = (vec![0.0; network.alive.len()], Steps::new(&rows));
+        let mean_length =
+            rows.iter().map(|row| row.arcs().len()).sum::<usize>() as f64 / rows.len().max(1) as f64;
+        let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
         let random = Pcg64Mcg::seed_from_u64(network.root.into());
         Self {
             network,
@@ -61,7 +68,7 @@ impl Relaxation {
             saddle_value: 0.0,
             steps,
             feeds,
-            creep: FIRST_CREEP,
+            creep,
             random,
         }
     }
@@ -181,6 +188,16 @@ impl Relaxation {
             .zip(self.values.chunks(2))
             .map(|(edge, arcs)| edge.cost as f64 * (arcs[0] + arcs[1]));
         cost.sum::<f64>() - self.rows.iter().map(|row| row.dual * row.slack(&self.values)).sum::<f64>()
+    }
+
+    /// Whether the values say much about the optimum.
+    pub fn is_nearly_feasible(&self) -> bool {
+        self.shortfall < SMALL_SHORTFALL
+    }
+
+    /// Whether further cuts are unlikely to raise the bound much.
+    pub fn has_its_cuts(&self) -> bool {
+        self.is_nearly_feasible() && self.creep < SMALL_CREEP
     }
 
     /// The number of nonzeros.
