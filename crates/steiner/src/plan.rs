@@ -53,10 +53,6 @@ impl Blueprint {
         Self { fixed_cost, fixed, parts, evidence }
     }
 
-    pub fn is_solved(&self) -> bool {
-        self.parts.is_empty()
-    }
-
     /// The fixed edges and those of each part's first tree, perhaps with repeats.
     pub fn first_tree(&self) -> Vec<EdgeId> {
         let of_parts = self

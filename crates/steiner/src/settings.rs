@@ -61,8 +61,6 @@ techniques! {
     Probing = "probing",
     /// Looking for the best tree among the edges that the LP uses.
     LpSupport = "lp-support",
-    /// Presolving again at a node where the LP has ruled out much of the graph.
-    Subproblems = "subproblems",
     /// Dynamic programming over every set of terminals.
     AllSubsets = "all-subsets",
     /// Dynamic programming over the sets of terminals that survive pruning.

@@ -5,28 +5,25 @@
 
 use super::probing::{self, Candidate, Prober};
 use super::progress::Progress;
-use super::{Incumbent, best_dual, subproblem};
+use super::rounding::Rounding;
+use super::{Incumbent, best_dual};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
-use crate::heuristic::{self, Tree};
+use crate::heuristic::Tree;
 use crate::lp::Relaxation;
 use crate::lp::network::Network;
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 
-/// The LP's support is searched after each so much work for every terminal.
-const SUPPORT_EVERY: u64 = 300_000;
-const IN_SUPPORT: f64 = 0.1;
-const PRESOLVE_BELOW: f64 = 0.7;
+/// The most rounds that go into the warm start.
+const WARM_ROUNDS: u32 = 40;
 
 struct Node {
     relaxation: Relaxation,
     bound: Cost,
-    /// How many edges were left when presolve last ran, here or above.
-    presolved_edges: usize,
     /// The vertex that it was split on, and where probing left each side.
-    probed: Option<(Vertex, [Relaxation; 2])>,
+    probed: Option<(Vertex, [Option<Relaxation>; 2])>,
 }
 
 pub(crate) struct BranchAndCut {
@@ -37,8 +34,9 @@ pub(crate) struct BranchAndCut {
     path: Vec<Node>,
     notes: Notes,
     prober: Prober,
-    support_pause: u64,
-    work_since_support: u64,
+    rounding: Rounding,
+    /// The root's LP with nothing ruled out, so it is only a hint, and holds under any cutoff (design rule 4).
+    warm_start: Option<Relaxation>,
 }
 
 impl BranchAndCut {
@@ -50,8 +48,8 @@ impl BranchAndCut {
             path: vec![],
             notes,
             prober: Prober::new(graph),
-            support_pause: SUPPORT_EVERY,
-            work_since_support: 0,
+            rounding: Rounding::new(settings),
+            warm_start: None,
         }
     }
 
@@ -61,12 +59,12 @@ impl BranchAndCut {
     }
 
     pub fn descend(&mut self, decision: Decision) {
-        let Some(parent) = self.path.last() else { return };
-        let probed = parent.probed.as_ref().filter(|probed| probed.0 == decision.variable());
-        let mut relaxation =
-            probed.map_or(&parent.relaxation, |probed| &probed.1[usize::from(decision.included())]).clone();
+        let Some(parent) = self.path.last_mut() else { return };
+        let sides = parent.probed.as_mut().filter(|probed| probed.0 == decision.variable());
+        let probed = sides.and_then(|probed| probed.1[usize::from(decision.included())].take());
+        let (mut relaxation, bound) = (probed.unwrap_or_else(|| parent.relaxation.clone()), parent.bound);
         relaxation.decide(decision.variable(), decision.included());
-        self.path.push(Node { relaxation, probed: None, ..*parent });
+        self.path.push(Node { relaxation, bound, probed: None });
     }
 
     pub fn ascend(&mut self) {
@@ -112,16 +110,27 @@ impl BranchAndCut {
         })
     }
 
-    fn build(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
-        let network = Network::new(graph, best_dual(graph).root);
-        let mut relaxation = Relaxation::new(graph, network, self.settings.uses(Technique::FeedRows), effort);
-        relaxation.start_from(graph, &held.tree());
+    fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
+        let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
+            let network = Network::new(graph, best_dual(graph).root);
+            let mut relaxation =
+                Relaxation::new(graph, network, self.settings.uses(Technique::FeedRows), effort);
+            relaxation.start_from(graph, &held.tree());
+            relaxation
+        });
+        // A thread that takes one subtree will take more, so the root's rounds are worth keeping.
+        if !self.code.is_empty() {
+            while !relaxation.has_its_cuts() && relaxation.rounds < WARM_ROUNDS && effort.remains() {
+                relaxation.improve(graph, effort);
+            }
+            self.warm_start = Some(relaxation.clone());
+        }
         for decision in
             self.code.iter().filter(|decision| (decision.variable() as usize) < graph.vertex_count())
         {
             relaxation.decide(decision.variable(), decision.included());
         }
-        Node { relaxation, bound: 0, presolved_edges: graph.edges().len(), probed: None }
+        Node { relaxation, bound: 0, probed: None }
     }
 
     fn tighten(
@@ -148,12 +157,11 @@ impl BranchAndCut {
             if first.is_fractional() && relaxation.has_its_cuts() && progress.settled(dearest)
                 || progress.stuck(dearest)
             {
-                return self.split(graph, node, first, held, effort);
+                return Expansion::Split(self.split(graph, node, first, held.cutoff(), effort));
             }
             let before = effort.spent();
             relaxation.improve(graph, effort);
-            self.work_since_support += effort.spent() - before;
-            self.look_for_trees(graph, relaxation, held, effort);
+            self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
         }
         Expansion::Closed
     }
@@ -170,86 +178,13 @@ impl BranchAndCut {
         graph: &Graph,
         node: &mut Node,
         first: Candidate,
-        held: &mut dyn Incumbent,
+        cutoff: Cost,
         effort: &mut Effort,
-    ) -> Expansion {
-        let is_root = self.path.is_empty() && self.code.is_empty();
-        if !is_root && self.presolve_again(graph, node, held, effort) {
-            return Expansion::Closed;
-        }
-        let probe = || self.prober.choose(graph, &node.relaxation, held.cutoff(), effort);
+    ) -> Decision {
+        let probe = || self.prober.choose(graph, &node.relaxation, cutoff, effort);
         let probe = self.settings.uses(Technique::Probing).then(probe).flatten();
         let chosen = probe.as_ref().map_or(first, |probe| probe.candidate);
-        node.probed = probe.map(|probe| (chosen.vertex, probe.sides));
-        Expansion::Split(Decision::new(chosen.vertex, chosen.inflow >= 0.5))
-    }
-
-    /// Whether presolve found the best tree of what is left.
-    fn presolve_again(
-        &self,
-        graph: &Graph,
-        node: &mut Node,
-        held: &mut dyn Incumbent,
-        effort: &mut Effort,
-    ) -> bool {
-        let network = &node.relaxation.network;
-        if !self.settings.uses(Technique::Subproblems)
-            || network.edge_count() as f64 > PRESOLVE_BELOW * node.presolved_edges as f64
-        {
-            return false;
-        }
-        node.presolved_edges = network.edge_count();
-        let required = network.sinks.iter().copied().chain([network.root]).collect();
-        let solved =
-            subproblem::solve(graph, |edge| network.edge_alive(edge), required, self.settings, effort);
-        solved.is_some_and(|solved| {
-            held.offer(solved.tree);
-            solved.proved
-        })
-    }
-
-    fn look_for_trees(
-        &mut self,
-        graph: &Graph,
-        relaxation: &mut Relaxation,
-        held: &mut dyn Incumbent,
-        effort: &mut Effort,
-    ) {
-        effort.spend(100 * graph.edges().len() as u64);
-        let Some(mut tree) = relaxation.round(graph) else { return };
-        if self.settings.uses(Technique::Heuristics) && relaxation.rounds.is_multiple_of(2) {
-            effort.spend(600 * graph.edges().len() as u64);
-            tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
-        }
-        held.offer(tree);
-        let wanted = self.settings.uses(Technique::Heuristics) && self.settings.uses(Technique::LpSupport);
-        let due = self.work_since_support > self.support_pause * graph.terminals().len() as u64;
-        if wanted
-            && due
-            && relaxation.is_nearly_feasible()
-            && relaxation.saddle_value + 1.0 < held.cutoff() as f64
-        {
-            self.search_support(graph, relaxation, held, effort);
-        }
-    }
-
-    /// Looks among the edges that the LP or the best tree uses. Each failure doubles the next pause.
-    fn search_support(
-        &mut self,
-        graph: &Graph,
-        relaxation: &Relaxation,
-        held: &mut dyn Incumbent,
-        effort: &mut Effort,
-    ) {
-        let mut kept: Vec<bool> =
-            relaxation.values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
-        let best = held.tree();
-        best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
-        let solved =
-            subproblem::solve(graph, |edge| kept[edge], graph.terminals().to_vec(), self.settings, effort);
-        let improved = solved.as_ref().is_some_and(|solved| solved.tree.cost < best.cost);
-        self.support_pause = if improved { SUPPORT_EVERY } else { 2 * self.support_pause };
-        self.work_since_support = 0;
-        solved.into_iter().for_each(|solved| held.offer(solved.tree));
+        node.probed = probe.map(|probe| (chosen.vertex, probe.sides.map(Some)));
+        Decision::new(chosen.vertex, chosen.inflow >= 0.5)
     }
 }

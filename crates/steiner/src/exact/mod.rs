@@ -7,7 +7,7 @@ mod branch_and_cut;
 mod cursor;
 mod probing;
 mod progress;
-mod subproblem;
+mod rounding;
 mod subsets;
 
 use branch_and_cut::BranchAndCut;

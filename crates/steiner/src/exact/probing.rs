@@ -13,7 +13,6 @@ use search::Cost;
 const SETTLED: f64 = 0.05;
 /// The most vertices that are tried for the first time at one node.
 const NEW_PROBES: usize = 4;
-const PROBE_ROUNDS: usize = 1;
 /// A vertex is taken at once if it scores this share of the gap.
 const GOOD_ENOUGH: f64 = 0.2;
 
@@ -120,7 +119,7 @@ fn try_both_sides(
     let sides = [false, true].map(|included| {
         let mut side = relaxation.clone();
         side.decide(candidate.vertex, included);
-        (0..PROBE_ROUNDS).for_each(|_| side.improve(graph, effort));
+        side.improve(graph, effort);
         let gain = side.saddle_value - bound;
         product *= gain.min(gap).max(gap / 100.0);
         side

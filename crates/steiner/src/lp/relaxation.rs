@@ -10,7 +10,7 @@ use crate::bound::arc;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
-use crate::heuristic::{Tree, shortest_paths};
+use crate::heuristic::Tree;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
@@ -208,14 +208,5 @@ impl Relaxation {
     /// How much of a tree enters the vertex.
     pub fn inflow(&self, vertex: Vertex) -> f64 {
         self.network.incoming(vertex).map(|link| self.values[link.1 as usize]).sum()
-    }
-
-    /// A shortest-path tree in which an edge is the cheaper the more the LP uses it.
-    pub fn round(&mut self, graph: &Graph) -> Option<Tree> {
-        let start = graph.terminals()[self.random.random_range(0..graph.terminals().len())];
-        shortest_paths::construct(graph, start, |_, next| {
-            let used = self.values[2 * next.edge as usize] + self.values[2 * next.edge as usize + 1];
-            (next.cost as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
-        })
     }
 }

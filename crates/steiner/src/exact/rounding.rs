@@ -1,0 +1,118 @@
+//! Good trees from the LP's values.
+//!
+//! A shortest-path tree that follows them is close, but with many terminals it is wrong somewhere. The edges
+//! that the LP uses nearly always hold an optimum, and presolve finds it far more easily there than in the
+//! whole graph (as in Danna, Rothberg and Le Pape 2005).
+
+use super::Incumbent;
+use crate::effort::Effort;
+use crate::graph::Graph;
+use crate::heuristic::{self, Tree, shortest_paths};
+use crate::lp::Relaxation;
+use crate::{Assurance, Settings, Technique, bitmap, reduce};
+use search::{Context, Cost, Solution};
+use std::sync::Arc;
+
+/// The least value of an edge in the LP's support.
+const IN_SUPPORT: f64 = 0.1;
+/// The support is searched after this much other work for each terminal. Each failure doubles the pause.
+const FIRST_PAUSE: u64 = 300_000;
+/// These count no work themselves, so they are charged for each edge.
+const PATHS_WORK: u64 = 100;
+const LOCAL_SEARCH_WORK: u64 = 600;
+const PRESOLVE_WORK: u64 = 30_000;
+
+pub struct Rounding {
+    settings: Settings,
+    calls: usize,
+    pause: u64,
+    work_since_search: u64,
+}
+
+impl Rounding {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, calls: 0, pause: FIRST_PAUSE, work_since_search: 0 }
+    }
+
+    /// To be called after each round of the LP, with the work that it took.
+    pub fn run(
+        &mut self,
+        graph: &Graph,
+        relaxation: &Relaxation,
+        work: u64,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) {
+        self.calls += 1;
+        self.work_since_search += work;
+        let Some(mut tree) = follow_values(graph, &relaxation.values, self.calls) else { return };
+        effort.spend(PATHS_WORK * graph.edges().len() as u64);
+        let uses_heuristics = self.settings.uses(Technique::Heuristics);
+        if uses_heuristics && self.calls.is_multiple_of(2) {
+            effort.spend(LOCAL_SEARCH_WORK * graph.edges().len() as u64);
+            tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
+        }
+        held.offer(tree);
+        let is_due = self.work_since_search / graph.terminals().len() as u64 > self.pause;
+        let may_gain =
+            relaxation.is_nearly_feasible() && relaxation.saddle_value + 0.5 < held.cutoff() as f64;
+        if uses_heuristics && self.settings.uses(Technique::LpSupport) && is_due && may_gain {
+            let best = held.tree();
+            let better = self
+                .search_support(graph, &relaxation.values, &best, effort)
+                .filter(|tree| tree.cost < best.cost);
+            self.pause = if better.is_some() { FIRST_PAUSE } else { 2 * self.pause };
+            self.work_since_search = 0;
+            better.into_iter().for_each(|tree| held.offer(tree));
+        }
+    }
+
+    /// The best tree's edges are kept too, so the terminals stay connected.
+    fn search_support(
+        &self,
+        graph: &Graph,
+        values: &[f64],
+        best: &Tree,
+        effort: &mut Effort,
+    ) -> Option<Tree> {
+        let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
+        best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
+        let edges = graph.edges().iter().zip(kept).filter_map(|(&edge, kept)| kept.then_some(edge));
+        let support = Graph::new(graph.vertex_count(), edges.collect(), graph.terminals().to_vec());
+        effort.spend(PRESOLVE_WORK * support.edges().len() as u64).then_some(())?;
+        let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
+        let plan =
+            reduce::presolve(&support, settings, None, 1, self.calls as u64, &mut Deaf(effort)).ok()?;
+        Tree::spanning(graph, &bitmap::reached(&support, &plan.first_tree()))
+    }
+}
+
+/// A shortest-path tree in which an edge is the cheaper the more the LP uses it.
+fn follow_values(graph: &Graph, values: &[f64], turn: usize) -> Option<Tree> {
+    let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
+    shortest_paths::construct(graph, start, |_, next| {
+        let used = values[2 * next.edge as usize] + values[2 * next.edge as usize + 1];
+        (next.cost as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
+    })
+}
+
+/// Only the plan is wanted.
+struct Deaf<'a, 'b>(&'a Effort<'b>);
+
+impl Context for Deaf<'_, '_> {
+    fn cutoff(&self) -> Cost {
+        Cost::MAX
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        None
+    }
+
+    fn offer(&mut self, _: Solution) {}
+
+    fn raise_bound(&mut self, _: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        self.0.interrupted()
+    }
+}
