@@ -5,6 +5,7 @@
 
 mod archive;
 mod code;
+pub mod estimate;
 pub mod flaws;
 mod ledger;
 pub mod local;

@@ -24,6 +24,7 @@ mod bench;
 mod cancel;
 mod check;
 mod completions;
+mod estimate;
 mod forget;
 mod generate;
 mod import;
@@ -40,6 +41,7 @@ commands! {
     Import => import,
     Generate => generate,
     Solve => solve,
+    Estimate => estimate,
     Check => check,
     Init => init,
     Peer => peer,

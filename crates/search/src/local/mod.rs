@@ -57,7 +57,7 @@ pub fn solve(
     supervise(&Run::new(instance, None), options, watch)
 }
 
-fn panicked() -> Failure {
+pub(crate) fn panicked() -> Failure {
     Failure("the solver panicked".into())
 }
 
@@ -182,7 +182,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn spawn<'scope, T: Send + 'scope>(
+pub(crate) fn spawn<'scope, T: Send + 'scope>(
     scope: &'scope thread::Scope<'scope, '_>,
     body: impl FnOnce() -> T + Send + 'scope,
 ) -> Result<thread::ScopedJoinHandle<'scope, T>, Failure> {

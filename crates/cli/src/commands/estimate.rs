@@ -1,0 +1,68 @@
+use crate::exit::Exit;
+use crate::input::{Input, seconds};
+use crate::show;
+use anyhow::{Context, Result};
+use search::estimate::{Mean, Options, estimate};
+use serde_json::json;
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::time::Duration;
+use steiner::Settings;
+
+/// Estimate the core-hours that a proof would take, by sampling its search tree on one core
+#[derive(clap::Args)]
+pub struct Args {
+    /// A SteinLib .stp or PACE .gr file
+    file: PathBuf,
+
+    /// How long to sample, after presolve
+    #[arg(long, default_value = "60", value_parser = seconds)]
+    seconds: Duration,
+
+    /// Suppose that a tree of this cost is known [default: the best that heuristics find]
+    #[arg(long)]
+    cost: Option<String>,
+
+    /// Seeds the heuristics and the sample
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+
+    /// Print the estimate as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    let Input { name, loaded, .. } = Input::read(&args.file, Settings::default())?;
+    let units = loaded.units();
+    let assumed_cost =
+        args.cost.map(|cost| units.parse(&cost).context("--cost is not a cost in this file's units"));
+    let options = Options {
+        time: args.seconds,
+        least_probes: 2,
+        assumed_cost: assumed_cost.transpose()?,
+        seed: args.seed,
+    };
+    let found = estimate(&*loaded.instance(), &options)?.context("the terminals cannot be joined")?;
+    let (cost, lower_bound) = (units.format(found.best), units.format(found.lower_bound));
+    if args.json {
+        show::json(&json!({
+            "name": name, "nodes": found.nodes, "seconds": found.seconds, "probes": found.probes,
+            "nodes_sampled": found.nodes_sampled, "cost": cost, "lower_bound": lower_bound,
+        }))?;
+    } else {
+        let (nodes, time) = (found.nodes, core_time(found.seconds));
+        writeln!(
+            stdout(),
+            "{name}: about {:.1e} nodes and {time}, from {} probes. Best cost seen {cost}, lower bound {lower_bound}",
+            nodes.value,
+            found.probes,
+        )?;
+    }
+    Ok(Exit::Done)
+}
+
+fn core_time(seconds: Mean) -> String {
+    let (unit, length) = if seconds.value < 3600.0 { ("seconds", 1.0) } else { ("hours", 3600.0) };
+    format!("{:.1} ± {:.1} core-{unit}", seconds.value / length, seconds.standard_error / length)
+}

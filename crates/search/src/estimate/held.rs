@@ -1,0 +1,47 @@
+//! The context of a search that keeps no ledger.
+
+use crate::{Context, Cost, Solution};
+use std::sync::Arc;
+
+pub struct Held<'a> {
+    cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>,
+    best: Option<Arc<Solution>>,
+    /// A cost to prune with although no such solution is held. That is sound only because nothing is proved.
+    assumed: Cost,
+    /// The bound of the node being expanded.
+    pub bound: Cost,
+}
+
+impl<'a> Held<'a> {
+    pub fn new(cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>, assumed: Option<Cost>) -> Self {
+        Self { cost_of, best: None, assumed: assumed.unwrap_or(Cost::MAX), bound: 0 }
+    }
+
+    pub fn best_cost(&self) -> Cost {
+        self.best.as_ref().map_or(Cost::MAX, |best| best.cost)
+    }
+}
+
+impl Context for Held<'_> {
+    fn cutoff(&self) -> Cost {
+        self.best_cost().min(self.assumed)
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.best.clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        if solution.cost < self.best_cost() && (self.cost_of)(&solution.bytes) == Some(solution.cost) {
+            self.best = Some(Arc::new(solution));
+        }
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.bound = self.bound.max(bound);
+    }
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}

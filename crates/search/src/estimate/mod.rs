@@ -1,0 +1,124 @@
+//! Estimates the size of a search, and its time on one core, from a sample of its nodes.
+
+mod held;
+mod sampler;
+
+use crate::local::{panicked, spawn};
+use crate::{Context, Cost, Failure, Instance, Presolved, Problem};
+use held::Held;
+use sampler::Sampler;
+use serde::Serialize;
+use std::ops::Add;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// The share of the time that goes to heuristics, since a poor solution makes a tree look larger than it is.
+const HEURISTICS_SHARE: f64 = 0.25;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Spent after presolve, unless the least number of probes takes longer.
+    pub time: Duration,
+    /// At least two are made, for a standard error.
+    pub least_probes: usize,
+    /// Supposes that the search holds a whole solution of this cost from the start.
+    pub assumed_cost: Option<Cost>,
+    pub seed: u64,
+}
+
+/// A mean over probes. Sizes are heavy-tailed, so a small sample tends to understate both figures.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Mean {
+    pub value: f64,
+    pub standard_error: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Estimate {
+    pub nodes: Mean,
+    /// On one of this machine's cores, presolve included.
+    pub seconds: Mean,
+    pub probes: usize,
+    pub nodes_sampled: u64,
+    /// The cost of the best solution that was really seen.
+    pub best: Cost,
+    pub lower_bound: Cost,
+}
+
+/// `None` if the instance has no solution.
+pub fn estimate(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {
+    std::thread::scope(|scope| {
+        spawn(scope, || sample_instance(instance, options))?.join().map_err(|_| panicked())?
+    })
+}
+
+fn sample_instance(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {
+    let started = Instant::now();
+    let cost_of = |solution: &[u8]| instance.cost_of(solution);
+    let plan = match instance.presolve(1, options.seed, &mut Held::new(&cost_of, None))? {
+        Presolved::Infeasible => return Ok(None),
+        Presolved::Plan(bytes) => instance.open(&bytes)?,
+    };
+    let (parts, fixed_cost) = (plan.parts(), plan.fixed_cost());
+    if parts.len() > 1 && options.assumed_cost.is_some() {
+        return Err(Failure(format!("an assumed cost cannot be shared among {} parts", parts.len())));
+    }
+    let presolve = Estimate {
+        seconds: Mean { value: started.elapsed().as_secs_f64(), standard_error: 0.0 },
+        best: fixed_cost,
+        lower_bound: fixed_cost,
+        ..Estimate::default()
+    };
+    let each = Options {
+        time: options.time / parts.len().max(1) as u32,
+        assumed_cost: options.assumed_cost.map(|cost| cost.saturating_sub(fixed_cost)),
+        ..*options
+    };
+    parts.iter().try_fold(presolve, |sum, part| Ok(sum + sample_part(part, &each)?)).map(Some)
+}
+
+fn sample_part(part: &Arc<dyn Problem>, options: &Options) -> Result<Estimate, Failure> {
+    let started = Instant::now();
+    let cost_of = |solution: &[u8]| part.cost_of(solution);
+    let mut held = Held::new(&cost_of, options.assumed_cost);
+    held.offer(part.first_solution());
+    if options.assumed_cost.is_none() {
+        let seeds = (0..).map(|round| options.seed.wrapping_add(round));
+        for seed in seeds.take_while(|_| started.elapsed() < options.time.mul_f64(HEURISTICS_SHARE)) {
+            part.improve(seed, &mut held);
+        }
+    }
+    let mut sampler = Sampler::new(part.clone(), held, options.seed);
+    for _ in (0..).take_while(|&made| made < options.least_probes.max(2) || started.elapsed() < options.time)
+    {
+        sampler.probe()?;
+    }
+    Ok(sampler.estimate())
+}
+
+/// Of independent samples.
+impl Add for Mean {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            value: self.value + other.value,
+            standard_error: self.standard_error.hypot(other.standard_error),
+        }
+    }
+}
+
+impl Add for Estimate {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            nodes: self.nodes + other.nodes,
+            seconds: self.seconds + other.seconds,
+            probes: self.probes + other.probes,
+            nodes_sampled: self.nodes_sampled + other.nodes_sampled,
+            best: self.best + other.best,
+            lower_bound: self.lower_bound + other.lower_bound,
+        }
+    }
+}
