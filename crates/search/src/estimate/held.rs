@@ -8,7 +8,7 @@ pub struct Held<'a> {
     best: Option<Arc<Solution>>,
     /// A cost to prune with although no such solution is held. That is sound only because nothing is proved.
     assumed: Cost,
-    /// The bound of the node being expanded.
+    /// The highest bound raised since this was last reset.
     pub bound: Cost,
 }
 
