@@ -59,6 +59,12 @@ fn names_coordinates_and_exact_costs_survive() {
     assert_eq!(features[3]["properties"]["name"], "Köln, \"END\"\nEOF");
     assert_eq!(features[4]["properties"]["serve"], false);
     assert!(csv.contains("\nm,k,1234567890.123456,'=München,"), "{csv}");
+    let layer = map.to_string();
+    assert_eq!(
+        export(&import(layer.as_bytes(), given(&layer)).unwrap().file).0,
+        map,
+        "a plan can be imported again"
+    );
 }
 
 #[test]

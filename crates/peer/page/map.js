@@ -20,7 +20,7 @@ const map = L.map("map", {
 // Land has a canvas of its own, so that it lies under the tree whenever it arrives.
 map.createPane("land").style.zIndex = 300;
 const land = L.layerGroup().addTo(map);
-const cables = L.polyline([], { color: colour("accent"), lineCap: "butt", interactive: false }).addTo(map);
+const cables = L.polyline([], { color: colour("accent"), interactive: false }).addTo(map);
 const dots = L.featureGroup().addTo(map);
 const scale = L.control.scale({ position: "topright", imperial: false });
 const labels = L.layerGroup().addTo(map);

@@ -73,8 +73,9 @@ fn row(feature: &RawValue, number: usize, wanted: Shape) -> Result<Option<Row>, 
     let properties = feature.properties.into_iter().flatten();
     let mut values: BTreeMap<_, _> =
         properties.filter_map(|(key, value)| Some((key.to_lowercase(), text(&value?)))).collect();
-    let fallback_id = || feature.id.map_or_else(|| number.to_string(), |id| text(&id));
-    values.entry(towns::ID[0].into()).or_insert_with(fallback_id);
+    if !towns::ID.iter().any(|&key| values.contains_key(key)) {
+        values.insert(towns::ID[0].into(), feature.id.map_or_else(|| number.to_string(), |id| text(&id)));
+    }
     if let [[longitude, latitude]] = line[..] {
         values.insert(towns::LONGITUDE[0].into(), longitude.to_string());
         values.insert(towns::LATITUDE[0].into(), latitude.to_string());

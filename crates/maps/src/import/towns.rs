@@ -4,7 +4,7 @@ use super::network::Town;
 use super::table::{Cell, Column, ImportError, Row, Table, quote};
 use std::collections::HashMap;
 
-pub const ID: Column = &["id"];
+pub const ID: Column = &["id", "town"];
 pub const NAME: Column = &["name"];
 pub const LATITUDE: Column = &["lat", "latitude"];
 pub const LONGITUDE: Column = &["lon", "longitude", "lng", "long"];

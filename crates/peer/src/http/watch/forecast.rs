@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 const WINDOWS: [f64; 3] = [1.0, 0.5, 0.25];
 /// Subtrees differ wildly in size, so the range is this many times wider each way than the paces suggest.
 const MARGIN: f64 = 3.0;
+/// A search often spends most of its time at "99% done", so it may always need this many times its age.
+const TAIL: f64 = 2.0;
 const LEAST_SHARE_DONE: f64 = 0.01;
 const LEAST_GLANCES: usize = 3;
 
@@ -42,5 +44,35 @@ fn forecast(glances: &[Glance], now: f64, share_done: f64) -> Option<TimeLeft> {
     };
     let estimates = WINDOWS.map(at_pace_of);
     let (least, most) = (estimates.into_iter().reduce(f64::min)?, estimates.into_iter().reduce(f64::max)?);
-    Some(TimeLeft { least: least / MARGIN, most: most.is_finite().then_some(most * MARGIN) })
+    Some(TimeLeft {
+        least: least / MARGIN,
+        most: most.is_finite().then_some((most * MARGIN).max(now * TAIL)),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    /// One share for each minute, of which the last is now.
+    fn after(shares: &[f64]) -> Option<(f64, Option<f64>)> {
+        let glance = |(&share_done, minute): (&f64, u64)| Glance {
+            elapsed: Duration::from_secs(60 * minute),
+            cost: None,
+            lower_bound: 0,
+            share_done,
+        };
+        let glances: Vec<_> = shares.iter().zip(1..).map(glance).collect();
+        let left = forecast(&glances, 60.0 * shares.len() as f64, *shares.last()?)?;
+        Some(((left.least / 60.0).round(), left.most.map(|most| (most / 60.0).round())))
+    }
+
+    #[test]
+    fn the_range_is_no_surer_than_its_evidence() {
+        assert_eq!(after(&[0.1, 0.2, 0.3, 0.4]), Some((2.0, Some(18.0))), "steady: 6 minutes are left");
+        assert_eq!(after(&[0.9, 0.99, 0.999, 0.9999]), Some((0.0, Some(8.0))), "a long tail");
+        assert_eq!(after(&[0.2, 0.4, 0.4, 0.4]), Some((2.0, None)), "stalled");
+        assert_eq!(after(&[0.0, 0.0, 0.0, 0.001]), None, "barely begun");
+    }
 }

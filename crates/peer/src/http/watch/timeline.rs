@@ -66,3 +66,38 @@ pub fn up_to(view: &JobView, glances: &[Glance]) -> Vec<Glance> {
     let last = Glance { elapsed: view.elapsed, cost: acknowledged, lower_bound, share_done: view.share_done };
     earlier.chain([last]).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{JobOptions, Status};
+    use search::Solution;
+
+    #[test]
+    fn a_cost_that_was_only_heard_of_never_shows() {
+        let heard = |seconds, cost| Glance {
+            elapsed: Duration::from_secs(seconds),
+            cost: Some(cost),
+            lower_bound: 5,
+            share_done: 0.0,
+        };
+        let costs = |acknowledged: Option<u64>| {
+            let view = JobView {
+                job: "0".repeat(32).parse().unwrap(),
+                options: JobOptions::default(),
+                status: Status::Running,
+                best: acknowledged.map(|cost| Arc::new(Solution { cost, bytes: Default::default() })),
+                acknowledged: None,
+                lower_bound: 5,
+                nodes: 0,
+                share_done: 0.0,
+                elapsed: Duration::from_secs(3),
+                failure: None,
+            };
+            let shown = up_to(&view, &[heard(1, 30), heard(2, 10), heard(4, 9)]);
+            shown.iter().map(|glance| glance.cost).collect::<Vec<_>>()
+        };
+        assert_eq!(costs(Some(20)), [Some(30), Some(20), Some(20)]);
+        assert_eq!(costs(None), [None; 3]);
+    }
+}
