@@ -63,7 +63,6 @@ const A_YEAR = 365 * 86_400;
 
 export function timeLeft(range) {
   if (!range) return "Too early to tell the time left";
-  if (range.least > A_YEAR) return "More than a year left, at this pace";
   const least = duration(range.least, Math.floor);
   if (range.most === null || range.most > A_YEAR) return `Probably more than ${least} left`;
   const most = duration(range.most, Math.ceil);

@@ -44,8 +44,9 @@ fn forecast(glances: &[Glance], now: f64, share_done: f64) -> Option<TimeLeft> {
     };
     let estimates = WINDOWS.map(at_pace_of);
     let (least, most) = (estimates.into_iter().reduce(f64::min)?, estimates.into_iter().reduce(f64::max)?);
+    // A slow start says little: a better solution may yet prune most of the tree.
     Some(TimeLeft {
-        least: least / MARGIN,
+        least: (least / MARGIN).min(now),
         most: most.is_finite().then_some((most * MARGIN).max(now * TAIL)),
     })
 }
@@ -73,6 +74,7 @@ mod tests {
         assert_eq!(after(&[0.1, 0.2, 0.3, 0.4]), Some((2.0, Some(18.0))), "steady: 6 minutes are left");
         assert_eq!(after(&[0.9, 0.99, 0.999, 0.9999]), Some((0.0, Some(8.0))), "a long tail");
         assert_eq!(after(&[0.2, 0.4, 0.4, 0.4]), Some((2.0, None)), "stalled");
+        assert_eq!(after(&[0.01, 0.02, 0.03, 0.04]), Some((4.0, Some(288.0))), "a slow start");
         assert_eq!(after(&[0.0, 0.0, 0.0, 0.001]), None, "barely begun");
     }
 }
