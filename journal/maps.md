@@ -37,6 +37,6 @@ planner never named.
 
 We expected a real map to keep a fleet busy for long enough to kill a peer at leisure. It does not: presolve proves
 this one in under two seconds, on one peer, with no branching. So the demo kills that very peer, the moment that the
-job is acknowledged, and prints the job's status to show that it had not ended. Most of its 9 s is the wait for another
+job is acknowledged, and prints the job's status to show that it had not ended. Most of its 5 s is the wait for another
 peer to take the presolve over. It shows a rescue, not a divided search; for that, pass it a file from
 `gridwise generate --cores 2`.
