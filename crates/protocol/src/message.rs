@@ -94,7 +94,9 @@ pub struct Beat {
 /// What the sender has of a job, so that the receiver can ask for what it lacks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Summary {
-    pub spec: Spec,
+    pub job: JobId,
+    /// Left out once the receiver should have it.
+    pub spec: Option<Spec>,
     pub elapsed: Duration,
     pub has_file: bool,
     pub plan: Option<PlanOffer>,

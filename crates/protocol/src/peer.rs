@@ -168,7 +168,7 @@ impl Peer {
         loop {
             let Self { out, overlay, jobs, crew, downloads, .. } = self;
             if !self.has_left {
-                overlay.greet_arrivals(|| jobs.catalog(), out);
+                overlay.greet_arrivals(jobs.catalog(), out);
             }
             self.requests.advance(jobs, crew, overlay, out);
             jobs.advance(overlay, downloads, out);
@@ -176,7 +176,8 @@ impl Peer {
             self.receive(self.out.me(), body);
         }
         let Self { out, overlay, jobs, crew, downloads, .. } = self;
-        downloads.advance(overlay, out);
+        jobs.announce(overlay, out);
+        downloads.advance(overlay, crew.free_threads(out) == 0, out);
         crew.review(jobs, out);
         crew.schedule(jobs, out);
         self.giver.feed(crew, jobs, out);
@@ -198,6 +199,7 @@ impl Peer {
     fn receive_envelope(&mut self, envelope: Option<Envelope>) {
         match envelope {
             Some(Envelope { from, body }) if from.site < self.out.config.sites && from != self.out.me() => {
+                self.overlay.heard_from(from, &self.out);
                 self.receive(from, body);
             }
             _ => self.out.stats.messages_refused += 1,
@@ -209,17 +211,18 @@ impl Peer {
         match body {
             Body::Beat(_) if self.has_left => {}
             Body::Beat(beat) => {
-                let catalog = jobs.catalog();
-                overlay.on_beat(from, &beat, catalog, out);
-                jobs.repair(from, catalog, beat.catalog, out);
+                let is_new_link = overlay.on_beat(from, &beat, jobs.catalog(), out);
+                jobs.repair(from, beat.catalog, is_new_link, out);
             }
             Body::Forward { to, message } => {
-                if let Some(envelope) = out.on_forward(from, to, message) {
-                    self.receive_envelope(Some(envelope));
+                if let Some(Envelope { from, body }) = out.on_forward(from, to, message) {
+                    self.receive(from, body);
                 }
             }
             Body::Summaries(summaries) => {
-                summaries.into_iter().for_each(|summary| jobs.on_summary(from, summary, downloads, out));
+                summaries
+                    .into_iter()
+                    .for_each(|summary| jobs.on_summary(from, summary, overlay, downloads, out));
             }
             Body::Gossip(batch) => {
                 for gossip in batch {

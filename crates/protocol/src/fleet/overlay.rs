@@ -127,12 +127,17 @@ impl Overlay {
         self.links().filter(belongs).collect()
     }
 
-    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) {
+    /// Any message is a sign of life. Under load, a beat can be stuck behind seconds of others.
+    pub fn heard_from(&mut self, peer: PeerId, out: &Outbox) {
+        for links in [&mut self.chosen, &mut self.attached] {
+            links.entry(peer).and_modify(|link| link.heard = out.now);
+        }
+    }
+
+    /// Returns whether the sender is new here.
+    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) -> bool {
         self.roster.merge(&beat.members, out);
         self.silent.remove(&from);
-        if let Some(link) = self.chosen.get_mut(&from) {
-            link.heard = out.now;
-        }
         let answer = match beat.attachment {
             Attachment::None => {
                 self.attached.remove(&from);
@@ -153,14 +158,14 @@ impl Overlay {
         if answer {
             self.send_beat([from], self.attachment_to(from), Extent::Fleet, catalog, out);
         }
+        answer
     }
 
     /// Acts on arrivals without waiting for the next beat.
-    pub fn greet_arrivals(&mut self, catalog: impl FnOnce() -> Catalog, out: &mut Outbox) {
+    pub fn greet_arrivals(&mut self, catalog: Catalog, out: &mut Outbox) {
         if self.roster.last_arrival >= self.last_greeting
             && out.is_due(self.last_greeting + out.timing.moment())
         {
-            let catalog = catalog();
             self.choose(catalog, out);
             if self.roster.len() <= SMALL_FLEET {
                 self.beat_links(true, catalog, out);

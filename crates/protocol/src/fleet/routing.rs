@@ -44,7 +44,10 @@ impl Outbox {
     /// Returns the message if it has arrived. It takes three hops at most: to a gateway, across, and home.
     pub fn on_forward(&mut self, from: PeerId, to: PeerId, message: ByteBuf) -> Option<Envelope> {
         if to == self.me() {
-            return codec::decode(&message).filter(|envelope: &Envelope| envelope.body.is_occasional());
+            let is_sound = |Envelope { from, body }: &Envelope| {
+                body.is_occasional() && self.is_abroad(*from) && from.site < self.config.sites
+            };
+            return codec::decode(&message).filter(is_sound);
         }
         if self.is_abroad(from) != self.is_abroad(to) && to.site < self.config.sites {
             self.forward(to, message);

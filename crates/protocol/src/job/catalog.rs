@@ -1,20 +1,19 @@
-//! The jobs that a peer knows, and how news of them spreads.
+//! How news of jobs spreads.
 //!
 //! A peer sends its neighbours a summary whenever its copy of a job changes, and they ask for what they lack.
 //! Every beat also carries a digest of all summaries, so that lost news is repaired for ever.
 
-use super::{Downloads, Job};
+use super::{Downloads, Job, Jobs};
 use crate::fleet::Overlay;
 use crate::message::{Body, Summary};
 use crate::outbox::Outbox;
 use crate::register::Mark;
-use crate::{Digest, JobId, Key, MAX_BLOB_BYTES, Note, PeerId, Spec, Time, codec};
+use crate::{BlobId, Digest, JobId, PeerId, Time, codec};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 const BUCKETS: usize = 8;
-const MOST_JOBS: usize = 100_000;
-const MOST_TEXT_BYTES: usize = 1024;
+const LARGEST_BATCH: usize = 256;
 
 /// Digests of the summaries, in buckets so that a difference does not resend them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,95 +23,90 @@ fn bucket(job: JobId) -> usize {
     usize::from(job.0[0]) % BUCKETS
 }
 
+/// What two peers with the same copy of a job agree on: its file, its plan, its end, and whether it is settled.
+type Gist = (bool, Option<BlobId>, Option<Mark>, bool);
+
+impl Summary {
+    fn gist(&self) -> Gist {
+        (self.has_file, self.plan.map(|offer| offer.id), self.ended, self.settled.is_some())
+    }
+}
+
+/// Keeps the catalog, and gathers changes so that a burst of jobs makes a few messages and not thousands.
 #[derive(Default)]
-pub struct Jobs {
-    all: BTreeMap<JobId, Job>,
-    running: BTreeSet<JobId>,
-    /// Those that wait for a timer, and so are advanced at every tick. Old jobs cost nothing between requests.
-    awake: BTreeSet<JobId>,
-    /// Those that an event has touched since they were last advanced.
-    touched: BTreeSet<JobId>,
+pub struct Herald {
+    catalog: Catalog,
+    changed_at: [Time; BUCKETS],
+    untold: BTreeSet<JobId>,
+    next_batch: Time,
+}
+
+#[derive(Default)]
+pub struct Announcements {
+    gist: Option<Gist>,
+    /// What a parent last said. It need not be told the same.
+    from_above: Option<Gist>,
+    spec_was_sent: bool,
+    /// A neighbour with a greater verdict.
+    wanted: Option<(PeerId, Mark)>,
+    next_ask: Time,
+}
+
+impl Herald {
+    pub fn notice(&mut self, job: &mut Job, out: &Outbox) {
+        let gist = job.summary(false, out).gist();
+        let before = job.announcements.gist.replace(gist);
+        if before == Some(gist) {
+            return;
+        }
+        for gist in before.into_iter().chain([gist]) {
+            let digest = Digest::of(&codec::encode(&(job.id, gist)));
+            self.catalog.0[bucket(job.id)].iter_mut().zip(digest.0).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        self.changed_at[bucket(job.id)] = out.now;
+        if gist != Gist::default() {
+            self.untold.insert(job.id);
+        }
+    }
 }
 
 impl Jobs {
-    pub fn get(&self, job: JobId) -> Option<&Job> {
-        self.all.get(&job)
-    }
-
-    pub fn wake(&mut self, job: JobId) -> Option<&mut Job> {
-        self.all.get_mut(&job).inspect(|_| _ = self.touched.insert(job))
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = &Job> {
-        self.all.values()
-    }
-
-    pub fn running(&self) -> impl Iterator<Item = &Job> {
-        self.running.iter().filter_map(|job| self.all.get(job)).filter(|job| job.is_running())
-    }
-
-    pub fn for_each_running(&mut self, mut visit: impl FnMut(&mut Job)) {
-        for job in &self.running {
-            self.all.get_mut(job).filter(|job| job.is_running()).map(&mut visit);
-        }
-    }
-
-    /// The job with this spec, which is added if it is new and valid.
-    pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
-        let id = spec.id();
-        if !self.all.contains_key(&id) && self.all.len() < MOST_JOBS && spec.is_valid(out) {
-            self.all.insert(id, Job::new(spec, None, out));
-            self.running.insert(id);
-        }
-        self.wake(id)
-    }
-
-    pub fn restore(&mut self, key: Key, bytes: &[u8], out: &mut Outbox) {
-        match Job::from_record(key, bytes, out) {
-            Some(job) => {
-                self.touched.insert(job.id);
-                self.running.extend(job.is_running().then_some(job.id));
-                self.all.insert(job.id, job);
-            }
-            None => {
-                out.note(Note::Trouble { job: None, message: format!("ignored the damaged record {key}") })
-            }
-        }
-    }
-
-    pub fn wake_for_timers(&mut self) {
-        self.touched.append(&mut self.awake);
-    }
-
-    pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) {
-        for id in std::mem::take(&mut self.touched) {
-            let Some(job) = self.all.get_mut(&id) else { continue };
-            if job.advance(overlay, downloads, out) {
-                self.awake.insert(id);
-            }
-            if !job.is_running() {
-                self.running.remove(&id);
-            }
-        }
-    }
-
     pub fn catalog(&self) -> Catalog {
-        let mut catalog = Catalog::default();
-        for job in self.all.values() {
-            let sum = &mut catalog.0[bucket(job.id)];
-            *sum = (u32::from_le_bytes(*sum) ^ job.announcements.digest).to_le_bytes();
-        }
-        catalog
+        self.herald.catalog
     }
 
-    pub fn repair(&self, to: PeerId, mine: Catalog, theirs: Catalog, out: &mut Outbox) {
-        if mine != theirs {
-            let differs = |job: &&Job| mine.0[bucket(job.id)] != theirs.0[bucket(job.id)];
-            let mut summaries = self.all().filter(differs).map(|job| job.summary(out)).collect::<Vec<_>>();
-            while !summaries.is_empty() {
-                let batch = summaries.split_off(summaries.len().saturating_sub(256));
-                out.send(to, Body::Summaries(batch));
+    /// One job's news goes at once. The larger a batch was, the longer the next one waits.
+    pub fn announce(&mut self, overlay: &Overlay, out: &mut Outbox) {
+        if self.herald.untold.is_empty() || !out.is_due(self.herald.next_batch) {
+            return;
+        }
+        let untold = std::mem::take(&mut self.herald.untold);
+        self.herald.next_batch = out.now + out.timing.beat / 50 * (untold.len() as u32).min(15);
+        let (mut for_parents, mut for_others) = (Vec::new(), Vec::new());
+        for id in untold {
+            let Some(job) = self.all.get_mut(&id) else { continue };
+            let is_first = !std::mem::replace(&mut job.announcements.spec_was_sent, true);
+            for_others.push(job.summary(is_first, out));
+            if job.announcements.from_above != job.announcements.gist {
+                for_parents.push(job.summary(is_first, out));
             }
+        }
+        let (parents, others): (Vec<_>, Vec<_>) =
+            overlay.links().partition(|&peer| overlay.is_parent(peer, out));
+        send_summaries(&others, for_others, out);
+        send_summaries(&parents, for_parents, out);
+    }
+
+    /// A bucket that has only just changed differs because its news is still on the way, unless the link is new.
+    pub fn repair(&self, to: PeerId, theirs: Catalog, is_new_link: bool, out: &mut Outbox) {
+        let Herald { catalog, changed_at, .. } = &self.herald;
+        let is_quiet = |index: usize| is_new_link || out.since(changed_at[index]) > out.timing.beat;
+        let differs: [bool; BUCKETS] =
+            std::array::from_fn(|index| catalog.0[index] != theirs.0[index] && is_quiet(index));
+        if differs.contains(&true) {
+            let summaries =
+                self.all().filter(|job| differs[bucket(job.id)]).map(|job| job.summary(true, out));
+            send_summaries(&[to], summaries.collect(), out);
         }
     }
 
@@ -120,11 +114,19 @@ impl Jobs {
         &mut self,
         from: PeerId,
         summary: Summary,
+        overlay: &Overlay,
         downloads: &mut Downloads,
         out: &mut Outbox,
     ) {
-        let Summary { spec, elapsed, has_file, plan, ended, settled } = summary;
-        let Some(job) = self.learn(spec, out) else { return };
+        let gist = summary.gist();
+        let Summary { job, spec, elapsed, has_file, plan, ended, settled } = summary;
+        if let Some(spec) = spec {
+            self.learn(spec, out);
+        }
+        let Some(job) = self.wake(job) else { return };
+        if overlay.is_parent(from, out) {
+            job.announcements.from_above = Some(gist);
+        }
         job.was_submitted_ago(elapsed, out);
         job.on_file_offer(from, has_file, downloads, out);
         if let Some(offer) = plan {
@@ -141,23 +143,11 @@ impl Jobs {
     }
 }
 
-impl Spec {
-    pub(crate) fn is_valid(&self, out: &Outbox) -> bool {
-        let text = self.options.name.len().max(self.options.settings.len());
-        self.file.length as usize <= MAX_BLOB_BYTES && text <= MOST_TEXT_BYTES && self.ticket.is_valid(out)
+fn send_summaries(to: &[PeerId], mut summaries: Vec<Summary>, out: &mut Outbox) {
+    while !summaries.is_empty() {
+        let batch = summaries.split_off(summaries.len().saturating_sub(LARGEST_BATCH));
+        out.multicast(to.iter().copied(), Body::Summaries(batch));
     }
-}
-
-/// What two peers with the same copy of a job agree on: its file, its plan, its end, and whether it is settled.
-type Gist = (bool, Option<super::PlanOffer>, Option<Mark>, bool);
-
-#[derive(Default)]
-pub struct Announcements {
-    gist: Option<Gist>,
-    digest: u32,
-    /// A neighbour with a greater verdict.
-    wanted: Option<(PeerId, Mark)>,
-    next_ask: Time,
 }
 
 impl Job {
@@ -178,30 +168,20 @@ impl Job {
         }
     }
 
-    fn summary(&self, out: &Outbox) -> Summary {
-        let (has_file, plan, ended, _) = self.gist();
-        let (spec, elapsed) = (self.spec.clone(), self.elapsed(out));
-        Summary { spec, elapsed, has_file, plan, ended, settled: self.settled() }
-    }
-
-    fn gist(&self) -> Gist {
-        let ended = Some(self.verdict.mark()).filter(|mark| mark.end.is_some());
-        (
-            self.file.is_held(),
-            self.search.as_ref().map(|search| search.offer),
-            ended,
-            self.settled().is_some(),
-        )
-    }
-
-    /// Returns whether a verdict has yet to be asked for.
-    pub(super) fn announce(&mut self, overlay: &Overlay, out: &mut Outbox) -> bool {
-        let gist = self.gist();
-        if self.announcements.gist.replace(gist) != Some(gist) {
-            let [a, b, c, d, ..] = Digest::of(&codec::encode(&(self.id, gist))).0;
-            self.announcements.digest = u32::from_le_bytes([a, b, c, d]);
-            out.multicast(overlay.links(), Body::Summaries(vec![self.summary(out)]));
+    fn summary(&self, with_spec: bool, out: &Outbox) -> Summary {
+        Summary {
+            job: self.id,
+            spec: with_spec.then(|| self.spec.clone()),
+            elapsed: self.elapsed(out),
+            has_file: self.file.is_held(),
+            plan: self.search.as_ref().map(|search| search.offer),
+            ended: Some(self.verdict.mark()).filter(|mark| mark.end.is_some()),
+            settled: self.settled(),
         }
+    }
+
+    /// Asks for a neighbour's greater verdict, once it could be verified. Returns whether that is still to do.
+    pub(super) fn fetch_verdict(&mut self, out: &mut Outbox) -> bool {
         let mine = self.verdict.mark();
         self.announcements.wanted.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = self.announcements.wanted else { return false };

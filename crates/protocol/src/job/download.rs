@@ -13,6 +13,9 @@ use std::collections::{BTreeMap, VecDeque};
 const CHUNK_BYTES: usize = 32 << 10;
 const IN_FLIGHT_ABROAD: usize = 8;
 const IN_FLIGHT_AT_HOME: usize = 16;
+/// A busy leaf has no use for a large file yet, so past this many chunks it fetches in the background.
+const PROMPT_CHUNKS: u32 = 32;
+const GENTLE_CHUNKS_PER_BEAT: u32 = 8;
 const MOST_SOURCES: usize = 8;
 
 #[derive(Default)]
@@ -76,7 +79,8 @@ impl Downloads {
         (BlobId::of(&whole) == blob).then_some(whole)
     }
 
-    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
+        let may_dawdle = is_busy && overlay.is_leaf() && overlay.has_relays(out);
         let mut in_flight = [0, 0];
         for download in self.active.values_mut() {
             download.give_up_on_slow_sources(out);
@@ -93,6 +97,7 @@ impl Downloads {
             let abroad = out.is_abroad(source);
             let count = &mut in_flight[usize::from(abroad)];
             while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
+                && (!may_dawdle || download.is_behind_gentle_pace(out))
                 && let Some(index) = download.next_chunk(blob)
             {
                 *count += 1;
@@ -128,6 +133,13 @@ impl Download {
         at_home
             .or_else(|| self.sources.front().filter(|_| at_once || out.is_due(self.since + patience)))
             .copied()
+    }
+
+    /// The pace differs from peer to peer, so that a site does not finish, check and store a file all at once.
+    fn is_behind_gentle_pace(&self, out: &mut Outbox) -> bool {
+        let per_beat = GENTLE_CHUNKS_PER_BEAT + (out.me().rank() >> 8) as u32 % GENTLE_CHUNKS_PER_BEAT;
+        let beats = self.next.saturating_sub(PROMPT_CHUNKS) / per_beat;
+        !self.lost.is_empty() || out.is_due(self.since + out.timing.beat * beats)
     }
 
     fn next_chunk(&mut self, blob: BlobId) -> Option<u32> {

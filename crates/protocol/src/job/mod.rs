@@ -5,14 +5,16 @@ mod catalog;
 mod download;
 mod file;
 mod gossip;
+mod jobs;
 mod plan;
 mod save;
 mod search;
 
 pub use self::search::Search;
 pub use acknowledge::Waiter;
-pub use catalog::{Catalog, Jobs};
+pub use catalog::Catalog;
 pub use download::Downloads;
+pub use jobs::Jobs;
 pub use plan::PlanOffer;
 pub use save::JobRecord;
 
@@ -148,7 +150,7 @@ impl Job {
         self.advance_plan(downloads, out);
         let saving = self.save(out);
         let voting = self.advance_register(overlay, out);
-        let fetching = self.announce(overlay, out);
+        let fetching = self.fetch_verdict(out);
         self.is_running() || loading || saving || voting || fetching
     }
 

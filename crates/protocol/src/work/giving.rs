@@ -52,12 +52,16 @@ impl Giver {
         let mut fed = Vec::new();
         let mut shares_due = if self.waiting.is_empty() { 0 } else { crew.shares_due(out) };
         for Waiting { thief, steal, .. } in &self.waiting {
-            let queued = crew.queue.jobs().find(|&job| steal.suits(job, jobs));
+            let queued: Vec<JobId> = crew.queue.jobs().filter(|&job| steal.suits(job, jobs)).collect();
             if fed.contains(thief) {
                 continue;
-            } else if let Some(job) = queued.and_then(|job| jobs.wake(job)) {
-                let count = crew.queue.len_of(job.id).div_ceil(2).min(LARGEST_GIFT);
-                fed.extend(give(*thief, job, count, crew, out).then_some(*thief));
+            } else if !queued.is_empty() {
+                // Every other job, so that a batch submitted to one peer spreads by halves.
+                for &job in queued.iter().step_by(2) {
+                    let count = crew.queue.len_of(job).div_ceil(2).min(LARGEST_GIFT);
+                    let given = jobs.wake(job).is_some_and(|job| give(*thief, job, count, crew, out));
+                    fed.extend(given.then_some(*thief));
+                }
             } else if shares_due > 0 {
                 shares_due -= 1;
             } else {

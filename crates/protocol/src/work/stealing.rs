@@ -47,6 +47,7 @@ struct Hunger {
     next_try: Time,
     next_trip: Time,
     lifelines: Vec<PeerId>,
+    registered: Time,
 }
 
 impl Thief {
@@ -100,9 +101,14 @@ impl Thief {
         let hunger = self.hunger.get_or_insert_with(|| Hunger::new(out));
         if ready.iter().any(|job| hunger.ready.binary_search(job).is_err()) {
             // Hardly anyone has work on a new job, so its first nodes are better awaited than hunted.
-            let tries_left = if self.meal.is_zero() { 0 } else { RANDOM_TRIES };
-            *hunger =
-                Hunger { lifelines: std::mem::take(&mut hunger.lifelines), tries_left, ..Hunger::new(out) };
+            // Lifelines must hear of it, but not once for each of a batch of 40.
+            if self.meal.is_zero() || !hunger.lifelines.is_empty() {
+                (hunger.asked, hunger.tries_left) = (None, 0);
+                hunger.next_try = hunger
+                    .next_try
+                    .min(hunger.registered + out.timing.beat / 100 * ready.len().min(40) as u32);
+            }
+            (hunger.since, hunger.next_trip) = (out.now, hunger.next_trip.min(out.now + out.timing.moment()));
         }
         hunger.ready = ready;
         if out.is_due(hunger.next_try) {
@@ -144,6 +150,7 @@ impl Hunger {
             next_try: out.now,
             next_trip: out.now + out.timing.moment(),
             lifelines: Vec::new(),
+            registered: Time::ZERO,
         }
     }
 
@@ -163,7 +170,7 @@ impl Hunger {
         for &lifeline in &self.lifelines {
             ask(lifeline, self.ready.clone(), Duration::ZERO, true, out);
         }
-        (self.asked, self.tries_left) = (None, 1);
+        (self.asked, self.tries_left, self.registered) = (None, 1, out.now);
         self.next_try = out.timer(out.timing.lifeline() * 3 / 4);
     }
 

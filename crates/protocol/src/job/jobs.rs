@@ -1,0 +1,93 @@
+//! The jobs that a peer knows.
+
+use super::catalog::Herald;
+use super::{Downloads, Job};
+use crate::fleet::Overlay;
+use crate::outbox::Outbox;
+use crate::{JobId, Key, MAX_BLOB_BYTES, Note, Spec};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MOST_JOBS: usize = 100_000;
+const MOST_TEXT_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct Jobs {
+    pub(super) all: BTreeMap<JobId, Job>,
+    running: BTreeSet<JobId>,
+    /// Those that wait for a timer, and so are advanced at every tick. Old jobs cost nothing between requests.
+    awake: BTreeSet<JobId>,
+    /// Those that an event has touched since they were last advanced.
+    touched: BTreeSet<JobId>,
+    pub(super) herald: Herald,
+}
+
+impl Jobs {
+    pub fn get(&self, job: JobId) -> Option<&Job> {
+        self.all.get(&job)
+    }
+
+    pub fn wake(&mut self, job: JobId) -> Option<&mut Job> {
+        self.all.get_mut(&job).inspect(|_| _ = self.touched.insert(job))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Job> {
+        self.all.values()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Job> {
+        self.running.iter().filter_map(|job| self.all.get(job)).filter(|job| job.is_running())
+    }
+
+    pub fn for_each_running(&mut self, mut visit: impl FnMut(&mut Job)) {
+        for job in &self.running {
+            self.all.get_mut(job).filter(|job| job.is_running()).map(&mut visit);
+        }
+    }
+
+    /// The job with this spec, which is added if it is new and valid.
+    pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
+        let id = spec.id();
+        if !self.all.contains_key(&id) && self.all.len() < MOST_JOBS && spec.is_valid(out) {
+            self.all.insert(id, Job::new(spec, None, out));
+            self.running.insert(id);
+        }
+        self.wake(id)
+    }
+
+    pub fn restore(&mut self, key: Key, bytes: &[u8], out: &mut Outbox) {
+        match Job::from_record(key, bytes, out) {
+            Some(job) => {
+                self.touched.insert(job.id);
+                self.running.extend(job.is_running().then_some(job.id));
+                self.all.insert(job.id, job);
+            }
+            None => {
+                out.note(Note::Trouble { job: None, message: format!("ignored the damaged record {key}") })
+            }
+        }
+    }
+
+    pub fn wake_for_timers(&mut self) {
+        self.touched.append(&mut self.awake);
+    }
+
+    pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) {
+        for id in std::mem::take(&mut self.touched) {
+            let Some(job) = self.all.get_mut(&id) else { continue };
+            if job.advance(overlay, downloads, out) {
+                self.awake.insert(id);
+            }
+            self.herald.notice(job, out);
+            if !job.is_running() {
+                self.running.remove(&id);
+            }
+        }
+    }
+}
+
+impl Spec {
+    pub(crate) fn is_valid(&self, out: &Outbox) -> bool {
+        let text = self.options.name.len().max(self.options.settings.len());
+        self.file.length as usize <= MAX_BLOB_BYTES && text <= MOST_TEXT_BYTES && self.ticket.is_valid(out)
+    }
+}
