@@ -53,6 +53,8 @@ macro_rules! targets {
 targets! {
     instance_files: files::instances, 100_000;
     plans_and_solutions: files::plans, 50_000;
+    maps: files::maps, 50_000;
+    certificates: files::certificates, 20_000;
     messages: fleet::messages, 200_000;
     records: fleet::records, 20_000;
 }

@@ -13,7 +13,7 @@ use protocol::{Bytes, Loader};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Problem, Solution};
 use std::sync::Arc;
-use steiner::{Settings, Technique};
+use steiner::{Assurance, Settings, Technique};
 use table::Tables;
 use watched::WatchedInstance;
 
@@ -111,12 +111,15 @@ impl Subject {
 pub(crate) fn weak_settings(dice: &mut Dice) -> Settings {
     let chance = dice.pick(&[0, 0, 15, 30, 50, 90]);
     let heuristics = dice.percent(10);
+    let assurance = if dice.percent(5) { Assurance::Verify } else { Assurance::Plain };
     let mut is_on = |technique| match technique {
         Technique::Heuristics => heuristics,
         Technique::DualAscent | Technique::Split => dice.percent(60),
         _ => dice.percent(chance),
     };
-    Settings::default().without(Technique::ALL.iter().copied().filter(|&technique| !is_on(technique)))
+    Settings::default()
+        .without(Technique::ALL.iter().copied().filter(|&technique| !is_on(technique)))
+        .with_assurance(assurance)
 }
 
 /// Every subject of a run. All peers load from it, so an instance is parsed once and not once a boot.

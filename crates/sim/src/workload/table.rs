@@ -77,8 +77,9 @@ impl Table {
 
     /// The cheapest row that agrees with the code. Ties go to the lowest row, if `order` is 0.
     fn first_best(&self, code: &[Decision], order: usize) -> Option<usize> {
-        let agrees =
-            |row: &usize| code.iter().all(|step| (row >> step.variable() & 1 == 1) == step.included());
+        let agrees = |row: &usize| {
+            code.iter().all(|step| (row.unbounded_shr(step.variable()) & 1 == 1) == step.included())
+        };
         (0..self.0.len()).filter(agrees).min_by_key(|&row| (self.0[row], row ^ order))
     }
 }

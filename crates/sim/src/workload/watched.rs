@@ -120,6 +120,10 @@ impl Plan for WatchedPlan {
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8> {
         self.inner.assemble(parts)
     }
+
+    fn confirm(&self, optima: &[Cost], cost: Cost) -> Result<(), Failure> {
+        self.inner.confirm(optima, cost)
+    }
 }
 
 pub(crate) struct WatchedPart {
