@@ -18,6 +18,8 @@ pub(crate) struct Errand {
     pub cancel_at: Option<Time>,
     /// Once it has ended, forget it.
     pub forget: bool,
+    /// It is too large to finish. It shows whether throughput recovers, and whether other jobs get past it.
+    pub endless: bool,
 }
 
 /// How far an errand has come. All clients share it, as colleagues would.
@@ -43,6 +45,8 @@ pub(crate) enum Ask {
     Status { seen: Option<Cost> },
     Cancel,
     Forget,
+    File,
+    List,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +106,9 @@ impl Clients {
         let live: Vec<usize> = world.live().collect();
         for job in &mut self.jobs {
             let witnesses = (0..4).map(|_| self.dice.pick(&live)).chain(live.last().copied());
-            let is_owed = !self.site_is_alone || (job.acknowledged && job.runs_to_its_proof());
+            let can_end = !job.errand.endless || job.errand.cancel_at.is_some();
+            // A lone site can acknowledge nothing, so all that it owes is the end of the search.
+            let is_owed = can_end && (!self.site_is_alone || (job.acknowledged && job.runs_to_its_proof()));
             job.unsettled = Some(witnesses.filter(|_| is_owed).collect());
         }
     }
@@ -149,6 +155,8 @@ impl Clients {
             Ask::Cancel
         } else if ended && job.errand.forget && self.dice.percent(20) {
             Ask::Forget
+        } else if self.dice.percent(4) {
+            self.dice.pick(&[Ask::File, Ask::List])
         } else {
             Ask::Status {
                 seen: self.clients[client].seen.as_ref().and_then(|seen| seen.get(&index).copied()),
@@ -170,6 +178,8 @@ impl Clients {
             (Ask::Status { seen }, Some((_, job))) => Request::Status { job, seen },
             (Ask::Cancel, Some((_, job))) => Request::Cancel { job },
             (Ask::Forget, Some((_, job))) => Request::Forget { job },
+            (Ask::File, Some((_, job))) => Request::File { job },
+            (Ask::List, _) => Request::List,
         };
         self.next_id += 1;
         self.calls.insert(self.next_id, call);

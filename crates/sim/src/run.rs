@@ -34,6 +34,7 @@ pub(crate) struct Run<'a> {
     pub steps: u64,
     onlooker: &'a mut dyn Onlooker,
     calm_at: Time,
+    /// Whether the first job is too large to finish. It is cancelled once the others have ended.
     endless: bool,
     next_audit: Time,
     steps_at_audit: u64,
@@ -52,6 +53,7 @@ impl<'a> Run<'a> {
         }
         (0..count).for_each(|machine| world.boot(machine));
         let nemesis = Nemesis::new(setup.faults, contact, &mut world, dice.fork());
+        let endless = setup.errands[0].endless;
         let mut clients = Clients::new(setup.clients, setup.rest, setup.errands, &mut world, dice.fork());
         clients.loss_percent = dice.pick(&[0, 10, 40]);
         Self {
@@ -62,7 +64,7 @@ impl<'a> Run<'a> {
             steps: 0,
             onlooker,
             calm_at: setup.calm_at,
-            endless: setup.endless,
+            endless,
             next_audit: Time::ZERO,
             steps_at_audit: 0,
             last_search: Time::ZERO,
@@ -75,6 +77,7 @@ impl<'a> Run<'a> {
             self.step()?;
         }
         self.calm_down()?;
+        self.recover()?;
         if let Some(site) = self.lone_site() {
             self.clients.site_is_alone = true;
             self.finish()?;
@@ -84,6 +87,10 @@ impl<'a> Run<'a> {
             self.world.boot(newcomer);
         }
         self.finish()?;
+        if self.endless {
+            self.clients.jobs[0].errand.cancel_at = Some(self.world.now());
+            self.finish()?;
+        }
         self.fall_quiet()
     }
 
@@ -110,31 +117,21 @@ impl<'a> Run<'a> {
         sites.first().copied().filter(|_| sites.len() == 1 && self.world.physics.sites > 1)
     }
 
-    /// Runs until the clients have their answers. A lone site owes none for a job that it cannot acknowledge.
+    /// Runs until the clients have their answers.
     fn finish(&mut self) -> Verdict {
-        if std::mem::take(&mut self.endless) {
-            self.recover()?;
-        }
         self.clients.demand_answers(&self.world);
         let (start, physics) = (self.world.now(), self.world.physics);
-        let work: u64 = self.world.library.subjects.iter().map(|subject| subject.nodes).sum();
-        let deadline = start + 2 * LONGEST_STALL + physics.node_time.mul_f64(20.0 * work as f64);
+        let subjects = self.world.library.subjects.iter().skip(self.endless.into());
+        let work = physics.node_time.mul_f64(subjects.map(|subject| subject.nodes as f64).sum());
+        let deadline = start + 2 * LONGEST_STALL + work * 20;
         let longest_stall = LONGEST_STALL.max(physics.timing.beat * 60) + physics.node_time * 12;
         while !self.clients.are_satisfied() {
             self.step()?;
-            let (now, last_progress) = (self.world.now(), self.last_search.max(start));
-            require(now < last_progress + longest_stall && now < deadline, Promise::NoSubtreeLost, || {
-                let open: Vec<_> = self
-                    .clients
-                    .jobs
-                    .iter()
-                    .filter(|job| !job.is_settled())
-                    .map(|job| (job.id, job.latest, &job.unsettled))
-                    .collect();
-                format!(
-                    "calm since {start:.1?}, last searched at {:.1?}, and still open: {open:?}",
-                    self.last_search
-                )
+            let (now, searched) = (self.world.now(), self.last_search);
+            require(now < deadline.min(searched.max(start) + longest_stall), Promise::NoSubtreeLost, || {
+                let open = self.clients.jobs.iter().filter(|job| !job.is_settled());
+                let open: Vec<_> = open.map(|job| (job.id, job.latest, &job.unsettled)).collect();
+                format!("waiting since {start:.1?}, last searched at {searched:.1?}, still open: {open:?}")
             })?;
         }
         Ok(())
@@ -142,13 +139,11 @@ impl<'a> Run<'a> {
 
     fn recover(&mut self) -> Verdict {
         let job = &self.clients.jobs[0];
-        if job.acknowledged && !job.lost {
-            self.checks.recovery.start(self.world.now());
+        if self.endless && job.acknowledged && !job.lost {
             while !self.checks.recovery.has_recovered(self.calm_at, &self.world)? {
                 self.step()?;
             }
         }
-        self.clients.jobs[0].errand.cancel_at = Some(self.world.now());
         Ok(())
     }
 
@@ -217,7 +212,7 @@ impl<'a> Run<'a> {
                 let call = self.clients.end_call(*id, &mut self.world);
                 let call =
                     call.ok_or_else(|| (Promise::Contract, format!("request {id} was answered twice")))?;
-                self.checks.reply(call, reply, &self.clients.jobs[call.job], &self.world)?;
+                self.checks.reply(call, reply, &self.clients.jobs, &self.world)?;
                 self.clients.hear(call, reply, &self.world);
             }
             _ => {}

@@ -23,8 +23,6 @@ pub(crate) struct Setup {
     pub rest: Duration,
     pub faults: Vec<Fault>,
     pub calm_at: Time,
-    /// The first job is too large to finish. It shows whether throughput recovers, and is then cancelled.
-    pub endless: bool,
 }
 
 /// Some weak spots take several faults in the right order, which chance seldom draws.
@@ -55,7 +53,7 @@ impl Setup {
             (calm_at * dice.pick(&[1, 2, 4, 8, 16]) / 2 / nodes as u32).min(Duration::from_secs(1));
         if endless {
             subjects[0] = Subject::synthetic(Synthetic::new(ENDLESS_NODES, dice.number()), 1, 0);
-            errands[0] = Errand { options: options(0), ..Errand::default() };
+            errands[0] = Errand { options: options(0), endless: true, ..Errand::default() };
             node_time = dice.millis(50.0, 200.0);
         }
         if theme == Theme::SplitBrain && !endless {
@@ -82,17 +80,18 @@ impl Setup {
                 Theme::SplitBrain => split_brain(calm_at, dice),
             },
             calm_at,
-            endless,
         }
     }
 }
 
-/// Mostly small, since seeds must be cheap. Now and then one site is large enough to have relays.
+/// Mostly small, since seeds must be cheap. Now and then sites are large enough to have relays.
 fn fleet(sites: u8, dice: &mut Dice) -> Vec<(Site, usize)> {
     let (most_peers, most_threads) = (dice.pick(&[1, 2, 2, 3, 3, 5]), dice.pick(&[1, 1, 2, 3]));
     let mut sizes: Vec<usize> = (0..sites).map(|_| dice.within(most_peers / 2..=most_peers).max(1)).collect();
-    if dice.below(150) == 0 {
-        sizes[0] = dice.within(30..=45);
+    match dice.below(300) {
+        0 => sizes[0] = dice.within(30..=45),
+        1 => sizes.fill_with(|| dice.within(15..=22)),
+        _ => {}
     }
     let homes = (0..sites).zip(sizes).flat_map(|(site, size)| std::iter::repeat_n(site, size));
     homes.map(|site| (site, dice.within(1..=most_threads))).collect()
@@ -132,5 +131,6 @@ fn errand(subject: usize, calm_at: Time, dice: &mut Dice) -> Errand {
         submit_at,
         cancel_at: dice.percent(12).then(|| dice.up_to(calm_at)),
         forget: dice.percent(5),
+        endless: false,
     }
 }

@@ -90,11 +90,24 @@ impl Checks {
         Ok(())
     }
 
-    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, world: &World) -> Verdict {
-        if let Reply::Job(view) = reply {
-            optimum::answer(view, &world.library.subjects[call.job])?;
-            completion::status(view.status, call.job, job, world)?;
-            self.durability.answer(call.ask, view, world)?;
+    pub fn reply(&mut self, call: Call, reply: &Reply, jobs: &[Job], world: &World) -> Verdict {
+        let (job, subject) = (&jobs[call.job], &world.library.subjects[call.job]);
+        match reply {
+            Reply::File(_, file) => {
+                require(*file == subject.file, Promise::Durable, || "the file has changed".into())?
+            }
+            Reply::List(listed) => {
+                let is_known = |(id, _): &(_, _)| jobs.iter().any(|job| job.id == Some(*id));
+                require(listed.iter().all(is_known), Promise::Contract, || {
+                    "a job is listed that nobody submitted".into()
+                })?;
+            }
+            Reply::Job(view) => {
+                optimum::answer(view, subject)?;
+                completion::status(view.status, call.job, job, world)?;
+                self.durability.answer(call.ask, view, world)?;
+            }
+            _ => {}
         }
         self.reads.reply(call, reply, job, world)
     }

@@ -6,6 +6,8 @@ use protocol::Time;
 use std::time::Duration;
 
 const LIMIT: Duration = Duration::from_secs(60);
+/// An earlier window proves little, since the rate might yet collapse when old news arrives.
+const SETTLED: Duration = Duration::from_secs(35);
 const WINDOW: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -19,10 +21,6 @@ impl Recovery {
         self.useful += time;
     }
 
-    pub fn start(&mut self, now: Time) {
-        *self = Self { window_start: now, useful: Duration::ZERO };
-    }
-
     /// Whether throughput is back, for a fleet that has more work than it can finish.
     pub fn has_recovered(&mut self, calm_since: Time, world: &World) -> Result<bool, super::Breach> {
         let window = world.now() - self.window_start;
@@ -31,8 +29,9 @@ impl Recovery {
         }
         let threads: usize = world.live().map(|machine| world.machines[machine].threads).sum();
         let share = self.useful.as_secs_f64() / (window.as_secs_f64() * threads as f64);
-        self.start(world.now());
-        in_time(share, world.now() - calm_since).map(|()| share >= 0.9)
+        let counts = self.window_start >= calm_since + SETTLED;
+        *self = Self { window_start: world.now(), useful: Duration::ZERO };
+        if counts { in_time(share, world.now() - calm_since).map(|()| share >= 0.9) } else { Ok(false) }
     }
 }
 

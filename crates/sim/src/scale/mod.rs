@@ -159,7 +159,6 @@ impl Scenario {
             clients: 2,
             rest: timing.beat,
             calm_at: submit_at + shortest,
-            endless: false,
         }
     }
 }
