@@ -160,6 +160,8 @@ pub struct Vote {
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file.
     pub stored: Option<Mark>,
+    /// The voter has already waited in vain for a quorum, so the asker need not wait all over again.
+    pub gave_up: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

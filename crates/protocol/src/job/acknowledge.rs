@@ -107,6 +107,9 @@ impl Job {
             self.keeper.merged(from, vote.state);
         }
         if let Some(poll) = &mut self.reading.poll {
+            if vote.gave_up && poll.value.end.is_some() {
+                self.reading.stuck_since = Some(Time::ZERO);
+            }
             poll.on_vote(from, vote, &self.verdict, out);
         }
     }
@@ -128,10 +131,19 @@ impl Job {
 
     fn vote(&self, to: PeerId, Asker { round, mark, read, .. }: Asker, out: &mut Outbox) {
         let verdict = (read && !mark.covers(self.verdict.mark())).then(|| self.verdict.clone());
+        let gave_up = self.reading.acknowledged.is_some_and(|(_, how)| how == Acknowledged::WithoutQuorum);
         let (incarnation, state) = (out.config.incarnation, self.keeper.state);
         out.send(
             to,
-            Body::Vote(Vote { job: self.id, round, incarnation, state, verdict, stored: self.stored() }),
+            Body::Vote(Vote {
+                job: self.id,
+                round,
+                incarnation,
+                state,
+                verdict,
+                stored: self.stored(),
+                gave_up,
+            }),
         );
     }
 

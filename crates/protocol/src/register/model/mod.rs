@@ -301,6 +301,7 @@ impl Machine {
             round: poll.round(),
             incarnation: self.incarnation,
             state: self.keeper.state,
+            gave_up: false,
             verdict: (poll.is_reading() && !poll.value.mark().covers(self.verdict.mark()))
                 .then(|| self.verdict.clone()),
             stored: if flaws::is_planted(Flaw::AcknowledgesUnsynced) {
