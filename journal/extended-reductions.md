@@ -33,6 +33,13 @@ The figure is the mean number of vertices that presolve left of 12 or 14 `fibre`
 out gave the rule in `reduce/distances.rs`. Only a walk that reaches a terminal can spoil a profit, so all other
 walks may have theirs, and so may one that does.
 
+## Dense graphs
+
+The limits were first tuned on roads, where a leaf has two or three ways on, and a leaf with more than 4 was left
+alone. Three random geometric graphs, of 5,000 to 20,000 vertices of degree 14 to 16, then stayed unproved after 15 s:
+too dense for the LP, and too large for the search. Allowing 6 ways on, and 9 in the deep passes, proves them in 2.1,
+3.6 and 9.3 s, and costs `fibre` little. Trying the cheapest edges first, to fail sooner, made no difference.
+
 ## Not built
 
 - **Terminal separators.** A greedy search of four stalled kernels found the edges that lie behind a separator of at

@@ -46,6 +46,8 @@ Each stage repeats while a step removes enough edges (`reduce/schedule.rs`).
 - **The LP early.** Leaving the deep stage when a step removes under 20% rather than 2%, with two roots rather than
   four, took 22 `fibre` files from 1.36 s to 1.13 s. Every other threshold and width that was tried made no difference
   beyond the noise. A second sweep on the same distances was no better either.
+- **But no early end.** A piece that the LP does not close goes back to the deep stage for as long as that removes 2%,
+  since the search that follows may take exponential time.
 
 ## The first tree
 

@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// In a dense graph, a search stops following edges after this many for each vertex that it may list.
-const EDGES_PER_ENTRY: usize = 8;
+const EDGES_PER_ENTRY: usize = 20;
 const VERTICES_PER_TASK: usize = 64;
 
 /// The most that it can cost to join two components of a forest, which hold one of two vertices each.

@@ -2,7 +2,7 @@
 
 use super::history::Origin;
 use super::network::Network;
-use super::schedule::Stage;
+use super::schedule::{Course, Stage};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
@@ -26,7 +26,7 @@ pub(super) struct Piece {
     /// On the fixed cost plus the network's optimum.
     bound: Cost,
     pub random: Pcg64Mcg,
-    pub stage: Stage,
+    pub course: Course,
 }
 
 impl Piece {
@@ -37,7 +37,7 @@ impl Piece {
             best: None,
             bound: 0,
             random: Pcg64Mcg::seed_from_u64(seed),
-            stage: Stage::Start,
+            course: Course::START,
         }
     }
 
@@ -46,7 +46,7 @@ impl Piece {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_solved() || self.stage == Stage::Done
+        self.is_solved() || self.course.stage == Stage::Done
     }
 
     pub fn lower_bound(&self) -> Cost {
@@ -97,7 +97,7 @@ impl Piece {
     pub fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
         let mut pieces: Vec<_> = blocks
             .into_iter()
-            .map(|block| Self { stage: self.stage, ..Self::new(block, self.random.random()) })
+            .map(|block| Self { course: self.course, ..Self::new(block, self.random.random()) })
             .collect();
         self.network.keep_only(&[]);
         self.bound = 0;

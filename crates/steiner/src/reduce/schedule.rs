@@ -30,48 +30,67 @@ pub(super) enum Stage {
 /// Later passes of local search on the whole graph gain little, and cost as much.
 const FIRST_TREE_PASSES: u32 = 3;
 
-const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0 };
-const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0 };
-const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3 };
+const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4 };
+const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
+const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
 
-impl Stage {
-    /// The stage after a step that took this share of the edges away.
-    fn next(self, removed: f64) -> Self {
-        match self {
-            Self::Cheap if removed < 0.5 => Self::FewTerminals,
-            Self::FewTerminals => Self::Light,
-            Self::Light if removed < 0.3 => Self::Shallow,
-            Self::Shallow if removed < 0.12 => Self::Deep,
-            Self::Deep if removed < 0.2 => Self::Exact,
-            Self::Exact if removed < 0.15 => Self::Done,
-            Self::Exact => Self::Deep,
-            same => same,
+/// Where a piece is in the order of stages.
+#[derive(Clone, Copy)]
+pub(super) struct Course {
+    pub stage: Stage,
+    /// The piece's size when the exact methods last began.
+    edges_at_exact: usize,
+    deep_still_pays: bool,
+}
+
+impl Course {
+    pub const START: Self = Self { stage: Stage::Start, edges_at_exact: usize::MAX, deep_still_pays: true };
+
+    /// Moves on after a step that went from one number of edges to the other.
+    fn advance(&mut self, before: usize, after: usize) {
+        let removed = 1.0 - after as f64 / before as f64;
+        match self.stage {
+            Stage::Deep => self.deep_still_pays = removed >= 0.02,
+            Stage::Exact => self.edges_at_exact = before,
+            _ => {}
         }
+        let exact_is_due = (after as f64) < 0.8 * self.edges_at_exact as f64;
+        self.stage = match self.stage {
+            Stage::Cheap if removed < 0.5 => Stage::FewTerminals,
+            Stage::FewTerminals => Stage::Light,
+            Stage::Light if removed < 0.3 => Stage::Shallow,
+            Stage::Shallow if removed < 0.12 => Stage::Deep,
+            Stage::Deep if removed < 0.2 && exact_is_due => Stage::Exact,
+            // The search may take exponential time, so small gains are worth having before it.
+            Stage::Deep | Stage::Exact if self.deep_still_pays || removed >= 0.15 => Stage::Deep,
+            Stage::Deep | Stage::Exact => Stage::Done,
+            same => same,
+        };
     }
 }
 
 /// Takes one step, and returns what became of the piece.
 pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
     if !run.settings.uses(Technique::Presolve) {
-        piece.stage = Stage::Done;
+        piece.course.stage = Stage::Done;
     }
     let mut pieces = if piece.is_finished() || run.stopped() { vec![piece] } else { step(piece, run) };
     // Until bounds are in use, mending the tree after every step would only cost time.
-    for piece in pieces.iter_mut().filter(|piece| piece.is_solved() || piece.stage > Stage::Shallow) {
+    for piece in pieces.iter_mut().filter(|piece| piece.is_solved() || piece.course.stage > Stage::Shallow) {
         piece.snapshot();
     }
     pieces
 }
 
 fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
-    if piece.stage == Stage::Start {
+    if piece.course.stage == Stage::Start {
         start(&mut piece, run);
         return vec![piece];
     }
     let before = piece.network.edge_count();
     run_stage(&mut piece, run);
     apply(&mut piece.network, run, Technique::ShortLinks, short_links::reduce);
-    piece.stage = piece.stage.next(1.0 - piece.network.edge_count() as f64 / before as f64);
+    piece.course.advance(before, piece.network.edge_count());
     match run.settings.uses(Technique::Split).then(|| split::split(&mut piece.network)).flatten() {
         Some(blocks) => piece.divide(blocks),
         None => vec![piece],
@@ -87,11 +106,11 @@ fn start(piece: &mut Piece, run: Run) {
         let stop = || passes.replace(passes.get() + 1) >= FIRST_TREE_PASSES || run.stopped();
         piece.adopt(&graph, &local_search(&graph, tree, &stop));
     }
-    piece.stage = Stage::Cheap;
+    piece.course.stage = Stage::Cheap;
 }
 
 fn run_stage(piece: &mut Piece, run: Run) {
-    match piece.stage {
+    match piece.course.stage {
         Stage::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
         Stage::FewTerminals => exact_methods::try_early(piece, run),
         Stage::Light => extend(piece, None, LIGHT, run),

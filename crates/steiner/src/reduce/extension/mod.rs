@@ -21,7 +21,7 @@ use crate::graph::{EdgeId, Neighbour, Vertex};
 use prober::{Evidence, Prober};
 use rayon::prelude::*;
 
-const MAX_REPLACED_DEGREE: usize = 6;
+const MAX_REPLACED_DEGREE: usize = 8;
 const BATCH_PER_THREAD: usize = 128;
 
 /// How hard one pass tries.
@@ -33,6 +33,8 @@ pub(super) struct Reach {
     pub depth: u32,
     /// Beyond this depth, only the newest leaves are extended.
     pub all_leaves_depth: u32,
+    /// A leaf with more ways on than this is not extended.
+    pub ways_on: usize,
 }
 
 enum Verdict {

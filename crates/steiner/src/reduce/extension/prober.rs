@@ -8,11 +8,9 @@ use crate::reduce::distances::{Distance, Distances};
 use crate::reduce::network::Network;
 
 /// A leaf with more edges than this is not looked at.
-const MAX_DEGREE: usize = 16;
-/// A leaf with more ways on than this is not extended.
-const MAX_ONWARD: usize = 4;
+const MAX_DEGREE: usize = 48;
 /// The most subtrees that one question may look at.
-const MAX_STEPS: u32 = 1_000;
+const MAX_STEPS: u32 = 3_000;
 const MEMO_BITS: u32 = 12;
 
 /// What is known about the network. It is shared by all threads.
@@ -99,6 +97,9 @@ impl Prober {
         let (base, ways) = (self.onward.len(), self.tree.ways_from(leaf));
         for link in links {
             self.list_if_possible(evidence, link, &ways);
+            if self.onward.len() > base + evidence.reach.ways_on {
+                break;
+            }
         }
         let is_stuck = self.all_choices_fail(evidence, leaf, base, depth);
         self.onward.truncate(base);
@@ -126,7 +127,7 @@ impl Prober {
     /// to survive, so they go first.
     fn all_choices_fail(&mut self, evidence: &Evidence, leaf: usize, base: usize, depth: u32) -> bool {
         let (size, count) = (self.tree.members.len(), self.onward.len() - base);
-        if count > MAX_ONWARD || size + count > MAX_SIZE {
+        if count > evidence.reach.ways_on || size + count > MAX_SIZE {
             return false;
         }
         let singles = (0..count).map(|index| 1u32 << index);
