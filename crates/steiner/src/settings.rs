@@ -65,6 +65,8 @@ techniques! {
     AllSubsets = "all-subsets",
     /// Dynamic programming over the sets of terminals that survive pruning.
     Subsets = "subsets",
+    /// Dynamic programming over a tree decomposition.
+    Treewidth = "treewidth",
 
     /// The multi-commodity flow bound at the nodes of the search.
     FlowBound = "flow-bound",

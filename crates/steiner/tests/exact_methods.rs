@@ -52,7 +52,7 @@ fn grid(seed: u64) -> Case {
 #[test]
 fn each_method_alone_finds_the_optimum_and_mostly_needs_no_search() {
     let lp_with_feeds = [Technique::CutLp, Technique::FeedRows];
-    for method in [&[Technique::CutLp][..], &lp_with_feeds, &[Technique::Subsets], &[Technique::AllSubsets]] {
+    for method in [&[Technique::CutLp][..], &lp_with_feeds, &[Technique::Subsets], &[Technique::AllSubsets], &[Technique::Treewidth]] {
         let settings = only(&[method, &[Technique::Presolve, Technique::DualAscent]].concat());
         let mut searched = 0;
         for seed in 0..600 {

@@ -9,6 +9,7 @@ mod probing;
 mod progress;
 mod rounding;
 mod subsets;
+mod treewidth;
 
 use branch_and_cut::BranchAndCut;
 pub(crate) use cursor::LpCursor;
@@ -23,6 +24,7 @@ use crate::{Settings, Technique};
 use search::{Cost, Expansion};
 
 const MOST_EDGES_PER_VERTEX: f64 = 2.9;
+const SPREAD: f64 = 1.5;
 const NARROW_GAP: f64 = 0.01;
 const ROOTS_TRIED: usize = 4;
 /// With more terminals, the reductions and the LP nearly always beat an early try of the subsets.
@@ -30,11 +32,14 @@ pub(crate) const FEW_TERMINALS: usize = 64;
 /// The early try's budget is about what they would take: it grows with the edges for each terminal.
 const EARLY_WORK: usize = 5_000;
 const WIDEST_SPACING: usize = 40;
-/// Budgets for trying every set of terminals, with and without the LP to fall back on.
-const ALL_SUBSETS_WORK: [u64; 2] = [500_000_000, 20_000_000];
+/// Budgets for each edge, for the dynamic programs that need no bound.
+const BEFORE_LP: u64 = 10_000;
+const WITHOUT_LP: u64 = 500_000;
+const MOST_WITHOUT_LP: u64 = 1_000_000_000;
 /// If the LP leaves less than this share of the edges, the reductions will do better than a search.
 const WORTH_REDUCING: f64 = 0.8;
 /// Budgets after the LP has stalled, as multiples of its work.
+const WIDTH_SHARE: u64 = 1;
 const SUBSETS_SHARE: u64 = 2;
 const SEARCH_SHARE: u64 = 8;
 
@@ -73,9 +78,21 @@ fn is_sparse(graph: &Graph) -> bool {
     graph.edges().len() as f64 <= MOST_EDGES_PER_VERTEX * graph.vertex_count() as f64
 }
 
-/// Whether the LP is the better bound for this graph. On dense graphs its cuts are long and its gap is wide.
+/// Whether it takes many edges to cross the graph, as on a map. In a random graph it takes a logarithm.
+fn is_spread_out(graph: &Graph) -> bool {
+    let mut seen = vec![false; graph.vertex_count()];
+    let (mut layer, mut layers) = (graph.terminals()[..1].to_vec(), 0);
+    while !layer.is_empty() {
+        let around = layer.iter().flat_map(|&vertex| graph.neighbours(vertex)).map(|next| next.vertex);
+        layer = around.filter(|&vertex| !std::mem::replace(&mut seen[vertex as usize], true)).collect();
+        layers += 1;
+    }
+    f64::from(layers) > SPREAD * (graph.vertex_count() as f64).log2()
+}
+
+/// Whether the LP is the better bound for this graph. Elsewhere its cuts are long and its gap is wide.
 pub(crate) fn suits_lp(graph: &Graph, settings: Settings) -> bool {
-    settings.uses(Technique::CutLp) && graph.terminals().len() > 1 && is_sparse(graph)
+    settings.uses(Technique::CutLp) && graph.terminals().len() > 1 && (is_sparse(graph) || is_spread_out(graph))
 }
 
 /// Improves `tree`, and says whether a short run of the pruned dynamic program proved it optimal.
@@ -100,43 +117,57 @@ pub(crate) fn try_early(graph: &Graph, tree: &mut Tree, settings: Settings, effo
 }
 
 /// Improves `tree`, and tries to prove it optimal with work in proportion to that of one bound.
-pub(crate) fn attack(
-    graph: &Graph,
-    tree: &mut Tree,
-    settings: Settings,
-    notes: &Notes,
-    effort: &mut Effort,
-) -> Verdict {
-    let mut verdict = Verdict { bound: 0, useful: vec![true; graph.edges().len()] };
-    if settings.uses(Technique::AllSubsets)
-        && all_subsets::work(graph) < ALL_SUBSETS_WORK[usize::from(suits_lp(graph, settings))]
-        && let Some(best) = all_subsets::solve(graph, effort)
-    {
+pub(crate) fn attack(graph: &Graph, tree: &mut Tree, settings: Settings, notes: &Notes, effort: &mut Effort) -> Verdict {
+    let mut useful = vec![true; graph.edges().len()];
+    if let Some(best) = solve_outright(graph, settings, effort) {
         *tree = best;
-        return Verdict { bound: tree.cost, ..verdict };
+        return Verdict { bound: tree.cost, useful };
     }
     if !suits_lp(graph, settings) {
-        return verdict;
+        return Verdict { bound: 0, useful };
     }
     let mut search = BranchAndCut::new(graph, settings, notes.clone());
+    let before = effort.spent();
     let expansion = search.expand(graph, tree, effort);
-    let (network, lp_work) = (search.network(), effort.spent());
-    verdict.useful = (0..graph.edges().len()).map(|edge| network.edge_alive(edge)).collect();
+    let (network, lp_work) = (search.network(), effort.spent() - before);
+    useful = (0..useful.len()).map(|edge| network.edge_alive(edge)).collect();
     let shrank = (network.edge_count() as f64) < WORTH_REDUCING * graph.edges().len() as f64;
     let closed = match expansion {
         Expansion::Closed => true,
         Expansion::Interrupted => false,
-        Expansion::Split(decision) => {
-            let by_subsets = |effort: &mut Effort| subsets::solve(graph, network, tree, effort);
-            settings.uses(Technique::Subsets) && effort.within(SUBSETS_SHARE * lp_work, by_subsets)
-                || !shrank
-                    && effort.within(SEARCH_SHARE * lp_work, |effort| {
-                        notes.only_if(|| search.close_children(graph, decision, tree, effort))
-                    })
-        }
+        Expansion::Split(_) if solve_what_is_left(graph, network, tree, settings, lp_work, effort) => true,
+        Expansion::Split(_) if shrank => false,
+        Expansion::Split(decision) => effort.within(SEARCH_SHARE * lp_work, |effort| {
+            notes.only_if(|| search.close_children(graph, decision, tree, effort))
+        }),
     };
-    verdict.bound = if closed { tree.cost } else { search.bound().min(tree.cost) };
-    verdict
+    Verdict { bound: if closed { tree.cost } else { search.bound().min(tree.cost) }, useful }
+}
+
+/// The dynamic programs that need no bound. They get more work if there is no LP to fall back on.
+fn solve_outright(graph: &Graph, settings: Settings, effort: &mut Effort) -> Option<Tree> {
+    let edges = graph.edges().len() as u64;
+    let budget = if suits_lp(graph, settings) { BEFORE_LP * edges } else { (WITHOUT_LP * edges).min(MOST_WITHOUT_LP) };
+    if settings.uses(Technique::AllSubsets) && all_subsets::work(graph) < budget {
+        return all_subsets::solve(graph, effort);
+    }
+    settings.uses(Technique::Treewidth).then(|| effort.within(budget, |effort| treewidth::solve(graph, effort)))?
+}
+
+/// Whether a dynamic program made `tree` optimal, on the arcs that the LP has left.
+fn solve_what_is_left(graph: &Graph, network: &Network, tree: &mut Tree, settings: Settings, lp_work: u64, effort: &mut Effort) -> bool {
+    let by_width = |effort: &mut Effort| {
+        let edges = (0..graph.edges().len()).filter(|&edge| network.edge_alive(edge)).map(|edge| graph.edges()[edge]);
+        let left = Graph::new(graph.vertex_count(), edges.collect(), graph.terminals().to_vec());
+        Tree::spanning(graph, &treewidth::solve(&left, effort)?.vertices(&left))
+    };
+    if settings.uses(Technique::Treewidth)
+        && let Some(best) = effort.within(WIDTH_SHARE * lp_work, by_width)
+    {
+        tree.offer(best);
+        return true;
+    }
+    settings.uses(Technique::Subsets) && effort.within(SUBSETS_SHARE * lp_work, |effort| subsets::solve(graph, network, tree, effort))
 }
 
 /// The best dual ascent from a few terminals.
