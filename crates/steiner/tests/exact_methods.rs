@@ -32,13 +32,18 @@ fn case(seed: u64) -> Case {
     case
 }
 
+fn grid_ends(width: u32, length: u32) -> impl Iterator<Item = (u32, u32)> {
+    let across =
+        (0..width * length).filter(move |vertex| vertex % width > 0).map(|vertex| (vertex - 1, vertex));
+    across.chain((width..width * length).map(move |vertex| (vertex - width, vertex)))
+}
+
 /// A grid that is too large for brute force.
 fn grid(seed: u64) -> Case {
     let mut random = Pcg64Mcg::seed_from_u64(seed);
     let (side, dearest) = (random.random_range(7..13u32), [1, 2, 5, 1000][seed as usize % 4]);
-    let across = (0..side * side).filter(|vertex| vertex % side > 0).map(|vertex| (vertex - 1, vertex));
-    let down = (side..side * side).map(|vertex| (vertex - side, vertex));
-    let edges = across.chain(down).map(|(from, to)| (from, to, random.random_range(1..=dearest))).collect();
+    let edges =
+        grid_ends(side, side).map(|(from, to)| (from, to, random.random_range(1..=dearest))).collect();
     let count = random.random_range(6..18);
     let terminals = rand::seq::index::sample(&mut random, (side * side) as usize, count);
     Case {
@@ -52,7 +57,13 @@ fn grid(seed: u64) -> Case {
 #[test]
 fn each_method_alone_finds_the_optimum_and_mostly_needs_no_search() {
     let lp_with_feeds = [Technique::CutLp, Technique::FeedRows];
-    for method in [&[Technique::CutLp][..], &lp_with_feeds, &[Technique::Subsets], &[Technique::AllSubsets], &[Technique::Treewidth]] {
+    for method in [
+        &[Technique::CutLp][..],
+        &lp_with_feeds,
+        &[Technique::Subsets],
+        &[Technique::AllSubsets],
+        &[Technique::Treewidth],
+    ] {
         let settings = only(&[method, &[Technique::Presolve, Technique::DualAscent]].concat());
         let mut searched = 0;
         for seed in 0..600 {
@@ -77,7 +88,7 @@ fn the_search_by_lp_finds_the_optimum_on_any_number_of_threads() {
 }
 
 #[test]
-fn the_lp_and_the_pruned_program_agree_on_larger_grids() {
+fn the_methods_agree_on_larger_grids() {
     for seed in 0..120 {
         let by_lp = solve(&grid(seed), only(&[Technique::CutLp, Technique::FeedRows]), 1).0;
         let by_subsets =
@@ -106,4 +117,43 @@ fn no_round_of_the_lp_cuts_off_the_optimum_and_most_runs_reach_it() {
         reached += u32::from(bound == optimum);
     }
     assert!(reached > 200, "{reached}");
+}
+
+/// Every other vertex is a terminal and the costs are nearly equal, so the LP has a small gap all along it.
+fn strip(width: u32, length: u32, seed: u64) -> Case {
+    let mut random = Pcg64Mcg::seed_from_u64(seed);
+    let edges = grid_ends(width, length)
+        .map(|(from, to)| (from, to, random.random_range(100..=100 + seed % 11)))
+        .collect();
+    let terminals =
+        (0..width * length).filter(|vertex| (vertex % width + vertex / width).is_multiple_of(2)).collect();
+    Case { vertices: (width * length) as usize, edges, terminals, decimals: 0 }
+}
+
+#[test]
+fn the_width_and_the_search_by_lp_agree_where_it_has_to_branch() {
+    let lp = [
+        Technique::CutLp,
+        Technique::FeedRows,
+        Technique::Probing,
+        Technique::Heuristics,
+        Technique::LpSupport,
+    ];
+    let mut branched = 0;
+    for seed in 0..40 {
+        let case = strip(4 + seed as u32 % 4, 8, seed);
+        let (by_lp, nodes) = solve(&case, only(&lp), 2);
+        assert_eq!(
+            solve(&case, only(&[Technique::Presolve, Technique::Treewidth]), 1),
+            (by_lp, 1),
+            "seed {seed}"
+        );
+        branched += u32::from(nodes > 1);
+    }
+    assert!(branched >= 10, "{branched}");
+}
+
+#[test]
+fn a_long_narrow_graph_needs_no_search() {
+    assert_eq!(solve(&strip(5, 60, 10), Settings::default(), 1).1, 1);
 }

@@ -112,7 +112,7 @@ impl BranchAndCut {
 
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
-            let network = Network::new(graph, best_dual(graph).root);
+            let network = Network::new(graph, best_dual(graph, effort).root);
             let mut relaxation =
                 Relaxation::new(graph, network, self.settings.uses(Technique::FeedRows), effort);
             relaxation.start_from(graph, &held.tree());

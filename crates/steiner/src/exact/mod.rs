@@ -25,22 +25,19 @@ use search::{Cost, Expansion};
 
 const MOST_EDGES_PER_VERTEX: f64 = 2.9;
 const SPREAD: f64 = 1.5;
-const NARROW_GAP: f64 = 0.01;
 const ROOTS_TRIED: usize = 4;
-/// With more terminals, the reductions and the LP nearly always beat an early try of the subsets.
+/// With more terminals, the reductions and the LP nearly always beat the pruned dynamic program.
 pub(crate) const FEW_TERMINALS: usize = 64;
-/// The early try's budget is about what they would take: it grows with the edges for each terminal.
+/// Its budget is about what they would take, which grows with the number of edges for each terminal.
 const EARLY_WORK: usize = 5_000;
 const WIDEST_SPACING: usize = 40;
-/// Budgets for each edge, for the dynamic programs that need no bound.
-const BEFORE_LP: u64 = 10_000;
-const WITHOUT_LP: u64 = 500_000;
-const MOST_WITHOUT_LP: u64 = 1_000_000_000;
+/// Budgets for each edge for the dynamic programs that need no bound: before the LP, and before a long search.
+const BEFORE_LP: u64 = 3_000;
+const BEFORE_SEARCH: u64 = 500_000;
+const MOST_BEFORE_SEARCH: u64 = 1_500_000_000;
 /// If the LP leaves less than this share of the edges, the reductions will do better than a search.
 const WORTH_REDUCING: f64 = 0.8;
-/// Budgets after the LP has stalled, as multiples of its work.
-const WIDTH_SHARE: u64 = 1;
-const SUBSETS_SHARE: u64 = 2;
+/// The budget for branching, as a multiple of the root's work. A longer search is left to all threads.
 const SEARCH_SHARE: u64 = 8;
 
 /// Whoever holds the best tree.
@@ -74,7 +71,15 @@ pub(crate) struct Verdict {
     pub useful: Vec<bool>,
 }
 
-fn is_sparse(graph: &Graph) -> bool {
+impl Verdict {
+    fn is_worth_reducing(&self) -> bool {
+        (self.useful.iter().filter(|&&useful| useful).count() as f64)
+            < WORTH_REDUCING * self.useful.len() as f64
+    }
+}
+
+/// Denser graphs have too many near ties for the pruned dynamic program.
+pub(crate) fn is_sparse(graph: &Graph) -> bool {
     graph.edges().len() as f64 <= MOST_EDGES_PER_VERTEX * graph.vertex_count() as f64
 }
 
@@ -92,87 +97,103 @@ fn is_spread_out(graph: &Graph) -> bool {
 
 /// Whether the LP is the better bound for this graph. Elsewhere its cuts are long and its gap is wide.
 pub(crate) fn suits_lp(graph: &Graph, settings: Settings) -> bool {
-    settings.uses(Technique::CutLp) && graph.terminals().len() > 1 && (is_sparse(graph) || is_spread_out(graph))
+    settings.uses(Technique::CutLp)
+        && graph.terminals().len() > 1
+        && (is_sparse(graph) || is_spread_out(graph))
 }
 
 /// Improves `tree`, and says whether a short run of the pruned dynamic program proved it optimal.
-pub(crate) fn try_early(graph: &Graph, tree: &mut Tree, settings: Settings, effort: &mut Effort) -> bool {
-    let dual = best_dual(graph);
+pub(crate) fn try_subsets(graph: &Graph, tree: &mut Tree, settings: Settings, effort: &mut Effort) -> bool {
+    let dual = best_dual(graph, effort);
     if settings.uses(Technique::Heuristics)
         && let Some(guided) = heuristic::follow_dual(graph, &dual)
     {
-        tree.offer(heuristic::local_search(graph, guided, &|| false));
+        tree.offer(heuristic::local_search(graph, guided, &|| effort.interrupted()));
     }
     let edges = graph.edges().len();
-    // Dense graphs have too many near ties for the pruning, unless the bound is all but tight.
-    if !is_sparse(graph) && (tree.cost - dual.bound) as f64 > NARROW_GAP * tree.cost as f64 {
-        return false;
-    }
-    let budget = EARLY_WORK
-        * edges.min(3 * graph.vertex_count())
-        * (edges / graph.terminals().len()).min(WIDEST_SPACING);
-    let network = || Network::new(graph, dual.root);
+    let budget = EARLY_WORK * edges * (edges / graph.terminals().len()).clamp(1, WIDEST_SPACING);
+    let network = Network::new(graph, dual.root);
     dual.bound == tree.cost
-        || effort.within(budget as u64, |effort| subsets::solve(graph, &network(), tree, effort))
+        || effort.within(budget as u64, |effort| subsets::solve(graph, &network, tree, effort))
 }
 
 /// Improves `tree`, and tries to prove it optimal with work in proportion to that of one bound.
-pub(crate) fn attack(graph: &Graph, tree: &mut Tree, settings: Settings, notes: &Notes, effort: &mut Effort) -> Verdict {
-    let mut useful = vec![true; graph.edges().len()];
-    if let Some(best) = solve_outright(graph, settings, effort) {
-        *tree = best;
-        return Verdict { bound: tree.cost, useful };
+pub(crate) fn attack(
+    graph: &Graph,
+    tree: &mut Tree,
+    settings: Settings,
+    notes: &Notes,
+    effort: &mut Effort,
+) -> Verdict {
+    let edges = graph.edges().len() as u64;
+    let mut verdict = Verdict { bound: 0, useful: vec![true; graph.edges().len()] };
+    if suits_lp(graph, settings)
+        && !solve_outright(graph, tree, settings, BEFORE_LP * edges, &mut verdict, effort)
+    {
+        verdict = branch_and_cut(graph, tree, settings, notes, effort);
     }
-    if !suits_lp(graph, settings) {
-        return Verdict { bound: 0, useful };
+    if verdict.bound < tree.cost && !verdict.is_worth_reducing() {
+        solve_outright(
+            graph,
+            tree,
+            settings,
+            (BEFORE_SEARCH * edges).min(MOST_BEFORE_SEARCH),
+            &mut verdict,
+            effort,
+        );
     }
+    verdict
+}
+
+/// Whether a dynamic program that needs no bound made `tree` optimal.
+fn solve_outright(
+    graph: &Graph,
+    tree: &mut Tree,
+    settings: Settings,
+    budget: u64,
+    verdict: &mut Verdict,
+    effort: &mut Effort,
+) -> bool {
+    let best = if settings.uses(Technique::AllSubsets) && all_subsets::work(graph) < budget {
+        all_subsets::solve(graph, effort)
+    } else if settings.uses(Technique::Treewidth) {
+        effort.within(budget, |effort| treewidth::solve(graph, effort))
+    } else {
+        None
+    };
+    let Some(best) = best else { return false };
+    (verdict.bound, *tree) = (best.cost, best);
+    true
+}
+
+fn branch_and_cut(
+    graph: &Graph,
+    tree: &mut Tree,
+    settings: Settings,
+    notes: &Notes,
+    effort: &mut Effort,
+) -> Verdict {
     let mut search = BranchAndCut::new(graph, settings, notes.clone());
     let before = effort.spent();
     let expansion = search.expand(graph, tree, effort);
-    let (network, lp_work) = (search.network(), effort.spent() - before);
-    useful = (0..useful.len()).map(|edge| network.edge_alive(edge)).collect();
-    let shrank = (network.edge_count() as f64) < WORTH_REDUCING * graph.edges().len() as f64;
+    let lp_work = effort.spent() - before;
+    let useful = (0..graph.edges().len()).map(|edge| search.network().edge_alive(edge)).collect();
+    let verdict = Verdict { bound: search.bound(), useful };
     let closed = match expansion {
         Expansion::Closed => true,
-        Expansion::Interrupted => false,
-        Expansion::Split(_) if solve_what_is_left(graph, network, tree, settings, lp_work, effort) => true,
-        Expansion::Split(_) if shrank => false,
-        Expansion::Split(decision) => effort.within(SEARCH_SHARE * lp_work, |effort| {
-            notes.only_if(|| search.close_children(graph, decision, tree, effort))
-        }),
+        Expansion::Split(decision) if !verdict.is_worth_reducing() => effort
+            .within(SEARCH_SHARE * lp_work, |effort| {
+                notes.only_if(|| search.close_children(graph, decision, tree, effort))
+            }),
+        _ => false,
     };
-    Verdict { bound: if closed { tree.cost } else { search.bound().min(tree.cost) }, useful }
-}
-
-/// The dynamic programs that need no bound. They get more work if there is no LP to fall back on.
-fn solve_outright(graph: &Graph, settings: Settings, effort: &mut Effort) -> Option<Tree> {
-    let edges = graph.edges().len() as u64;
-    let budget = if suits_lp(graph, settings) { BEFORE_LP * edges } else { (WITHOUT_LP * edges).min(MOST_WITHOUT_LP) };
-    if settings.uses(Technique::AllSubsets) && all_subsets::work(graph) < budget {
-        return all_subsets::solve(graph, effort);
-    }
-    settings.uses(Technique::Treewidth).then(|| effort.within(budget, |effort| treewidth::solve(graph, effort)))?
-}
-
-/// Whether a dynamic program made `tree` optimal, on the arcs that the LP has left.
-fn solve_what_is_left(graph: &Graph, network: &Network, tree: &mut Tree, settings: Settings, lp_work: u64, effort: &mut Effort) -> bool {
-    let by_width = |effort: &mut Effort| {
-        let edges = (0..graph.edges().len()).filter(|&edge| network.edge_alive(edge)).map(|edge| graph.edges()[edge]);
-        let left = Graph::new(graph.vertex_count(), edges.collect(), graph.terminals().to_vec());
-        Tree::spanning(graph, &treewidth::solve(&left, effort)?.vertices(&left))
-    };
-    if settings.uses(Technique::Treewidth)
-        && let Some(best) = effort.within(WIDTH_SHARE * lp_work, by_width)
-    {
-        tree.offer(best);
-        return true;
-    }
-    settings.uses(Technique::Subsets) && effort.within(SUBSETS_SHARE * lp_work, |effort| subsets::solve(graph, network, tree, effort))
+    // An old bound may meet a newer tree, but only a closed search leaves the notes that show it.
+    Verdict { bound: if closed { tree.cost } else { verdict.bound.min(tree.cost - 1) }, ..verdict }
 }
 
 /// The best dual ascent from a few terminals.
-fn best_dual(graph: &Graph) -> Dual {
+fn best_dual(graph: &Graph, effort: &Effort) -> Dual {
     let roots = graph.terminals().iter().step_by(graph.terminals().len().div_ceil(ROOTS_TRIED));
-    let duals = roots.filter_map(|&root| dual_ascent(graph, root, &|| false));
+    let duals = roots.filter_map(|&root| dual_ascent(graph, root, &|| effort.interrupted()));
     duals.max_by_key(|dual| dual.bound).expect("a part is connected")
 }

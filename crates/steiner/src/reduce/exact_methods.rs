@@ -29,9 +29,11 @@ pub(super) fn try_early(piece: &mut Piece, run: Run) {
     if !run.settings.uses(Technique::Subsets) || piece.network.terminal_count() > exact::FEW_TERMINALS {
         return;
     }
-    let Some((graph, mut tree)) = piece.snapshot() else { return };
+    let Some((graph, mut tree)) = piece.snapshot().filter(|(graph, _)| exact::is_sparse(graph)) else {
+        return;
+    };
     let stop = || run.stopped();
-    let solved = exact::try_early(&graph, &mut tree, run.settings, &mut Effort::new(u64::MAX, &stop));
+    let solved = exact::try_subsets(&graph, &mut tree, run.settings, &mut Effort::new(u64::MAX, &stop));
     piece.adopt(&graph, &tree);
     if solved {
         let notes = piece.network.trail.notes();

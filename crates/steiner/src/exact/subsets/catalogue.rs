@@ -8,7 +8,7 @@ use std::ops::Range;
 pub struct Entry {
     pub sinks: Set,
     /// One bit for each region in which it has a label.
-    pub regions: u128,
+    pub regions: Set,
     pub labels: Range<u32>,
     pub ceiling: Ceiling,
 }
@@ -68,7 +68,7 @@ impl Catalogue {
         let (mut partners, mut work) = (vec![], 0);
         for (holders, entries) in self.holders.chunks(self.sink_count).zip(self.entries.chunks(64)) {
             let free = !sinks.iter().fold(0, |clashes, &sink| clashes | holders[sink]);
-            let disjoint = members(free.into()).filter_map(|bit| entries.get(bit));
+            let disjoint = members(free).filter_map(|bit| entries.get(bit));
             partners.extend(disjoint.filter(|other| other.regions & entry.regions != 0).cloned());
             work += sinks.len() as u64 / 2 + 2 * u64::from(free.count_ones());
         }

@@ -20,7 +20,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 /// One bit for each sink.
-type Set = u128;
+type Set = u64;
 
 /// With their sets, these take under a gigabyte.
 const MOST_LABELS: usize = 16 << 20;

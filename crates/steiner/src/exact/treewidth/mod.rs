@@ -30,12 +30,15 @@ struct Waiting {
     origin: Option<usize>,
 }
 
+/// The name of the table that an elimination leaves, and how its entries came about.
+type Step = (usize, Rc<Output>);
+
 #[derive(Default)]
 struct Memory {
     tables: Vec<Rc<Table>>,
     names: FxHashMap<Rc<Table>, usize>,
     /// By the inputs and their places in the bag.
-    steps: FxHashMap<Vec<(usize, Places)>, (usize, Rc<Output>)>,
+    steps: FxHashMap<Vec<(usize, Places)>, Step>,
     bytes: usize,
 }
 
@@ -53,9 +56,13 @@ pub fn solve(graph: &Graph, effort: &mut Effort) -> Option<Tree> {
         let Some(&next) = bag.get(1) else { continue };
         debug_assert!(bag.len() <= MOST_PLACES);
         let key = |input: &Waiting| {
-            (input.table, places(input.scope.iter().map(|member| bag.partition_point(|other| other < member) as u8)))
+            (
+                input.table,
+                places(input.scope.iter().map(|member| bag.partition_point(|other| other < member) as u8)),
+            )
         };
-        waiting[turn].sort_by_cached_key(|input| (std::cmp::Reverse(memory.tables[input.table].len()), key(input)));
+        waiting[turn]
+            .sort_by_cached_key(|input| (std::cmp::Reverse(memory.tables[input.table].len()), key(input)));
         let (table, output) = memory.step(waiting[turn].iter().map(key).collect(), effort)?;
         outputs[turn] = Some(output);
         waiting[next as usize].push(Waiting { table, scope: bag[1..].to_vec(), origin: Some(turn) });
@@ -96,7 +103,7 @@ impl Memory {
         })
     }
 
-    fn step(&mut self, key: Vec<(usize, Places)>, effort: &mut Effort) -> Option<(usize, Rc<Output>)> {
+    fn step(&mut self, key: Vec<(usize, Places)>, effort: &mut Effort) -> Option<Step> {
         (effort.spend(200 * key.len() as u64) && self.bytes < MOST_BYTES).then_some(())?;
         if let Some(known) = self.steps.get(&key) {
             return Some(known.clone());
@@ -104,7 +111,12 @@ impl Memory {
         let input = |&(table, scope): &(usize, Places)| {
             let places: Vec<u8> = members(scope).collect();
             let entries = self.tables[table].iter();
-            Input { table: entries.map(|&(partition, cost)| (partition.moved(|place| places[usize::from(place)]), cost)).collect(), scope }
+            Input {
+                table: entries
+                    .map(|&(partition, cost)| (partition.moved(|place| places[usize::from(place)]), cost))
+                    .collect(),
+                scope,
+            }
         };
         let mut output = table::eliminate(&key.iter().map(input).collect::<Vec<_>>(), effort)?;
         self.bytes += size_of_val(&output.sources[..]);

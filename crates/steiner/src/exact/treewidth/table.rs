@@ -68,7 +68,10 @@ pub fn eliminate(inputs: &[Input], effort: &mut Effort) -> Option<Output> {
     }
     Some(Output {
         table: states.iter().map(|state| (state.partition, state.cost - least)).collect(),
-        uses_vertex: states.iter().map(|state| last[state.from[0] as usize].partition.used() & 1 == 1).collect(),
+        uses_vertex: states
+            .iter()
+            .map(|state| last[state.from[0] as usize].partition.used() & 1 == 1)
+            .collect(),
         sources,
     })
 }
@@ -85,9 +88,12 @@ fn join(states: &[State], shared: Places, table: &Table, effort: &mut Effort) ->
     for (earlier, state) in (0..).zip(states) {
         let partners = fitting.get(&(state.partition.used() & shared)).map_or(&[][..], Vec::as_slice);
         for (index, used, links, cost) in partners {
-            let partition = links.iter().fold(state.partition.with(*used), |joined, &(a, b)| joined.joined(a, b));
+            let partition =
+                links.iter().fold(state.partition.with(*used), |joined, &(a, b)| joined.joined(a, b));
             let new = State { partition, cost: state.cost + cost, from: [earlier, *index] };
-            best.entry(partition).and_modify(|old| *old = if new.cost < old.cost { new } else { *old }).or_insert(new);
+            best.entry(partition)
+                .and_modify(|old| *old = if new.cost < old.cost { new } else { *old })
+                .or_insert(new);
         }
         (effort.spend(10 + 20 * partners.len() as u64) && best.len() < MOST_STATES).then_some(())?;
     }
