@@ -16,3 +16,4 @@
 | Four checks of the simulator were wrong, each before it was first committed or run at size. (1) `recovery` counted work as repeated that every disk had forgotten. (2) `reads` took `forgotten` for an end that no peer may go back on, which is not promised. (3) The bound on queued disk operations was for a peer, but is for a key. (4) A tree with `improvements` was taken to reach its floor | sim: seeds 15250 and 17392; 4211 and 7921; fuzzing messages; a 900-peer scenario | (1) After lost disks or deaths, repeats count from the calm on. (2) After `forgotten`, only the final answer may still be shown. (3) Eight for each key. (4) The last leaf to be visited holds the optimum, so any early end is a wrong cost |
 | A test was wrong: a real instance ran beside paced trees, so the rate to recover to mixed nodes of very different cost, and was out of reach once that job had ended | Separate machines: [power cuts](power-cuts.md), seed 2251972591 (history: `throughput`) | A paced tree takes its place, with the same seed, faults and limits |
 | With too few keepers left, every peer waited its own 30 s before it showed a cancelled job, from the first time that it was asked. A client that moves between 54 peers was hardly ever answered | sim: seed 8654, once whole fleets of large sites were drawn | A vote says that its sender has already given up on the quorum |
+| A test was wrong: the simulator's client spent nine calls in ten on retrying a submission whose keepers had died, and sent its cancel only 2 s before the deadline for that cancel's answer | sim: seed 133492 | It cancels with every other call. The deadline is unchanged. That such a submission stays `unavailable` until the job ends is now a stated limit |

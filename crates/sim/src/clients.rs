@@ -147,11 +147,19 @@ impl Clients {
             _ => self.dice.one_of(world.live())?,
         };
         let ended = job.latest.is_some_and(has_ended);
+        let wants_cancel = !ended && job.errand.cancel_at.is_some_and(|time| time <= now);
+        let retry_percent = if job.acknowledged {
+            3
+        } else if wants_cancel {
+            50
+        } else {
+            90
+        };
         let ask = if job.ticket.is_none() {
             Ask::Ticket
-        } else if self.dice.percent(if job.acknowledged { 3 } else { 90 }) {
+        } else if self.dice.percent(retry_percent) {
             Ask::Submit
-        } else if !ended && job.errand.cancel_at.is_some_and(|time| time <= now) {
+        } else if wants_cancel {
             Ask::Cancel
         } else if ended && job.errand.forget && self.dice.percent(20) {
             Ask::Forget

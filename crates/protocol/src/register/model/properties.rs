@@ -139,7 +139,7 @@ fn overtaken_votes_do_no_harm() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes a minute"]
 fn a_read_goes_back_only_if_most_disks_are_lost() {
     Register::new(&[0, 1, 2]).with_crashes(2, &EVERY_DAMAGE).allows_only(&[BOTH_ANSWERED, GAP_MOST_DISKS]);
 }
@@ -158,9 +158,16 @@ fn the_last_resort_keeps_rule_8_and_opens_its_gap() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes a minute"]
+fn four_keepers_in_two_sites_survive_one_lost_disk() {
+    Register::new(&[0, 0, 1, 1]).with_crashes(1, &EVERY_DAMAGE).allows_only(&[BOTH_ANSWERED]);
+}
+
+/// With three keepers, any two are most.
+#[test]
+#[ignore = "takes a minute"]
 fn with_four_keepers_an_old_disk_opens_a_gap_of_its_own() {
-    Register::new(&[0, 0, 1, 1]).with_crashes(2, &EVERY_DAMAGE).allows_only(&[BOTH_ANSWERED, GAP_OLD_DISK]);
+    Register::new(&[0, 0, 1, 1]).with_crashes(2, &[Damage::RolledBack]).finds(GAP_OLD_DISK);
 }
 
 #[test]
