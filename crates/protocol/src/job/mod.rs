@@ -148,7 +148,7 @@ impl Job {
         self.conclude_if_proved(out);
         let loading = self.advance_file(downloads, out);
         self.advance_plan(downloads, out);
-        let saving = self.save(out);
+        let saving = self.save(overlay.is_leaf() && overlay.has_relays(out), out);
         let voting = self.advance_register(overlay, out);
         let fetching = self.fetch_verdict(out);
         self.is_running() || loading || saving || voting || fetching

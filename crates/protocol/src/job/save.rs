@@ -6,12 +6,15 @@ use crate::outbox::Outbox;
 use crate::record::{seal, unseal};
 use crate::register::{Mark, Verdict};
 use crate::{Acknowledged, BlobId, Bytes, Effect, JobId, Key, Spec, Time};
+use rand::Rng;
 use search::flaws::{Flaw, is_planted};
 use search::{Solution, Trie};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::sync::Arc;
 use std::time::Duration;
+
+const LEAF_LAZINESS: u32 = 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct JobRecord {
@@ -157,11 +160,11 @@ impl Job {
 
     pub fn checkpoint_now(&mut self, out: &mut Outbox) {
         self.disk.next_checkpoint = Time::ZERO;
-        self.checkpoint(out);
+        self.checkpoint(false, out);
     }
 
     /// Returns whether anything is still unsaved.
-    pub(super) fn save(&mut self, out: &mut Outbox) -> bool {
+    pub(super) fn save(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
         let (id, mark, settled) = (self.id, self.verdict.mark(), self.settled());
         let has_its_votes = self.keeper.has_its_votes();
         let record = || {
@@ -176,7 +179,7 @@ impl Job {
         if let (Some(bytes), OnDisk::No) = (&self.file.bytes, self.file.on_disk) {
             unsaved |= self.disk.file.keep((), Key::File(id), || bytes.clone(), out);
         }
-        self.checkpoint(out);
+        self.checkpoint(is_leaf, out);
         // On a full disk, deleting is what makes room for the record.
         let may_tidy = !unsaved || out.stats.disk_error.is_some();
         if mark.end.is_some() && may_tidy && self.disk.tidied.map(|tidied| tidied.end) != Some(mark.end) {
@@ -187,16 +190,18 @@ impl Job {
         unsaved
     }
 
-    /// Jobs that end within a beat never write their plans.
-    fn checkpoint(&mut self, out: &mut Outbox) {
+    /// Jobs that end within a beat never write their plans. A leaf's copy is one of hundreds, so it can be older.
+    fn checkpoint(&mut self, is_leaf: bool, out: &mut Outbox) {
+        let every = out.timing.checkpoint() * if is_leaf { LEAF_LAZINESS } else { 1 };
+        let first = if is_leaf { every } else { out.timing.beat };
         let (id, elapsed, disk) = (self.id, out.since(self.submitted), &mut self.disk);
-        let Some(search) = self.search.as_mut().filter(|_| elapsed >= out.timing.beat) else { return };
+        let Some(search) = self.search.as_mut().filter(|_| elapsed >= first) else { return };
         if disk.plan.keep(search.offer.id, Key::Plan(id), || search.bytes.clone(), out) {
             return;
         }
         if out.now >= disk.next_checkpoint && std::mem::take(&mut search.unsaved) {
             disk.checkpoints += 1;
-            disk.next_checkpoint = out.now + out.timing.checkpoint();
+            disk.next_checkpoint = out.now + every.mul_f64(out.rng.random_range(0.5..1.0));
             let nodes = search.ledgers().fold(1u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
             search.offer.work = search.offer.work.max(nodes.ilog(16) as u8);
         }
