@@ -1,6 +1,6 @@
 //! The ancestors' states of the relaxation, in bounded memory: in a deep search the oldest are overwritten.
 
-use crate::bound::relaxation::Hint;
+use crate::bound::relaxation::{Hint, Relaxation};
 
 /// About how many bytes the states may take.
 const MEMORY: usize = 64 << 20;
@@ -12,13 +12,15 @@ pub struct Hints<State> {
 }
 
 impl<State: Hint> Hints<State> {
-    pub fn save(&mut self, depth: usize, state: &State) {
+    pub fn save(&mut self, depth: usize, relaxation: &impl Relaxation<State = State>) {
         if self.slots.is_empty() {
-            self.slots.resize_with((MEMORY / state.bytes()).clamp(2, 256), Default::default);
+            let mut sample = State::default();
+            relaxation.save(&mut sample);
+            self.slots.resize_with((MEMORY / sample.bytes()).clamp(2, 256), Default::default);
         }
         let index = depth % self.slots.len();
         self.slots[index].0 = depth;
-        self.slots[index].1.copy_from(state);
+        relaxation.save(&mut self.slots[index].1);
     }
 
     /// What was last saved at `depth`, unless it is gone.
