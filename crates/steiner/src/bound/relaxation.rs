@@ -14,8 +14,7 @@ pub trait Relaxation: Send + 'static {
 
     fn new(graph: &Graph, root: Vertex) -> Self;
 
-    /// Overwrites `state`, and reuses its memory.
-    fn save(&self, state: &mut Self::State);
+    fn state(&self) -> &Self::State;
 
     fn restore(&mut self, state: &Self::State);
 
@@ -50,6 +49,9 @@ pub trait Relaxation: Send + 'static {
 
 /// A point on the method's way. Any node may start from any of them.
 pub trait Hint: Default + Send {
+    /// Like `clone_from`, and it reuses all memory.
+    fn copy_from(&mut self, other: &Self);
+
     fn bytes(&self) -> usize;
 }
 
@@ -72,7 +74,7 @@ pub(super) fn larger(a: f32, b: f32) -> f32 {
 }
 
 /// Fisher and Yates's shuffle, with a generator that is just good enough, and far faster than the library's.
-pub(super) fn shuffle<T>(items: &mut [T], seed: u64) {
+pub(super) fn shuffle(items: &mut [u32], seed: u64) {
     let mut state = seed.wrapping_mul(0xbf58_476d_1ce4_e5b9);
     for index in 1..items.len() {
         state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);

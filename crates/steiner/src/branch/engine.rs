@@ -34,7 +34,7 @@ impl Engine {
         } else {
             Self::Ascent
         };
-        let stars_fit = settings.uses(Technique::StarBound) && terminals > 1;
+        let stars_fit = settings.uses(Technique::StarBound) && terminals > 1 && Stars::suit(graph);
         let is_only_lp = matches!(other, Self::Ascent);
         if stars_fit && (is_only_lp || flow_fits && stars_are_nearly_as_strong(part)) {
             Self::Stars

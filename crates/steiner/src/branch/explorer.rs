@@ -6,7 +6,7 @@
 use super::Part;
 use super::relaxed::Relaxed;
 use super::rounding::{polish, round};
-use crate::bound::relaxation::Relaxation;
+use crate::bound::relaxation::{Hint, Relaxation};
 use crate::graph::Graph;
 use crate::heuristic::{annealing::anneal, random_start};
 use rand::{Rng, SeedableRng};
@@ -34,7 +34,7 @@ impl<R: Relaxation> Explorer<R> {
         relaxed.warm_up(part, context);
         relaxed.hot_round();
         let mut at_root = R::State::default();
-        relaxed.relaxation.save(&mut at_root);
+        at_root.copy_from(relaxed.relaxation.state());
         let edges = relaxed.relaxation.promising_edges(&relaxed.node);
         Self { core: part.graph.with_edges(edges), relaxed, at_root, rounding: 0, annealing: 0 }
     }

@@ -1,6 +1,6 @@
 //! The ancestors' states of the relaxation, in bounded memory: in a deep search the oldest are overwritten.
 
-use crate::bound::relaxation::{Hint, Relaxation};
+use crate::bound::relaxation::Hint;
 
 /// About how many bytes the states may take.
 const MEMORY: usize = 64 << 20;
@@ -12,15 +12,13 @@ pub struct Hints<State> {
 }
 
 impl<State: Hint> Hints<State> {
-    pub fn save(&mut self, depth: usize, relaxation: &impl Relaxation<State = State>) {
+    pub fn save(&mut self, depth: usize, state: &State) {
         if self.slots.is_empty() {
-            let mut sample = State::default();
-            relaxation.save(&mut sample);
-            self.slots.resize_with((MEMORY / sample.bytes()).clamp(2, 256), Default::default);
+            self.slots.resize_with((MEMORY / state.bytes()).clamp(2, 256), Default::default);
         }
         let index = depth % self.slots.len();
         self.slots[index].0 = depth;
-        relaxation.save(&mut self.slots[index].1);
+        self.slots[index].1.copy_from(state);
     }
 
     /// What was last saved at `depth`, unless it is gone.

@@ -86,7 +86,7 @@ impl<R: Relaxation> Relaxed<R> {
     /// Iterates until the bound closes the node, or the estimate shows that it will not.
     pub fn bound(&mut self, part: &Part, context: &mut dyn Context) -> Outcome {
         let (mut penalty, mut previous) = (self.hot, None);
-        for round in 1..=MOST_ROUNDS {
+        for _ in 0..MOST_ROUNDS {
             if context.interrupted() {
                 return Outcome::Interrupted;
             }
@@ -102,7 +102,7 @@ impl<R: Relaxation> Relaxed<R> {
             self.steady(swings);
             if gap <= 0.0 {
                 penalty = (penalty * COOLING).max(self.hot * COLD);
-            } else if round >= 2 && !swings {
+            } else if change.is_some() && !swings {
                 return Outcome::Open;
             }
         }

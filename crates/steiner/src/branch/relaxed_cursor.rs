@@ -91,7 +91,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
             if tries_ascent && self.closes_by_ascent(context) {
                 return Expansion::Closed;
             }
-            self.hints.save(self.checkpoints.len(), &self.relaxed.relaxation);
+            self.hints.save(self.checkpoints.len(), self.relaxed.relaxation.state());
             return Expansion::Split(Decision::new(vertex, true));
         }
         // All is decided, so the best tree spans what is in.

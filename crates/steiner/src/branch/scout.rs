@@ -3,7 +3,7 @@
 use super::Part;
 use super::explorer::Explorer;
 use super::rounding::round;
-use crate::bound::relaxation::Relaxation;
+use crate::bound::relaxation::{Hint, Relaxation};
 use crate::settings::Technique;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -19,9 +19,8 @@ const PATIENCE: f64 = 1e9;
 pub struct Scout<R: Relaxation> {
     random: Pcg64Mcg,
     explorer: Option<Box<Explorer<R>>>,
-    /// The bound's work at the last visit, and at the first.
+    /// The bound's work at the last visit.
     seen: u64,
-    first_node: u64,
     /// The work that each heuristic may still do.
     rounding_credit: f64,
     exploring_credit: f64,
@@ -35,7 +34,6 @@ impl<R: Relaxation> Default for Scout<R> {
             random: Pcg64Mcg::seed_from_u64(0),
             explorer: None,
             seen: 0,
-            first_node: 0,
             rounding_credit: 0.0,
             exploring_credit: 0.0,
             exploring_weight: 1.0,
@@ -55,15 +53,14 @@ impl<R: Relaxation> Scout<R> {
     pub fn visit(&mut self, part: &Part, relaxation: &R, context: &mut dyn Context) {
         let earned =
             (relaxation.work() - self.seen) as f64 / (1.0 + 2.0 * relaxation.work() as f64 / PATIENCE).sqrt();
-        self.first_node = if self.seen == 0 { relaxation.work() } else { self.first_node };
         self.seen = relaxation.work();
         self.rounding_credit += ROUNDING_SHARE * earned;
         self.exploring_credit += EXPLORING_SHARE * self.exploring_weight * earned;
         if self.rounding_credit > 0.0 {
             self.rounding_credit -= round(part, relaxation, &mut self.random, context) as f64;
         }
-        // Starting costs about as much as the first node did, which the shortest searches never earn.
-        let start = if self.explorer.is_some() { 0 } else { self.first_node };
+        // Starting costs as much as several nodes, which the shortest searches never earn.
+        let start = if self.explorer.is_some() { 0 } else { 15 * relaxation.state().bytes() };
         if self.exploring_credit > start as f64 && part.settings.uses(Technique::Exploring) {
             let before = self.explorer.as_ref().map_or(0, |explorer| explorer.work());
             let explorer = self.explorer.get_or_insert_with(|| Box::new(Explorer::new(part, context)));

@@ -66,10 +66,7 @@ impl Hint for State {
         size_of::<Lanes>() * (self.flows.len() + 2 * self.potentials.len())
             + size_of::<Pipe>() * self.pipes.len()
     }
-}
 
-impl State {
-    /// Like `clone_from`, and it reuses all memory.
     fn copy_from(&mut self, other: &Self) {
         (self.penalty, self.stride, self.margin, self.age) =
             (other.penalty, other.stride, other.margin, other.age);
@@ -183,8 +180,8 @@ impl Relaxation for Flow {
         }
     }
 
-    fn save(&self, state: &mut State) {
-        state.copy_from(&self.state);
+    fn state(&self) -> &State {
+        &self.state
     }
 
     fn restore(&mut self, state: &State) {

@@ -1,113 +1,230 @@
-//! The star relaxation: the flow relaxation without its commodities.
+//! A relaxation for quasi-bipartite graphs, in which every edge has a terminal at one end.
 //!
-//! It asks only that each vertex of the tree is entered once, that the root is left, and that no edge is used
-//! more than either of its ends (the formulation of Goemans and Myung 1993, less its subtour rows). So it
-//! allows cycles of three or more edges. Where those gain little, as in covering and facility location
-//! problems, its nodes are so much cheaper that it wins although it needs more of them.
-//!
-//! A *hub* is a vertex that is no terminal. A *ray* is an edge with a terminal at one end, and belongs to the
-//! star of its other end, which is optimised as a whole. A *bridge* joins two hubs, and is held to their
-//! shares by two multipliers. As for flows, floats only suggest prices, and [`pricing`] bounds in integers.
+//! There a tree is a set of stars. The relaxation asks only that each terminal is entered once, that the root
+//! is left, and that a star is entered by one edge and left by others (the formulation of Goemans and Myung
+//! 1993, without its long cycles). With a toll on each terminal the stars are independent. Where cycles
+//! hardly matter, as in covering problems, this is as strong as the flow relaxation at a tenth of the work.
 
 mod pricing;
 mod sweep;
-mod witness;
-mod working_set;
 
-use super::relaxation::{Reading, Relaxation};
+use super::prices::Scale;
+use super::relaxation::{Hint, Reading, Relaxation};
 use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
-use pricing::Pricing;
 use proof::format::Dual;
 use search::Cost;
-use working_set::{State, WorkingSet};
+use std::ops::Range;
 
 /// Sweeps between two pricings.
-const ROUND: usize = 6;
+const ROUND: usize = 3;
+
+/// A vertex that is no terminal, with its edges. An edge between terminals is a star of two rays, one free.
+struct Star {
+    centre: Option<Vertex>,
+    rays: Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Ray {
+    /// The place of its terminal among the graph's terminals.
+    terminal: u32,
+    cost: f32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Centre {
+    share: f32,
+    /// The capacity that enters it, and the price of that differing from its share.
+    entering: f32,
+    toll: f32,
+    /// The last pricing found it nearly worth using.
+    is_near: bool,
+}
+
+/// Prices are in units of the penalty.
+#[derive(Default)]
+pub struct State {
+    penalty: f32,
+    stride: f32,
+    /// For each ray, the capacities towards its centre and towards its terminal.
+    capacities: Vec<[f32; 2]>,
+    centres: Vec<Centre>,
+    /// The multiplier of each terminal's being entered once, or of the root's being left.
+    tolls: Vec<f32>,
+}
+
+impl Hint for State {
+    fn copy_from(&mut self, other: &Self) {
+        (self.penalty, self.stride) = (other.penalty, other.stride);
+        self.capacities.clone_from(&other.capacities);
+        self.centres.clone_from(&other.centres);
+        self.tolls.clone_from(&other.tolls);
+    }
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.capacities[..]) + size_of_val(&self.centres[..]) + size_of_val(&self.tolls[..])
+    }
+}
 
 pub struct Stars {
-    set: WorkingSet,
-    pricing: Pricing,
-    outflow: Vec<f32>,
+    stars: Vec<Star>,
+    rays: Vec<Ray>,
+    /// Each ray's edge, and its exact cost.
+    edges: Vec<(EdgeId, Cost)>,
+    terminals: Vec<Vertex>,
+    root: u32,
+    state: State,
+    /// Each toll plus the excess of what enters the terminal, or leaves the root.
+    pressures: Vec<f32>,
+    /// The stars that are not `Out`, and those of them that the sweeps visit.
+    live: Vec<u32>,
+    busy: Vec<u32>,
+    statuses: Vec<Status>,
+    wishes: Vec<[f32; 2]>,
+    /// The last pricing: the rays' costs, the tolls, what each live star costs at best, and the bound.
+    scale: Scale,
+    scaled_costs: Vec<i64>,
+    whole_tolls: Vec<i64>,
+    values: Vec<i64>,
+    bound: i64,
     work: u64,
 }
 
 impl Stars {
-    fn reprice(&mut self, node: &Subgraph) {
-        self.work += self.pricing.price(node, &mut self.set);
-        self.set.renew(node, &self.pricing.candidates);
+    pub fn suit(graph: &Graph) -> bool {
+        graph.edges().iter().all(|edge| edge.ends.iter().any(|&end| graph.is_terminal(end)))
+    }
+
+    fn choose_busy(&mut self) {
+        let is_busy = |&&star: &&u32| {
+            let centre = &self.state.centres[star as usize];
+            centre.is_near | (centre.share > 0.0) | (self.statuses[star as usize] == Status::In)
+        };
+        self.busy.clear();
+        self.busy.extend(self.live.iter().filter(is_busy));
+    }
+
+    fn add_star(&mut self, centre: Option<Vertex>, rays: impl Iterator<Item = (Vertex, EdgeId, Cost)>) {
+        let start = self.rays.len();
+        for (terminal, edge, cost) in rays {
+            let terminal = self.terminals.partition_point(|&other| other < terminal) as u32;
+            self.rays.push(Ray { terminal, cost: cost as f32 });
+            self.edges.push((edge, cost));
+        }
+        self.stars.push(Star { centre, rays: start..self.rays.len() });
     }
 }
 
 impl Relaxation for Stars {
     type State = State;
 
+    /// The graph must [`Stars::suit`].
     fn new(graph: &Graph, root: Vertex) -> Self {
-        Self {
-            set: WorkingSet::new(graph, root),
-            pricing: Pricing::new(graph),
-            outflow: vec![0.0; graph.vertex_count()],
+        let terminals = graph.terminals().to_vec();
+        let mut this = Self {
+            stars: Vec::new(),
+            rays: Vec::new(),
+            edges: Vec::new(),
+            root: terminals.partition_point(|&other| other < root) as u32,
+            state: State { penalty: 1.0, stride: 1.0, tolls: vec![0.0; terminals.len()], ..State::default() },
+            pressures: vec![0.0; terminals.len()],
+            live: Vec::new(),
+            busy: Vec::new(),
+            statuses: Vec::new(),
+            wishes: vec![[0.0; 2]; terminals.len()],
+            scale: Scale::default(),
+            whole_tolls: vec![0; terminals.len()],
+            scaled_costs: Vec::new(),
+            values: Vec::new(),
+            bound: 0,
             work: 0,
+            terminals,
+        };
+        for centre in (0..graph.vertex_count() as Vertex).filter(|&vertex| !graph.is_terminal(vertex)) {
+            let rays = graph.neighbours(centre).iter().map(|next| (next.vertex, next.edge, next.cost));
+            this.add_star(Some(centre), rays);
         }
+        for (id, edge) in
+            (0..).zip(graph.edges()).filter(|(_, edge)| edge.ends.iter().all(|&end| graph.is_terminal(end)))
+        {
+            // The root must not be left for free.
+            let paying = usize::from(edge.ends[1] == root);
+            this.add_star(
+                None,
+                [(edge.ends[paying], id, edge.cost), (edge.ends[1 - paying], id, 0)].into_iter(),
+            );
+        }
+        this.state.capacities.resize(this.rays.len(), [0.0; 2]);
+        this.state.centres.resize(this.stars.len(), Centre::default());
+        this.values.resize(this.stars.len(), 0);
+        this
     }
 
-    fn save(&self, state: &mut State) {
-        self.set.save(state);
+    fn state(&self) -> &State {
+        &self.state
     }
 
     fn restore(&mut self, state: &State) {
-        self.set.restore(state);
+        self.state.copy_from(state);
     }
 
     fn enter(&mut self, _graph: &Graph, node: &mut Subgraph, penalty: f32) {
-        self.set.rescale(penalty);
-        self.set.adopt(node);
-        if self.work == 0 {
-            self.reprice(node);
-        }
+        self.statuses.clear();
+        self.statuses.extend(
+            self.stars.iter().map(|star| star.centre.map_or(Status::Free, |centre| node.status(centre))),
+        );
+        self.live.clear();
+        self.live
+            .extend((0..self.stars.len() as u32).filter(|&star| self.statuses[star as usize] != Status::Out));
+        self.rescale(penalty);
+        self.recount();
+        self.choose_busy();
     }
 
-    fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading {
-        let sweeps = ROUND;
-        self.set.rescale(penalty);
-        let estimate = self.set.iterate(node, sweeps, self.work);
-        self.work += sweeps as u64 * self.set.size();
-        self.reprice(node);
-        let (bound, value) = self.pricing.bound();
-        Reading { estimate: estimate.max(value), lag: (estimate - value).max(0.0), bound }
+    fn round(&mut self, _node: &Subgraph, penalty: f32) -> Reading {
+        self.rescale(penalty);
+        let estimate = self.iterate(ROUND);
+        self.price();
+        self.choose_busy();
+        let bound = self.bound as f64 / f64::from(self.scale.factor());
+        let estimate = estimate.max(bound);
+        let lag = estimate - bound;
+        Reading { estimate, lag, bound: self.scale.undo(self.bound) }
     }
 
     fn stride(&mut self) -> &mut f32 {
-        &mut self.set.stride
+        &mut self.state.stride
     }
 
     fn eliminate(&mut self, node: &mut Subgraph, closing: Cost) -> bool {
-        self.pricing.fix_hubs(node, closing)
+        self.fix_centres(node, closing)
     }
 
     fn witness(&self, node: &Subgraph) -> Dual {
-        self.pricing.witness(node)
+        self.as_dual(node)
     }
 
     fn free_vertices(&mut self, node: &Subgraph, mut visit: impl FnMut(Vertex, f32, f32)) {
-        self.outflow.fill(0.0);
-        for bridge in &self.set.bridges {
-            (0..2).for_each(|arc| self.outflow[bridge.ends[1 - arc] as usize] += bridge.capacity[arc]);
-        }
-        for hub in node.vertices(Status::Free) {
-            let by_rays: f32 = self.set.rays(hub).iter().map(|ray| ray.capacity[1]).sum();
-            visit(hub, self.set.centres[hub as usize].share, by_rays + self.outflow[hub as usize]);
+        for &index in &self.live {
+            let star = &self.stars[index as usize];
+            if let Some(centre) = star.centre.filter(|&centre| node.status(centre) == Status::Free) {
+                let share = self.state.centres[index as usize].share;
+                let rays = if share > 0.0 { star.rays.clone() } else { 0..0 };
+                visit(centre, share, self.state.capacities[rays].iter().map(|capacity| capacity[1]).sum());
+            }
         }
     }
 
     fn usage(&self) -> Vec<(EdgeId, f32)> {
-        let rays = self.set.all_rays().map(|ray| (ray.edge, ray.capacity));
-        let all = rays.chain(self.set.bridges.iter().map(|bridge| (bridge.edge, bridge.capacity)));
-        all.map(|(edge, [one, other])| (edge, one + other)).filter(|&(_, used)| used > 0.0).collect()
+        let rays = self.edges.iter().zip(&self.state.capacities).filter(|((_, cost), _)| *cost > 0);
+        rays.map(|(&(edge, _), capacity)| (edge, capacity[0] + capacity[1]))
+            .filter(|&(_, used)| used > 0.0)
+            .collect()
     }
 
     fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId> {
-        self.pricing.most_promising(node, 10 * node.statuses().len())
+        node.links().iter().map(|link| link.edge).collect()
     }
 
     fn work(&self) -> u64 {
