@@ -64,17 +64,31 @@ enum Growth {
     Isolated,
 }
 
+/// What the current turn knows of a vertex. Reduced costs are only brought up to date when the turn ends.
+#[derive(Clone, Copy, Default)]
+struct Sighting {
+    /// The rest holds if this is the current visit.
+    visit: u32,
+    /// Its arcs into the component. It is inside once it has none.
+    arcs: u32,
+    /// The level at which it joins, or joined.
+    level: Cost,
+}
+
 struct Ascent<'a> {
     graph: &'a Graph,
     dual: Dual,
     /// The root, and the terminals that still have cuts to raise.
     active: Vec<bool>,
-    /// A vertex is in the current component if its mark equals `visit`.
-    mark: Vec<u32>,
+    /// How much the current turn has raised.
+    level: Cost,
     visit: u32,
+    sightings: Vec<Sighting>,
     pending: Vec<Vertex>,
-    /// The arcs into the component, with their tails.
-    cut: Vec<(u32, Vertex)>,
+    /// The tails of the arcs into the component.
+    frontier: Vec<Vertex>,
+    /// Each arc that has been in the cut during this turn, with its tail and the level at which it came in.
+    cut: Vec<(u32, Vertex, Cost)>,
     raises: Option<Raises>,
 }
 
@@ -86,7 +100,9 @@ impl<'a> Ascent<'a> {
             graph,
             dual: Dual { root, bound: 0, reduced },
             active: (0..vertices as Vertex).map(|vertex| graph.is_terminal(vertex)).collect(),
-            mark: vec![0; vertices],
+            level: 0,
+            sightings: vec![Sighting::default(); vertices],
+            frontier: Vec::new(),
             visit: 0,
             pending: Vec::new(),
             cut: Vec::new(),
@@ -98,32 +114,32 @@ impl<'a> Ascent<'a> {
     fn grow(&mut self, terminal: Vertex, limit: usize) -> Growth {
         self.raises.iter_mut().for_each(Raises::start_turn);
         self.visit += 1;
-        self.cut.clear();
+        self.level = 0;
+        self.frontier.clear();
         self.pending.clear();
-        self.mark[terminal as usize] = self.visit;
+        self.sightings[terminal as usize] = Sighting { visit: self.visit, arcs: 0, level: 0 };
         self.pending.push(terminal);
-        loop {
+        let growth = loop {
             if self.absorb_pending(terminal) {
-                return Growth::Joined;
+                break Growth::Joined;
             }
-            let step = self.trim_cut();
-            if self.cut.is_empty() {
-                return Growth::Isolated;
+            let (size, level) = self.trim_frontier();
+            if size == 0 {
+                break Growth::Isolated;
+            } else if size > limit {
+                break Growth::Paused(size);
             }
-            if self.cut.len() > limit {
-                return Growth::Paused(self.cut.len());
-            }
-            self.dual.bound += step;
-            self.raises.iter_mut().for_each(|raises| raises.raise(terminal, step));
-            for &(arc, tail) in &self.cut {
-                let reduced = &mut self.dual.reduced[arc as usize];
-                *reduced -= step;
-                if *reduced == 0 && self.mark[tail as usize] != self.visit {
-                    self.mark[tail as usize] = self.visit;
+            self.raises.iter_mut().for_each(|raises| raises.raise(terminal, level - self.level));
+            self.level = level;
+            for &tail in &self.frontier {
+                if self.sightings[tail as usize].level == level {
+                    self.sightings[tail as usize].arcs = 0;
                     self.pending.push(tail);
                 }
             }
-        }
+        };
+        self.charge_cut();
+        growth
     }
 
     /// Adds all that reaches the pending vertices at no cost. True if that includes another active vertex.
@@ -134,33 +150,48 @@ impl<'a> Ascent<'a> {
             }
             self.raises.iter_mut().for_each(|raises| raises.absorb(head));
             for neighbour in self.graph.neighbours(head) {
-                let tail = neighbour.vertex;
-                if self.mark[tail as usize] == self.visit {
+                let (tail, sighting) = (neighbour.vertex, &mut self.sightings[neighbour.vertex as usize]);
+                if sighting.visit != self.visit {
+                    *sighting = Sighting { visit: self.visit, arcs: 0, level: Cost::MAX };
+                    self.frontier.push(tail);
+                } else if sighting.arcs == 0 {
                     continue;
                 }
                 let arc = arc(neighbour.edge, tail, head);
-                if self.dual.reduced[arc] == 0 {
-                    self.mark[tail as usize] = self.visit;
+                sighting.level = sighting.level.min(self.level + self.dual.reduced[arc]);
+                if sighting.level == self.level {
+                    sighting.arcs = 0;
                     self.pending.push(tail);
                 } else {
-                    self.cut.push((arc as u32, tail));
+                    sighting.arcs += 1;
+                    self.cut.push((arc as u32, tail, self.level));
                 }
             }
         }
         false
     }
 
-    /// Drops the arcs that now lie inside the component, and returns the least reduced cost of the rest.
-    fn trim_cut(&mut self) -> Cost {
-        let (mut kept, mut least) = (0, Cost::MAX);
-        for index in 0..self.cut.len() {
-            let (arc, tail) = self.cut[index];
-            let outside = self.mark[tail as usize] != self.visit;
-            self.cut[kept] = (arc, tail);
-            kept += usize::from(outside);
-            least = least.min(if outside { self.dual.reduced[arc as usize] } else { Cost::MAX });
+    /// Drops the vertices that have joined. Returns the size of the cut, and the level at which the next joins.
+    fn trim_frontier(&mut self) -> (usize, Cost) {
+        let (mut size, mut least) = (0, Cost::MAX);
+        self.frontier.retain(|&tail| {
+            let Sighting { arcs, level, .. } = self.sightings[tail as usize];
+            size += arcs as usize;
+            least = least.min(if arcs > 0 { level } else { Cost::MAX });
+            arcs > 0
+        });
+        (size, least)
+    }
+
+    /// Takes from each arc all that was raised while it was in the cut.
+    fn charge_cut(&mut self) {
+        self.dual.bound += self.level;
+        if self.level > 0 {
+            for &(arc, tail, since) in &self.cut {
+                self.dual.reduced[arc as usize] -=
+                    self.sightings[tail as usize].level.min(self.level) - since;
+            }
         }
-        self.cut.truncate(kept);
-        least
+        self.cut.clear();
     }
 }

@@ -7,6 +7,7 @@ use super::Part;
 use super::relaxed::Relaxed;
 use super::rounding::{polish, round};
 use crate::bound::relaxation::{Hint, Relaxation};
+use crate::effort::Effort;
 use crate::graph::Graph;
 use crate::heuristic::{annealing::anneal, random_start};
 use rand::{Rng, SeedableRng};
@@ -15,13 +16,15 @@ use search::{Context, Decision};
 
 /// Dives and annealings in one round of heuristics.
 const EXPLORATIONS: usize = 8;
-const ANNEALING_SWEEPS: usize = 200;
+/// Each annealing is longer than the last, from the first of these to the second.
+const ANNEALING_SWEEPS: [usize; 2] = [40, 500];
 
 pub struct Explorer<R: Relaxation> {
     relaxed: Relaxed<R>,
     at_root: R::State,
     /// The edges that the root's prices like best.
     core: Graph,
+    sweeps: usize,
     /// The work of each heuristic, apart from the relaxation's.
     rounding: u64,
     annealing: u64,
@@ -36,7 +39,14 @@ impl<R: Relaxation> Explorer<R> {
         let mut at_root = R::State::default();
         at_root.copy_from(relaxed.relaxation.state());
         let edges = relaxed.relaxation.promising_edges(&relaxed.node);
-        Self { core: part.graph.with_edges(edges), relaxed, at_root, rounding: 0, annealing: 0 }
+        Self {
+            core: part.graph.with_edges(edges),
+            relaxed,
+            at_root,
+            sweeps: ANNEALING_SWEEPS[0],
+            rounding: 0,
+            annealing: 0,
+        }
     }
 
     /// In the units of [`Relaxation::work`].
@@ -62,9 +72,11 @@ impl<R: Relaxation> Explorer<R> {
 
     fn anneal(&mut self, part: &Part, random: &mut Pcg64Mcg, context: &mut dyn Context) {
         let (core, stop) = (&self.core, || context.interrupted());
+        let mut effort = Effort::new(u64::MAX, &stop);
         let tree = random_start(core, random.random(), None, &stop)
-            .map(|tree| anneal(core, tree, ANNEALING_SWEEPS, random.random(), &stop));
-        self.annealing += (80 * ANNEALING_SWEEPS * core.edges().len().max(1)) as u64;
+            .map(|tree| anneal(core, tree, self.sweeps, random.random(), &mut effort));
+        self.sweeps = (self.sweeps * 3 / 2).min(ANNEALING_SWEEPS[1]);
+        self.annealing += effort.spent() + 300 * core.edges().len() as u64 + 1;
         self.annealing += tree.map_or(0, |tree| polish(part, core, &tree, context));
     }
 

@@ -12,6 +12,7 @@ mod scout;
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::bound::{flow::Flow, star::Stars};
+use crate::effort::Effort;
 use crate::evidence::{Auditor, Notes};
 use crate::exact;
 use crate::graph::{EdgeId, Graph};
@@ -76,7 +77,8 @@ impl Part {
         let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
         let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return };
         let guided = heuristic::local_search(graph, guided, &stop);
-        let fresh = anneal(graph, guided, SWEEPS, seed, &stop);
+        let fresh = anneal(graph, guided, SWEEPS, seed, &mut Effort::new(u64::MAX, &stop));
+        let fresh = heuristic::local_search(graph, fresh, &stop);
         self.offer(&fresh.vertices(graph), context);
     }
 

@@ -109,6 +109,16 @@ impl<R: Relaxation> Relaxed<R> {
         Outcome::Stalled
     }
 
+    /// Brings the bound of an open node close to its estimate. That closes nothing, but users see it.
+    pub fn sharpen(&mut self, part: &Part, context: &mut dyn Context) {
+        let mut penalty = self.hot;
+        while penalty > self.hot * COLD * 4.0 && !context.interrupted() {
+            penalty *= COOLING;
+            let bound = self.relaxation.round(&self.node, penalty).bound.min(context.cutoff());
+            context.raise_bound(bound.next_multiple_of(part.divisor));
+        }
+    }
+
     /// The undecided vertex with the highest `score(share, outflow)`: how much of it the relaxation uses,
     /// and how much capacity leaves it.
     pub fn best_vertex(&mut self, mut score: impl FnMut(f32, f32) -> f32) -> Option<(f32, Vertex)> {

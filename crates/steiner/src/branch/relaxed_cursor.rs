@@ -12,6 +12,8 @@ use crate::settings::Technique;
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
+/// The top levels of the tree, whose bounds are the lower bound that users see.
+const SHARP_LEVELS: usize = 2;
 /// If no vertex scores this much, the relaxation's solution is as good as whole.
 const SURE: f32 = 0.05;
 
@@ -23,6 +25,8 @@ pub struct RelaxedCursor<R: Relaxation> {
     is_empty: bool,
     /// Where to undo to, for each ancestor since the last jump.
     checkpoints: Vec<usize>,
+    /// Of the last jump.
+    code_length: usize,
     /// The relaxation's state is that of the node's parent.
     is_warm: bool,
     hints: Hints<R::State>,
@@ -36,6 +40,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
             relaxed: Relaxed::new(&part),
             is_empty: false,
             checkpoints: Vec::new(),
+            code_length: 0,
             is_warm: false,
             hints: Hints::default(),
             scout: Scout::default(),
@@ -48,7 +53,11 @@ impl<R: Relaxation> RelaxedCursor<R> {
         if !self.is_warm {
             self.relaxed.warm_up(&self.part, context);
         }
-        self.relaxed.bound(&self.part, context)
+        let outcome = self.relaxed.bound(&self.part, context);
+        if outcome == Outcome::Open && self.code_length + self.checkpoints.len() < SHARP_LEVELS {
+            self.relaxed.sharpen(&self.part, context);
+        }
+        outcome
     }
 
     /// False if that leaves no tree that beats the cutoff.
@@ -112,6 +121,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
 impl<R: Relaxation> Cursor for RelaxedCursor<R> {
     fn jump(&mut self, code: &[Decision]) {
         self.checkpoints.clear();
+        self.code_length = code.len();
         self.relaxed.node.undo(0);
         self.decide(code);
         self.is_warm = false;

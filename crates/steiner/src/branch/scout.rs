@@ -13,8 +13,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 /// The first shares of rounding at the nodes and of exploring from the root, against the bound's work.
 const ROUNDING_SHARE: f64 = 0.07;
 const EXPLORING_SHARE: f64 = 0.3;
-/// Beyond this much work, the shares fall with its square root.
+/// Beyond this much work, the shares fall with its square root, down to `LEAST_EAGERNESS` times the first.
 const PATIENCE: f64 = 1e9;
+const LEAST_EAGERNESS: f64 = 0.15;
 
 pub struct Scout<R: Relaxation> {
     random: Pcg64Mcg,
@@ -51,8 +52,8 @@ impl<R: Relaxation> Scout<R> {
 
     /// Runs what is due at a node.
     pub fn visit(&mut self, part: &Part, relaxation: &R, context: &mut dyn Context) {
-        let earned =
-            (relaxation.work() - self.seen) as f64 / (1.0 + 2.0 * relaxation.work() as f64 / PATIENCE).sqrt();
+        let eagerness = (1.0 + 2.0 * relaxation.work() as f64 / PATIENCE).sqrt().recip().max(LEAST_EAGERNESS);
+        let earned = (relaxation.work() - self.seen) as f64 * eagerness;
         self.seen = relaxation.work();
         self.rounding_credit += ROUNDING_SHARE * earned;
         self.exploring_credit += EXPLORING_SHARE * self.exploring_weight * earned;

@@ -1,8 +1,9 @@
 //! Simulated annealing (Kirkpatrick, Gelatt and Vecchi 1983) on the set of vertices in the tree, with the
 //! swap moves of Fu and Hao (2017). It suits dense graphs, where local optima are many and far apart.
 
+use super::Tree;
 use super::dynamic_tree::DynamicTree;
-use super::{Tree, local_search};
+use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -13,7 +14,7 @@ const HOT: f32 = 0.5;
 const COLD: f32 = 0.08;
 
 /// The best tree seen in `sweeps` tries at each vertex, starting from `start`.
-pub fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, stop: &dyn Fn() -> bool) -> Tree {
+pub(crate) fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, effort: &mut Effort) -> Tree {
     let Some(dearest) = start.edges.iter().map(|&edge| graph.edges()[edge as usize].cost).max() else {
         return start;
     };
@@ -26,8 +27,8 @@ pub fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, stop: &dyn F
     let forks = (start.edges.len() + 2).saturating_sub(graph.terminals().len()) as f32;
     for sweep in 0..sweeps {
         let mut climbs = 0;
-        for (index, &vertex) in movable.iter().enumerate() {
-            if index % 256 == 0 && stop() {
+        for &vertex in &movable {
+            if !effort.spend(2 * std::mem::take(&mut tree.steps) + 10) {
                 return Tree::spanning(graph, &best).unwrap_or(start);
             }
             let before = tree.cost;
@@ -42,9 +43,10 @@ pub fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, stop: &dyn F
         }
         // Costs differ too much between graphs for a fixed schedule, so steer by how often the cost goes up.
         let wanted = forks * HOT * (COLD / HOT).powf(sweep as f32 / sweeps as f32);
-        temperature *= 1.0 + 0.03 * ((wanted - climbs as f32) / wanted.max(1.0)).max(-4.0);
+        temperature *= 1.0
+            + (6.0 / sweeps as f32).clamp(0.03, 0.2) * ((wanted - climbs as f32) / wanted.max(1.0)).max(-4.0);
     }
-    Tree::spanning(graph, &best).map_or(start, |tree| local_search(graph, tree, stop))
+    Tree::spanning(graph, &best).unwrap_or(start)
 }
 
 /// Removes or inserts `vertex`, or swaps it for another, if the tree then costs at most `limit`.

@@ -25,6 +25,8 @@ pub struct DynamicTree {
     log: Vec<(Vertex, Vertex, Cost)>,
     /// The ends of the edges that the last insertion replaced.
     pub relieved: Vec<Vertex>,
+    /// Vertices and edges looked at, for whoever keeps a budget to take.
+    pub steps: u64,
     mark: Vec<u64>,
     visit: u64,
     subtree: Vec<Vertex>,
@@ -49,6 +51,7 @@ impl DynamicTree {
             log: Vec::new(),
             relieved: Vec::new(),
             mark: vec![0; vertices],
+            steps: 0,
             visit: 0,
             subtree: Vec::new(),
             orphans: Vec::new(),
@@ -90,6 +93,7 @@ impl DynamicTree {
         self.inside[vertex as usize] = true;
         for index in 0..self.neighbours[vertex as usize].len() {
             let (cost, other) = self.neighbours[vertex as usize][index];
+            self.steps += 1;
             if cost > dearest {
                 break;
             } else if !self.inside[other as usize] {
@@ -135,6 +139,7 @@ impl DynamicTree {
             }
             index += 1;
         }
+        self.steps += 4 * self.subtree.len() as u64;
         let mut best = (allowance.saturating_add(1), NONE, NONE);
         for &near in &self.subtree {
             let mut cheaper = self.neighbours[near as usize].iter().take_while(|next| next.0 < best.0);
@@ -158,6 +163,7 @@ impl DynamicTree {
                     dearest = (node.cost, at, near, far);
                 }
                 at = node.parent;
+                self.steps += 1;
             }
         }
         let (_, top, near, far) = dearest;
@@ -194,6 +200,7 @@ impl DynamicTree {
 
     fn rehang(&mut self, child: Vertex, parent: Vertex, cost: Cost) {
         let old = self.nodes[child as usize];
+        self.steps += 4;
         self.log.push((child, old.parent, old.cost));
         self.hang(child, parent, cost);
     }
