@@ -12,6 +12,9 @@ use search::{Cost, Decision};
 /// The reduced cost of a closed arc. Real ones are far smaller, and a few of these add without overflow.
 pub const CLOSED: i64 = 1 << 60;
 
+/// The most links that are looked at to see whether elimination will pay.
+const SAMPLE: usize = 256;
+
 /// A bound adds up at most one cost for each vertex, so it stays far below [`CLOSED`].
 const LARGEST_SCALED: Cost = 1 << 36;
 
@@ -80,10 +83,11 @@ pub struct Prices {
 
 impl Prices {
     /// Works out the bound from `base` and `reduced`. It is `Cost::MAX` if the node holds no tree.
-    pub fn settle(&mut self, node: &Subgraph) -> Cost {
+    /// It is a bound, and the methods below may be used, only if `links` are all of the node's.
+    pub fn settle(&mut self, node: &Subgraph, links: &[Link]) -> Cost {
         self.entry.clear();
         self.entry.resize(node.statuses().len(), CLOSED);
-        for (link, reduced) in node.links().iter().zip(&self.reduced) {
+        for (link, reduced) in links.iter().zip(&self.reduced) {
             for (&head, &reduced) in link.ends.iter().zip(reduced) {
                 self.entry[head as usize] = self.entry[head as usize].min(reduced);
             }
@@ -145,6 +149,9 @@ impl Prices {
         if gap <= 0 {
             return false;
         }
+        if !self.has_many_long_arcs(node, gap) {
+            return true;
+        }
         self.measure_paths(node, gap);
         for vertex in 0..self.entry.len() {
             let is_useless = self.from_root[vertex] + self.to_leaf[vertex] >= gap;
@@ -160,6 +167,16 @@ impl Prices {
             self.from_root[tail as usize] + self.excess(index, arc, head) + self.to_leaf[head as usize] >= gap
         });
         true
+    }
+
+    /// Whether a sample of the arcs shows enough that take up much of the `gap` to repay the search for paths.
+    fn has_many_long_arcs(&self, node: &Subgraph, gap: i64) -> bool {
+        let links = node.links().iter().enumerate().step_by(node.links().len() / SAMPLE + 1);
+        let is_long = |&(index, link): &(usize, &Link)| {
+            let excess = |arc: usize| self.excess(index, arc, link.ends[arc]);
+            excess(0).min(excess(1)) >= gap / 2
+        };
+        node.links().len() <= SAMPLE || links.filter(is_long).count() >= SAMPLE / 32
     }
 
     /// Distances from the root and to the `In` vertices, capped at `gap`.

@@ -33,6 +33,8 @@ pub struct Subgraph {
     open: Vec<[bool; 2]>,
     links: Vec<Link>,
     trail: Vec<Change>,
+    /// Some `Out` vertex may still have links.
+    is_untidy: bool,
 }
 
 impl Subgraph {
@@ -45,6 +47,7 @@ impl Subgraph {
             open: graph.edges().iter().map(|edge| edge.ends.map(|head| head != root)).collect(),
             links: (0..).zip(graph.edges()).map(link).collect(),
             trail: Vec::new(),
+            is_untidy: false,
         }
     }
 
@@ -77,6 +80,7 @@ impl Subgraph {
         };
         if *status == Status::Free {
             *status = wanted;
+            self.is_untidy |= wanted == Status::Out;
             self.trail.push(Change::Decided(decision.variable()));
         }
         *status == wanted
@@ -103,11 +107,14 @@ impl Subgraph {
             }
         }
         self.links.truncate(kept);
+        self.is_untidy = false;
     }
 
     /// Drops the links of `Out` vertices.
     pub fn tidy(&mut self) {
-        self.close_arcs(|_, _, _| false);
+        if self.is_untidy {
+            self.close_arcs(|_, _, _| false);
+        }
     }
 
     pub fn checkpoint(&self) -> usize {
@@ -119,7 +126,10 @@ impl Subgraph {
             match change {
                 Change::Decided(vertex) => self.status[vertex as usize] = Status::Free,
                 Change::Closed(edge, arc) => self.open[edge as usize][arc as usize] = true,
-                Change::Dropped(link) => self.links.push(link),
+                Change::Dropped(link) => {
+                    self.is_untidy |= link.ends.iter().any(|&end| self.status[end as usize] == Status::Out);
+                    self.links.push(link);
+                }
             }
         }
     }

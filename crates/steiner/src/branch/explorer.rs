@@ -88,9 +88,7 @@ impl<R: Relaxation> Explorer<R> {
             self.keep_some_of_best(part, random, context);
         }
         while !context.interrupted() {
-            self.relaxed.enter(part);
-            self.relaxed.hot_round();
-            let estimate = self.relaxed.hot_round().estimate;
+            let estimate = self.relaxed.glance(part);
             self.rounding += 1 + round(part, &self.relaxed.relaxation, random, context);
             let next = self.relaxed.best_vertex(|share, outflow| {
                 if (0.05..0.95).contains(&share) {

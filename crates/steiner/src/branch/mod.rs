@@ -8,6 +8,7 @@ mod relaxed;
 mod relaxed_cursor;
 mod rounding;
 mod scout;
+mod strong;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;

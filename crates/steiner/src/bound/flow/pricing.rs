@@ -8,14 +8,57 @@ use super::{Flow, Pipe, State, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, WholeLanes, Wide, vectorise};
 use crate::bound::prices::{CLOSED, Scale};
 use crate::bound::relaxation::BARRED;
-use crate::bound::subgraph::Subgraph;
+use crate::bound::subgraph::{Link, Subgraph};
 use crate::graph::Vertex;
 use proof::format::{Dual, Table};
 use search::Cost;
 
+const SHORTLIST_PER_PIPE: f32 = 3.0;
+
 impl Flow {
-    /// Rounds the potentials to integers, and prices every arc of the node with them.
-    pub(super) fn price(&mut self, node: &Subgraph) {
+    /// Prices the node, renews the pipes, and returns the bound. That may be 0 if it would be under `closing`.
+    ///
+    /// On a dense graph most links are never close to being used, so all are priced only once at each node,
+    /// and whenever the shortlist from that suggests that the node is closed.
+    pub(super) fn price(&mut self, node: &Subgraph, closing: Cost) -> Cost {
+        self.round_and_add_up(node);
+        let shortlist = std::mem::take(&mut self.shortlist);
+        self.is_partial = !shortlist.is_empty() && self.price_links(node, &shortlist) < closing;
+        let bound = if self.is_partial { 0 } else { self.price_links(node, node.links()) };
+        self.choose_pipes(node, if self.is_partial { &shortlist } else { node.links() });
+        self.shortlist = shortlist;
+        if !self.is_partial {
+            self.renew_shortlist(node);
+        }
+        bound
+    }
+
+    fn price_links(&mut self, node: &Subgraph, links: &[Link]) -> Cost {
+        vectorise!(self.reduce_costs(node, links));
+        self.work += (links.len() * (self.width + 12)) as u64;
+        self.prices.settle(node, links)
+    }
+
+    /// Takes the links that are nearest to being worth using, by a sample, unless that is most of them.
+    fn renew_shortlist(&mut self, node: &Subgraph) {
+        self.shortlist.clear();
+        let (links, wanted) = (node.links(), (SHORTLIST_PER_PIPE * self.state.pipes.len() as f32) as usize);
+        if 2 * wanted >= links.len() {
+            return;
+        }
+        let distance = |(link, reduced): (&Link, &[i64; 2])| {
+            let above = |arc: usize| reduced[arc] - self.thresholds[link.ends[arc] as usize];
+            above(0).min(above(1))
+        };
+        let priced = links.iter().zip(&self.prices.reduced);
+        let mut sample: [i64; 128] = std::array::from_fn(|at| at * links.len() / 128)
+            .map(|at| distance((&links[at], &self.prices.reduced[at])));
+        let limit = *sample.select_nth_unstable(128 * wanted / links.len()).1;
+        self.shortlist.extend(priced.filter(|&pair| distance(pair) <= limit).map(|(link, _)| link));
+        self.work += 4 * links.len() as u64;
+    }
+
+    fn round_and_add_up(&mut self, node: &Subgraph) {
         self.prices.scale = vectorise!(self.round_potentials(node));
         let climb = |(commodity, &sink): (usize, _)| {
             let [top, foot] =
@@ -23,8 +66,8 @@ impl Flow {
             i64::from(top.0[commodity % LANES] - foot.0[commodity % LANES])
         };
         self.prices.base = self.sinks.iter().enumerate().map(climb).sum();
-        vectorise!(self.reduce_costs(node));
-        self.work += (node.links().len() * (self.width + 16) + 2 * self.live.len() * self.width) as u64;
+        self.set_thresholds();
+        self.work += (2 * self.live.len() * self.width) as u64;
     }
 
     pub(super) fn as_dual(&self, root: Vertex) -> Dual {
@@ -75,35 +118,48 @@ impl Flow {
         scale
     }
 
-    #[inline(always)]
-    fn reduce_costs<S: Simd>(&mut self, simd: S, node: &Subgraph) {
-        let prices = &mut self.prices;
-        prices.reduced.resize(node.links().len(), [CLOSED; 2]);
-        for (link, reduced) in node.links().iter().zip(&mut prices.reduced) {
-            // What is climbed from the tail is the higher of the two ends less the tail.
-            let mut higher = WholeLanes::default();
-            let first = &self.rounded[row(link.ends[0], self.width)];
-            for (first, second) in first.iter().zip(&self.rounded[row(link.ends[1], self.width)]) {
-                higher.add_larger(simd, first, second);
-            }
-            let rest = prices.scale.apply(link.cost) - i64::from(higher.sum());
-            for (arc, open) in node.open_arcs(link.edge).into_iter().enumerate() {
-                let tail = self.row_sums[link.ends[1 - arc] as usize];
-                reduced[arc] = if open { rest + i64::from(tail) } else { CLOSED };
-            }
+    /// An arc is nearly worth using if its reduced cost and its head's toll come to less than the margin.
+    fn set_thresholds(&mut self) {
+        let margin = self.state.adjust_margin(self.live.len());
+        let (penalty, factor) = (self.state.penalty, self.prices.scale.factor());
+        for (threshold, entry) in self.thresholds.iter_mut().zip(&self.state.entries) {
+            *threshold = (((margin - entry.toll * penalty) * factor) as i64).clamp(-CLOSED, CLOSED);
         }
     }
 
-    /// Keeps as pipes the edges that are in use or that the prices show to be nearly worth using, and no others.
-    pub(super) fn choose_pipes(&mut self, node: &Subgraph) {
-        let (width, state, prices) = (self.width, &mut self.state, &self.prices);
-        let toll_unit = state.penalty * prices.scale.factor();
-        let margin = state.adjust_margin(self.live.len()) * prices.scale.factor();
-        for (link, reduced) in node.links().iter().zip(&prices.reduced) {
-            let price =
-                |arc: usize| reduced[arc] as f32 + state.entries[link.ends[arc] as usize].toll * toll_unit;
-            self.wanted[link.edge as usize] = (price(0) < margin) | (price(1) < margin);
+    #[inline(always)]
+    fn reduce_costs<S: Simd>(&mut self, simd: S, node: &Subgraph, links: &[Link]) {
+        let (width, scale) = (self.width, self.prices.scale);
+        self.prices.reduced.resize(links.len(), [CLOSED; 2]);
+        self.near_links.resize(links.len(), 0);
+        let (rounded, row_sums, thresholds) = (&self.rounded[..], &self.row_sums[..], &self.thresholds[..]);
+        let (near_links, mut near) = (&mut self.near_links[..], 0);
+        for (index, (link, reduced)) in (0..).zip(links.iter().zip(&mut self.prices.reduced)) {
+            // What is climbed from the tail is the higher of the two ends less the tail.
+            let mut higher = WholeLanes::default();
+            for (first, second) in
+                rounded[row(link.ends[0], width)].iter().zip(&rounded[row(link.ends[1], width)])
+            {
+                higher.add_larger(simd, first, second);
+            }
+            let rest = scale.apply(link.cost) - i64::from(higher.sum());
+            let mut is_near = false;
+            for (arc, open) in node.open_arcs(link.edge).into_iter().enumerate() {
+                reduced[arc] =
+                    if open { rest + i64::from(row_sums[link.ends[1 - arc] as usize]) } else { CLOSED };
+                is_near |= reduced[arc] < thresholds[link.ends[arc] as usize];
+            }
+            near_links[near] = index;
+            near += usize::from(is_near);
         }
+        self.near_links.truncate(near);
+    }
+
+    /// Keeps as pipes the edges that are in use or nearly worth using, and no others.
+    fn choose_pipes(&mut self, node: &Subgraph, links: &[Link]) {
+        let (width, state) = (self.width, &mut self.state);
+        let near_links = self.near_links.iter().map(|&index| &links[index as usize]);
+        near_links.clone().for_each(|link| self.wanted[link.edge as usize] = true);
         let mut index = 0;
         while let Some(pipe) = state.pipes.get(index) {
             if std::mem::take(&mut self.wanted[pipe.edge as usize]) || pipe.capacity != [0.0; 2] {
@@ -114,7 +170,7 @@ impl Flow {
                 state.flows.truncate(state.pipes.len() * width);
             }
         }
-        for link in node.links() {
+        for link in near_links {
             if std::mem::take(&mut self.wanted[link.edge as usize]) {
                 let cost = node.open_arcs(link.edge).map(|open| if open { link.cost as f32 } else { BARRED });
                 state.pipes.push(Pipe { ends: link.ends, edge: link.edge, cost, capacity: [0.0; 2] });

@@ -39,8 +39,10 @@ impl Flow {
             let one = Wide::splat(simd, 1.0);
             let reach = [(one / (counts[0] + one)).lanes(), (one / (counts[1] + one)).lanes()];
             let excess = [excess[0].lanes(), excess[1].lanes()];
+            let (mut carrying, mut count) = ([0; LANES], 0);
             for (slot, &index) in batch.iter().enumerate() {
                 let pipe = &mut pipes[index as usize];
+                let before = pipe.capacity[0] + pipe.capacity[1];
                 for arc in 0..2 {
                     let entry = &mut entries[pipe.ends[arc] as usize];
                     // One Newton step towards the capacity at which the excess pays for the arc.
@@ -49,8 +51,10 @@ impl Flow {
                         larger((excess[arc].0[slot] + pipe.capacity[arc] - price) * reach[arc].0[slot], 0.0);
                     entry.capacity += capacity - std::mem::replace(&mut pipe.capacity[arc], capacity);
                 }
+                carrying[count] = index;
+                count += usize::from(before + pipe.capacity[0] + pipe.capacity[1] > 0.0);
             }
-            for &index in batch {
+            for &index in &carrying[..count] {
                 reroute(simd, &pipes[index as usize], &mut flows[row(index, width)], pressures);
             }
         }
