@@ -72,8 +72,6 @@ techniques! {
     FlowBound = "flow-bound",
     /// The bound by independent stars, at the nodes of quasi-bipartite parts.
     StarBound = "star-bound",
-    /// Trying out several vertices before branching, at the top of large trees.
-    StrongBranching = "strong-branching",
     /// Dives and annealing from the root's relaxation, beside the search.
     Exploring = "exploring",
     /// The dual-ascent bound at the nodes of parts that no other bound suits.
@@ -101,7 +99,6 @@ const CHECKABLE: &[Technique] = &[
     Technique::LpSupport,
     Technique::FlowBound,
     Technique::StarBound,
-    Technique::StrongBranching,
     Technique::Exploring,
     Technique::DualAscent,
     Technique::ReducedCosts,

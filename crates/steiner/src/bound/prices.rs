@@ -83,11 +83,10 @@ pub struct Prices {
 
 impl Prices {
     /// Works out the bound from `base` and `reduced`. It is `Cost::MAX` if the node holds no tree.
-    /// It is a bound, and the methods below may be used, only if `links` are all of the node's.
-    pub fn settle(&mut self, node: &Subgraph, links: &[Link]) -> Cost {
+    pub fn settle(&mut self, node: &Subgraph) -> Cost {
         self.entry.clear();
         self.entry.resize(node.statuses().len(), CLOSED);
-        for (link, reduced) in links.iter().zip(&self.reduced) {
+        for (link, reduced) in node.links().iter().zip(&self.reduced) {
             for (&head, &reduced) in link.ends.iter().zip(reduced) {
                 self.entry[head as usize] = self.entry[head as usize].min(reduced);
             }

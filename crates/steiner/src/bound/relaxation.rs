@@ -21,9 +21,8 @@ pub trait Relaxation: Send + 'static {
     /// Turns to `node`. It must follow every change of the node or of the state.
     fn enter(&mut self, graph: &Graph, node: &mut Subgraph, penalty: f32);
 
-    /// Makes a few sweeps, and prices the node. It may save work, and give a bound of 0, where the bound would
-    /// be under `closing`.
-    fn round(&mut self, node: &Subgraph, penalty: f32, closing: Cost) -> Reading;
+    /// Makes a few sweeps, and prices the node.
+    fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading;
 
     /// The share of a full dual step that is taken. It is part of the state.
     fn stride(&mut self) -> &mut f32;
@@ -41,7 +40,7 @@ pub trait Relaxation: Send + 'static {
     /// The edges in use, and how much of each.
     fn usage(&self) -> Vec<(EdgeId, f32)>;
 
-    /// The edges that the last prices leave most hope for. That round's `closing` must have been 0.
+    /// The edges that the last prices leave most hope for.
     fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId>;
 
     /// All work so far, in units of a nanosecond or two.

@@ -88,7 +88,9 @@ impl<R: Relaxation> Explorer<R> {
             self.keep_some_of_best(part, random, context);
         }
         while !context.interrupted() {
-            let estimate = self.relaxed.glance(part);
+            self.relaxed.enter(part);
+            self.relaxed.hot_round();
+            let estimate = self.relaxed.hot_round().estimate;
             self.rounding += 1 + round(part, &self.relaxed.relaxation, random, context);
             let next = self.relaxed.best_vertex(|share, outflow| {
                 if (0.05..0.95).contains(&share) {

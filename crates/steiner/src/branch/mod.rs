@@ -8,7 +8,6 @@ mod relaxed;
 mod relaxed_cursor;
 mod rounding;
 mod scout;
-mod strong;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;

@@ -5,7 +5,7 @@ use crate::bound::relaxation::{Reading, Relaxation};
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use crate::heuristic::shortest_paths;
-use search::{Context, Cost};
+use search::Context;
 
 /// The rounds that a node gets at most, once it is warm, and the most that warming may take.
 const MOST_ROUNDS: usize = 30;
@@ -20,8 +20,6 @@ pub struct Relaxed<R> {
     pub node: Subgraph,
     pub relaxation: R,
     hot: f32,
-    /// The last that [`Self::bound`] saw.
-    pub estimate: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,7 +41,6 @@ impl<R: Relaxation> Relaxed<R> {
         let tree = shortest_paths::construct(graph, root, |_, next| next.cost).unwrap_or_default();
         Self {
             node: Subgraph::new(graph, root),
-            estimate: 0.0,
             relaxation: R::new(graph, root),
             hot: HOT * tree.cost as f32 / tree.edges.len() as f32,
         }
@@ -60,14 +57,7 @@ impl<R: Relaxation> Relaxed<R> {
     }
 
     pub fn hot_round(&mut self) -> Reading {
-        self.relaxation.round(&self.node, self.hot, 0)
-    }
-
-    /// Two hot rounds: enough for a rough estimate, after one decision.
-    pub fn glance(&mut self, part: &Part) -> f64 {
-        self.enter(part);
-        self.hot_round();
-        self.relaxation.round(&self.node, self.hot, Cost::MAX).estimate
+        self.relaxation.round(&self.node, self.hot)
     }
 
     /// On long paths the primal lags behind the dual, and full dual steps make both swing ever wider.
@@ -100,13 +90,12 @@ impl<R: Relaxation> Relaxed<R> {
             if context.interrupted() {
                 return Outcome::Interrupted;
             }
+            let Reading { estimate, lag, bound } = self.relaxation.round(&self.node, penalty);
             let closing = part.closing_bound(context.cutoff());
-            let Reading { estimate, lag, bound } = self.relaxation.round(&self.node, penalty, closing);
             if bound >= closing {
                 return Outcome::Closed;
             }
             context.raise_bound(bound.next_multiple_of(part.divisor));
-            self.estimate = estimate;
             let gap = (closing - 1) as f64 - estimate;
             let change = previous.replace(estimate).map(|previous: f64| (estimate - previous).abs());
             let swings = lag < 0.0 || change.is_some_and(|change| change > 0.3 * lag.max(gap.abs()));
@@ -125,19 +114,9 @@ impl<R: Relaxation> Relaxed<R> {
         let mut penalty = self.hot;
         while penalty > self.hot * COLD * 4.0 && !context.interrupted() {
             penalty *= COOLING;
-            let bound = self.relaxation.round(&self.node, penalty, 0).bound.min(context.cutoff());
+            let bound = self.relaxation.round(&self.node, penalty).bound.min(context.cutoff());
             context.raise_bound(bound.next_multiple_of(part.divisor));
         }
-    }
-
-    /// The same, for the `count` best.
-    pub fn best_vertices(&mut self, count: usize, score: impl Fn(f32, f32) -> f32) -> Vec<(f32, Vertex)> {
-        let mut all = Vec::new();
-        self.relaxation
-            .free_vertices(&self.node, |vertex, share, outflow| all.push((score(share, outflow), vertex)));
-        all.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-        all.truncate(count);
-        all
     }
 
     /// The undecided vertex with the highest `score(share, outflow)`: how much of it the relaxation uses,

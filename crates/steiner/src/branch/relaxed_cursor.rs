@@ -4,12 +4,10 @@ use super::Part;
 use super::hints::Hints;
 use super::relaxed::{Outcome, Relaxed};
 use super::scout::Scout;
-use super::strong::Prober;
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
-use crate::graph::Vertex;
 use crate::settings::Technique;
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
@@ -33,7 +31,6 @@ pub struct RelaxedCursor<R: Relaxation> {
     is_warm: bool,
     hints: Hints<R::State>,
     scout: Scout<R>,
-    prober: Prober,
 }
 
 impl<R: Relaxation> RelaxedCursor<R> {
@@ -47,7 +44,6 @@ impl<R: Relaxation> RelaxedCursor<R> {
             is_warm: false,
             hints: Hints::default(),
             scout: Scout::default(),
-            prober: Prober::default(),
             part,
         }
     }
@@ -91,8 +87,13 @@ impl<R: Relaxation> RelaxedCursor<R> {
             .is_none_or(|dual| dual.bound >= self.part.closing_bound(context.cutoff()))
     }
 
+    /// Branches on the vertex that hands on most, among those that the relaxation is unsure of.
     fn split(&mut self, has_stalled: bool, context: &mut dyn Context) -> Expansion {
-        let best = self.relaxed.best_vertex(importance);
+        let best = self.relaxed.best_vertex(|share, outflow| {
+            let share = share.clamp(1e-4, 1.0 - 1e-4);
+            let doubt = (10.0 * share.min(1.0 - share)).min(1.0);
+            doubt * doubt * outflow * (1.0 - share).sqrt().sqrt()
+        });
         if let Some((score, vertex)) = best {
             let tries_ascent =
                 self.part.settings.uses(Technique::DualAscent) && (has_stalled || score < SURE);
@@ -100,7 +101,6 @@ impl<R: Relaxation> RelaxedCursor<R> {
                 return Expansion::Closed;
             }
             self.hints.save(self.checkpoints.len(), self.relaxed.relaxation.state());
-            let vertex = self.probe(context).unwrap_or(vertex);
             return Expansion::Split(Decision::new(vertex, true));
         }
         // All is decided, so the best tree spans what is in.
@@ -111,20 +111,6 @@ impl<R: Relaxation> RelaxedCursor<R> {
             noted_dual_ascent(&node.to_graph(), node.root, &|| false, &self.notes);
         }
         Expansion::Closed
-    }
-
-    /// Tries out the most important vertices, if the subtree looks large enough for that.
-    fn probe(&mut self, context: &dyn Context) -> Option<Vertex> {
-        let gap = (self.part.closing_bound(context.cutoff()) - 1) as f64 - self.relaxed.estimate;
-        let count = self.prober.candidates(gap);
-        if count < 2 || !self.part.settings.uses(Technique::StrongBranching) {
-            return None;
-        }
-        let best = self.relaxed.best_vertices(count, importance).into_iter();
-        let candidates: Vec<Vertex> =
-            best.filter(|&(score, _)| score >= SURE).map(|(_, vertex)| vertex).collect();
-        let state = self.hints.saved_at(self.checkpoints.len()).filter(|_| candidates.len() > 1)?;
-        self.prober.choose(&self.part, &mut self.relaxed, state, &candidates, context)
     }
 
     fn decide(&mut self, decisions: &[Decision]) {
@@ -174,11 +160,4 @@ impl<R: Relaxation> Cursor for RelaxedCursor<R> {
     fn ascend(&mut self) {
         self.relaxed.node.undo(self.checkpoints.pop().unwrap_or(0));
     }
-}
-
-/// It is best to branch on a vertex that hands on much, among those that the relaxation is unsure of.
-fn importance(share: f32, outflow: f32) -> f32 {
-    let share = share.clamp(1e-4, 1.0 - 1e-4);
-    let doubt = (10.0 * share.min(1.0 - share)).min(1.0);
-    doubt * doubt * outflow * (1.0 - share).sqrt().sqrt()
 }

@@ -13,7 +13,7 @@ mod sweep;
 use super::lanes::{LANES, Lanes, WholeLanes, vectorise};
 use super::prices::Prices;
 use super::relaxation::{BARRED, Hint, Reading, Relaxation, shuffle};
-use super::subgraph::{Link, Status, Subgraph};
+use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
 use proof::format::Dual;
 use search::Cost;
@@ -99,9 +99,6 @@ pub struct Flow {
     /// For each vertex, the reduced cost below which an arc into it is worth working on, and the links with one.
     thresholds: Vec<i64>,
     near_links: Vec<u32>,
-    shortlist: Vec<Link>,
-    /// Only the shortlist was priced last.
-    is_partial: bool,
     wanted: Vec<bool>,
     outflow: Vec<f32>,
     work: u64,
@@ -184,8 +181,6 @@ impl Relaxation for Flow {
             outflow: vec![0.0; vertices],
             thresholds: vec![0; vertices],
             near_links: Vec::new(),
-            shortlist: Vec::new(),
-            is_partial: false,
             work: 0,
         }
     }
@@ -216,12 +211,13 @@ impl Relaxation for Flow {
             self.live.extend((status != Status::Out).then_some(vertex));
         }
         self.freshness = 1.0;
-        self.shortlist.clear();
     }
 
-    fn round(&mut self, node: &Subgraph, penalty: f32, closing: Cost) -> Reading {
+    fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading {
         let estimate = self.iterate(ROUND, penalty);
-        let bound = self.price(node, closing);
+        self.price(node);
+        let bound = self.prices.settle(node);
+        self.choose_pipes(node);
         Reading { estimate, lag: estimate - self.prices.value(), bound }
     }
 
@@ -230,7 +226,7 @@ impl Relaxation for Flow {
     }
 
     fn eliminate(&mut self, node: &mut Subgraph, closing: Cost) -> bool {
-        self.is_partial || self.prices.eliminate(node, closing)
+        self.prices.eliminate(node, closing)
     }
 
     fn witness(&self, node: &Subgraph) -> Dual {

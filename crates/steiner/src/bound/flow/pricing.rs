@@ -8,57 +8,14 @@ use super::{Flow, Pipe, State, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, WholeLanes, Wide, vectorise};
 use crate::bound::prices::{CLOSED, Scale};
 use crate::bound::relaxation::BARRED;
-use crate::bound::subgraph::{Link, Subgraph};
+use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use proof::format::{Dual, Table};
 use search::Cost;
 
-const SHORTLIST_PER_PIPE: f32 = 3.0;
-
 impl Flow {
-    /// Prices the node, renews the pipes, and returns the bound. That may be 0 if it would be under `closing`.
-    ///
-    /// On a dense graph most links are never close to being used, so all are priced only once at each node,
-    /// and whenever the shortlist from that suggests that the node is closed.
-    pub(super) fn price(&mut self, node: &Subgraph, closing: Cost) -> Cost {
-        self.round_and_add_up(node);
-        let shortlist = std::mem::take(&mut self.shortlist);
-        self.is_partial = !shortlist.is_empty() && self.price_links(node, &shortlist) < closing;
-        let bound = if self.is_partial { 0 } else { self.price_links(node, node.links()) };
-        self.choose_pipes(node, if self.is_partial { &shortlist } else { node.links() });
-        self.shortlist = shortlist;
-        if !self.is_partial {
-            self.renew_shortlist(node);
-        }
-        bound
-    }
-
-    fn price_links(&mut self, node: &Subgraph, links: &[Link]) -> Cost {
-        vectorise!(self.reduce_costs(node, links));
-        self.work += (links.len() * (self.width + 12)) as u64;
-        self.prices.settle(node, links)
-    }
-
-    /// Takes the links that are nearest to being worth using, by a sample, unless that is most of them.
-    fn renew_shortlist(&mut self, node: &Subgraph) {
-        self.shortlist.clear();
-        let (links, wanted) = (node.links(), (SHORTLIST_PER_PIPE * self.state.pipes.len() as f32) as usize);
-        if 2 * wanted >= links.len() {
-            return;
-        }
-        let distance = |(link, reduced): (&Link, &[i64; 2])| {
-            let above = |arc: usize| reduced[arc] - self.thresholds[link.ends[arc] as usize];
-            above(0).min(above(1))
-        };
-        let priced = links.iter().zip(&self.prices.reduced);
-        let mut sample: [i64; 128] = std::array::from_fn(|at| at * links.len() / 128)
-            .map(|at| distance((&links[at], &self.prices.reduced[at])));
-        let limit = *sample.select_nth_unstable(128 * wanted / links.len()).1;
-        self.shortlist.extend(priced.filter(|&pair| distance(pair) <= limit).map(|(link, _)| link));
-        self.work += 4 * links.len() as u64;
-    }
-
-    fn round_and_add_up(&mut self, node: &Subgraph) {
+    /// Rounds the potentials to integers, and prices every arc of the node with them.
+    pub(super) fn price(&mut self, node: &Subgraph) {
         self.prices.scale = vectorise!(self.round_potentials(node));
         let climb = |(commodity, &sink): (usize, _)| {
             let [top, foot] =
@@ -67,7 +24,8 @@ impl Flow {
         };
         self.prices.base = self.sinks.iter().enumerate().map(climb).sum();
         self.set_thresholds();
-        self.work += (2 * self.live.len() * self.width) as u64;
+        vectorise!(self.reduce_costs(node));
+        self.work += (node.links().len() * (self.width + 12) + 2 * self.live.len() * self.width) as u64;
     }
 
     pub(super) fn as_dual(&self, root: Vertex) -> Dual {
@@ -128,8 +86,8 @@ impl Flow {
     }
 
     #[inline(always)]
-    fn reduce_costs<S: Simd>(&mut self, simd: S, node: &Subgraph, links: &[Link]) {
-        let (width, scale) = (self.width, self.prices.scale);
+    fn reduce_costs<S: Simd>(&mut self, simd: S, node: &Subgraph) {
+        let (links, width, scale) = (node.links(), self.width, self.prices.scale);
         self.prices.reduced.resize(links.len(), [CLOSED; 2]);
         self.near_links.resize(links.len(), 0);
         let (rounded, row_sums, thresholds) = (&self.rounded[..], &self.row_sums[..], &self.thresholds[..]);
@@ -156,9 +114,9 @@ impl Flow {
     }
 
     /// Keeps as pipes the edges that are in use or nearly worth using, and no others.
-    fn choose_pipes(&mut self, node: &Subgraph, links: &[Link]) {
+    pub(super) fn choose_pipes(&mut self, node: &Subgraph) {
         let (width, state) = (self.width, &mut self.state);
-        let near_links = self.near_links.iter().map(|&index| &links[index as usize]);
+        let near_links = self.near_links.iter().map(|&index| &node.links()[index as usize]);
         near_links.clone().for_each(|link| self.wanted[link.edge as usize] = true);
         let mut index = 0;
         while let Some(pipe) = state.pipes.get(index) {

@@ -182,7 +182,7 @@ impl Relaxation for Stars {
         self.choose_busy();
     }
 
-    fn round(&mut self, _node: &Subgraph, penalty: f32, _closing: Cost) -> Reading {
+    fn round(&mut self, _node: &Subgraph, penalty: f32) -> Reading {
         self.rescale(penalty);
         let estimate = self.iterate(ROUND);
         self.price();
