@@ -41,7 +41,15 @@ impl Http {
         // The parser's own error would quote the token's line.
         let credential: Credential = toml::from_str(&text).ok().with_context(place)?;
         let authority = Certificate::from_pem(credential.authority.as_bytes()).with_context(place)?;
-        let tls = TlsConfig::builder().root_certs(RootCerts::new_with_certs(&[authority])).build();
+        #[allow(
+            deprecated,
+            reason = "the peers use ring, and a second provider would be built for this alone"
+        )]
+        let provider = rustls::crypto::ring::default_provider();
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(provider.into())
+            .root_certs(RootCerts::new_with_certs(&[authority]))
+            .build();
         let config = Config::builder().tls_config(tls).proxy(None).http_status_as_error(false).build();
         let authorization = format!("Bearer {}", credential.token);
         Ok(Self { authorization, config, timeout, pools: Mutex::default() })
