@@ -26,17 +26,28 @@ install_system_packages() {
         "gcc /usr/bin/curl iproute" "gcc musl-dev curl iproute2"
 }
 
-rust_is_recent() {
+# Whether a version such as 1.95.0 is at least the one that Cargo.toml asks for.
+is_recent() {
     local needed found
     needed=$(sed -n 's/^rust-version = "1\.\([0-9]*\).*/\1/p' Cargo.toml)
-    found=$(cargo --version 2>/dev/null | sed -n 's/^cargo 1\.\([0-9]*\).*/\1/p') || true
+    found=$(echo "$1" | sed -n 's/^1\.\([0-9]*\).*/\1/p')
     [ "${found:-0}" -ge "$needed" ]
+}
+
+# Debian's `-web` packages follow recent releases. They would replace an older system Rust, so they are for
+# machines that have none.
+install_debian_rust() {
+    ! has cargo && has apt-get && as_root apt-get update -q || return 1
+    is_recent "$(apt-cache policy cargo-web | sed -n 's/^ *Candidate: //p')" &&
+        install_packages "cargo-web rustfmt-web rust-web-clippy"
 }
 
 install_rust() {
     echo "Installing Rust" >&2
     if has rustup; then
         rustup toolchain install stable --profile minimal
+    elif install_debian_rust; then
+        return
     else
         has curl || install_system_packages
         curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path
@@ -49,4 +60,4 @@ rustup_bin="${CARGO_HOME:-$HOME/.cargo}/bin"
 export PATH="$PATH:$rustup_bin:/usr/sbin:/sbin"
 has cc || install_system_packages
 has ip || install_system_packages || echo "Without iproute2 the lab cannot shape links" >&2
-rust_is_recent || install_rust
+is_recent "$(cargo --version 2>/dev/null | cut -d' ' -f2)" || install_rust
