@@ -1,6 +1,6 @@
 # What the ledger holds
 
-**Problem.** The brief warns that tables of finished codes grow to hundreds of millions of entries. We also need a
+**Problem.** Plain tables of finished codes would grow to hundreds of millions of entries. We also need a
 valid lower bound, a share done and a way to choose between two splits of one node, and did not want three more
 structures to gossip.
 

@@ -1,0 +1,32 @@
+# The journal
+
+One page for each design decision: the problem, the options with their figures, and why one was chosen. A page tells
+of the code at the time. Where it names a commit, that is where to find a version that lost.
+
+| The protocol | |
+|---|---|
+| [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
+| [claims](claims.md) | A claim is one code |
+| [keepers](keepers.md) | Reads that never go back, without consensus |
+
+| The solver | |
+|---|---|
+| [presolve-ablation](presolve-ablation.md) | What each reduction buys, and the order that they run in |
+| [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
+| [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |
+
+| The peer and its users | |
+|---|---|
+| [transport](transport.md) | A QUIC stream for each message |
+| [store](store.md) | One file a key, against an embedded database |
+| [maps](maps.md) | Where towns' names live, and which routes to propose |
+| [watching](watching.md) | A page that costs the fleet nothing to watch |
+| [time-left](time-left.md) | An honest range for the time left |
+
+| Testing and measuring | |
+|---|---|
+| [bugs-found](bugs-found.md) | Every bug that a fault test found, and every test that was itself wrong |
+| [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
+| [measuring-a-run](measuring-a-run.md) | A report made from files alone |
+| [shaping-links](shaping-links.md) | Slow links without netem or root |
+| [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
