@@ -177,7 +177,7 @@ impl Peer {
         }
         let Self { out, overlay, jobs, crew, downloads, .. } = self;
         jobs.announce(overlay, out);
-        downloads.advance(overlay, crew.free_threads(out) == 0, out);
+        downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
         crew.review(jobs, out);
         crew.schedule(jobs, out);
         self.giver.feed(crew, jobs, out);

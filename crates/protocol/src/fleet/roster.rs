@@ -132,6 +132,11 @@ impl Roster {
         self.members.values()
     }
 
+    /// When anyone last heard from this boot of a peer.
+    pub fn last_heard(&self, holder: Holder) -> Option<Time> {
+        Some(self.members.get(&place_of(self.peer_of(holder)?))?.heard)
+    }
+
     pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
         self.holders.get(&holder).copied()
     }

@@ -164,7 +164,7 @@ impl Job {
         }
         self.expire_waiters(out);
         let mark = self.verdict.mark();
-        let duty = self.reading.write_through || (mark.end.is_some() && overlay.gateway_since().is_some());
+        let duty = self.reading.write_through || (mark.end.is_some() && overlay.place() == 0);
         self.reading.write_through &= !self.reading.has_acknowledged(mark);
         if self.reading.waiters.is_empty() && (!duty || self.reading.has_acknowledged(mark)) {
             self.reading.poll = None;
@@ -245,7 +245,14 @@ impl Job {
         let is_news =
             !self.reading.written_to_quorum().is_some_and(|written| written.covers(poll.value.mark()));
         let keepers_can_build_it = self.search.is_some() && age < out.timing.retry();
-        let must_send = poll.value.end.is_some() || (is_news && !keepers_can_build_it);
+        // A keeper that is slow is more likely waiting for its disk than for another copy.
+        let must_send = (poll.value.end.is_some() || (is_news && !keepers_can_build_it))
+            && poll.sent_value.is_none_or(|(mark, sent)| {
+                mark != poll.value.mark() || out.since(sent) >= out.timing.silence()
+            });
+        if must_send {
+            poll.sent_value = Some((poll.value.mark(), out.now));
+        }
         for peer in peers {
             let write = must_send && !poll.is_stored_at(peer);
             self.ask(peer, poll.round(), &poll.value, poll.is_reading(), write, out);

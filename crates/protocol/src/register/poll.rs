@@ -19,6 +19,8 @@ pub struct Poll {
     /// What will be acknowledged. It is fixed once the read is over.
     pub value: Verdict,
     pub next_send: Time,
+    /// When the value itself, and not only its mark, was last sent.
+    pub sent_value: Option<(Mark, Time)>,
     first_round: u64,
     /// Grows with each attempt to confirm.
     round: u64,
@@ -48,7 +50,16 @@ impl Poll {
         let round = out.rng.random::<u64>() >> 1;
         let (started, copies) = (out.now, BTreeMap::new());
         let phase = if is_planted(Flaw::NoRead) { Phase::Writing } else { Phase::Reading };
-        Self { started, value, next_send: started, first_round: round, round, phase, copies }
+        Self {
+            started,
+            value,
+            next_send: started,
+            sent_value: None,
+            first_round: round,
+            round,
+            phase,
+            copies,
+        }
     }
 
     pub fn is_reading(&self) -> bool {

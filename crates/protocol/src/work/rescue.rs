@@ -35,9 +35,7 @@ pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
                 rescue_job(job, &patience, unclaimed_too, crew, overlay, out);
             }
         }
-        job.drop_claims_expired_before(
-            out.now - longest.saturating_sub(out.timing.lease()) - out.timing.beat * 2,
-        );
+        job.drop_claims_expired_before(out.now - longest);
     });
 }
 
@@ -70,7 +68,9 @@ fn rescue_job(
         let mut scan =
             Scan { claims, trie, patience, horizon: out.now + out.timing.lease(), orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);
-        for (code, lease) in scan.orphans.into_iter().filter(|(_, lease)| lease.is_some() || unclaimed_too) {
+        let is_due =
+            |lease: Option<Lease>| lease.map_or(unclaimed_too, |lease| !may_be_late(&lease, overlay, out));
+        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease)) {
             subtrees += 1;
             holders.extend(lease.and_then(|lease| overlay.roster.peer_of(lease.holder)));
             let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
@@ -82,6 +82,15 @@ fn rescue_job(
         out.stats.rescued += subtrees as u64;
         out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders: holders.into_iter().collect() });
     }
+}
+
+/// A holder that was heard from well after its last renewal is alive, and under load its claims may just be late.
+/// It gets one more lease, and no more, since it may also have given the subtree away.
+fn may_be_late(lease: &Lease, overlay: &Overlay, out: &Outbox) -> bool {
+    let renewed = lease.expires - out.timing.lease();
+    let is_alive =
+        overlay.roster.last_heard(lease.holder).is_some_and(|heard| heard > renewed + out.timing.beat * 3);
+    overlay.has_relays(out) && is_alive && out.since(lease.expires) < out.timing.lease()
 }
 
 struct Scan<'a> {
