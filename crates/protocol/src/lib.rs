@@ -19,6 +19,7 @@ mod peer;
 mod record;
 mod register;
 mod requests;
+mod rival;
 mod spec;
 mod work;
 
