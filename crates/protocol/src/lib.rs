@@ -19,7 +19,6 @@ mod peer;
 mod record;
 mod register;
 mod requests;
-mod rival;
 mod spec;
 mod work;
 

@@ -23,8 +23,6 @@ pub struct Cadence {
     /// Whether to send as soon as rested, or only with the next beat.
     hurry: [bool; 3],
     ledger_bytes: usize,
-    to_pass_on: Vec<JobGossip>,
-    seen: [std::collections::BTreeSet<crate::Digest>; 2],
 }
 
 impl Cadence {
@@ -47,21 +45,6 @@ impl Audience {
 
 impl Jobs {
     pub fn gossip(&mut self, on_beat: bool, last_chance: bool, overlay: &Overlay, out: &mut Outbox) {
-        if crate::rival::is("own-codes") {
-            // Each peer's report is flooded as it is, once a beat, and never merged with another's on the way.
-            let mut batch = Vec::new();
-            self.for_each_running(|job| {
-                if on_beat {
-                    batch.append(&mut job.cadence.to_pass_on);
-                    batch.push(job.gossip(Audience::Parents, false, out));
-                }
-            });
-            if !batch.is_empty() {
-                let all = AUDIENCES.into_iter().flat_map(|audience| overlay.audience(audience, out));
-                out.multicast(all.collect::<Vec<_>>(), Body::Gossip(batch));
-            }
-            return;
-        }
         let running = self.running().count();
         for audience in AUDIENCES {
             let (index, mut batch, mut peers) = (audience as usize, Vec::new(), None);
@@ -155,18 +138,7 @@ impl Job {
     }
 
     pub fn on_gossip(&mut self, from: PeerId, gossip: JobGossip, overlay: &Overlay, out: &mut Outbox) {
-        if crate::rival::is("own-codes") {
-            let (bytes, seen) = (crate::codec::encode(&gossip), &mut self.cadence.seen);
-            let digest = crate::Digest::of(&bytes);
-            if seen[1].contains(&digest) || !seen[0].insert(digest) {
-                return;
-            }
-            if seen[0].len() > 20_000 {
-                seen[1] = std::mem::take(&mut seen[0]);
-            }
-            self.cadence.to_pass_on.extend(crate::codec::decode(&bytes).filter(|_| !overlay.is_leaf()));
-        }
-        let from_below = !gossip.whole && !crate::rival::is("own-codes");
+        let from_below = !gossip.whole;
         self.disturbed = true;
         self.presolve_bound = self.presolve_bound.max(gossip.presolve_bound);
         if gossip.hurry && from_below {
@@ -208,9 +180,7 @@ impl Job {
                 overlay.links().filter(|&peer| Some(peer) != from && !(from_abroad && out.is_abroad(peer)));
             let mut onward: Vec<PeerId> = onward.collect();
             onward.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
-            if !crate::rival::is("lazy-solutions") {
-                out.multicast(onward, Body::Solution(id, solution.clone()));
-            }
+            out.multicast(onward, Body::Solution(id, solution.clone()));
             let (job, part, cost) = (self.id.to_string(), id.part, solution.cost);
             out.note(Note::Solution { job, part, cost, found: from.is_none() });
         }
@@ -245,8 +215,7 @@ impl Search {
             // Whatever the parent lacks was lost on the way up, or is still on its way.
             part.news = part.ledger.trie().beyond(&trie);
         }
-        let is_direct = !crate::rival::is("own-codes");
-        if is_direct && part.ledger.best().cost < gossip.cutoff {
+        if part.ledger.best().cost < gossip.cutoff {
             out.send(from, Body::Solution(id, part.ledger.best().clone()));
         }
         if self.merge(id.part, &trie, gossip.cutoff, from_below).is_err() {

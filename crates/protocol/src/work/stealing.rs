@@ -94,7 +94,7 @@ impl Thief {
         }
         if let Some(since) = self.fed_since.take() {
             self.meal = (self.meal + out.since(since)) / 2;
-            if !crate::rival::is("flat-stealing") && out.rng.random_bool(ABROAD_CHANCE) {
+            if out.rng.random_bool(ABROAD_CHANCE) {
                 ask_abroad(ready.clone(), self.meal * ABROAD_GREED, jobs, overlay, out);
             }
         }
@@ -114,10 +114,7 @@ impl Thief {
         if out.is_due(hunger.next_try) {
             hunger.try_at_home(overlay, out);
         }
-        if !hunger.lifelines.is_empty()
-            || (crate::rival::is("retrying") && hunger.tries_left == 0)
-            || overlay.usable(out.me().site).len() <= 1
-        {
+        if !hunger.lifelines.is_empty() || overlay.usable(out.me().site).len() <= 1 {
             hunger.try_abroad(jobs, overlay, out);
         }
     }
@@ -159,17 +156,9 @@ impl Hunger {
 
     fn try_at_home(&mut self, overlay: &Overlay, out: &mut Outbox) {
         let home = overlay.usable(out.me().site);
-        if (self.tries_left > 0 || crate::rival::is("retrying")) && home.len() > 1 {
-            self.tries_left = self.tries_left.saturating_sub(1);
+        if self.tries_left > 0 && home.len() > 1 {
+            self.tries_left -= 1;
             let victim = home[(overlay.place() + out.rng.random_range(1..home.len())) % home.len()];
-            let everyone =
-                || overlay.roster.all().filter(|member| !member.is_lost(out) && member.peer != out.me());
-            let victim = if crate::rival::is("flat-stealing") {
-                let everyone: Vec<PeerId> = everyone().map(|member| member.peer).collect();
-                everyone.choose(&mut out.rng).copied().unwrap_or(victim)
-            } else {
-                victim
-            };
             ask(victim, self.ready.clone(), Duration::ZERO, false, out);
             (self.asked, self.next_try) = (Some(victim), out.timer(out.timing.steal()));
             return;
@@ -218,8 +207,7 @@ fn ask_abroad(
 
 fn ask(victim: PeerId, ready: Vec<(JobId, Option<Digest>)>, age: Duration, lifeline: bool, out: &mut Outbox) {
     // A younger subtree is likely too small to repay the move.
-    let worth_moving =
-        out.timing.beat / if out.is_abroad(victim) && !crate::rival::is("flat-stealing") { 5 } else { 40 };
+    let worth_moving = out.timing.beat / if out.is_abroad(victim) { 5 } else { 40 };
     out.stats.steal_requests += 1;
     out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), lifeline }));
 }
