@@ -1,6 +1,7 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 
 mod ascent_cursor;
+mod elite;
 mod engine;
 mod explorer;
 mod hints;

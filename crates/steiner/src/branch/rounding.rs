@@ -2,6 +2,7 @@
 //! which it uses most, and then local search among those that it uses at all.
 
 use super::Part;
+use super::elite::Member;
 use crate::bound::relaxation::Relaxation;
 use crate::graph::Graph;
 use crate::heuristic::{Tree, local_search, shortest_paths};
@@ -10,35 +11,41 @@ use rand_pcg::Pcg64Mcg;
 use search::Context;
 
 /// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
-const PROMISING: u64 = 500;
+const PROMISING: u64 = 300;
 
-/// Returns the work, in the units of [`Relaxation::work`].
+/// Offers the tree if it is the best yet, and returns it. It adds to `work`, in the units of [`Relaxation::work`].
 pub fn round(
     part: &Part,
     relaxation: &impl Relaxation,
     random: &mut Pcg64Mcg,
+    work: &mut u64,
     context: &mut dyn Context,
-) -> u64 {
+) -> Option<Member> {
     let used = relaxation.usage();
+    *work += 300 * used.len() as u64 + 1;
     let support = part.graph.with_edges(used.iter().map(|&(edge, _)| edge));
-    let tree = support.terminals().choose(random).and_then(|&start| {
-        shortest_paths::construct(&support, start, |_, next| {
-            (64.0 * next.cost as f32 * (1.02 - used[next.edge as usize].1.min(1.0))) as u64
-        })
-    });
-    let tree = tree.map(|tree| local_search(&support, tree, &|| context.interrupted()));
-    300 * used.len() as u64 + tree.map_or(0, |tree| polish(part, &support, &tree, context))
+    let tree = shortest_paths::construct(&support, *support.terminals().choose(random)?, |_, next| {
+        (64.0 * next.cost as f32 * (1.02 - used[next.edge as usize].1.min(1.0))) as u64
+    })?;
+    let tree = local_search(&support, tree, &|| context.interrupted());
+    polish(part, &support, &tree, work, context)
 }
 
-/// Offers a tree of a `subgraph`, after a local search on the whole graph. Returns the work.
-pub fn polish(part: &Part, subgraph: &Graph, tree: &Tree, context: &mut dyn Context) -> u64 {
-    let graph = &part.graph;
+/// The same for a tree of a `subgraph`. If it is promising, it gets a local search on the whole graph.
+pub fn polish(
+    part: &Part,
+    subgraph: &Graph,
+    tree: &Tree,
+    work: &mut u64,
+    context: &mut dyn Context,
+) -> Option<Member> {
+    let (graph, vertices) = (&part.graph, tree.vertices(subgraph));
     if tree.cost - tree.cost / PROMISING >= context.cutoff() {
-        return 0;
+        return Some(Member { cost: tree.cost, vertices });
     }
-    if let Some(tree) = Tree::spanning(graph, &tree.vertices(subgraph)) {
-        let tree = local_search(graph, tree, &|| context.interrupted());
-        part.offer(&tree.vertices(graph), context);
-    }
-    100 * graph.edges().len() as u64
+    *work += 100 * graph.edges().len() as u64;
+    let tree = local_search(graph, Tree::spanning(graph, &vertices)?, &|| context.interrupted());
+    let vertices = tree.vertices(graph);
+    part.offer(&vertices, context);
+    Some(Member { cost: tree.cost, vertices })
 }

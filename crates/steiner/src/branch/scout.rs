@@ -11,8 +11,8 @@ use search::{Context, Decision};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 /// The first shares of rounding at the nodes and of exploring from the root, against the bound's work.
-const ROUNDING_SHARE: f64 = 0.07;
-const EXPLORING_SHARE: f64 = 0.3;
+const ROUNDING_SHARE: f64 = 0.15;
+const EXPLORING_SHARE: f64 = 0.25;
 /// Beyond this much work, the shares fall with its square root, down to `LEAST_EAGERNESS` times the first.
 const PATIENCE: f64 = 1e9;
 const LEAST_EAGERNESS: f64 = 0.15;
@@ -58,7 +58,10 @@ impl<R: Relaxation> Scout<R> {
         self.rounding_credit += ROUNDING_SHARE * earned;
         self.exploring_credit += EXPLORING_SHARE * self.exploring_weight * earned;
         if self.rounding_credit > 0.0 {
-            self.rounding_credit -= round(part, relaxation, &mut self.random, context) as f64;
+            let mut work = 0;
+            let found = round(part, relaxation, &mut self.random, &mut work, context);
+            self.explorer.iter_mut().zip(found).for_each(|(explorer, found)| explorer.elite.admit(found));
+            self.rounding_credit -= work as f64;
         }
         // Starting costs as much as several nodes, which the shortest searches never earn.
         let start = if self.explorer.is_some() { 0 } else { 15 * relaxation.state().bytes() };
