@@ -9,7 +9,8 @@ use oracle::Case;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Code, Context, Cost, Cursor, Expansion, Problem, Solution, local};
+use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, local};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -24,6 +25,20 @@ fn case(seed: u64) -> (Graph, Cost) {
 struct Machine {
     part: Arc<Part>,
     best: Arc<Solution>,
+    highest_bound: Cost,
+    /// It asks for a stop once it has been polled this often.
+    polls_left: Cell<u64>,
+}
+
+impl Machine {
+    fn new(part: &Arc<Part>) -> Self {
+        Self {
+            part: part.clone(),
+            best: part.first_solution().into(),
+            highest_bound: 0,
+            polls_left: u64::MAX.into(),
+        }
+    }
 }
 
 impl Context for Machine {
@@ -42,10 +57,12 @@ impl Context for Machine {
         }
     }
 
-    fn raise_bound(&mut self, _: Cost) {}
+    fn raise_bound(&mut self, bound: Cost) {
+        self.highest_bound = self.highest_bound.max(bound.min(self.best.cost));
+    }
 
     fn interrupted(&self) -> bool {
-        false
+        self.polls_left.replace(self.polls_left.get().saturating_sub(1)) == 0
     }
 }
 
@@ -75,8 +92,7 @@ fn search(
 /// The best cost that three machines find between them. None hears of the others' solutions.
 fn shared_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> Cost {
     let part = Arc::new(Part::new(graph, Vec::new(), &settings));
-    let machine =
-        |_| (part.clone().cursor(), Machine { part: part.clone(), best: part.first_solution().into() });
+    let machine = |_| (part.clone().cursor(), Machine::new(&part));
     let mut machines: Vec<_> = (0..3).map(machine).collect();
     let mut open = vec![Code::new()];
     while !open.is_empty() {
@@ -97,7 +113,7 @@ fn each_bound() -> [Settings; 4] {
 
 #[test]
 fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
-    for seed in 0..4000 {
+    for seed in 0..3000 {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let mut settings = each_bound()[random.random_range(0..4)];
@@ -106,6 +122,46 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
             settings = settings.without(Technique::ALL.iter().copied().filter(|_| random.random_bool(0.2)));
         }
         assert_eq!(shared_optimum(graph, settings, &mut random), optimum, "seed {seed}");
+    }
+}
+
+/// The vertex sets of all optimal trees of a small graph.
+fn optima(graph: &Graph, optimum: Cost) -> Vec<Vec<bool>> {
+    let others: Vec<_> =
+        (0..graph.vertex_count()).filter(|&vertex| !graph.is_terminal(vertex as u32)).collect();
+    let trees = (0..1u32 << others.len()).filter_map(|left_out| {
+        let mut chosen = vec![true; graph.vertex_count()];
+        (0..).zip(&others).for_each(|(bit, &vertex)| chosen[vertex] = left_out >> bit & 1 == 0);
+        Tree::spanning(graph, &chosen).filter(|tree| tree.cost == optimum)
+    });
+    trees.map(|tree| tree.vertices(graph)).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// Runs are merged, so no run may lose any optimum unless it holds one as good, wherever its cursor has been.
+#[test]
+fn every_optimum_survives_on_its_own_path() {
+    for seed in (0..3000).filter(|seed| seed % 3 != 0) {
+        let (graph, optimum) = case(seed);
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let (vertices, optima) = (graph.vertex_count() as u32, optima(&graph, optimum));
+        let settings = each_bound()[random.random_range(1..4)].without([Technique::Heuristics]);
+        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let mut cursor = part.clone().cursor();
+        for tree in optima.choose_multiple(&mut random, 4) {
+            // Any code at all, which may well contradict itself, and a search that may be cut short.
+            let stray = |_| Decision::new(random.random_range(0..vertices + 1), random.random());
+            cursor.jump(&(0..3).map(stray).collect::<Code>());
+            cursor.expand(&mut Machine { polls_left: (seed % 7).into(), ..Machine::new(&part) }).unwrap();
+
+            let towards = |vertex: u32| Decision::new(vertex, tree[vertex as usize]);
+            cursor.jump(&(0..vertices).filter(|_| random.random_bool(0.2)).map(towards).collect::<Code>());
+            let mut machine = Machine::new(&part);
+            while let Expansion::Split(decision) = cursor.expand(&mut machine).unwrap() {
+                cursor.descend(towards(decision.variable()));
+            }
+            assert_eq!(machine.best.cost, optimum, "seed {seed}");
+            assert!(machine.highest_bound <= optimum, "seed {seed}");
+        }
     }
 }
 

@@ -159,11 +159,17 @@ impl<S: Simd> Wide<S> {
         each_register!(self, |simd, own, factor, term| simd.mul_add_e_f32s(own, factor, term))
     }
 
-    /// `then` in the lanes where `self` exceeds `other`, and `otherwise` in the rest.
+    /// Adds `term` in the lanes where `high` exceeds `low`.
     #[inline(always)]
-    pub fn if_above(self, other: Self, then: Self, otherwise: Self) -> Self {
-        each_register!(self, |simd, own, other, then, otherwise| {
-            simd.select_f32s(simd.greater_than_f32s(own, other), then, otherwise)
+    pub fn add_where_above(self, high: Self, low: Self, term: Self) -> Self {
+        each_register!(self, |simd, own, high, low, term| {
+            let mask = simd.greater_than_f32s(high, low);
+            // The widest instructions can skip lanes for free. For the others, zeroing is cheaper than blending.
+            if S::F32_LANES == LANES {
+                simd.select_f32s(mask, simd.add_f32s(own, term), own)
+            } else {
+                simd.add_f32s(own, simd.select_f32s(mask, term, simd.splat_f32s(0.0)))
+            }
         })
     }
 
@@ -223,5 +229,41 @@ impl<S: Simd> AddAssign for Wide<S> {
     #[inline(always)]
     fn add_assign(&mut self, other: Self) {
         *self = *self + other;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The CPU picks one instruction set for all other tests.
+    #[test]
+    fn every_instruction_set_gives_the_same_answers() {
+        check(pulp::Scalar::new());
+        #[cfg(target_arch = "x86_64")]
+        {
+            pulp::x86::V3::try_new().into_iter().for_each(check);
+            pulp::x86::V4::try_new().into_iter().for_each(check);
+        }
+    }
+
+    fn check<S: Simd>(simd: S) {
+        let rows: [Lanes; LANES] =
+            std::array::from_fn(|row| Lanes(std::array::from_fn(|lane| (row * lane) as f32)));
+        assert_eq!(simd.sums(&rows).lanes().0, std::array::from_fn(|row| 120.0 * row as f32));
+        let (counting, one) = (rows[1].get(simd), Wide::splat(simd, 1.0));
+        assert_eq!(
+            one.add_where_above(counting, Wide::splat(simd, 13.0), counting).sum(),
+            16.0 + 14.0 + 15.0
+        );
+
+        let mut odd = Lanes([2.6; LANES]);
+        odd.0[..5].copy_from_slice(&[f32::NAN, f32::INFINITY, -1.0, 1e20, f32::NEG_INFINITY]);
+        let whole = odd.get(simd).round(100);
+        assert!((0..=100).contains(&whole.0[0]));
+        assert_eq!(whole.0[1..6], [100, 0, 100, 0, 3]);
+        let mut sums = WholeLanes([1; LANES]);
+        sums.add_larger(simd, &counting.round(100), &WholeLanes([14; LANES]));
+        assert_eq!(sums.sum(), 16 + 15 * 14 + 15);
     }
 }

@@ -128,12 +128,12 @@ fn measure<S: Simd>(simd: S, pipe: &Pipe, flows: &[Lanes], pressures: &[Cell<Lan
     let [mut forward, mut backward, mut counts] = [Wide::splat(simd, 0.0); 3];
     for (flow, (first, second)) in flows.iter().zip(first.iter().zip(second)) {
         let wish = flow.get(simd) + first.get().get(simd) - second.get().get(simd);
-        forward = wish.if_above(high, forward + wish, forward);
-        counts = wish.if_above(high, counts + Wide::splat(simd, 1.0), counts);
-        backward = low.if_above(wish, backward - wish, backward);
-        counts = low.if_above(wish, counts + Wide::splat(simd, COUNT_BASE), counts);
+        forward = forward.add_where_above(wish, high, wish);
+        backward = backward.add_where_above(low, wish, wish);
+        counts = counts.add_where_above(wish, high, Wide::splat(simd, 1.0));
+        counts = counts.add_where_above(low, wish, Wide::splat(simd, COUNT_BASE));
     }
-    [forward, backward, counts]
+    [forward, Wide::splat(simd, 0.0) - backward, counts]
 }
 
 /// Lets each commodity level the pressures at the pipe's ends, as far as the capacities allow.
