@@ -99,9 +99,7 @@ impl<'a> Run<'a> {
         self.clients.loss_percent = 0;
         self.digest()?;
         self.calm_at = self.world.now();
-        if !self.checks.durability.damaged_sites.is_empty()
-            || self.world.live().count() < self.world.machines.len()
-        {
+        if self.checks.durability.saw_damage || self.world.live().count() < self.world.machines.len() {
             self.world.library.excuse_repeats();
         }
         for job in &mut self.clients.jobs {

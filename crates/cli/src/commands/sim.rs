@@ -7,6 +7,10 @@ use std::io::{BufWriter, stderr};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+/// The figures that every run's report has, and that only a scenario measures.
+const NOT_MEASURED: &str = "peers seconds busy_fraction repeated_fraction cross_site_steal_fraction \
+    bound_spread_ms ledger_bytes_max link_mbit_mean link_mbit_peak recovery_seconds_max tail_seconds";
+
 /// Simulate fleets under random faults and check every promise, or measure a scenario that is too large to run
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,10 +72,14 @@ impl Args {
         } else {
             sim::campaign(self.seeds(), self.threads(), &show_progress)
         };
-        if !self.json {
+        if self.json {
+            let mut report = serde_json::to_value(&tally)?;
+            NOT_MEASURED.split(' ').for_each(|key| report[key] = serde_json::Value::Null);
+            self.print(&report);
+        } else {
             tally.promises_broken.iter().for_each(|violation| println!("{violation}"));
+            self.print(&tally);
         }
-        self.print(&tally);
         Ok(tally.promises_broken.is_empty())
     }
 

@@ -175,9 +175,9 @@ impl Job {
     }
 
     fn advance_keeper(&mut self, out: &mut Outbox) -> bool {
-        // Nobody needs the vote of a keeper whose verdict is settled, unless they ask.
-        let catching_up =
-            self.keeper.is_catching_up() && (self.settled().is_none() || !self.keeper.askers.is_empty());
+        // Nobody needs the vote of a keeper whose job is known to be settled, unless they ask.
+        let is_settled = self.reading.acknowledged.is_some_and(|(known, _)| known.is_final());
+        let catching_up = self.keeper.is_catching_up() && (!is_settled || !self.keeper.askers.is_empty());
         if catching_up {
             for keeper in self.keeper.catch_up(&self.spec.ticket, out) {
                 self.ask(keeper, self.keeper.round, &self.verdict, true, false, out);

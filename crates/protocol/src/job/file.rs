@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 /// An ended job's file and instance stay in memory for this long after they were last needed.
 const LINGER_BEATS: u32 = 10;
+const MOST_CHUNKS_OWED: usize = 256;
 
 pub struct File {
     pub bytes: Option<Bytes>,
@@ -20,6 +21,8 @@ pub struct File {
     bytes_needed_until: Time,
     instance_needed_until: Time,
     pub requests: Vec<(RequestId, Time)>,
+    /// Asked for while the file was only on the disk. Unanswered, each would cost its asker a timeout.
+    chunks_owed: Vec<(PeerId, u32)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +45,7 @@ impl File {
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
             requests: Vec::new(),
+            chunks_owed: Vec::new(),
         }
     }
 
@@ -63,8 +67,12 @@ impl File {
 impl Job {
     pub fn serve_chunk(&mut self, to: PeerId, blob: BlobId, index: u32, out: &mut Outbox) {
         let bytes = if blob == self.spec.file {
-            self.file.need_bytes(out);
-            self.file.bytes.as_ref()
+            let file = &mut self.file;
+            file.need_bytes(out);
+            if file.bytes.is_none() && file.is_held() && file.chunks_owed.len() < MOST_CHUNKS_OWED {
+                file.chunks_owed.push((to, index));
+            }
+            file.bytes.as_ref()
         } else {
             self.search.as_ref().filter(|search| search.offer.id == blob).map(|search| &search.bytes)
         };
@@ -114,6 +122,11 @@ impl Job {
             }
             (Some(_), OnDisk::Yes) if !needed => file.bytes = None,
             _ => {}
+        }
+        if let Some(bytes) = &file.bytes {
+            for (to, index) in std::mem::take(&mut file.chunks_owed) {
+                Downloads::serve(to, self.id, self.spec.file, index, bytes, out);
+            }
         }
         if out.now >= file.instance_needed_until {
             file.instance = None;

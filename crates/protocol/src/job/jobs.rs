@@ -78,7 +78,11 @@ impl Jobs {
                 self.awake.insert(id);
             }
             self.herald.notice(job, out);
-            if !job.is_running() {
+            // A peer with an empty disk hears of every old job at once, and each event would walk them all.
+            let only_to_copy = job.is_said_to_have_ended() && !job.file.is_held();
+            if job.is_running() && !only_to_copy {
+                self.running.insert(id);
+            } else {
                 self.running.remove(&id);
             }
         }

@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Durability {
     /// Everything that any disk has ever held of each job: its site, its best cost, and how it ended.
     copies: BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>)>>,
-    pub damaged_sites: BTreeSet<Site>,
+    /// The machines that have stored a job since their disks were last damaged.
+    holders: BTreeSet<(JobId, usize)>,
+    pub saw_damage: bool,
 }
 
 impl Durability {
@@ -21,7 +23,13 @@ impl Durability {
         {
             let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength));
             self.copies.entry(job).or_default().insert(copy);
+            self.holders.insert((job, machine));
         }
+    }
+
+    pub fn damaged(&mut self, machine: usize) {
+        self.saw_damage = true;
+        self.holders.retain(|&(_, holder)| holder != machine);
     }
 
     pub fn answer(&self, ask: Ask, view: &JobView, world: &World) -> Verdict {
@@ -39,18 +47,17 @@ impl Durability {
         })
     }
 
-    /// Whether no live machine's disk holds an acknowledged job. That takes disasters at two sites.
+    /// Whether no live machine's disk holds an acknowledged job. Every copy must have met with a disaster.
     pub fn is_lost(&self, job: &Job, world: &World) -> Result<bool, Breach> {
         let Some(id) = job.id.filter(|_| job.acknowledged) else { return Ok(false) };
         if world.live().any(|machine| held(machine, id, world).is_some()) {
             return Ok(false);
         }
-        let dead = (0..world.machines.len()).filter(|&machine| world.peer(machine).is_none());
-        let mut sites = self.damaged_sites.clone();
-        sites.extend(dead.map(|machine| world.machines[machine].id.site));
-        let has_excuse = sites.len() >= sites_needed(world) || job.forget_sent;
-        require(has_excuse, Durable, || format!("{id} is on no disk, yet only {sites:?} lost any"))
-            .map(|()| true)
+        let holder = world.live().find(|&machine| self.holders.contains(&(id, machine)));
+        require(holder.is_none() || job.forget_sent, Durable, || {
+            format!("{id} is on no disk, yet machine {holder:?} stored it and lost nothing")
+        })
+        .map(|()| true)
     }
 }
 

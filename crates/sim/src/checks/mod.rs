@@ -3,6 +3,7 @@
 mod completion;
 mod coverage;
 mod durability;
+mod lost_disks;
 mod optimum;
 mod reads;
 mod recovery;
@@ -72,13 +73,14 @@ impl Checks {
     pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Verdict {
         match sighting {
             Sighting::Acted => {
-                self.reads.acted(machine, jobs, world);
+                self.reads.lost_disks.acted(machine, jobs, world);
                 self.coverage.ledgers(machine, jobs, world)?;
             }
             Sighting::Damaged(damage) => {
-                self.durability.damaged_sites.insert(world.machines[machine].id.site);
-                self.reads.disk_damaged(world.machines[machine].id, *damage, jobs);
+                self.durability.damaged(machine);
+                self.reads.lost_disks.damaged(machine, *damage, jobs, world);
             }
+            Sighting::Booted => self.reads.lost_disks.booted(machine, world),
             Sighting::Synced(key) => self.durability.synced(machine, *key, world),
             Sighting::Noted(note) => completion::note(note, jobs, world)?,
             Sighting::Searched { time, repeated: false } => self.recovery.searched(*time),

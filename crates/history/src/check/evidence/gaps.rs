@@ -6,7 +6,7 @@ use crate::{PeerIndex, Seconds};
 use std::collections::{BTreeSet, HashMap};
 
 /// A history does not name the keepers, so any so many peers of a site may be them.
-const KEEPERS_A_SITE: usize = 3;
+const KEEPERS_A_SITE: usize = 5;
 
 impl Timeline<'_> {
     /// Whether one of the two gaps of promise 4 lets a new client be told less than another was.
