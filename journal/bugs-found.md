@@ -17,3 +17,6 @@
 | A test was wrong: a real instance ran beside paced trees, so the rate to recover to mixed nodes of very different cost, and was out of reach once that job had ended | Separate machines: [power cuts](power-cuts.md), seed 2251972591 (history: `throughput`) | A paced tree takes its place, with the same seed, faults and limits |
 | With too few keepers left, every peer waited its own 30 s before it showed a cancelled job, from the first time that it was asked. A client that moves between 54 peers was hardly ever answered | sim: seed 8654, once whole fleets of large sites were drawn | A vote says that its sender has already given up on the quorum |
 | A test was wrong: the simulator's client spent nine calls in ten on retrying a submission whose keepers had died, and sent its cancel only 2 s before the deadline for that cancel's answer | sim: seed 133492 | It cancels with every other call. The deadline is unchanged. That such a submission stays `unavailable` until the job ends is now a stated limit |
+| A peer with an empty disk took seconds for each old job. A file that was not in memory was read, but the request for it was dropped, so each cost a timeout. Meanwhile it treated hundreds of ended jobs as running, and caught up as a keeper on each. A wiped site said `unavailable` for over five minutes | An outside check. lab: `wiped-while-catching-up`, seed 859705980, and a one-site fleet (history: `survives`) | Requests wait for the disk. A job that is only being copied is not scheduled, and needs no votes once it is known to be settled. The same seed now serves everything within 10 s of the repair |
+| `sim --runs N --json` lacked most keys of a run's report | An outside check of the command line | They are null |
+| The simulator's excuses were wider than the stated limits, and the history checker assumed three keepers a site | [An outside review](judging-histories.md#an-outside-review-of-the-changes-to-fault-tests) | Both are narrowed |

@@ -28,3 +28,34 @@ its own standard.
 keepers of nine, which is not the stated gap. If a booting keeper may count empty disks towards its quorum, A1 can catch up
 from A2, A3, C1 and C2, and A2 likewise. A read from sites A and C then misses the value, unless gossip has brought it first.
 The checker does not excuse this.
+
+## An outside review of the changes to fault tests
+
+Whoever replaces a fault test has it checked by someone who did not write the change.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Only a planted optimum counts as known, and each scenario gains a planted tree at half the pace | Yes. A tree with `improvements` reaches 1,000,000 only by luck | Yes, and stricter: a lost optimum now shows. The work in seconds, the faults and the timeouts are the same. The other tree is still held to its node count and to the best cost that anyone saw |
+| `stop` waits for `/healthz` before SIGTERM | Yes. No program can catch a signal before it runs | Yes. The handler is in place before the first answer, and a clean exit is still demanded. The short time before that is now a stated limit |
+| Half of the side jobs skip presolve | Weak, not wrong: presolve left nothing to search | Stricter. A quarter still run with everything on, and a quarter without heuristics |
+| A paced tree replaces hc7p in the power-cut run | Yes. The traces show workers 98 to 100% busy from 10 to 100 s, while the rate swung between 200 and 755 with the share of them on hc7p | For throughput, yes: same seed, and 138 fault events in both. It no longer branches on a real graph, so keep the first run's record for that: its other checks all held |
+| `four-wiped` switches the flow bound off | Yes. The search had become too short to be hit | Yes. `expect running` proves that the kills come in mid-search |
+| The simulator's four corrected checks, its client's cancels, and the 35 s before recovery counts | Yes | Yes. No deadline moved, and the last is stricter. `forgotten` may go back to the final answer, as the promises say |
+| The simulator's excuses | | **No**, see below |
+
+**The simulator excused more than the promises do**, in three ways. All are now narrowed.
+
+- Once a job's keepers had lost enough disks, every later read of it was excused for ever. Now only answers that
+  were asked for before the loss may go back.
+- Two damaged keepers, one with an old disk, were enough. The promise also needs the others to be out of reach for
+  5 s, so now one of the two must have been catching up for that long.
+- A job counted as destroyed if any two sites had ever lost a disk or a peer. Now each machine that stored it must
+  have died or been damaged since.
+
+The narrower checks found no new bug in 33,000 seeds. About 4% of their jobs lose every disk that held them.
+
+**The history checker assumed three keepers a site, and there are five.** That excused too much in sites of over
+three peers, and is corrected. Its gap 2 is otherwise narrower than the promise, which can only raise a false alarm.
+
+One weakness is left. `stays_ended` and `sim: reads` let a read go back after an answer `without_quorum`; the simulator does
+so at any peer, and not only at one that is cut off. Its calm phase still demands the final answer at several peers.

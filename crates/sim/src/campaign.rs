@@ -28,7 +28,7 @@ pub struct Tally {
     pub jobs: u64,
     /// Jobs whose every stored copy was destroyed, at two sites or more.
     pub jobs_destroyed: u64,
-    /// Reads that went back in one of the ways that `docs/promises.md` states.
+    /// Pairs of answers that went back in one of the ways that `docs/promises.md` states.
     pub reads_back_without_quorum: u64,
     pub reads_back_after_lost_disks: u64,
     /// A digest of every message and its time. A replay has the same one.
