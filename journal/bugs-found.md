@@ -20,3 +20,4 @@
 | A peer with an empty disk took seconds for each old job. A file that was not in memory was read, but the request for it was dropped, so each cost a timeout. Meanwhile it treated hundreds of ended jobs as running, and caught up as a keeper on each. A wiped site said `unavailable` for over five minutes | An outside check. lab: `wiped-while-catching-up`, seed 859705980, and a one-site fleet (history: `survives`) | Requests wait for the disk. A job that is only being copied is not scheduled, and needs no votes once it is known to be settled. The same seed now serves everything within 10 s of the repair |
 | `sim --runs N --json` lacked most keys of a run's report | An outside check of the command line | They are null |
 | The simulator's excuses were wider than the stated limits, and the history checker assumed three keepers a site | [An outside review](judging-histories.md#an-outside-review-of-the-changes-to-fault-tests) | Both are narrowed |
+| A test was wrong: the fuzzer forges new jobs, and then failed when a peer listed one, since that check was filed under the host's contract | sim: `fuzz::messages::briefly` | It is filed with "a retry made a second job". Seeded runs still fail on it |

@@ -72,6 +72,11 @@ impl Job {
         self.reading.waiters.len() + self.file.requests.len()
     }
 
+    /// Whether a client, or a peer that polls for one, is waiting for this copy of the job.
+    pub(super) fn is_asked_for(&self) -> bool {
+        self.waiters() > 0 || !self.keeper.askers.is_empty()
+    }
+
     /// Set once the verdict is final and acknowledged. Then it can be shown without asking anyone.
     pub fn settled(&self) -> Option<Acknowledged> {
         let mark = self.verdict.mark();

@@ -25,6 +25,8 @@ pub struct Downloads {
 
 struct Download {
     since: Time,
+    /// Nobody is waiting for it.
+    is_deferred: bool,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -52,6 +54,12 @@ impl Downloads {
         if source != out.me() && !download.sources.contains(&source) {
             download.sources.truncate(MOST_SOURCES - 1);
             download.sources.push_back(source);
+        }
+    }
+
+    pub fn set_deferred(&mut self, job: JobId, blob: BlobId, is_deferred: bool) {
+        if let Some(download) = self.active.get_mut(&(job, blob)) {
+            download.is_deferred = is_deferred;
         }
     }
 
@@ -89,9 +97,9 @@ impl Downloads {
                 .values()
                 .for_each(|&(source, _)| in_flight[usize::from(out.is_abroad(source))] += 1);
         }
-        // Smallest first, so that an easy job does not wait behind a large file.
+        // Smallest first, so that an easy job does not wait behind a large file. Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.sort_by_key(|((_, blob), _)| blob.length);
+        queue.sort_by_key(|((_, blob), download)| (download.is_deferred, blob.length));
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, overlay, out) else { continue };
             let abroad = out.is_abroad(source);
@@ -111,7 +119,7 @@ impl Downloads {
 impl Download {
     fn new(since: Time) -> Self {
         let (sources, chunks, in_flight, lost) = Default::default();
-        Self { since, sources, chunks, in_flight, next: 0, lost }
+        Self { since, is_deferred: false, sources, chunks, in_flight, next: 0, lost }
     }
 
     /// A source that is dropped comes back with its next offer, if it is alive.

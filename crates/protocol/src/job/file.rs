@@ -106,6 +106,7 @@ impl Job {
             let requests = std::mem::take(&mut self.file.requests);
             self.file = File { requests, looked_for: true, ..File::new(false) };
         }
+        downloads.set_deferred(self.id, self.spec.file, self.is_said_to_have_ended() && !self.is_asked_for());
         let file = &mut self.file;
         if file.is_held() || self.verdict.mark().is_forgotten() {
             downloads.cancel(self.id, self.spec.file);

@@ -100,7 +100,7 @@ impl Checks {
             }
             Reply::List(listed) => {
                 let is_known = |(id, _): &(_, _)| jobs.iter().any(|job| job.id == Some(*id));
-                require(listed.iter().all(is_known), Promise::Contract, || {
+                require(listed.iter().all(is_known), Promise::NeverWorse, || {
                     "a job is listed that nobody submitted".into()
                 })?;
             }
