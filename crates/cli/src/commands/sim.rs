@@ -1,6 +1,7 @@
 //! `gridwise sim`: the real protocol and solver under a virtual network, clock and disk.
 
 use crate::exit::Exit;
+use crate::input::all_cores;
 use anyhow::Result;
 use sim::{Scenario, Tally};
 use std::io::{BufWriter, stderr};
@@ -57,7 +58,7 @@ impl Args {
     }
 
     fn threads(&self) -> usize {
-        self.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+        self.threads.unwrap_or_else(all_cores)
     }
 
     fn check(&self) -> Result<bool> {
