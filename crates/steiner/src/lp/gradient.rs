@@ -16,10 +16,11 @@ const IDLE_ARC: f64 = 0.03;
 const HEAVIEST_ROW: f64 = 4.0;
 /// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
 const HOPELESS: f64 = 2.0;
-/// The dual side's share of the steps: at first, at least, and at least after a branch.
+/// The dual side's share of the steps: at first, at least, at least after a branch, and at most.
 const FIRST_SHARE: f64 = 2.0;
 const LEAST_SHARE: f64 = 0.01;
 const LOOSE_SHARE: f64 = 0.3;
+const MOST_SHARE: f64 = 1e12;
 /// The share follows the ratio of the distances that the sides move, times this.
 const DUAL_BIAS: f64 = 0.7;
 const SITS_OUT: u32 = u32::MAX;
@@ -65,6 +66,11 @@ impl Steps {
         Self { typical_dual: duals.get(duals.len() / 2).copied().unwrap_or(1.0), dual_share: FIRST_SHARE }
     }
 
+    /// Where costs come in two very different sizes, the duals may have to move on the scale of the larger.
+    pub fn expect_gap(&mut self, gap_per_sink: f64) {
+        self.typical_dual = self.typical_dual.max(gap_per_sink / 10.0);
+    }
+
     /// Prepares for a change to the LP, after which the primal side has far to go again.
     pub fn loosen(&mut self) {
         self.dual_share = self.dual_share.max(LOOSE_SHARE);
@@ -99,7 +105,7 @@ impl Steps {
         let dual_distance = dual.finish(|row, change| rows[row].dual = (rows[row].dual + change).max(0.0));
         if primal_distance > 0.0 && dual_distance > 0.0 {
             let correction = (DUAL_BIAS * dual_distance / primal_distance).clamp(0.1, 10.0).sqrt();
-            self.dual_share = (self.dual_share * correction).clamp(LEAST_SHARE, 1.0 / LEAST_SHARE);
+            self.dual_share = (self.dual_share * correction).clamp(LEAST_SHARE, MOST_SHARE);
         }
     }
 

@@ -75,6 +75,8 @@ impl Relaxation {
 
     /// Takes a good tree as the first guess at the values.
     pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
+        let gap = tree.cost as f64 - self.rows.iter().map(|row| row.dual).sum::<f64>();
+        self.steps.expect_gap(gap / self.network.sinks.len() as f64);
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
         let mut stack = vec![self.network.root];
