@@ -153,7 +153,10 @@ impl BranchAndCut {
                 self.close_by_spanning_tree(graph, &relaxation.network, held);
                 break;
             };
-            progress.record(dual.estimate(), relaxation.saddle_value);
+            // The first steps lose some of the ascent's bound, which is no sign of being stuck.
+            if relaxation.rounds > 0 {
+                progress.record(dual.estimate(), relaxation.saddle_value);
+            }
             if first.is_fractional() && relaxation.has_its_cuts() && progress.settled(dearest)
                 || progress.stuck(dearest)
             {

@@ -23,6 +23,8 @@ const LOOSE_SHARE: f64 = 0.3;
 const MOST_SHARE: f64 = 1e12;
 /// The share follows the ratio of the distances that the sides move, times this.
 const DUAL_BIAS: f64 = 0.7;
+/// The least typical dual, as a share of the first gap for each sink.
+const GAP_SHARE: f64 = 0.1;
 const SITS_OUT: u32 = u32::MAX;
 
 /// How the steps are shared between the primal and the dual side.
@@ -68,7 +70,7 @@ impl Steps {
 
     /// Where costs come in two very different sizes, the duals may have to move on the scale of the larger.
     pub fn expect_gap(&mut self, gap_per_sink: f64) {
-        self.typical_dual = self.typical_dual.max(gap_per_sink / 10.0);
+        self.typical_dual = self.typical_dual.max(GAP_SHARE * gap_per_sink);
     }
 
     /// Prepares for a change to the LP, after which the primal side has far to go again.

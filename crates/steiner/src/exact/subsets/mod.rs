@@ -77,7 +77,8 @@ pub fn solve(graph: &Graph, network: &Network, tree: &mut Tree, effort: &mut Eff
     if count > Set::BITS as usize || count * graph.vertex_count() > MOST_LABELS {
         return false;
     }
-    let mut table = Table::new(graph, network, tree.cost - 1, effort);
+    let Some(remainder) = Remainder::new(graph, network, effort) else { return false };
+    let mut table = Table::new(graph, network, remainder, tree.cost - 1);
     for size in 1..=count {
         let before = effort.spent();
         for (sinks, seeds) in std::mem::take(&mut table.waiting[size]) {
@@ -113,7 +114,7 @@ fn regions(network: &Network) -> Vec<u8> {
 }
 
 impl<'a> Table<'a> {
-    fn new(graph: &'a Graph, network: &'a Network, dearest: Cost, effort: &mut Effort) -> Self {
+    fn new(graph: &'a Graph, network: &'a Network, remainder: Remainder, dearest: Cost) -> Self {
         let count = network.sinks.len();
         let mut waiting: Vec<_> = (0..=count).map(|_| FxHashMap::default()).collect();
         let mut bits = vec![0; graph.vertex_count()];
@@ -125,7 +126,7 @@ impl<'a> Table<'a> {
         Self {
             graph,
             network,
-            remainder: Remainder::new(graph, network, effort),
+            remainder,
             outlook: Outlook::default(),
             dearest,
             bits,

@@ -31,7 +31,8 @@ pub struct Outlook {
 }
 
 impl Remainder {
-    pub fn new(graph: &Graph, network: &Network, effort: &mut Effort) -> Self {
+    /// `None` if the effort runs out.
+    pub fn new(graph: &Graph, network: &Network, effort: &mut Effort) -> Option<Self> {
         let (cuts, count) = (first_cuts(graph, network, effort), network.sinks.len());
         let mut leftovers: Vec<Cost> = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
         let mut depths = vec![0; count * network.vertex_count()];
@@ -45,7 +46,7 @@ impl Remainder {
                     lengths[arc as usize] += paid;
                 }
             }
-            effort.spend(50 * graph.edges().len() as u64);
+            effort.spend(50 * graph.edges().len() as u64).then_some(())?;
             let distances = network.distances(&[network.root], Direction::Along, &lengths, Cost::MAX);
             let depth = |vertex: usize| distances[vertex].min(distances[sink as usize]);
             (0..distances.len()).for_each(|vertex| depths[vertex * count + share] = depth(vertex));
@@ -56,7 +57,7 @@ impl Remainder {
         }
         let leftover_depths = network.distances(&[network.root], Direction::Along, &leftovers, Cost::MAX);
         let total = deepest.iter().map(|sinks: &Vec<(Set, Cost)>| sinks[0].1).sum();
-        Self { depths, leftover_depths, deepest, total }
+        Some(Self { depths, leftover_depths, deepest, total })
     }
 
     pub fn look_past(&self, taken: Set, outlook: &mut Outlook) {
