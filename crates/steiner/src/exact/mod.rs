@@ -23,7 +23,9 @@ use crate::lp::network::Network;
 use crate::{Settings, Technique};
 use search::{Cost, Expansion};
 
+/// Just under the sparsest hypercubes and codes, on which the flow bound is the faster.
 const MOST_EDGES_PER_VERTEX: f64 = 2.9;
+/// A graph is spread out if crossing it takes this many edges for each doubling of its size.
 const SPREAD: f64 = 1.5;
 const ROOTS_TRIED: usize = 4;
 /// With more terminals, the reductions and the LP nearly always beat the pruned dynamic program.
@@ -127,43 +129,29 @@ pub(crate) fn attack(
 ) -> Verdict {
     let edges = graph.edges().len() as u64;
     let mut verdict = Verdict { bound: 0, useful: vec![true; graph.edges().len()] };
-    if suits_lp(graph, settings)
-        && !solve_outright(graph, tree, settings, BEFORE_LP * edges, &mut verdict, effort)
-    {
-        verdict = branch_and_cut(graph, tree, settings, notes, effort);
+    let mut optimum = None;
+    if suits_lp(graph, settings) {
+        optimum = solve_outright(graph, settings, BEFORE_LP * edges, effort);
+        if optimum.is_none() {
+            verdict = branch_and_cut(graph, tree, settings, notes, effort);
+        }
     }
-    if verdict.bound < tree.cost && !verdict.is_worth_reducing() {
-        solve_outright(
-            graph,
-            tree,
-            settings,
-            (BEFORE_SEARCH * edges).min(MOST_BEFORE_SEARCH),
-            &mut verdict,
-            effort,
-        );
+    if optimum.is_none() && verdict.bound < tree.cost && !verdict.is_worth_reducing() {
+        optimum = solve_outright(graph, settings, (BEFORE_SEARCH * edges).min(MOST_BEFORE_SEARCH), effort);
+    }
+    if let Some(optimum) = optimum {
+        (verdict.bound, *tree) = (optimum.cost, optimum);
     }
     verdict
 }
 
-/// Whether a dynamic program that needs no bound made `tree` optimal.
-fn solve_outright(
-    graph: &Graph,
-    tree: &mut Tree,
-    settings: Settings,
-    budget: u64,
-    verdict: &mut Verdict,
-    effort: &mut Effort,
-) -> bool {
-    let best = if settings.uses(Technique::AllSubsets) && all_subsets::work(graph) < budget {
-        all_subsets::solve(graph, effort)
-    } else if settings.uses(Technique::Treewidth) {
-        effort.within(budget, |effort| treewidth::solve(graph, effort))
-    } else {
-        None
-    };
-    let Some(best) = best else { return false };
-    (verdict.bound, *tree) = (best.cost, best);
-    true
+/// An optimal tree, if a dynamic program that needs no bound can find one within the budget.
+fn solve_outright(graph: &Graph, settings: Settings, budget: u64, effort: &mut Effort) -> Option<Tree> {
+    if settings.uses(Technique::AllSubsets) && all_subsets::work(graph) < budget {
+        return all_subsets::solve(graph, effort);
+    }
+    let by_width = |effort: &mut Effort| treewidth::solve(graph, effort);
+    settings.uses(Technique::Treewidth).then(|| effort.within(budget, by_width))?
 }
 
 fn branch_and_cut(
