@@ -13,6 +13,9 @@ of the code at the time. Where it names a commit, that is where to find a versio
 |---|---|
 | [presolve-ablation](presolve-ablation.md) | What each reduction buys, and the order that they run in |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
+| [exact-methods](exact-methods.md) | Which dynamic program or LP gets a piece, and what each buys on `pace` |
+| [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
+| [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |
 
 | The peer and its users | |
