@@ -70,7 +70,7 @@ impl<R: Relaxation> Explorer<R> {
 
     /// Dives or anneals. Dives do best on sparse graphs, and annealing on dense ones.
     pub fn explore(&mut self, part: &Part, random: &mut Pcg64Mcg, context: &mut dyn Context) {
-        let (annealing, diving) = (self.annealing.work, self.work() - self.annealing.work);
+        let (annealing, diving) = (self.annealing.work, self.relaxed.relaxation.work() + self.diving.work);
         let anneals = if self.annealing.best <= self.diving.best {
             annealing < LEADERS_SHARE * diving
         } else {

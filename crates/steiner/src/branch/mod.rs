@@ -26,8 +26,9 @@ use relaxed_cursor::RelaxedCursor;
 use search::{Context, Cost, Cursor, Problem, Solution};
 use std::sync::{Arc, OnceLock};
 
-/// Sweeps of annealing in one round of heuristics.
-const SWEEPS: usize = 500;
+/// Sweeps of annealing in one round of heuristics. Large graphs get fewer, so that it stays short.
+const MOST_SWEEPS: usize = 500;
+const MOST_SWEPT_EDGES: usize = 5_000_000;
 
 /// A connected graph with positive costs and no parallel edges, to be searched.
 ///
@@ -78,7 +79,8 @@ impl Part {
         let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
         let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return };
         let guided = heuristic::local_search(graph, guided, &stop);
-        let fresh = anneal(graph, guided, SWEEPS, seed, &mut Effort::new(u64::MAX, &stop));
+        let sweeps = MOST_SWEEPS.min(MOST_SWEPT_EDGES / graph.edges().len());
+        let fresh = anneal(graph, guided, sweeps, seed, &mut Effort::new(u64::MAX, &stop));
         let fresh = heuristic::local_search(graph, fresh, &stop);
         self.offer(&fresh.vertices(graph), context);
     }

@@ -69,13 +69,17 @@ impl<R: Relaxation> Relaxed<R> {
 
     /// Brings a state that may come from anywhere near to this node's optimum. Gives up once that is moot.
     pub fn warm_up(&mut self, part: &Part, context: &dyn Context) {
-        let (mut previous, mut calm_rounds) = (f64::NEG_INFINITY, 0);
+        let mut previous = f64::NEG_INFINITY;
         for _ in (0..MOST_WARMING_ROUNDS).take_while(|_| !context.interrupted()) {
             let Reading { estimate, lag, bound } = self.hot_round();
             let closing = part.closing_bound(context.cutoff());
-            let tolerance = 0.03 * (closing as f64 - estimate).abs().max(0.1 * lag);
-            calm_rounds += usize::from((estimate - previous).abs() < tolerance);
-            if bound >= closing || calm_rounds >= 2 && lag < 0.03 * estimate {
+            let tolerance = 0.1 * (closing as f64 - estimate).abs().max(0.1 * lag);
+            if !estimate.is_finite() {
+                // No overflow has been seen, but one would spoil every later hint.
+                self.relaxation = R::new(&part.graph, self.node.root);
+                self.enter(part);
+            }
+            if bound >= closing || (estimate - previous).abs() < tolerance && lag < 0.03 * estimate {
                 return;
             }
             self.steady(lag < 0.0);

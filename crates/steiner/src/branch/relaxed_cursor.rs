@@ -125,6 +125,10 @@ impl<R: Relaxation> Cursor for RelaxedCursor<R> {
         self.relaxed.node.undo(0);
         self.decide(code);
         self.is_warm = false;
+        // The top of the last task is nearer to most nodes than its last leaf is.
+        if let Some(state) = self.hints.saved_at(0) {
+            self.relaxed.relaxation.restore(state);
+        }
         self.scout.jump(code);
     }
 

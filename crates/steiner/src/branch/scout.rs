@@ -53,7 +53,7 @@ impl<R: Relaxation> Scout<R> {
     /// Runs what is due at a node.
     pub fn visit(&mut self, part: &Part, relaxation: &R, context: &mut dyn Context) {
         let eagerness = (1.0 + 2.0 * relaxation.work() as f64 / PATIENCE).sqrt().recip().max(LEAST_EAGERNESS);
-        let earned = (relaxation.work() - self.seen) as f64 * eagerness;
+        let earned = relaxation.work().saturating_sub(self.seen) as f64 * eagerness;
         self.seen = relaxation.work();
         self.rounding_credit += ROUNDING_SHARE * earned;
         self.exploring_credit += EXPLORING_SHARE * self.exploring_weight * earned;
@@ -69,7 +69,7 @@ impl<R: Relaxation> Scout<R> {
             let before = self.explorer.as_ref().map_or(0, |explorer| explorer.work());
             let explorer = self.explorer.get_or_insert_with(|| Box::new(Explorer::new(part, context)));
             explorer.explore(part, &mut self.random, context);
-            self.exploring_credit -= (explorer.work() - before) as f64;
+            self.exploring_credit -= explorer.work().saturating_sub(before) as f64;
         }
     }
 }

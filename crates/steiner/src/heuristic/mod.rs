@@ -5,7 +5,6 @@ mod dynamic_tree;
 mod insertion;
 mod key_moves;
 mod mergeable_heap;
-pub mod recombination;
 pub mod shortest_paths;
 pub mod tree;
 mod voronoi;

@@ -13,6 +13,8 @@ use crate::graph::Vertex;
 use proof::format::{Dual, Table};
 use search::Cost;
 
+const MOST_NEAR_PER_VERTEX: usize = 16;
+
 impl Flow {
     /// Rounds the potentials to integers, and prices every arc of the node with them.
     pub(super) fn price(&mut self, node: &Subgraph) {
@@ -113,8 +115,23 @@ impl Flow {
         self.near_links.truncate(near);
     }
 
+    /// After a cold start nearly every link of a dense graph looks good, and each pipe takes a row of memory.
+    fn keep_nearest_links(&mut self, node: &Subgraph) {
+        let most = MOST_NEAR_PER_VERTEX * self.live.len();
+        if self.near_links.len() > most {
+            self.near_links.select_nth_unstable_by_key(most, |&index| {
+                let (ends, reduced) =
+                    (node.links()[index as usize].ends, self.prices.reduced[index as usize]);
+                (reduced[0] - self.thresholds[ends[0] as usize])
+                    .min(reduced[1] - self.thresholds[ends[1] as usize])
+            });
+            self.near_links.truncate(most);
+        }
+    }
+
     /// Keeps as pipes the edges that are in use or nearly worth using, and no others.
     pub(super) fn choose_pipes(&mut self, node: &Subgraph) {
+        self.keep_nearest_links(node);
         let (width, state) = (self.width, &mut self.state);
         let near_links = self.near_links.iter().map(|&index| &node.links()[index as usize]);
         near_links.clone().for_each(|link| self.wanted[link.edge as usize] = true);
