@@ -7,6 +7,7 @@ pub mod effort;
 pub mod evidence;
 mod exact;
 pub mod format;
+mod frontier;
 pub mod graph;
 pub mod heuristic;
 mod instance;

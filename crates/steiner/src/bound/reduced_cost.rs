@@ -5,10 +5,9 @@
 
 use super::arc;
 use super::dual_ascent::Dual;
+use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Graph, Vertex};
 use search::Cost;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 /// Lower bounds on the trees that use a given vertex or edge. They are capped at the cutoff.
 pub struct Detours<'a> {
@@ -58,12 +57,12 @@ fn distances(
     flip: usize,
 ) -> Vec<Cost> {
     let mut distance = vec![cap; graph.vertex_count()];
-    let mut queue = BinaryHeap::new();
+    let mut queue = Frontier::new([]);
     for source in sources {
         distance[source as usize] = 0;
-        queue.push(Reverse((0, source)));
+        queue.push(0, source);
     }
-    while let Some(Reverse((reached, vertex))) = queue.pop() {
+    while let Some((reached, vertex)) = queue.pop() {
         if reached > distance[vertex as usize] {
             continue;
         }
@@ -71,7 +70,7 @@ fn distances(
             let through = reached + dual.reduced[arc(next.edge, vertex, next.vertex) ^ flip];
             if through < distance[next.vertex as usize] && next.vertex != dual.root {
                 distance[next.vertex as usize] = through;
-                queue.push(Reverse((through, next.vertex)));
+                queue.push(through, next.vertex);
             }
         }
     }

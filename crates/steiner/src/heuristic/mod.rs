@@ -15,20 +15,41 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 pub use tree::Tree;
 
+#[derive(Clone, Copy)]
+enum Moves {
+    KeyPaths,
+    Insertions,
+}
+
+const MOVES: [Moves; 2] = [Moves::KeyPaths, Moves::Insertions];
+
 /// Applies vertex insertion, key-path exchange and key-vertex elimination until none helps.
 pub fn local_search(graph: &Graph, mut tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
-    let moves = [key_moves::improve, insertion::improve];
     let mut failures = 0;
-    for improve in moves.iter().cycle() {
-        if failures == moves.len() || tree.edges.is_empty() || stop() {
+    for moves in MOVES.iter().cycle() {
+        if failures == MOVES.len() || stop() {
             break;
         }
-        match improve(graph, &tree).filter(|better| better.cost < tree.cost) {
+        match improve(graph, &tree, *moves, stop) {
             Some(better) => (tree, failures) = (better, 0),
             None => failures += 1,
         }
     }
     tree
+}
+
+/// One pass of each kind of move.
+pub fn one_round(graph: &Graph, tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
+    MOVES.iter().fold(tree, |tree, &moves| improve(graph, &tree, moves, stop).unwrap_or(tree))
+}
+
+fn improve(graph: &Graph, tree: &Tree, moves: Moves, stop: &dyn Fn() -> bool) -> Option<Tree> {
+    let changed = match moves {
+        _ if tree.edges.is_empty() => None,
+        Moves::KeyPaths => key_moves::improve(graph, tree, stop),
+        Moves::Insertions => insertion::improve(graph, tree),
+    };
+    changed.filter(|better| better.cost < tree.cost)
 }
 
 /// A shortest-path tree that prefers the arcs which `dual` has paid for.

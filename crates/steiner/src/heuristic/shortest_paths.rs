@@ -2,10 +2,9 @@
 //! goes on after each new path (Poggi de Aragão and Werneck 2002).
 
 use super::Tree;
+use crate::frontier::Frontier;
 use crate::graph::{Graph, Neighbour, Vertex};
 use search::Cost;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 /// Grows a tree from `start` by joining the nearest terminal again and again, then spans and prunes it.
 /// `length` gives the length of the arc from a vertex to its neighbour, and need not be its cost.
@@ -15,11 +14,11 @@ pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbou
     let mut previous = vec![start; graph.vertex_count()];
     let mut inside = vec![false; graph.vertex_count()];
     let mut missing = graph.terminals().len() - usize::from(graph.is_terminal(start));
-    let mut queue = BinaryHeap::from([Reverse((0, start))]);
+    let mut queue = Frontier::new([start]);
     distance[start as usize] = 0;
     inside[start as usize] = true;
     while missing > 0 {
-        let Reverse((reached, mut vertex)) = queue.pop()?;
+        let (reached, mut vertex) = queue.pop()?;
         if reached > distance[vertex as usize] {
             continue;
         }
@@ -28,7 +27,7 @@ pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbou
             while !inside[vertex as usize] {
                 inside[vertex as usize] = true;
                 distance[vertex as usize] = 0;
-                queue.push(Reverse((0, vertex)));
+                queue.push(0, vertex);
                 vertex = previous[vertex as usize];
             }
             continue;
@@ -38,7 +37,7 @@ pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbou
             if through < distance[next.vertex as usize] {
                 distance[next.vertex as usize] = through;
                 previous[next.vertex as usize] = vertex;
-                queue.push(Reverse((through, next.vertex)));
+                queue.push(through, next.vertex);
             }
         }
     }

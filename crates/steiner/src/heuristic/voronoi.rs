@@ -1,9 +1,8 @@
 //! The nearest tree vertex of every vertex, with a quick repair for when some tree vertices are taken away.
 
+use crate::frontier::Frontier;
 use crate::graph::{Graph, Vertex};
 use search::Cost;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 pub const NONE: Vertex = Vertex::MAX;
 
@@ -22,7 +21,7 @@ pub struct Voronoi<'a> {
     pub labels: Vec<Label>,
     /// Each base starts a list of its region.
     next_in_region: Vec<Vertex>,
-    queue: BinaryHeap<Reverse<(Cost, Vertex)>>,
+    queue: Frontier,
     /// The vertices that lost their base, with their former labels.
     pub orphans: Vec<(Vertex, Label)>,
 }
@@ -34,7 +33,7 @@ impl<'a> Voronoi<'a> {
             graph,
             labels: vec![UNREACHED; vertices],
             next_in_region: vec![NONE; vertices],
-            queue: bases.iter().map(|&base| Reverse((0, base))).collect(),
+            queue: Frontier::new(bases.iter().copied()),
             orphans: Vec::new(),
         };
         for &base in bases {
@@ -69,7 +68,7 @@ impl<'a> Voronoi<'a> {
             }
             if best.base != NONE {
                 self.labels[vertex as usize] = best;
-                self.queue.push(Reverse((best.distance, vertex)));
+                self.queue.push(best.distance, vertex);
             }
         }
         self.spread(radius);
@@ -94,7 +93,7 @@ impl<'a> Voronoi<'a> {
     }
 
     fn spread(&mut self, radius: Cost) {
-        while let Some(Reverse((reached, vertex))) = self.queue.pop() {
+        while let Some((reached, vertex)) = self.queue.pop() {
             let Label { distance, base, .. } = self.labels[vertex as usize];
             if reached > distance {
                 continue;
@@ -103,7 +102,7 @@ impl<'a> Voronoi<'a> {
                 let distance = reached + next.cost;
                 if distance < self.labels[next.vertex as usize].distance.min(radius) {
                     self.labels[next.vertex as usize] = Label { distance, base, previous: vertex };
-                    self.queue.push(Reverse((distance, next.vertex)));
+                    self.queue.push(distance, next.vertex);
                 }
             }
         }

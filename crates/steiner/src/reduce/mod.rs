@@ -8,6 +8,7 @@ mod degree;
 mod distances;
 mod exact_methods;
 mod extension;
+mod first_tree;
 mod history;
 mod network;
 mod piece;
@@ -19,18 +20,19 @@ mod short_links;
 mod split;
 mod terminal_distances;
 
-use crate::Settings;
 use crate::evidence::Dossier;
 use crate::graph::Graph;
 use crate::plan::Blueprint;
+use crate::{Settings, Technique};
+use history::History;
 use network::Network;
 use piece::Piece;
 use progress::{News, Progress};
 use search::local::WORKER_STACK_BYTES;
 use search::{Context, Failure};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -40,6 +42,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Run<'a> {
     pub settings: Settings,
     stop: &'a AtomicBool,
+    /// Which of the instance's vertices the first tree has, once it is found.
+    first_tree: &'a OnceLock<Vec<bool>>,
 }
 
 impl Run<'_> {
@@ -61,14 +65,23 @@ pub(crate) fn presolve(
         rayon::ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES).build();
     let pool = pool.map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
     let stop = AtomicBool::new(context.interrupted());
-    let run = Run { settings, stop: &stop };
+    let first_tree = OnceLock::new();
+    let run = Run { settings, stop: &stop, first_tree: &first_tree };
     let (sender, news) = mpsc::channel();
     let mut pieces = Vec::new();
     pool.in_place_scope(|scope| {
         scope.spawn(|_| {
-            let network = Network::new(graph, dossier.map(Dossier::first_trail).unwrap_or_default());
-            let progress = Progress::new(graph, network.history.clone(), sender);
-            rayon::scope_fifo(|scope| work_on(Piece::new(network, seed), run, &progress, scope));
+            let history = Arc::new(History::new(graph.edges().len()));
+            let progress = Progress::new(graph, history.clone(), sender);
+            rayon::scope_fifo(|scope| {
+                scope.spawn_fifo(|scope| {
+                    let trail = dossier.map(Dossier::first_trail).unwrap_or_default();
+                    work_on(Piece::new(Network::new(graph, history, trail), seed), run, &progress, scope);
+                });
+                if settings.uses(Technique::Presolve) {
+                    first_tree.get_or_init(|| first_tree::find(graph, run, &progress).unwrap_or_default());
+                }
+            });
             pieces = progress.into_pieces();
         });
         loop {

@@ -93,15 +93,13 @@ impl Piece {
         self.snapshot();
     }
 
-    /// The piece itself stays behind, solved, to hold its fixed edges.
+    /// The piece itself goes on with its fixed edges, and whatever the blocks have left of its network.
     pub fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
         let mut pieces: Vec<_> = blocks
             .into_iter()
             .map(|block| Self { course: self.course, ..Self::new(block, self.random.random()) })
             .collect();
-        self.network.keep_only(&[]);
-        self.bound = 0;
-        self.snapshot();
+        (self.bound, self.best) = (0, None);
         pieces.push(self);
         pieces
     }

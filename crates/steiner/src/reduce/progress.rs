@@ -55,32 +55,48 @@ impl<'a> Progress<'a> {
             if is_stopped || piece.is_finished() { &mut tally.finished } else { &mut unfinished }.push(piece);
         }
         tally.work += work;
-        let all_finished = tally.finished.len() == tally.standings.len();
-        if all_finished || tally.work >= self.graph.edges().len() / CHEAPER_THAN_A_STEP {
+        if tally.all_finished() || tally.work >= self.graph.edges().len() / CHEAPER_THAN_A_STEP {
             tally.work = 0;
             let (bound, records) = (tally.bound, tally.better_records());
             drop(tally);
-            let solution = records.and_then(|records| self.whole_solution(&records));
-            for news in solution.map(News::Solution).into_iter().chain([News::Bound(bound)]) {
-                // Nobody listens once presolve has failed.
-                let _ = self.news.send(news);
+            if let Some(tree) = records.and_then(|records| self.whole_tree(&records)) {
+                self.offer(&tree);
             }
+            self.tell(News::Bound(bound));
         }
         unfinished
+    }
+
+    /// `tree` is a tree of the whole instance, as [`Tree::spanning`] makes them.
+    pub fn offer(&self, tree: &Tree) {
+        let bytes = bitmap::pack(&tree.vertices(self.graph));
+        self.tell(News::Solution(Solution { cost: tree.cost, bytes }));
+    }
+
+    fn tell(&self, news: News) {
+        // Nobody listens once presolve has failed.
+        let _ = self.news.send(news);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.tally.lock().unwrap_or_else(PoisonError::into_inner).all_finished()
     }
 
     pub fn into_pieces(self) -> Vec<Piece> {
         self.tally.into_inner().unwrap_or_else(PoisonError::into_inner).finished
     }
 
-    fn whole_solution(&self, records: &[Arc<Record>]) -> Option<Solution> {
+    fn whole_tree(&self, records: &[Arc<Record>]) -> Option<Tree> {
         let edges = self.history.expand(records.iter().flat_map(|record| record.origins.iter().copied()));
-        let tree = Tree::spanning(self.graph, &bitmap::reached(self.graph, &edges))?;
-        Some(Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(self.graph)) })
+        Tree::spanning(self.graph, &bitmap::reached(self.graph, &edges))
     }
 }
 
 impl Tally {
+    fn all_finished(&self) -> bool {
+        !self.finished.is_empty() && self.finished.len() == self.standings.len()
+    }
+
     /// A tree for every piece, if they all have one and together beat what was offered before.
     fn better_records(&mut self) -> Option<Vec<Arc<Record>>> {
         let records: Vec<_> =

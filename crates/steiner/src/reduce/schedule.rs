@@ -6,12 +6,10 @@ use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, split};
 use crate::Technique;
-use crate::heuristic::local_search;
-use std::cell::Cell;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
-    /// A first tree, for whoever cannot wait.
+    /// The degree tests alone.
     Start,
     /// Tests that take about one pass over the edges.
     Cheap,
@@ -27,9 +25,6 @@ pub(super) enum Stage {
     Done,
 }
 
-/// Later passes of local search on the whole graph gain little, and cost as much.
-const FIRST_TREE_PASSES: u32 = 3;
-
 const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4 };
 const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
 const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
@@ -41,10 +36,16 @@ pub(super) struct Course {
     /// The piece's size when the exact methods last began.
     edges_at_exact: usize,
     deep_still_pays: bool,
+    knows_first_tree: bool,
 }
 
 impl Course {
-    pub const START: Self = Self { stage: Stage::Start, edges_at_exact: usize::MAX, deep_still_pays: true };
+    pub const START: Self = Self {
+        stage: Stage::Start,
+        edges_at_exact: usize::MAX,
+        deep_still_pays: true,
+        knows_first_tree: false,
+    };
 
     /// Moves on after a step that went from one number of edges to the other.
     fn advance(&mut self, before: usize, after: usize) {
@@ -83,30 +84,26 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
 }
 
 fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
+    if !piece.course.knows_first_tree
+        && let Some(inside) = run.first_tree.get()
+    {
+        piece.course.knows_first_tree = true;
+        piece.network.remember_first_tree(inside);
+    }
     if piece.course.stage == Stage::Start {
-        start(&mut piece, run);
+        apply(&mut piece.network, run, Technique::Degree, degree::reduce);
+        piece.course.stage = Stage::Cheap;
         return vec![piece];
     }
     let before = piece.network.edge_count();
     run_stage(&mut piece, run);
     apply(&mut piece.network, run, Technique::ShortLinks, short_links::reduce);
     piece.course.advance(before, piece.network.edge_count());
-    match run.settings.uses(Technique::Split).then(|| split::split(&mut piece.network)).flatten() {
+    let may_split = run.settings.uses(Technique::Split) && !run.stopped();
+    match may_split.then(|| split::split(&mut piece.network)).flatten() {
         Some(blocks) => piece.divide(blocks),
         None => vec![piece],
     }
-}
-
-fn start(piece: &mut Piece, run: Run) {
-    apply(&mut piece.network, run, Technique::Degree, degree::reduce);
-    if let Some((graph, tree)) = piece.snapshot()
-        && run.settings.uses(Technique::Heuristics)
-    {
-        let passes = Cell::new(0);
-        let stop = || passes.replace(passes.get() + 1) >= FIRST_TREE_PASSES || run.stopped();
-        piece.adopt(&graph, &local_search(&graph, tree, &stop));
-    }
-    piece.course.stage = Stage::Cheap;
 }
 
 fn run_stage(piece: &mut Piece, run: Run) {
@@ -127,7 +124,7 @@ fn run_stage(piece: &mut Piece, run: Run) {
 
 /// Runs one technique, and then the degree tests on what it changed.
 fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnOnce(&mut Network)) {
-    if run.settings.uses(technique) && network.terminal_count() > 1 {
+    if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
         reduce(network);
         if run.settings.uses(Technique::Degree) {
             degree::reduce(network);

@@ -15,8 +15,8 @@ struct Visit {
     edges_before: usize,
 }
 
-/// Returns the blocks that a solution must cross, if there are several, and leaves the network as it was
-/// but for new terminals. Blocks that lead to no terminal are deleted.
+/// Takes out the blocks that a solution must cross, if there are several. One that is most of the network
+/// may stay. Blocks that lead to no terminal are deleted.
 pub(super) fn split(network: &mut Network) -> Option<Vec<Network>> {
     let mut needed = Vec::new();
     for Block { top, edges, leads_to_terminal } in blocks(network) {
@@ -27,9 +27,17 @@ pub(super) fn split(network: &mut Network) -> Option<Vec<Network>> {
             network.delete_block(top, &edges);
         }
     }
+    // The last block holds the root, and is most often nearly all of the network.
+    let (_, last) = needed.pop_if(|(_, last)| 2 * last.len() >= network.edge_count()).unwrap_or_default();
     let mut numbering = Vec::new();
-    (needed.len() > 1)
-        .then(|| needed.iter().map(|(top, edges)| network.copy_block(*top, edges, &mut numbering)).collect())
+    let copy = |(top, edges): &(Vertex, Vec<EdgeId>)| network.copy_block(*top, edges, &mut numbering);
+    let copies: Vec<_> = needed.iter().map(copy).collect();
+    if last.is_empty() && !copies.is_empty() {
+        network.keep_only(&[]);
+    } else {
+        needed.iter().for_each(|(top, edges)| network.forget_block(*top, edges));
+    }
+    (!copies.is_empty()).then_some(copies)
 }
 
 struct Block {

@@ -2,11 +2,10 @@
 //! bottleneck Steiner distance of any two vertices in constant time (Polzin and Vahdati Daneshmand 2001).
 
 use super::network::Network;
+use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Vertex};
 use crate::heuristic::tree::DisjointSets;
 use search::Cost;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 /// Beyond every real distance, yet a few can be added without overflow.
 pub(super) const FAR: Cost = 1 << 61;
@@ -118,17 +117,14 @@ pub(super) fn nearest_terminals(network: &Network) -> Vec<Nearby> {
     for &terminal in &terminals {
         nearest[terminal as usize] = Nearby { distance: 0, terminal, edge: NONE };
     }
-    // One wide integer compares faster than a pair.
-    let mut queue = BinaryHeap::<Reverse<u128>>::new();
-    let mut terminals = terminals.into_iter().map(u128::from);
-    while let Some(entry) = terminals.next().or_else(|| Some(queue.pop()?.0)) {
-        let (reached, vertex) = ((entry >> 64) as Cost, entry as Vertex);
+    let mut queue = Frontier::new(terminals);
+    while let Some((reached, vertex)) = queue.pop() {
         let Nearby { distance, terminal, .. } = nearest[vertex as usize];
         for link in network.links(vertex).iter().take_while(|_| distance == reached) {
             let known = &mut nearest[link.vertex as usize];
             if reached + link.cost < known.distance {
                 *known = Nearby { distance: reached + link.cost, terminal, edge: link.edge };
-                queue.push(Reverse(u128::from(known.distance) << 64 | u128::from(link.vertex)));
+                queue.push(known.distance, link.vertex);
             }
         }
     }

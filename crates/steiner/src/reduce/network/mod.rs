@@ -27,6 +27,8 @@ pub(crate) struct Wire {
 #[derive(Clone, Default)]
 struct Node {
     links: Vec<Neighbour>,
+    /// Its number in the instance.
+    source: Vertex,
     is_terminal: bool,
     /// Whether the best known tree has it. Only a hint.
     in_tree: bool,
@@ -51,13 +53,18 @@ pub(crate) struct Network {
 
 impl Network {
     /// Drops loops, keeps the cheapest of parallel edges, and contracts every edge that costs nothing.
-    pub fn new(graph: &Graph, trail: Trail) -> Self {
-        let mut network = Self::empty(Arc::new(History::new(graph.edges().len())));
+    pub fn new(graph: &Graph, history: Arc<History>, trail: Trail) -> Self {
+        let mut network = Self::empty(history);
         network.trail = trail;
         let mut cheapest = vec![NOWHERE; graph.vertex_count()];
         for vertex in 0..graph.vertex_count() as Vertex {
             let links = Vec::with_capacity(graph.neighbours(vertex).len());
-            network.add_node(Node { links, is_terminal: graph.is_terminal(vertex), ..Node::default() });
+            network.add_node(Node {
+                links,
+                is_terminal: graph.is_terminal(vertex),
+                source: vertex,
+                ..Node::default()
+            });
             let earlier = || graph.neighbours(vertex).iter().filter(|next| next.vertex < vertex);
             for next in earlier() {
                 let best = &mut cheapest[next.vertex as usize];
@@ -165,6 +172,15 @@ impl Network {
     /// Like [`Network::extract`], for edges that meet the rest only at `gate`, or in blocks copied before.
     pub fn copy_block(&mut self, gate: Vertex, edges: &[EdgeId], numbering: &mut Vec<Vertex>) -> Self {
         Self { trail: self.trail.detach(gate, ends_of(&self.wires, edges)), ..self.extract(edges, numbering) }
+    }
+
+    /// Takes out what [`Network::copy_block`] has copied, but for the gate.
+    pub fn forget_block(&mut self, gate: Vertex, edges: &[EdgeId]) {
+        for &edge in edges {
+            for end in self.detach(edge).into_iter().flat_map(|wire| wire.ends).filter(|&end| end != gate) {
+                self.terminal_count -= usize::from(std::mem::take(&mut self.nodes[end as usize].is_terminal));
+            }
+        }
     }
 
     /// Some optimum must have the edge. Its ends become one terminal.

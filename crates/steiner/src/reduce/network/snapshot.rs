@@ -21,6 +21,13 @@ impl Network {
         }
     }
 
+    /// Remembers a tree of the instance, given by its vertices there.
+    pub fn remember_first_tree(&mut self, inside: &[bool]) {
+        for node in &mut self.nodes {
+            node.in_tree = node.is_terminal || inside.get(node.source as usize) == Some(&true);
+        }
+    }
+
     /// The remembered tree, mended where reductions have cut it.
     pub fn recall_tree(&self, graph: &Graph) -> Tree {
         let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();

@@ -4,90 +4,29 @@
 //! out one key path, or a fork with all of its key paths, and joins the pieces again by shortest paths.
 //! Those are found among the edges that cross between the Voronoi regions of the tree's vertices.
 
+mod combine;
+mod rooted;
+
 use super::mergeable_heap::{EMPTY, Heap, Heaps};
 use super::tree::{DisjointSets, Tree};
 use super::voronoi::{NONE, Voronoi};
 use crate::graph::{Graph, Vertex};
+use combine::{Move, combine};
+use rooted::Rooted;
 use search::Cost;
 
 const MAX_PIECES: usize = 256;
+const POLL_EVERY: usize = 256;
 
 /// The tree after all the improving moves that one pass could combine, if there were any.
-pub fn improve(graph: &Graph, tree: &Tree) -> Option<Tree> {
+pub fn improve(graph: &Graph, tree: &Tree, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let rooted = Rooted::new(graph, tree);
     let mut pass = Pass::new(graph, &rooted);
-    for &vertex in rooted.order[1..].iter().rev().filter(|&&vertex| rooted.is_crucial(graph, vertex)) {
+    let crucial = rooted.order[1..].iter().rev().filter(|&&vertex| rooted.is_crucial(graph, vertex));
+    for (_, &vertex) in crucial.enumerate().take_while(|(turn, _)| turn % POLL_EVERY > 0 || !stop()) {
         pass.visit(vertex);
     }
-    if pass.added.is_empty() {
-        return None;
-    }
-    pass.added.iter().for_each(|&vertex| pass.kept[vertex as usize] = true);
-    Tree::spanning(graph, &pass.kept)
-}
-
-/// A tree in preorder from its first terminal, so that each subtree is a range of positions.
-struct Rooted {
-    order: Vec<Vertex>,
-    position: Vec<u32>,
-    size: Vec<u32>,
-    /// Each vertex's parent, and its distance from the root.
-    parent: Vec<Vertex>,
-    depth: Vec<Cost>,
-}
-
-impl Rooted {
-    fn new(graph: &Graph, tree: &Tree) -> Self {
-        let vertices = graph.vertex_count();
-        let links = tree.as_graph(graph);
-        let (mut position, mut size) = (vec![0; vertices], vec![1; vertices]);
-        let (mut parent, mut depth) = (vec![NONE; vertices], vec![0; vertices]);
-        let mut order = Vec::with_capacity(tree.edges.len() + 1);
-        let mut stack = vec![graph.terminals()[0]];
-        while let Some(vertex) = stack.pop() {
-            position[vertex as usize] = order.len() as u32;
-            order.push(vertex);
-            for next in links.neighbours(vertex) {
-                if next.vertex != parent[vertex as usize] {
-                    parent[next.vertex as usize] = vertex;
-                    depth[next.vertex as usize] = depth[vertex as usize] + next.cost;
-                    stack.push(next.vertex);
-                }
-            }
-        }
-        for &vertex in order[1..].iter().rev() {
-            size[parent[vertex as usize] as usize] += size[vertex as usize];
-        }
-        Self { order, position, size, parent, depth }
-    }
-
-    fn is_crucial(&self, graph: &Graph, vertex: Vertex) -> bool {
-        graph.is_terminal(vertex) || self.children(vertex).take(2).count() != 1
-    }
-
-    fn subtree(&self, vertex: Vertex) -> std::ops::Range<u32> {
-        self.position[vertex as usize]..self.position[vertex as usize] + self.size[vertex as usize]
-    }
-
-    fn children(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {
-        let range = self.subtree(vertex);
-        let at = move |position: u32| (position < range.end).then(|| self.order[position as usize]);
-        std::iter::successors(at(range.start + 1), move |&child| at(self.subtree(child).end))
-    }
-
-    /// The highest vertex below the crucial vertex above `vertex`.
-    fn top_of_key_path(&self, graph: &Graph, mut vertex: Vertex) -> Vertex {
-        while !self.is_crucial(graph, self.parent[vertex as usize]) {
-            vertex = self.parent[vertex as usize];
-        }
-        vertex
-    }
-
-    /// The first crucial vertex at or below `vertex`.
-    fn foot_of_key_path(&self, graph: &Graph, vertex: Vertex) -> Vertex {
-        let below = &self.order[self.position[vertex as usize] as usize..];
-        below.iter().copied().find(|&vertex| self.is_crucial(graph, vertex)).unwrap_or(vertex)
-    }
+    combine(graph, &rooted, tree.cost, pass.moves)
 }
 
 /// The length of the path between two bases through an edge, and that edge's ends, the nearer first.
@@ -100,12 +39,7 @@ struct Pass<'a> {
     heaps: Heaps<Link>,
     /// The links out of each vertex's region, and once it is visited, out of its whole subtree.
     links_of: Vec<Heap>,
-    kept: Vec<bool>,
-    added: Vec<Vertex>,
-    /// Vertices that an earlier move took out or hung elsewhere: nothing more may be attached to them.
-    moved: Vec<bool>,
-    /// Vertices that an earlier move attached something to: they must stay.
-    pinned: Vec<bool>,
+    moves: Vec<Move>,
     /// The move under study: what it takes out, the tops of the subtrees it cuts off, and ways to join them.
     removed: Vec<Vertex>,
     pieces: Vec<Vertex>,
@@ -138,11 +72,8 @@ impl<'a> Pass<'a> {
                 links_of[base as usize] = heaps.push(links_of[base as usize], link);
             }
         }
-        let mut kept = vec![false; vertices];
-        rooted.order.iter().for_each(|&vertex| kept[vertex as usize] = true);
-        let (moved, pinned) = (vec![false; vertices], vec![false; vertices]);
-        let (added, removed, pieces, links) = Default::default();
-        Self { graph, rooted, voronoi, heaps, links_of, kept, added, moved, pinned, removed, pieces, links }
+        let (moves, removed, pieces, links) = Default::default();
+        Self { graph, rooted, voronoi, heaps, links_of, moves, removed, pieces, links }
     }
 
     /// Tries both moves at a crucial vertex. Those below it have been visited.
@@ -152,8 +83,8 @@ impl<'a> Pass<'a> {
         let start = rooted.position[top as usize] as usize;
         let inner = &rooted.order[start..rooted.position[vertex as usize] as usize];
         let length = rooted.depth[vertex as usize] - rooted.depth[rooted.parent[top as usize] as usize];
-        if !self.graph.is_terminal(vertex) && self.eliminate(vertex, top, inner, length) {
-            return;
+        if !self.graph.is_terminal(vertex) {
+            self.eliminate(vertex, top, inner, length);
         }
         for child in rooted.children(vertex) {
             self.merge_links(vertex, child);
@@ -162,15 +93,14 @@ impl<'a> Pass<'a> {
         self.removed.extend(inner);
         self.pieces.clear();
         self.pieces.push(vertex);
-        if !self.reconnect(top, length) {
-            for &above in inner.iter().rev() {
-                self.merge_links(above, rooted.order[rooted.position[above as usize] as usize + 1]);
-            }
+        self.reconnect(top, length);
+        for &above in inner.iter().rev() {
+            self.merge_links(above, rooted.order[rooted.position[above as usize] as usize + 1]);
         }
     }
 
     /// Tries to do without the fork `vertex`, whose key path upwards has these `inner` vertices and `length`.
-    fn eliminate(&mut self, vertex: Vertex, top: Vertex, inner: &[Vertex], mut length: Cost) -> bool {
+    fn eliminate(&mut self, vertex: Vertex, top: Vertex, inner: &[Vertex], mut length: Cost) {
         let rooted = self.rooted;
         self.removed.clear();
         self.removed.extend(inner);
@@ -183,7 +113,7 @@ impl<'a> Pass<'a> {
             self.pieces.push(foot);
             length += rooted.depth[foot as usize] - rooted.depth[vertex as usize];
         }
-        self.reconnect(top, length)
+        self.reconnect(top, length);
     }
 
     fn merge_links(&mut self, into: Vertex, from: Vertex) {
@@ -191,26 +121,20 @@ impl<'a> Pass<'a> {
         self.links_of[into as usize] = self.heaps.merge(self.links_of[into as usize], from);
     }
 
-    /// Makes the move, which lies in the subtree of `top`, if the pieces can be joined for less than `budget`.
-    fn reconnect(&mut self, top: Vertex, budget: Cost) -> bool {
+    /// Records the move, which lies in the subtree of `top`, if the pieces can be joined for less than `budget`.
+    fn reconnect(&mut self, top: Vertex, budget: Cost) {
         // The work grows with the square of the pieces, and a hub of that many is hardly ever needless.
         if self.pieces.len() > MAX_PIECES {
-            return false;
-        }
-        let is_stuck = |&vertex: &Vertex| self.pinned[vertex as usize] || self.moved[vertex as usize];
-        if self.removed.iter().any(is_stuck) || self.pieces.iter().any(|&piece| self.moved[piece as usize]) {
-            return false;
+            return;
         }
         self.links.clear();
         self.collect_old_links(top, budget);
         self.voronoi.remove(&self.removed, budget);
         self.collect_new_links(top, budget);
-        let improves = self.choose_links(top, budget);
-        if improves {
-            self.apply(top);
+        if self.choose_links(top, budget) {
+            self.record(top, budget);
         }
         self.voronoi.restore();
-        improves
     }
 
     /// Takes each piece's links, up to its shortest one to the rest of the tree.
@@ -229,7 +153,7 @@ impl<'a> Pass<'a> {
                 if within(&piece, near) && (leaves || self.pieces.iter().any(|other| within(other, far))) {
                     self.links.push(link);
                 }
-                if leaves && !self.moved[far] {
+                if leaves {
                     break;
                 }
                 *heap = self.heaps.pop(*heap);
@@ -257,7 +181,7 @@ impl<'a> Pass<'a> {
     /// The piece that holds the base of `vertex`. The rest of the tree comes after the subtrees.
     fn piece_of(&self, top: Vertex, vertex: Vertex) -> Option<u32> {
         let base = self.voronoi.labels[vertex as usize].base;
-        if base == NONE || self.moved[base as usize] {
+        if base == NONE {
             return None;
         }
         let position = self.rooted.position[base as usize];
@@ -281,17 +205,20 @@ impl<'a> Pass<'a> {
             && self.links.iter().fold(0, |sum: Cost, link| sum.saturating_add(link.0)) < budget
     }
 
-    fn apply(&mut self, top: Vertex) {
-        self.removed.iter().for_each(|&vertex| self.kept[vertex as usize] = false);
-        for end in self.links.iter().flat_map(|&(_, near, far)| [near, far]) {
-            self.added.extend(self.voronoi.path(end));
-            self.pinned[self.voronoi.labels[end as usize].base as usize] = true;
-        }
-        let mut range = self.rooted.subtree(top);
-        while !range.is_empty() {
-            let vertex = self.rooted.order[range.start as usize] as usize;
-            range.start += if self.moved[vertex] { self.rooted.size[vertex] } else { 1 };
-            self.moved[vertex] = true;
-        }
+    fn record(&mut self, top: Vertex, length: Cost) {
+        let path = |&(length, near, far): &Link| {
+            let mut path: Vec<_> = self.voronoi.path(near).collect();
+            path.reverse();
+            path.extend(self.voronoi.path(far));
+            (length, path)
+        };
+        self.moves.push(Move {
+            length,
+            gain: length - self.links.iter().map(|link| link.0).sum::<Cost>(),
+            removed: self.removed.clone(),
+            pieces: self.pieces.clone(),
+            anchor: self.rooted.parent[top as usize],
+            paths: self.links.iter().map(path).collect(),
+        });
     }
 }
