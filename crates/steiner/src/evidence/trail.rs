@@ -126,12 +126,13 @@ impl Trail {
         });
     }
 
-    /// The vertices are numbered in the order in which they first appear among these edges.
-    pub fn renumber(&mut self, edges: impl Iterator<Item = Ends>) {
-        self.with_log(|log| log.take(Step::Renumber { vertices: in_order(edges) }).map(drop));
+    /// The old numbers, in their new order.
+    pub fn renumber(&mut self, vertices: &[Vertex]) {
+        self.with_log(|log| log.take(Step::Renumber { vertices: vertices.to_vec() }).map(drop));
     }
 
-    /// Hands over the edges, which meet the rest only at `gate`, to a new trail. It numbers as `renumber` does.
+    /// Hands over the edges, which meet the rest only at `gate`, to a new trail.
+    /// It numbers the vertices in the order in which they first appear among them.
     pub fn detach(&mut self, gate: Vertex, edges: impl Iterator<Item = Ends>) -> Self {
         let mut trail = Self(None);
         self.with_log(|log| {

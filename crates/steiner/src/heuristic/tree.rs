@@ -89,7 +89,7 @@ impl DisjointSets {
 
     /// Merges the second set into the first. False if they were one already.
     pub fn join(&mut self, items: [u32; 2]) -> bool {
-        let [a, b] = items.map(|item| self.find(item));
+        let (a, b) = (self.find(items[0]), self.find(items[1]));
         self.0[b as usize] = a;
         a != b
     }

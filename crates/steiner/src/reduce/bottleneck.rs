@@ -3,21 +3,24 @@
 //! Cut a walk between an edge's ends into stretches at its terminals. If no stretch costs more than the edge,
 //! one of them mends any tree from which the edge is taken.
 
-use super::network::Network;
+use super::network::{Network, Wire};
 use super::terminal_distances::TerminalDistances;
+use crate::graph::EdgeId;
+use rayon::prelude::*;
+
+const EDGES_PER_TASK: usize = 1024;
 
 pub(super) fn reduce(network: &mut Network) {
     let distances = TerminalDistances::new(network);
     let backbone = distances.backbone(network);
     // A tie counts only if the walk outlives the edge: it has just cheaper edges and those of the backbone.
-    let needless: Vec<_> = network
-        .edges()
-        .filter(|&(edge, wire)| {
-            let [a, b] = wire.ends;
-            !backbone[edge as usize] && distances.bottleneck(a, b, wire.cost, wire.cost + 1) <= wire.cost
+    let is_needless = |&edge: &EdgeId| {
+        network.edge(edge).is_some_and(|&Wire { ends: [a, b], cost, .. }| {
+            !backbone[edge as usize] && distances.bottleneck(a, b, cost, cost + 1) <= cost
         })
-        .map(|(edge, _)| edge)
-        .collect();
+    };
+    let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(EDGES_PER_TASK);
+    let needless: Vec<_> = edges.filter(is_needless).collect();
     for edge in needless {
         network.delete_edge(edge);
     }

@@ -6,6 +6,7 @@
 use super::Run;
 use super::network::Network;
 use super::profit::Profits;
+use super::share::{share_out, workers_for};
 use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::graph::Vertex;
@@ -16,14 +17,14 @@ use std::collections::BinaryHeap;
 
 /// In a dense graph, a search stops following edges after this many for each vertex that it may list.
 const EDGES_PER_ENTRY: usize = 20;
-const VERTICES_PER_TASK: usize = 64;
+const VERTICES_PER_TASK: usize = 32;
 
 /// The most that it can cost to join two components of a forest, which hold one of two vertices each.
 ///
 /// A profit is lost if a later join takes the very edge that earns it, and only a walk that reaches a terminal
 /// can do that. So walks without profits are made first, then one with profits that ends at a terminal, and
 /// then all that touch no terminal.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 pub(super) struct Distance {
     /// Any number of joins can be had at this price.
     pub plain: Cost,
@@ -60,12 +61,12 @@ impl Distances {
             )
         };
         let ((near, distances), terminals) = rayon::join(find_rows, || TerminalDistances::new(network));
-        let entries = near.iter().zip(&distances).enumerate();
+        let entries = near.par_iter().zip(&distances).enumerate();
         let shortcuts = entries
             .filter(|&(_, (&to, distance))| distance.implied < distance.plain && network.is_terminal(to));
         let shortcuts =
             shortcuts.map(|(index, (&to, distance))| ((index / width) as Vertex, to, distance.implied));
-        let implied_terminals = terminals.with_shortcuts(network, shortcuts);
+        let implied_terminals = terminals.with_shortcuts(network, shortcuts.collect());
         Self { width, near, distances, terminals, implied_terminals }
     }
 
@@ -85,15 +86,24 @@ impl Distances {
 }
 
 fn rows(network: &Network, profits: &Profits, width: usize, run: Run) -> (Vec<Vertex>, Vec<Distance>) {
+    // Zeroed memory is not touched until a worker writes to it.
     let mut near = vec![0; width * network.vertex_limit()];
-    let mut distances = vec![Distance::UNKNOWN; near.len()];
-    let rows = near.par_chunks_mut(width).zip(distances.par_chunks_mut(width)).enumerate();
-    rows.with_min_len(VERTICES_PER_TASK).for_each_init(
-        || Search { network, profits, labels: Vec::new(), queue: BinaryHeap::new() },
-        |search, (source, (near, distances))| {
-            near.fill(source as Vertex);
-            if !run.stopped() {
-                search.fill_row(source as Vertex, near, distances);
+    let mut distances = bytemuck::zeroed_vec(near.len());
+    let search = |_| Search { network, profits, labels: Vec::new(), queue: BinaryHeap::new() };
+    let mut searches: Vec<_> = (0..workers_for(network.vertex_limit())).map(search).collect();
+    let blocks =
+        near.chunks_mut(width * VERTICES_PER_TASK).zip(distances.chunks_mut(width * VERTICES_PER_TASK));
+    share_out(
+        &mut searches,
+        (0..).step_by(VERTICES_PER_TASK).zip(blocks),
+        |search, (first, (near, distances))| {
+            for (source, (near, distances)) in
+                (first..).zip(near.chunks_mut(width).zip(distances.chunks_mut(width)))
+            {
+                near.fill(source);
+                if !run.stopped() {
+                    search.fill_row(source, near, distances);
+                }
             }
         },
     );

@@ -26,7 +26,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) {
 
 /// With few terminals, a short run of the dynamic program is often cheaper than reducing any further.
 pub(super) fn try_early(piece: &mut Piece, run: Run) {
-    if !run.settings.uses(Technique::Subsets) || piece.network.terminal_count() > exact::FEW_TERMINALS {
+    if !run.settings.uses(Technique::Subsets) {
         return;
     }
     let Some((graph, mut tree)) = piece.snapshot().filter(|(graph, _)| exact::is_sparse(graph)) else {

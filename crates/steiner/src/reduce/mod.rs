@@ -16,6 +16,7 @@ mod profit;
 mod progress;
 mod root_bounds;
 mod schedule;
+mod share;
 mod short_links;
 mod split;
 mod terminal_distances;

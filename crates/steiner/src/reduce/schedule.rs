@@ -6,6 +6,7 @@ use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, split};
 use crate::Technique;
+use crate::exact::FEW_TERMINALS;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
@@ -94,6 +95,9 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
         apply(&mut piece.network, run, Technique::Degree, degree::reduce);
         piece.course.stage = Stage::Cheap;
         return vec![piece];
+    }
+    if piece.course.stage == Stage::FewTerminals && piece.network.terminal_count() > FEW_TERMINALS {
+        piece.course.stage = Stage::Light;
     }
     let before = piece.network.edge_count();
     run_stage(&mut piece, run);

@@ -40,7 +40,7 @@ pub(super) fn spanning_tree_cuts(network: &Network) -> Vec<(EdgeId, Cost)> {
     // Each set is a subtree whose edges all have their chord, and is named by its top.
     let mut covered = DisjointSets::new(network.vertex_limit());
     for &(cost, _, ends) in edges.iter().filter(|&&(_, edge, _)| !in_tree[edge as usize]) {
-        let [mut a, mut b] = ends.map(|end| covered.find(end));
+        let (mut a, mut b) = (covered.find(ends[0]), covered.find(ends[1]));
         while a != b {
             if places[a as usize].depth < places[b as usize].depth {
                 (a, b) = (b, a);

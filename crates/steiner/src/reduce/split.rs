@@ -28,7 +28,10 @@ pub(super) fn split(network: &mut Network) -> Option<Vec<Network>> {
         }
     }
     // The last block holds the root, and is most often nearly all of the network.
-    let (_, last) = needed.pop_if(|(_, last)| 2 * last.len() >= network.edge_count()).unwrap_or_default();
+    // But in a proof, a bound on a piece also caps the pieces that were taken from it earlier.
+    let may_stay = !network.trail.notes().are_wanted() || needed.len() == 1;
+    let (_, last) =
+        needed.pop_if(|(_, last)| may_stay && 2 * last.len() >= network.edge_count()).unwrap_or_default();
     let mut numbering = Vec::new();
     let copy = |(top, edges): &(Vertex, Vec<EdgeId>)| network.copy_block(*top, edges, &mut numbering);
     let copies: Vec<_> = needed.iter().map(copy).collect();

@@ -5,6 +5,7 @@ use super::network::Network;
 use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Vertex};
 use crate::heuristic::tree::DisjointSets;
+use rayon::slice::ParallelSliceMut;
 use search::Cost;
 
 /// Beyond every real distance, yet a few can be added without overflow.
@@ -51,11 +52,7 @@ impl TerminalDistances {
     }
 
     /// The same, if there were also these ways from vertices to terminals. It has no backbone.
-    pub fn with_shortcuts(
-        &self,
-        network: &Network,
-        ways: impl Iterator<Item = (Vertex, Vertex, Cost)>,
-    ) -> Self {
+    pub fn with_shortcuts(&self, network: &Network, ways: Vec<(Vertex, Vertex, Cost)>) -> Self {
         let (mut nearest, mut joins) = (self.nearest.clone(), self.joins.clone());
         for (vertex, terminal, distance) in ways {
             if network.is_terminal(vertex) {
@@ -68,7 +65,7 @@ impl TerminalDistances {
     }
 
     fn spanning(network: &Network, nearest: Vec<[Nearby; NEAREST]>, mut joins: Vec<Join>) -> Self {
-        joins.sort_unstable_by_key(|join| join.length);
+        joins.par_sort_unstable_by_key(|join| join.length);
         let mut sets = DisjointSets::new(network.vertex_limit());
         joins.retain(|join| sets.join(join.terminals));
         Self { nearest, bottlenecks: Bottlenecks::new(network, &joins), joins }

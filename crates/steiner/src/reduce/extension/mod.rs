@@ -16,13 +16,14 @@ pub(super) use dual::ReducedCosts;
 use super::Run;
 use super::distances::Distances;
 use super::network::Network;
+use super::share::{share_out, workers_for};
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use prober::{Evidence, Prober};
-use rayon::prelude::*;
 
 const MAX_REPLACED_DEGREE: usize = 8;
 const BATCH_PER_THREAD: usize = 128;
+const ITEMS_PER_TASK: usize = 16;
 
 /// How hard one pass tries.
 #[derive(Clone, Copy)]
@@ -45,8 +46,7 @@ enum Verdict {
 
 pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
-    let threads = rayon::current_num_threads().min(1 + network.vertex_limit() / (2 * BATCH_PER_THREAD));
-    let probers = (0..threads).map(|_| Prober::new()).collect();
+    let probers = (0..workers_for(network.vertex_limit())).map(|_| Prober::new()).collect();
     if !run.settings.uses(Technique::Extension) {
         reach.depth = 0;
     }
@@ -78,13 +78,13 @@ impl Pass<'_> {
             done += batch.len();
             let (network, distances, dual) = (&*self.network, &self.distances, self.dual.as_ref());
             let evidence = Evidence { network, distances, dual, reach: self.reach };
-            let test_all = |(prober, items): (&mut Prober, &[u32])| -> Vec<Verdict> {
+            let test_all = |prober: &mut Prober, items: &[u32]| -> Vec<Verdict> {
                 items.iter().filter_map(|&item| test(prober, &evidence, item)).collect()
             };
             let verdicts = match &mut self.probers[..] {
-                [only] => test_all((only, batch)),
+                [only] => test_all(only, batch),
                 probers => {
-                    probers.par_iter_mut().zip(batch.par_chunks(share)).flat_map_iter(test_all).collect()
+                    share_out(probers, batch.chunks(ITEMS_PER_TASK), test_all).into_iter().flatten().collect()
                 }
             };
             let known_edges = self.network.edge_limit() as EdgeId;

@@ -29,6 +29,8 @@ pub(super) struct Prober {
     memo: Vec<([Vertex; 2], Distance)>,
     /// A stack of the edges that the leaves under extension may go on by.
     onward: Vec<Onward>,
+    /// Its height. The entries above are kept, since they are large and slow to make.
+    listed: usize,
     steps_left: u32,
 }
 
@@ -43,7 +45,7 @@ struct Onward {
 impl Prober {
     pub fn new() -> Self {
         let memo = vec![([0; 2], Distance::default()); 1 << MEMO_BITS];
-        Self { tree: Subtree::new(), memo, onward: Vec::new(), steps_left: 0 }
+        Self { tree: Subtree::new(), memo, onward: Vec::new(), listed: 0, steps_left: 0 }
     }
 
     /// Whether no optimum has these edges at `centre`. If there are several, it may have no others there.
@@ -94,15 +96,15 @@ impl Prober {
         if degree != 1 || evidence.network.is_terminal(vertex) || links.len() > MAX_DEGREE {
             return false;
         }
-        let (base, ways) = (self.onward.len(), self.tree.ways_from(leaf));
+        let (base, ways) = (self.listed, self.tree.ways_from(leaf));
         for link in links {
             self.list_if_possible(evidence, link, &ways);
-            if self.onward.len() > base + evidence.reach.ways_on {
+            if self.listed > base + evidence.reach.ways_on {
                 break;
             }
         }
         let is_stuck = self.all_choices_fail(evidence, leaf, base, depth);
-        self.onward.truncate(base);
+        self.listed = base;
         is_stuck
     }
 
@@ -111,22 +113,27 @@ impl Prober {
         if self.tree.members.iter().any(|member| member.vertex == link.vertex) {
             return;
         }
-        let mut onward = Onward { link: *link, may_go_alone: true, distances: Table::default() };
+        if self.listed == self.onward.len() {
+            self.onward.push(Onward { link: *link, may_go_alone: true, distances: Table::default() });
+        }
+        let mut may_go_alone = true;
         for (index, way) in ways[..self.tree.members.len()].iter().enumerate() {
             let distance = self.distance(evidence, link.vertex, self.tree.members[index].vertex);
             if distance.implied < link.cost.max(way.first_stretch).max(way.longest_later_stretch) {
                 return;
             }
-            onward.may_go_alone &= distance.implied >= link.cost + way.first_stretch;
-            onward.distances[index] = distance;
+            may_go_alone &= distance.implied >= link.cost + way.first_stretch;
+            self.onward[self.listed].distances[index] = distance;
         }
-        self.onward.push(onward);
+        let onward = &mut self.onward[self.listed];
+        (onward.link, onward.may_go_alone) = (*link, may_go_alone);
+        self.listed += 1;
     }
 
     /// Whether every choice of the edges listed from `base` on is ruled out. Single edges are the likeliest
     /// to survive, so they go first.
     fn all_choices_fail(&mut self, evidence: &Evidence, leaf: usize, base: usize, depth: u32) -> bool {
-        let (size, count) = (self.tree.members.len(), self.onward.len() - base);
+        let (size, count) = (self.tree.members.len(), self.listed - base);
         if count > evidence.reach.ways_on || size + count > MAX_SIZE {
             return false;
         }

@@ -3,6 +3,7 @@
 //!
 //! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
 
+mod compact;
 mod snapshot;
 mod ties;
 
@@ -221,7 +222,7 @@ impl Network {
 
     /// A network of just these edges, numbered afresh in their order, with nothing fixed.
     /// `numbering` is scratch space that is reused between calls, and starts out empty.
-    pub fn extract(&self, edges: &[EdgeId], numbering: &mut Vec<Vertex>) -> Self {
+    fn extract(&self, edges: &[EdgeId], numbering: &mut Vec<Vertex>) -> Self {
         numbering.resize(self.nodes.len(), NOWHERE);
         let mut piece = Self::empty(self.history.clone());
         let wires = || edges.iter().filter_map(|&edge| self.edge(edge));
@@ -249,30 +250,6 @@ impl Network {
         self.terminal_count += usize::from(!node.is_terminal);
         node.is_terminal = true;
         self.touch(vertex);
-    }
-
-    /// Drops what is gone or out of the terminals' reach, and numbers the rest so that neighbours lie close
-    /// together in memory.
-    pub fn compact(&mut self) {
-        let mut seen = vec![false; self.nodes.len()];
-        let mut pending: VecDeque<Vertex> = self.terminals().take(1).collect();
-        let mut edges = Vec::with_capacity(self.edge_count);
-        while let Some(vertex) = pending.pop_front() {
-            if !std::mem::replace(&mut seen[vertex as usize], true) {
-                for link in self.links(vertex).iter().filter(|link| !seen[link.vertex as usize]) {
-                    edges.push(link.edge);
-                    pending.push_back(link.vertex);
-                }
-            }
-        }
-        let (fixed, fixed_cost) = (std::mem::take(&mut self.fixed), self.fixed_cost);
-        self.trail.renumber(ends_of(&self.wires, &edges));
-        *self = Self {
-            fixed,
-            fixed_cost,
-            trail: std::mem::take(&mut self.trail),
-            ..self.extract(&edges, &mut Vec::new())
-        };
     }
 
     fn add_node(&mut self, node: Node) {

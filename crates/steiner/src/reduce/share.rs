@@ -1,0 +1,26 @@
+//! Shares tasks of uneven size among workers whose state is too costly to make for each task.
+
+use rayon::prelude::*;
+use std::sync::{Mutex, PoisonError};
+
+/// Each worker takes the next task whenever it is free. The results come in the order of the tasks.
+pub(super) fn share_out<Worker: Send, Task, Result: Send>(
+    workers: &mut [Worker],
+    tasks: impl Iterator<Item = Task> + Send,
+    work: impl Fn(&mut Worker, Task) -> Result + Sync,
+) -> Vec<Result> {
+    let tasks = Mutex::new(tasks.enumerate());
+    let next = || tasks.lock().unwrap_or_else(PoisonError::into_inner).next();
+    let work = &work;
+    let mut results: Vec<_> = (workers.par_iter_mut().with_max_len(1))
+        .flat_map_iter(|worker| std::iter::from_fn(next).map(move |(turn, task)| (turn, work(worker, task))))
+        .collect();
+    results.sort_unstable_by_key(|&(turn, _)| turn);
+    results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// How many workers are worth waking for a network with this many vertices.
+pub(super) fn workers_for(vertices: usize) -> usize {
+    const VERTICES_PER_WORKER: usize = 128;
+    rayon::current_num_threads().min(1 + vertices / VERTICES_PER_WORKER)
+}

@@ -1,0 +1,152 @@
+//! Awkward shapes with awkward costs, too large for brute force. Every run must agree with every other, and
+//! one of them has the checker behind it.
+
+use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use rand::seq::{IndexedRandom, index::sample};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg as Random;
+use search::Cost;
+use search::local::{self, Options, Outcome};
+use std::fmt::Write;
+use std::time::Duration;
+
+/// The most that a file's costs may add up to.
+const LIMIT: Cost = 1 << 58;
+
+type Ends = (usize, usize);
+
+fn grid(vertices: usize, random: &mut Random) -> Vec<Ends> {
+    let width = random.random_range(2..=vertices.isqrt().max(2));
+    let steps = if random.random() { vec![1, width] } else { vec![1, width, width + 1] };
+    let edges = (0..vertices).flat_map(|from| steps.iter().map(move |step| (from, from + step)));
+    edges.filter(|&(_, to)| to < vertices).collect()
+}
+
+/// A ring, and a few vertices that reach much of it.
+fn hubs(vertices: usize, random: &mut Random) -> Vec<Ends> {
+    let spokes = (0..random.random_range(1..6)).flat_map(|hub| (0..vertices).map(move |rim| (hub, rim)));
+    let ring = (0..vertices).map(|from| (from, (from + 1) % vertices));
+    spokes.filter(|_| random.random_bool(0.5)).chain(ring).collect()
+}
+
+/// A random tree and more edges, loops and repeats among them, none of which spans more than `reach` numbers.
+fn tangle(vertices: usize, reach: usize, random: &mut Random) -> Vec<Ends> {
+    let extra = random.random_range(0..3 * vertices);
+    let mut edges: Vec<_> =
+        (1..vertices).map(|to| (random.random_range(to.saturating_sub(reach)..to), to)).collect();
+    for _ in 0..extra {
+        let to = random.random_range(0..vertices);
+        edges.push((random.random_range(to.saturating_sub(reach)..=to), to));
+    }
+    edges
+}
+
+/// Set cover: each of the first vertices is joined to a few of the rest, which all touch the last.
+fn cover(vertices: usize, terminals: usize, random: &mut Random) -> Vec<Ends> {
+    let mut edges: Vec<_> = (terminals..vertices - 1).map(|set| (set, vertices - 1)).collect();
+    edges.extend((0..3 * terminals).map(|turn| (turn / 3, random.random_range(terminals..vertices))));
+    edges
+}
+
+fn hypercube(vertices: usize) -> Vec<Ends> {
+    let edges =
+        (0..vertices).flat_map(|from| (0..vertices.ilog2() + 1).map(move |bit| (from, from | 1 << bit)));
+    edges.filter(|&(from, to)| from != to && to < vertices).collect()
+}
+
+/// `terminal_ends` counts, for each edge, its ends that are terminals.
+fn costs(terminal_ends: &[Cost], random: &mut Random) -> Vec<Cost> {
+    let most = LIMIT / terminal_ends.len() as Cost;
+    let unit = most >> *[0, 0, 0, 1, 8, 16, 20, 24, 30, 40].choose(random).unwrap();
+    let style = random.random_range(0..10);
+    let mut costs: Vec<Cost> = (terminal_ends.iter())
+        .map(|&ends| match style {
+            0 => unit,
+            1 => unit - random.random_range(0..4),
+            2 => random.random_range(0..=unit),
+            3 => random.random_range(0..=most) >> random.random_range(0..50),
+            4 => unit / 4 * random.random_range(0..4) + random.random_range(0..3),
+            5 => unit / 4 * (1 + ends) + random.random_range(0..10),
+            6 => unit / 4 * ends + random.random_range(100..110).min(unit / 4),
+            7 if random.random_ratio(1, 20) => most,
+            7 | 8 => random.random_range(1..4),
+            _ => *[0, 1, 1, 1, 1, unit].choose(random).unwrap(),
+        })
+        .collect();
+    // A few edges take all the room that is left.
+    for _ in 0..*[0, 0, 1, 3].choose(random).unwrap() {
+        let (room, edge) = (LIMIT - costs.iter().sum::<Cost>(), random.random_range(0..costs.len()));
+        costs[edge] += room >> random.random_range(0..2);
+    }
+    costs
+}
+
+fn file(random: &mut Random) -> String {
+    let most = *[40, 120, 300, 900].choose(random).unwrap();
+    let vertices = random.random_range(8..most);
+    let count = random.random_range(2..=vertices / 2);
+    let mut terminals = sample(random, vertices, count).into_vec();
+    let edges = match random.random_range(0..7) {
+        0 | 1 => grid(vertices, random),
+        2 => hubs(vertices, random),
+        3 => tangle(vertices, random.random_range(2..20), random),
+        4 => tangle(vertices, vertices, random),
+        5 => {
+            terminals = (0..count.min(60)).collect();
+            cover(vertices.min(120), terminals.len(), random)
+        }
+        _ => {
+            terminals = (0..vertices.min(64)).filter(|corner| corner.count_ones() % 2 == 0).collect();
+            hypercube(vertices.min(64))
+        }
+    };
+    let is_terminal = |vertex| Cost::from(terminals.contains(&vertex));
+    let terminal_ends: Vec<_> = edges.iter().map(|&(a, b)| is_terminal(a) + is_terminal(b)).collect();
+    let exponent = *["", "", "e-3", "e-17"].choose(random).unwrap();
+    let mut text = format!("SECTION Graph\nNodes {vertices}\nEdges {}\n", edges.len());
+    for ((from, to), cost) in edges.iter().zip(costs(&terminal_ends, random)) {
+        writeln!(text, "E {} {} {cost}{exponent}", from + 1, to + 1).unwrap();
+    }
+    writeln!(text, "END\nSECTION Terminals\nTerminals {}", terminals.len()).unwrap();
+    terminals.iter().for_each(|terminal| writeln!(text, "T {}", terminal + 1).unwrap());
+    text + "END\nEOF\n"
+}
+
+/// A lower and an upper bound, which are equal unless the run was cut short.
+fn bounds(file: &str, settings: Settings, options: &Options) -> Result<[Cost; 2], String> {
+    let instance = Instance::parse(file.as_bytes(), settings).unwrap();
+    let (lower, best) = match local::solve(&instance, options, |_| true).map_err(|failure| failure.0)? {
+        Outcome::Optimal { best, .. } => (best.cost, best),
+        Outcome::Stopped { best, lower_bound, .. } => (lower_bound, best),
+        Outcome::Infeasible => panic!("every shape is connected"),
+    };
+    assert_eq!(instance.check(&instance.edges_of(&best.bytes).unwrap(), best.cost), Ok(()));
+    Ok([lower, best.cost])
+}
+
+fn all_runs_agree(seed: u64) {
+    let mut random = Random::seed_from_u64(seed);
+    let file = file(&mut random);
+    let mut mixes = vec![Settings::default(), Settings::default().with_assurance(Assurance::Verify)];
+    for share_off in [0.15, 0.4] {
+        mixes.push(
+            Settings::default()
+                .without(Technique::ALL.iter().copied().filter(|_| random.random_bool(share_off))),
+        );
+    }
+    mixes.push(Settings::default().without([Technique::Presolve]));
+    let [mut lower, mut upper] = [0, Cost::MAX];
+    for (turn, settings) in mixes.into_iter().enumerate() {
+        let time_limit = Some(Duration::from_millis(if turn < 2 { 300 } else { 50 }));
+        let options = Options { threads: random.random_range(1..=3), seed, time_limit };
+        let found = bounds(&file, settings, &options)
+            .unwrap_or_else(|why| panic!("seed {seed}, {settings:?}: {why}"));
+        [lower, upper] = [lower.max(found[0]), upper.min(found[1])];
+        assert!(lower <= upper, "seed {seed}, {settings:?}: {found:?} against {lower} and {upper}");
+    }
+}
+
+#[test]
+fn every_mix_of_techniques_agrees_with_the_checker() {
+    (0..100).for_each(all_runs_agree);
+}
