@@ -160,24 +160,25 @@ impl<'a> Run<'a> {
 
     pub fn step(&mut self) -> Verdict {
         self.steps += 1;
+        let (steps, most) =
+            (self.steps - self.steps_at_audit, MOST_STEPS_PER_BEAT * self.world.machines.len() as u64);
+        require(steps < most, Promise::Contract, || format!("{steps} steps in one beat: peers spin"))?;
         if self.world.advance() {
             self.nemesis.act(&mut self.world);
             self.digest()?;
             self.clients.act(&mut self.world);
             if self.world.now() >= self.next_audit {
-                self.audit()?;
+                self.audit();
             }
         }
         self.digest()
     }
 
-    fn audit(&mut self) -> Verdict {
+    fn audit(&mut self) {
         self.next_audit = self.world.now() + self.world.physics.timing.beat;
         self.world.set_alarm(self.next_audit);
         self.onlooker.audit(&self.world);
-        let steps = self.steps - std::mem::replace(&mut self.steps_at_audit, self.steps);
-        let most = MOST_STEPS_PER_BEAT * self.world.machines.len() as u64;
-        require(steps < most, Promise::Contract, || format!("{steps} steps in one beat: a peer spins"))
+        self.steps_at_audit = self.steps;
     }
 
     /// Checks all that was sighted, and only then lets the nemesis at it.

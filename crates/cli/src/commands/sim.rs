@@ -65,7 +65,9 @@ impl Args {
         let start = Instant::now();
         let show_progress = |Tally { runs, promises_broken, .. }: &Tally| {
             if runs % 5000 == 0 {
-                eprintln!("{runs} runs, {} broke a promise, {:.0?}", promises_broken.len(), start.elapsed());
+                let broken: Vec<u64> =
+                    promises_broken.iter().map(|violation| violation.seed).take(10).collect();
+                eprintln!("{runs} runs in {:.0?}; seeds that broke a promise: {broken:?}", start.elapsed());
             }
         };
         let tally = if self.transcript {
