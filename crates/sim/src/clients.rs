@@ -32,6 +32,8 @@ pub(crate) struct Job {
     pub cancel_sent: bool,
     pub forget_sent: bool,
     pub latest: Option<Status>,
+    /// The most nodes that any ledger has held of it. Repeated work does not count.
+    pub nodes: u64,
     /// The peers that the clients must yet hear the end from. `None` until the calm phase.
     pub unsettled: Option<BTreeSet<usize>>,
     /// It has been lost with all its disks, so nothing is owed for it.
@@ -230,6 +232,11 @@ impl Clients {
             Reply::Job(view) => {
                 job.acknowledged |= view.acknowledged.is_some() || call.ask == Ask::Submit;
                 job.latest = Some(view.status);
+                job.nodes = job.nodes.max(view.nodes);
+                if !self.site_is_alone && job.nodes > 10 * world.library.subjects[call.job].nodes.max(300) {
+                    // With no heuristics an unlucky order of search can take for ever, and seeds must be cheap.
+                    job.errand.cancel_at = Some(world.now());
+                }
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
                 }

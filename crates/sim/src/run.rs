@@ -119,12 +119,10 @@ impl<'a> Run<'a> {
     fn finish(&mut self) -> Verdict {
         self.clients.demand_answers(&self.world);
         let (start, physics) = (self.world.now(), self.world.physics);
-        let subjects = self.world.library.subjects.iter().skip(self.endless.into());
-        let work = physics.node_time.mul_f64(subjects.map(|subject| subject.nodes as f64).sum());
-        let deadline = start + 2 * LONGEST_STALL + work * 20;
         let longest_stall = LONGEST_STALL.max(physics.timing.beat * 60) + physics.node_time * 12;
         while !self.clients.are_satisfied() {
             self.step()?;
+            let deadline = start + 2 * LONGEST_STALL + self.work() * 20;
             let (now, searched) = (self.world.now(), self.last_search);
             require(now < deadline.min(searched.max(start) + longest_stall), Promise::NoSubtreeLost, || {
                 let open = self.clients.jobs.iter().filter(|job| !job.is_settled());
@@ -133,6 +131,15 @@ impl<'a> Run<'a> {
             })?;
         }
         Ok(())
+    }
+
+    /// How long the jobs take on one thread. A fleet's tree can be larger than the one searched alone.
+    fn work(&self) -> Duration {
+        let jobs = self.world.library.subjects.iter().zip(&self.clients.jobs).skip(self.endless.into());
+        self.world
+            .physics
+            .node_time
+            .mul_f64(jobs.map(|(subject, job)| subject.nodes.max(job.nodes) as f64).sum())
     }
 
     fn recover(&mut self) -> Verdict {

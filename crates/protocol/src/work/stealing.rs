@@ -58,6 +58,10 @@ impl Thief {
     }
 
     pub fn on_gift(&mut self, from: PeerId, gift: Gift, crew: &mut Crew, jobs: &mut Jobs, out: &mut Outbox) {
+        // Peers that leave together would pass it to and fro without end. Its claim runs out instead.
+        if crew.leaving {
+            return;
+        }
         let Some(job) = jobs.wake(gift.job).filter(|job| job.is_running() && job.plan() == gift.plan) else {
             return;
         };

@@ -35,7 +35,7 @@ const KINDS: &[Kind] = &[
             dice.pick(&[Victims::Target, Victims::Target, Victims::TargetsSite, Victims::AllButOne]),
         )
     },
-    |dice| (Harm::Leave, some(dice)),
+    |dice| (Harm::Leave, if dice.percent(30) { Victims::Share(100) } else { some(dice) }),
     |dice| (Harm::Pause, some(dice)),
     |dice| (Harm::Straggle { slowdown: dice.pick(&[3, 10, 40]) }, some(dice)),
     |dice| (Harm::FullDisk, some(dice)),
