@@ -94,7 +94,8 @@ impl Audit {
 
     fn judge(&mut self, claim: Expansion) -> Result<Expansion, Rejection> {
         self.rejection.take().map_or(Ok(()), Err)?;
-        if let Some(depth) = self.search.refuted_depth() {
+        // An interrupted solver can only jump, so its node stays open whatever the checker knows.
+        if let Some(depth) = self.search.refuted_depth().filter(|_| claim != Expansion::Interrupted) {
             if let Some(draft) = self.draft.as_mut().filter(|_| depth <= MAX_DEPTH) {
                 draft.finished.merge(&Trie::at(&self.code[..depth], Trie::Finished { nodes: 1 }));
             }
