@@ -18,6 +18,11 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |
 
+| Proofs | |
+|---|---|
+| [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |
+| [collecting-proofs](collecting-proofs.md) | Fragments stay out of the protocol, and gaps are searched again |
+
 | The peer and its users | |
 |---|---|
 | [transport](transport.md) | A QUIC stream for each message |

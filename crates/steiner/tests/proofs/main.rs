@@ -10,7 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
 use search::{Archive, ArchiveError};
-use std::io::{Read, Seek};
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex};
 
 fn certifying(off: impl IntoIterator<Item = Technique>) -> Settings {
     Settings::default().without(off).with_assurance(Assurance::Certify)
@@ -23,24 +24,26 @@ fn random_settings(seed: u64) -> Settings {
     certifying(Technique::ALL.iter().copied().filter(|_| random.random_bool(share_off)))
 }
 
-/// An archive, and the file that it writes.
-fn archive(limit: u64) -> (Archive, std::fs::File) {
-    let file = tempfile::tempfile().unwrap();
-    (Archive::new(file.try_clone().unwrap(), limit), file)
-}
+#[derive(Clone, Default)]
+struct Memory(Arc<Mutex<Vec<u8>>>);
 
-fn assemble(mut preamble: Vec<u8>, mut fragments: std::fs::File) -> Vec<u8> {
-    fragments.rewind().unwrap();
-    fragments.read_to_end(&mut preamble).unwrap();
-    preamble
+impl Write for Memory {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().unwrap().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn certify(case: &Case, settings: Settings, threads: usize) -> Vec<u8> {
     let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
-    let (archive, file) = archive(u64::MAX);
+    let fragments = Memory::default();
+    let archive = Archive::new(fragments.clone(), u64::MAX);
     let certified = local::certify(&instance, &Options { threads, ..Options::default() }, &archive, |_| true);
     let (_, preamble) = certified.unwrap_or_else(|failure| panic!("{failure}\n{settings:?}\n{}", case.stp()));
-    assemble(preamble.unwrap(), file)
+    [preamble.unwrap(), fragments.0.lock().unwrap().clone()].concat()
 }
 
 /// Whether what the checker accepts is what brute force finds, or why it accepts nothing.
@@ -99,7 +102,7 @@ fn the_checker_follows_longer_searches() {
 fn a_full_archive_does_not_cost_the_answer() {
     let case = Case::tied(1);
     let instance = Instance::parse(case.stp().as_bytes(), certifying([Technique::Presolve])).unwrap();
-    let (archive, _) = archive(10);
+    let archive = Archive::new(io::sink(), 10);
     let (outcome, preamble) = local::certify(&instance, &Options::default(), &archive, |_| true).unwrap();
     assert!(matches!(outcome, Outcome::Optimal { best, .. } if Some(best.cost) == case.optimum()));
     assert_eq!((preamble, archive.trouble()), (None, Some(ArchiveError::Full(10))));
