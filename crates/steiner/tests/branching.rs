@@ -190,8 +190,14 @@ fn covering_graph(random: &mut Pcg64Mcg) -> Graph {
         pair.sort_unstable();
         ends.insert([pair[0], pair[1]]);
     }
-    let edges =
-        ends.into_iter().map(|ends| Edge { ends, cost: unit + random.random_range(0..spread) }).collect();
+    // Some terminals may lie far outside, like towns around a city.
+    let first_remote =
+        others + if unit < 1000 { random.random_range(terminals / 2..2 * terminals) } else { terminals };
+    let edge = |ends: [u32; 2]| {
+        let distance = if ends[1] >= first_remote { 1000 } else { 1 };
+        Edge { ends, cost: distance * unit + random.random_range(0..distance * spread) }
+    };
+    let edges = ends.into_iter().map(edge).collect();
     Graph::new((others + terminals) as usize, edges, (others..others + terminals).collect())
 }
 

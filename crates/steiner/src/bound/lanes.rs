@@ -101,6 +101,9 @@ impl Lanes {
 }
 
 impl WholeLanes {
+    /// Of the largest number that [`Wide::round`] makes.
+    pub const BITS: u32 = 28;
+
     /// Adds the larger of `a` and `b` to each lane.
     #[inline(always)]
     pub fn add_larger<S: Simd>(&mut self, simd: S, a: &Self, b: &Self) {
@@ -191,17 +194,22 @@ impl<S: Simd> Wide<S> {
         self
     }
 
-    /// The nearest integers, for numbers from 0 to `limit`, which is below 2^23.
+    /// The nearest integers, for numbers from 0 to their `limits`, which are below 2^[`WholeLanes::BITS`].
     /// Anything else also gives an integer in that range.
     #[inline(always)]
-    pub fn round(self, limit: i32) -> WholeLanes {
-        // From 2^23 up floats step by one, so the low bits are the number itself.
-        const STEP_OF_ONE: f32 = (1 << 23) as f32;
-        let shifted = self.max(Self::splat(self.0, 0.0)) + Self::splat(self.0, STEP_OF_ONE);
+    pub fn round(self, limits: &WholeLanes) -> WholeLanes {
+        // Adding a float whose last bit stands for 64, or for 1, leaves the rounded number in the low bits.
+        const COARSE: f32 = (1 << 29) as f32;
+        const FINE: f32 = (3 << 22) as f32;
+        let splat = |value| Lanes([value; LANES]).get(self.0);
+        let within = self.max(splat(0.0)).min(splat((1 << WholeLanes::BITS) as f32));
+        let coarse = within + splat(COARSE);
+        let fine = within - (coarse - splat(COARSE)) + splat(FINE);
         let mut whole = WholeLanes::default();
         for lane in 0..LANES {
-            whole.0[lane] =
-                shifted.1.0[lane].to_bits().wrapping_sub(STEP_OF_ONE.to_bits()).min(limit as u32) as i32;
+            let sixty_fours = coarse.1.0[lane].to_bits().wrapping_sub(COARSE.to_bits());
+            let ones = fine.1.0[lane].to_bits().wrapping_sub(FINE.to_bits());
+            whole.0[lane] = (sixty_fours << 6).wrapping_add(ones).min(limits.0[lane] as u32) as i32;
         }
         whole
     }
@@ -259,11 +267,13 @@ mod tests {
 
         let mut odd = Lanes([2.6; LANES]);
         odd.0[..5].copy_from_slice(&[f32::NAN, f32::INFINITY, -1.0, 1e20, f32::NEG_INFINITY]);
-        let whole = odd.get(simd).round(100);
+        let whole = odd.get(simd).round(&WholeLanes([100; LANES]));
         assert!((0..=100).contains(&whole.0[0]));
         assert_eq!(whole.0[1..6], [100, 0, 100, 0, 3]);
+        let large = Wide::splat(simd, 16_777_215.0).round(&WholeLanes([1 << 27; LANES]));
+        assert_eq!(large.0, [16_777_215; LANES]);
         let mut sums = WholeLanes([1; LANES]);
-        sums.add_larger(simd, &counting.round(100), &WholeLanes([14; LANES]));
+        sums.add_larger(simd, &counting.round(&WholeLanes([100; LANES])), &WholeLanes([14; LANES]));
         assert_eq!(sums.sum(), 16 + 15 * 14 + 15);
     }
 }

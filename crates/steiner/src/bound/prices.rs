@@ -19,13 +19,13 @@ const SAMPLE: usize = 256;
 const LARGEST_SCALED: Cost = 1 << 36;
 
 /// Costs are multiplied by two to this power, and rounded down.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Scale(i32);
 
 impl Scale {
-    /// The scale at which `cost` takes this many bits, within reason.
-    pub fn fitting(cost: Cost, bits: u32) -> Self {
-        Self((bits as i32 - 1 - cost.max(1).ilog2() as i32).max(-31))
+    /// The scale at which `magnitude` takes this many bits, within reason.
+    pub fn fitting(magnitude: f32, bits: u32) -> Self {
+        Self((bits as f32 - 1.0 - magnitude.log2().floor()).clamp(-31.0, 27.0) as i32)
     }
 
     /// The bits that a cost is shifted up by.

@@ -79,12 +79,29 @@ impl<R: Relaxation> Relaxed<R> {
                 self.relaxation = R::new(&part.graph, self.node.root);
                 self.enter(part);
             }
-            if bound >= closing || (estimate - previous).abs() < tolerance && lag < 0.03 * estimate {
+            let is_calm = (estimate - previous).abs() < tolerance && lag < 0.03 * estimate;
+            if bound >= closing || is_calm && !self.fit_penalty(part) {
                 return;
             }
             self.steady(lag < 0.0);
             previous = estimate;
         }
+    }
+
+    /// A few long edges, such as the roads into a city, can make the mean cost far higher than that of the edges
+    /// which are in doubt. The high penalty settles the long ones, and this then lowers it by a step, if needed.
+    fn fit_penalty(&mut self, part: &Part) -> bool {
+        let (mut logarithms, mut doubts) = (0.0, 0.0);
+        for (edge, used) in self.relaxation.usage() {
+            let doubt = (used * (1.0 - used)).max(0.0);
+            logarithms += doubt * (part.graph.edges()[edge as usize].cost as f32).ln();
+            doubts += doubt;
+        }
+        let is_too_hot = doubts > 1.0 && self.edge_cost() > 2.0 * (logarithms / doubts).exp();
+        if is_too_hot {
+            self.hot *= 0.75;
+        }
+        is_too_hot
     }
 
     /// Iterates until the bound closes the node, or the estimate shows that it will not.

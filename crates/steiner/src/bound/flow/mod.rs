@@ -94,7 +94,7 @@ pub struct Flow {
     freshness: f32,
     rounded: Vec<WholeLanes>,
     row_sums: Vec<i32>,
-    ceilings: Vec<Lanes>,
+    ceilings: Vec<WholeLanes>,
     prices: Prices,
     /// For each vertex, the reduced cost below which an arc into it is worth working on, and the links with one.
     thresholds: Vec<i64>,
@@ -126,25 +126,21 @@ impl Flow {
         vectorise!(self.add_up_flows());
     }
 
-    /// Returns an estimate of the relaxation's value.
-    fn iterate(&mut self, sweeps: usize, penalty: f32) -> f64 {
+    fn iterate(&mut self, sweeps: usize, penalty: f32) {
         if penalty != self.state.penalty {
             vectorise!(self.rescale(penalty));
         }
         self.state.age = self.state.age.map(|age| age + sweeps);
         self.order.clear();
         self.order.extend(0..self.state.pipes.len() as u32);
-        let mut correction = 0.0;
         for _ in 0..sweeps {
             self.sweeps += 1;
             shuffle(&mut self.order, self.sweeps);
             vectorise!(self.sweep());
-            correction = vectorise!(self.step_duals());
+            vectorise!(self.step_duals());
         }
         self.work +=
             (sweeps * (self.order.len() * (self.width + 3) * 3 + self.live.len() * self.width)) as u64;
-        let spent = |pipe: &Pipe| pipe.cost[0] * pipe.capacity[0] + pipe.cost[1] * pipe.capacity[1];
-        self.state.pipes.iter().map(spent).chain([correction * self.state.penalty]).map(f64::from).sum()
     }
 }
 
@@ -175,7 +171,7 @@ impl Relaxation for Flow {
             freshness: 1.0,
             rounded: vec![WholeLanes::default(); vertices * width],
             row_sums: vec![0; vertices],
-            ceilings: vec![Lanes::default(); width],
+            ceilings: vec![WholeLanes::default(); width],
             wanted: vec![false; graph.edges().len()],
             prices: Prices::default(),
             outflow: vec![0.0; vertices],
@@ -214,7 +210,8 @@ impl Relaxation for Flow {
     }
 
     fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading {
-        let estimate = self.iterate(ROUND, penalty);
+        self.iterate(ROUND, penalty);
+        let estimate = vectorise!(self.estimate(node.root));
         self.price(node);
         let bound = self.prices.settle(node);
         self.choose_pipes(node);

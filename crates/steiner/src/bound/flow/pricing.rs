@@ -11,14 +11,16 @@ use crate::bound::relaxation::BARRED;
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use proof::format::{Dual, Table};
-use search::Cost;
 
+/// The potentials' noise is in proportion to the penalty, so finer steps than this would only lengthen proofs.
+const PENALTY_BITS: u32 = 13;
 const MOST_NEAR_PER_VERTEX: usize = 16;
 
 impl Flow {
     /// Rounds the potentials to integers, and prices every arc of the node with them.
     pub(super) fn price(&mut self, node: &Subgraph) {
-        self.prices.scale = vectorise!(self.round_potentials(node));
+        self.prices.scale = self.set_ceilings(node.root);
+        vectorise!(self.round_potentials(node.root));
         let climb = |(commodity, &sink): (usize, _)| {
             let [top, foot] =
                 [sink, node.root].map(|end| self.rounded[row(end, self.width)][commodity / LANES]);
@@ -47,35 +49,42 @@ impl Flow {
         }
     }
 
-    /// Potentials below the root's or above the terminal's gain nothing, and are cut off there.
-    #[inline(always)]
-    fn round_potentials<S: Simd>(&mut self, simd: S, node: &Subgraph) -> Scale {
-        let floors = &self.average[row(node.root, self.width)];
-        let mut highest = 1f32;
-        for (commodity, &sink) in self.sinks.iter().enumerate() {
-            let (block, lane) = (commodity / LANES, commodity % LANES);
-            let ceiling = self.average[row(sink, self.width)][block].0[lane] - floors[block].0[lane];
-            self.ceilings[block].0[lane] = ceiling;
-            highest = highest.max(ceiling);
+    /// Potentials below the root's or above the terminal's gain nothing, and are cut off there. This sets those
+    /// ceilings, and a scale at which they add up to less than an `i32` holds, whatever the floats are.
+    fn set_ceilings(&mut self, root: Vertex) -> Scale {
+        let at = |vertex, commodity: usize| {
+            self.average[row(vertex, self.width)][commodity / LANES].0[commodity % LANES]
+        };
+        let heights = self
+            .sinks
+            .iter()
+            .enumerate()
+            .map(|(commodity, &sink)| (at(sink, commodity) - at(root, commodity)).max(0.0));
+        let scale = Scale::fitting(heights.clone().sum(), 30)
+            .min(Scale::fitting(heights.clone().fold(0.0, f32::max), WholeLanes::BITS))
+            .min(Scale::fitting(self.state.penalty, PENALTY_BITS));
+        let (factor, mut room) = (scale.factor(), i32::MAX);
+        for (commodity, height) in heights.enumerate() {
+            let ceiling = ((height * factor).round() as i32).min(room);
+            self.ceilings[commodity / LANES].0[commodity % LANES] = ceiling;
+            room -= ceiling;
         }
-        // The sum of a row must fit in an `i32`.
-        let bits = (30 - (self.width * LANES).max(1).ilog2()).min(22);
-        let scale = Scale::fitting(highest as Cost, bits);
-        let factor = Wide::splat(simd, scale.factor());
+        scale
+    }
+
+    #[inline(always)]
+    fn round_potentials<S: Simd>(&mut self, simd: S, root: Vertex) {
+        let (width, factor) = (self.width, Wide::splat(simd, self.prices.scale.factor()));
+        let limits = self.average[row(root, width)].iter().zip(&self.ceilings);
         for &vertex in &self.live {
             let mut sum = WholeLanes::default();
-            let potentials =
-                self.average[row(vertex, self.width)].iter().zip(floors.iter().zip(&self.ceilings));
-            for (rounded, (potential, (floor, ceiling))) in
-                self.rounded[row(vertex, self.width)].iter_mut().zip(potentials)
-            {
-                *rounded = ((potential.get(simd) - floor.get(simd)).min(ceiling.get(simd)) * factor)
-                    .round(1 << bits);
+            let rows = self.rounded[row(vertex, width)].iter_mut().zip(&self.average[row(vertex, width)]);
+            for ((rounded, potential), (floor, ceiling)) in rows.zip(limits.clone()) {
+                *rounded = ((potential.get(simd) - floor.get(simd)) * factor).round(ceiling);
                 sum.add_larger(simd, rounded, rounded);
             }
             self.row_sums[vertex as usize] = sum.sum();
         }
-        scale
     }
 
     /// An arc is nearly worth using if its reduced cost and its head's toll come to less than the margin.

@@ -3,6 +3,7 @@
 use super::{Entry, Flow, Pipe, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
 use crate::bound::relaxation::larger;
+use crate::graph::Vertex;
 use std::cell::Cell;
 
 /// The commodities that press on a pipe's two arcs are counted as two digits of one number, to this base.
@@ -60,30 +61,54 @@ impl Flow {
         }
     }
 
-    /// Moves the multipliers, and returns what the violated constraints add to the Lagrangian.
+    /// Moves the multipliers, and the mean of the pressures.
     #[inline(always)]
-    pub(super) fn step_duals<S: Simd>(&mut self, simd: S) -> f32 {
+    pub(super) fn step_duals<S: Simd>(&mut self, simd: S) {
         let state = &mut self.state;
         let fresh = Wide::splat(simd, self.freshness * state.penalty);
         let stale = Wide::splat(simd, 1.0 - self.freshness);
         self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(LEAST_FRESHNESS);
         let stride = Wide::splat(simd, state.stride);
-        let (mut conservation, mut entering) = (Wide::splat(simd, 0.0), 0.0);
         for &vertex in &self.live {
             let row = row(vertex, self.width);
             let rows = state.potentials[row.clone()].iter_mut().zip(&mut state.pressures[row.clone()]);
             for ((potential, pressure), average) in rows.zip(&mut self.average[row]) {
                 let (old, new) = (potential.get(simd), pressure.get(simd));
-                conservation = (new - old).mul_add(new + old, conservation);
                 average.set(new.mul_add(fresh, average.get(simd) * stale));
                 potential.set((new - old).mul_add(stride, old));
                 pressure.set((new - old).mul_add(stride, new));
             }
             let entry = &mut state.entries[vertex as usize];
             entry.toll += state.stride * (entry.next_toll() - entry.toll);
-            entering += entry.toll * (entry.capacity - 1.0);
         }
-        conservation.sum() + entering
+    }
+
+    /// The Lagrangian, whose error is the product of the primal's and the dual's.
+    ///
+    /// It is added up by pipes. By vertices, the rounding errors of the pressures would be multiplied by
+    /// potentials as large as the longest path.
+    #[inline(always)]
+    pub(super) fn estimate<S: Simd>(&self, simd: S, root: Vertex) -> f64 {
+        let (state, width) = (&self.state, self.width);
+        let (table, unit) = (&state.potentials, state.penalty);
+        let mut total = 0.0;
+        for (pipe, flows) in state.pipes.iter().zip(state.flows.chunks_exact(width)) {
+            let ends = table[row(pipe.ends[0], width)].iter().zip(&table[row(pipe.ends[1], width)]);
+            let mut climbs = Wide::splat(simd, 0.0);
+            for (flow, (first, second)) in flows.iter().zip(ends) {
+                climbs = flow.get(simd).mul_add(first.get(simd) - second.get(simd), climbs);
+            }
+            total += f64::from(
+                pipe.cost[0] * pipe.capacity[0] + pipe.cost[1] * pipe.capacity[1] - climbs.sum() * unit,
+            );
+        }
+        for (commodity, &sink) in self.sinks.iter().enumerate() {
+            let at = |vertex| table[row(vertex, width)][commodity / LANES].0[commodity % LANES];
+            total += f64::from((at(sink) - at(root)) * unit);
+        }
+        let entries = self.live.iter().map(|&vertex| &state.entries[vertex as usize]);
+        total
+            + entries.map(|entry| f64::from(state.penalty * entry.toll * (entry.capacity - 1.0))).sum::<f64>()
     }
 
     #[inline(always)]

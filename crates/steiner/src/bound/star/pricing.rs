@@ -39,7 +39,7 @@ impl Stars {
 
     fn round_tolls(&mut self) {
         let highest = self.state.tolls.iter().fold(0.0, |highest, toll| larger(toll.abs(), highest));
-        let fitting = Scale::fitting((highest * self.state.penalty) as Cost, TOLL_BITS);
+        let fitting = Scale::fitting((highest * self.state.penalty).max(1.0), TOLL_BITS);
         if self.scaled_costs.is_empty() || !self.scale.serves_for(fitting) {
             self.scale = fitting;
             self.scaled_costs.clear();
