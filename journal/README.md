@@ -17,6 +17,10 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |
+| [search-ablation](search-ablation.md) | What each part of the search buys |
+| [flow-bound](flow-bound.md) | An LP bound at every node, without a simplex |
+| [star-bound](star-bound.md) | A weaker bound wins on covering problems |
+| [finding-trees](finding-trees.md) | Rounding, dives and annealing, and how much work they get |
 
 | Proofs | |
 |---|---|

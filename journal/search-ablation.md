@@ -1,0 +1,26 @@
+# What each part of the search buys
+
+One technique off at a time on the 31 files of `branching`, at commit a00b9ec, through the whole solver. Each figure is CPU
+seconds of one thread, from single runs on a loaded machine, with a limit of 40 s on the clock. The mean is geometric and shifted
+by 1 s, and counts an unproved run as 40 s. Differences under 15% mean nothing. Every proved cost was the published optimum.
+
+| Switched off | Proved | Mean | Mean nodes | hc7p | i320-315 | i320-343 | i640-211 | i640-241 |
+|---|---|---|---|---|---|---|---|---|
+| Nothing | 31 | 1.42 | 227 | 15.8 | 3.0 | 6.5 | 5.1 | 5.7 |
+| `flow-bound` | 23 | 4.49 | 931 | 14.9 | - | 15.7 | - | 9.0 |
+| `heuristics` | 26 | 5.64 | 3,237 | 13.1 | 12.9 | - | 14.2 | - |
+| `star-bound` | 30 | 1.51 | 200 | - | 2.9 | 5.7 | 5.4 | 5.7 |
+| `reduced-costs` | 31 | 1.68 | 227 | 25.3 | 2.9 | 5.3 | 7.7 | 7.5 |
+| `dual-ascent` | 31 | 1.54 | 234 | 15.4 | 3.0 | 7.9 | 6.3 | 6.0 |
+| `exploring` | 31 | 1.40 | 261 | 14.0 | 4.1 | 16.4 | 4.7 | 7.2 |
+| PUW, from the reference table (another machine, 300 s) | 28 | 10.5 | | 318 | 244 | 14.1 | 505 | 9.9 |
+
+The first search, by dual ascent alone (4413b1e, no presolve), took 162 s on i320-315, 84 s on i320-311, 48 s on i320-341 and
+21 s on i640-213. They now take 3.0, 2.1, 21.8 and 1.0 s.
+
+The lead over PUW is smallest on the dense graphs, a factor of about two, where a branch that rules a vertex out gains almost
+nothing and every edge must be priced. Reduced costs matter little under the flow bound: an inner node stops while its dual is
+still rough.
+
+How the bounds and heuristics were chosen is in [flow-bound](flow-bound.md), [star-bound](star-bound.md) and
+[finding-trees](finding-trees.md).
