@@ -59,3 +59,11 @@ three peers, and is corrected. Its gap 2 is otherwise narrower than the promise,
 
 One weakness is left. `stays_ended` and `sim: reads` let a read go back after an answer `without_quorum`; the simulator does
 so at any peer, and not only at one that is cut off. Its calm phase still demands the final answer at several peers.
+
+**Slow, but within the promises.** Real peers, on a loaded machine:
+
+- With 5% loss, 10 Mbit/s and solutions of 20 KB that keep improving, one connection between two sites stayed backed up. With
+  only a bare quorum alive, its two peers said `unavailable` to over nine reads in ten, while the other three answered in 0.1 s.
+  The likely cause is that votes share a lane with solutions, which are sent again while they are still on their way.
+- Two sites of three were wiped, and one keeper of the third never returned. The running jobs were `unavailable` until they
+  ended, and then `awaiting_second_site` for 30 s although three sites were up. All answers were right.
