@@ -6,6 +6,7 @@ terminals and graphs built to defeat LPs. No one method suits them all, and noth
 **Decision.** Each method gets a budget in counted work, in proportion to what the next one would cost (`exact/mod.rs`).
 
 1. With at most 64 terminals in a sparse graph, the pruned dynamic program, before the dearer reductions.
+   In a dense graph with about ten, the plain one.
 2. After the reductions, a very short try of the two programs that need no bound: all sets of terminals, or the width.
 3. The [cut LP](cut-lp.md), if the graph is sparse or spread out like a map, and a search of eight times the root's work.
 4. A long try of the programs of step 2, since the alternative is an exponential search.

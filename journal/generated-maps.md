@@ -23,4 +23,6 @@ Real times, on one thread of a loaded machine:
 | 4 | 0.6, 1.1, 0.3, 1.0 s | 3.0 s | 3.7 s |
 | 5 | 2.6, 4.2, 2.7, 1.2 s | 10.8 s | 11.3 s |
 
-The cores are independent by construction. Cores joined to the country by several roads are not split apart.
+The cores are independent by construction. As a check, each core of hardness 4 was given four more roads to its
+surroundings. Presolve still found four parts, but each now held a few edges a hundred times dearer than the rest. That
+exposed a flow bound whose penalty followed the mean edge: it proved nothing in 30 s.

@@ -33,6 +33,7 @@ pub(crate) const FEW_TERMINALS: usize = 64;
 /// Its budget is about what they would take, which grows with the number of edges for each terminal.
 const EARLY_WORK: usize = 5_000;
 const WIDEST_SPACING: usize = 40;
+const MOST_EARLY_WORK_IF_DENSE: u64 = 200_000_000;
 /// Budgets for each edge for the dynamic programs that need no bound: before the LP, and before a long search.
 const BEFORE_LP: u64 = 3_000;
 const BEFORE_SEARCH: u64 = 500_000;
@@ -80,8 +81,7 @@ impl Verdict {
     }
 }
 
-/// Denser graphs have too many near ties for the pruned dynamic program.
-pub(crate) fn is_sparse(graph: &Graph) -> bool {
+fn is_sparse(graph: &Graph) -> bool {
     graph.edges().len() as f64 <= MOST_EDGES_PER_VERTEX * graph.vertex_count() as f64
 }
 
@@ -104,15 +104,25 @@ pub(crate) fn suits_lp(graph: &Graph, settings: Settings) -> bool {
         && (is_sparse(graph) || is_spread_out(graph))
 }
 
-/// Improves `tree`, and says whether a short run of the pruned dynamic program proved it optimal.
+/// Improves `tree`, and says whether a short run of a dynamic program over terminals proved it optimal.
 pub(crate) fn try_subsets(graph: &Graph, tree: &mut Tree, settings: Settings, effort: &mut Effort) -> bool {
+    let edges = graph.edges().len();
+    // Dense graphs have too many near ties for the pruning.
+    if !is_sparse(graph) {
+        let is_cheap = all_subsets::work(graph) < ((EARLY_WORK * edges) as u64).min(MOST_EARLY_WORK_IF_DENSE);
+        let optimum =
+            (is_cheap && settings.uses(Technique::AllSubsets)).then(|| all_subsets::solve(graph, effort));
+        return optimum.flatten().map(|optimum| *tree = optimum).is_some();
+    }
+    if !settings.uses(Technique::Subsets) {
+        return false;
+    }
     let dual = best_dual(graph, effort);
     if settings.uses(Technique::Heuristics)
         && let Some(guided) = heuristic::follow_dual(graph, &dual)
     {
         tree.offer(heuristic::local_search(graph, guided, &|| effort.interrupted()));
     }
-    let edges = graph.edges().len();
     let budget = EARLY_WORK * edges * (edges / graph.terminals().len()).clamp(1, WIDEST_SPACING);
     let network = Network::new(graph, dual.root);
     dual.bound == tree.cost

@@ -26,12 +26,10 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) {
 
 /// With few terminals, a short run of the dynamic program is often cheaper than reducing any further.
 pub(super) fn try_early(piece: &mut Piece, run: Run) {
-    if !run.settings.uses(Technique::Subsets) {
+    if !run.settings.uses(Technique::Subsets) && !run.settings.uses(Technique::AllSubsets) {
         return;
     }
-    let Some((graph, mut tree)) = piece.snapshot().filter(|(graph, _)| exact::is_sparse(graph)) else {
-        return;
-    };
+    let Some((graph, mut tree)) = piece.snapshot() else { return };
     let stop = || run.stopped();
     let solved = exact::try_subsets(&graph, &mut tree, run.settings, &mut Effort::new(u64::MAX, &stop));
     piece.adopt(&graph, &tree);
