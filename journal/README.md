@@ -8,6 +8,9 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
 | [claims](claims.md) | A claim is one code |
 | [keepers](keepers.md) | Reads that never go back, without consensus |
+| [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
+| [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
+| [overload](overload.md) | The loops that a batch of 40 found at 900 peers |
 
 | The solver | |
 |---|---|

@@ -21,3 +21,7 @@ Two consequences:
 **Who rescues.** The design hashes over all peers. We use the gateways, in a fixed order that starts at the last
 holder's site. They hear every claim within about a second, where a leaf's copy is up to five seconds old, so leases
 can be 6 s and not 9. Any peer becomes a gateway when those before it are gone, so one survivor is still enough.
+
+**Later changes.** Killing the peer that held a job's root idled a small fleet for 6 s. An idle first gateway has
+nothing to lose by recomputing, so it now rescues its own site's work 2.5 s after the last renewal (4.5 s in a site with
+relays). In the other direction, see [overload](overload.md).

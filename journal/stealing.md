@@ -1,0 +1,64 @@
+# Stealing without thrashing
+
+All figures are from 900 real peer processes on one 32-core machine, on shaped links, searching the paced synthetic
+tree for about a minute with nine deaths (`scenarios/tessera-900-short.toml`), unless they say otherwise. One run each.
+
+## The problem
+
+The first design followed the plan: steal at home, and only when a site starves let four scouts ask abroad.
+At 900 peers (commit 9f2deab) it reproduced the brief's thrashing, and not only at the end:
+
+| | Seconds | Busy | Steals | Requests | Across sites | Tail |
+|---|---|---|---|---|---|---|
+| Scouts of a starving site | 104 | 0.60 | 443,300 | 1,626,847 | 0.3% | 45 s |
+
+Busy workers by site showed why. The site that took the job stayed at 300, and the other two swung between 0 and 300
+for the whole run. A starving site is not quiet: it cuts each subtree from abroad into crumbs and passes them round, so
+its scouts keep being fed at home and seldom leave. And one subtree is a three-hundredth of the victim site's work.
+
+## Options
+
+A model of 900 depth-first stacks, with no protocol, ran a five-minute search in seconds (simulated, three seeds):
+
+| Policy | Busy | Tail | Steals | Across sites |
+|---|---|---|---|---|
+| Ask abroad only when starving | 0.855 | 17 s | 1,717,000 | 0.04% |
+| ...and give only nodes that have been open for 50 ms | 0.851 | 34 s | 613,000 | 0.1% |
+| ...and five times the scouts | 0.945 | 12 s | 488,000 | 0.2% |
+| Also ask abroad at 1 in 10 of all hungers | 0.994 | 1.3 s | 37,700 | 5.6% |
+| ...only for a node 2 times as old as recent stolen tasks were long | 0.993 | 2.1 s | 37,900 | 2.6% |
+| **...8 times as old** | 0.994 | 1.8 s | 43,900 | 1.3% |
+| 2 times, from a random victim and not the shallowest of 8 claims | 0.989 | 3.3 s | 63,300 | 2.7% |
+
+Our first guess was that crumbs were the disease. Refusing to move them cut the steals and gained no time at all.
+The disease was that a site waited until it starved. So **work now flows to a site that is getting poor.** A node's
+age, how long it has waited while its sibling was searched, is the best cheap guess at its size. The length of a
+peer's recent stolen tasks says how rich its site is. Between sites that are alike such requests are mostly refused.
+We ask at 1 in 5 hungers, for 8 times the age.
+
+## The trade-offs, built and run
+
+Same seed, same build. The losers are in commit 8b1fefd, chosen by an environment variable.
+
+| | Seconds | Busy | Requests | Across sites | Tail |
+|---|---|---|---|---|---|
+| **By site, with lifelines** | 60.5 | 0.951 | 81,437 | 1.8% | 3.2 s |
+| Flat random stealing | 63.4 | 0.905 | 71,991 | 59% | 6.0 s |
+| Retrying, with no lifelines | 63.4 | 0.909 | 155,469 | 2.1% | 5.5 s |
+
+Both losers are closer than we expected, and 3 s is not far outside the noise of when the last death falls. Flat
+stealing is far better than the scouts were: never balancing sites is worse than ignoring them. It still pays 60 ms on
+most steals. Retrying doubles the requests, and would go on for as long as a job has few nodes to share.
+
+## What a steal costs
+
+- **Handshakes used P-384**, the library's default here: 11% of the machine in the first profile. X25519 removed that.
+- **A new connection across sites costs about 3 KB each way** to carry 100 bytes. Steals and votes between large sites
+  now go through the gateways' open connections. The busiest link fell from 2.58 to 0.90 Mbit/s, and its peak from 4.77
+  to 1.25.
+
+## Sharing the fleet among jobs
+
+A thief takes half of a victim's queued subtrees, and every other one of its queued jobs, so a batch submitted to one
+peer spreads by halves. A busy peer asks for a job that has under half the holders, by weight, of its own. A peer that
+holds two jobs gives each a second in turn. See [overload](overload.md) for what a batch of 40 did at 900 peers.
