@@ -2,6 +2,7 @@
 
 One page for each design decision: the problem, the options with their figures, and why one was chosen. A page tells
 of the code at the time. Where it names a commit, that is where to find a version that lost.
+"The starting design" is the sketch that was drawn up before any code.
 
 | The protocol | |
 |---|---|

@@ -7,7 +7,7 @@ imposed outside the peers. The kernel that we develop on has no netem, and a use
 |---|---|
 | Delay inside the peers' transport | Not built. It tests the peer's opinion of itself, and no queue is shared by a site |
 | A TUN device for each site | Not built. It is the simplest, with no Ethernet and no offloads, but `/dev/net/tun` had mode 0600 here and is missing in most containers |
-| veth pairs into a hub namespace, with a packet-socket relay | The design's probe: 61 ms, 45 Mbit/s of TCP |
+| veth pairs into a hub namespace, with a packet-socket relay | An early probe: 61 ms, 45 Mbit/s of TCP |
 | **The same relay, with both ends of each pair inside the site** | Chosen: 60.3 to 61.2 ms and 49.7 to 50.0 Mbit/s of UDP frames, as root and as `nobody` |
 
 The chosen layout needs no hub and no links moved between namespaces. The relay just holds one socket from each.

@@ -5,7 +5,7 @@ tree for about a minute with nine deaths (`scenarios/tessera-900-short.toml`), u
 
 ## The problem
 
-The first design followed the plan: steal at home, and only when a site starves let four scouts ask abroad.
+The first design was to steal at home, and only when a site starves let four scouts ask abroad.
 At 900 peers (commit 9f2deab) it thrashed, and not only at the end:
 
 | | Seconds | Busy | Steals | Requests | Across sites | Tail |

@@ -27,12 +27,6 @@ impl<'a> Detours<'a> {
         Self { graph, dual, from_root, to_terminal }
     }
 
-    /// For a vertex that is not a terminal.
-    pub fn through_vertex(&self, vertex: Vertex) -> Cost {
-        let detour = self.from_root[vertex as usize].saturating_add(self.to_terminal[vertex as usize]);
-        self.dual.bound.saturating_add(detour)
-    }
-
     pub fn through_edge(&self, edge: EdgeId) -> Cost {
         let [a, b] = self.graph.edges()[edge as usize].ends;
         self.through_arc(edge, a, b).min(self.through_arc(edge, b, a))
