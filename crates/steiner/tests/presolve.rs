@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
-use search::{Context, Cost, Instance as _, Presolved, Solution};
+use search::{Context, Cost, Failure, Instance as _, Plan, Presolved, Solution};
 use std::sync::Arc;
 
 const REDUCTIONS: &[Technique] = &[
@@ -167,6 +167,40 @@ fn an_interrupted_presolve_gives_a_plan_that_works() {
     let whole = plan.assemble(&[&plan.parts()[0].first_solution().bytes]);
     assert!(instance.cost_of(&whole).is_some());
     assert!(instance.open(&bytes[..bytes.len() / 2]).is_err());
+}
+
+/// An instance whose presolve answers with these bytes.
+struct Forger<'a>(&'a Instance, Vec<u8>);
+
+impl search::Instance for Forger<'_> {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.0.cost_of(solution)
+    }
+
+    fn presolve(&self, _: usize, _: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
+        Ok(Presolved::Plan(self.1.clone()))
+    }
+
+    fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
+        self.0.open(plan)
+    }
+}
+
+#[test]
+fn a_forged_plan_never_causes_a_panic() {
+    let mut random = Pcg64Mcg::seed_from_u64(0);
+    let mut searched = 0;
+    for seed in 0..200 {
+        let instance = Instance::parse(Case::any(seed).stp().as_bytes(), Settings::default()).unwrap();
+        let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Impatient) else { continue };
+        for _ in 0..20 {
+            let mut forged = bytes.clone();
+            forged[random.random_range(0..bytes.len())] = random.random_range(0..12);
+            searched +=
+                u32::from(local::solve(&Forger(&instance, forged), &Options::default(), |_| true).is_ok());
+        }
+    }
+    assert!(searched > 500);
 }
 
 #[test]

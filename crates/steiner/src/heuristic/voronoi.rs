@@ -50,11 +50,15 @@ impl<'a> Voronoi<'a> {
     }
 
     /// Shares the regions of `bases` among the other bases within `radius`, until [`Self::restore`].
+    /// Vertices that were beyond it already keep their old labels.
     pub fn remove(&mut self, bases: &[Vertex], radius: Cost) {
         for &base in bases {
             let mut vertex = base;
             while vertex != NONE {
-                self.orphans.push((vertex, std::mem::replace(&mut self.labels[vertex as usize], UNREACHED)));
+                let label = &mut self.labels[vertex as usize];
+                if label.distance < radius {
+                    self.orphans.push((vertex, std::mem::replace(label, UNREACHED)));
+                }
                 vertex = self.next_in_region[vertex as usize];
             }
         }

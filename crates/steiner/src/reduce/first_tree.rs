@@ -5,17 +5,17 @@ use super::Run;
 use super::progress::Progress;
 use crate::Technique;
 use crate::graph::Graph;
-use crate::heuristic::{self, shortest_paths};
+use crate::heuristic::{self, Tree, shortest_paths};
 
 /// Each round of local search costs as much as the last, and gains about half as much.
 const MOST_ROUNDS: u32 = 3;
 /// A round that gains less than this share of the cost is the last.
-const LEAST_GAIN: f64 = 0.0005;
+const LEAST_GAIN: f64 = 0.001;
 
 /// Offers each tree as it comes, and returns the vertices of the best.
 pub(super) fn find(graph: &Graph, run: Run, progress: &Progress) -> Option<Vec<bool>> {
     let stop = || run.stopped() || progress.is_finished();
-    let mut tree = shortest_paths::construct(graph, *graph.terminals().first()?, |_, next| next.cost)?;
+    let mut tree = construct(graph)?;
     progress.offer(&tree);
     for _ in (0..MOST_ROUNDS).take_while(|_| run.settings.uses(Technique::Heuristics) && !stop()) {
         let before = tree.cost;
@@ -26,4 +26,15 @@ pub(super) fn find(graph: &Graph, run: Run, progress: &Progress) -> Option<Vec<b
         }
     }
     Some(tree.vertices(graph))
+}
+
+/// Every tree pays for one edge at each terminal, so that much is no reason to put a terminal off.
+fn construct(graph: &Graph) -> Option<Tree> {
+    let mut unavoidable = vec![0; graph.vertex_count()];
+    for &terminal in graph.terminals() {
+        unavoidable[terminal as usize] =
+            graph.neighbours(terminal).iter().map(|next| next.cost).min().unwrap_or(0);
+    }
+    let start = *graph.terminals().first()?;
+    shortest_paths::construct(graph, start, |_, next| next.cost - unavoidable[next.vertex as usize])
 }

@@ -129,7 +129,8 @@ impl<'a> Pass<'a> {
         }
         self.links.clear();
         self.collect_old_links(top, budget);
-        self.voronoi.remove(&self.removed, budget);
+        // A link crosses between two regions at its middle.
+        self.voronoi.remove(&self.removed, budget.div_ceil(2));
         self.collect_new_links(top, budget);
         if self.choose_links(top, budget) {
             self.record(top, budget);

@@ -24,6 +24,9 @@ use prober::{Evidence, Prober};
 const MAX_REPLACED_DEGREE: usize = 8;
 const BATCH_PER_THREAD: usize = 128;
 const ITEMS_PER_TASK: usize = 16;
+/// For every so many tests in a row that fail, one more batch is skipped between two that are tried.
+const PATIENCE: usize = 200;
+const MOST_SKIPPED: usize = 15;
 
 /// How hard one pass tries.
 #[derive(Clone, Copy)]
@@ -72,7 +75,7 @@ impl Pass<'_> {
     /// Tests the edges or vertices in short batches, since each verdict helps the tests around it.
     fn sweep(&mut self, mut items: Vec<u32>, test: fn(&mut Prober, &Evidence, u32) -> Option<Verdict>) {
         let share = if self.probers.len() == 1 { 1 } else { BATCH_PER_THREAD };
-        let mut done = 0;
+        let (mut done, mut barren) = (0, 0);
         while done < items.len() && !self.run.stopped() {
             let batch = &items[done..items.len().min(done + share * self.probers.len())];
             done += batch.len();
@@ -87,6 +90,8 @@ impl Pass<'_> {
                     share_out(probers, batch.chunks(ITEMS_PER_TASK), test_all).into_iter().flatten().collect()
                 }
             };
+            barren = if verdicts.is_empty() { barren + batch.len() } else { 0 };
+            done = items.len().min(done + batch.len() * (barren / PATIENCE).min(MOST_SKIPPED));
             let known_edges = self.network.edge_limit() as EdgeId;
             for verdict in verdicts {
                 match verdict {
