@@ -8,7 +8,9 @@ use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
 
 /// Each round of local search costs as much as the last, and gains about half as much.
-const MOST_ROUNDS: u32 = 3;
+const MOST_ROUNDS: usize = 3;
+/// Where terminals lie close together, the reductions finish in about the time of a few rounds.
+const EDGES_PER_TERMINAL_FOR_A_ROUND: usize = 12;
 /// A round that gains less than this share of the cost is the last.
 const LEAST_GAIN: f64 = 0.001;
 
@@ -17,7 +19,7 @@ pub(super) fn find(graph: &Graph, run: Run, progress: &Progress) -> Option<Vec<b
     let stop = || run.stopped() || progress.is_finished();
     let mut tree = construct(graph)?;
     progress.offer(&tree);
-    for _ in (0..MOST_ROUNDS).take_while(|_| run.settings.uses(Technique::Heuristics) && !stop()) {
+    for _ in (0..rounds(graph)).take_while(|_| run.settings.uses(Technique::Heuristics) && !stop()) {
         let before = tree.cost;
         tree = heuristic::one_round(graph, tree, &stop);
         progress.offer(&tree);
@@ -26,6 +28,12 @@ pub(super) fn find(graph: &Graph, run: Run, progress: &Progress) -> Option<Vec<b
         }
     }
     Some(tree.vertices(graph))
+}
+
+/// On one thread, the rounds delay the proof.
+fn rounds(graph: &Graph) -> usize {
+    let affordable = graph.edges().len() / (EDGES_PER_TERMINAL_FOR_A_ROUND * graph.terminals().len());
+    if rayon::current_num_threads() > 1 { MOST_ROUNDS } else { affordable.min(MOST_ROUNDS) }
 }
 
 /// Every tree pays for one edge at each terminal, so that much is no reason to put a terminal off.
