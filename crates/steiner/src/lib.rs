@@ -15,6 +15,7 @@ pub mod lp;
 mod plan;
 mod reduce;
 pub mod settings;
+mod share;
 
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};

@@ -8,11 +8,14 @@ use super::network::{Arc, Network};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::Vertex;
+use crate::share::{share_out, workers_for};
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
 /// The most cuts for one sink.
 const MOST_NESTED: usize = 8;
+/// Between two looks at the budget, when there are several workers.
+const SINKS_PER_WORKER: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 struct State {
@@ -25,9 +28,11 @@ struct State {
 
 struct Flow<'a> {
     network: &'a Network,
-    capacity: Vec<i32>,
+    capacity: &'a [i32],
     residual: Vec<i32>,
     states: Vec<State>,
+    /// How many sinks have become sources.
+    sinks_passed: usize,
     /// The vertices that can still send flow to the sink, nearest first.
     reached: Vec<Vertex>,
     first_place: u32,
@@ -46,35 +51,54 @@ pub fn violated_cuts(
     let units = |share: f64| (share * f64::from(WHOLE)) as i32;
     let capacity = |(value, &alive): (&f64, &bool)| if alive { units(value + creep) } else { 0 };
     let capacity: Vec<i32> = values.iter().zip(&network.alive).map(capacity).collect();
-    let states = vec![State::default(); network.vertex_count()];
-    let residual = capacity.clone();
-    let mut flow = Flow {
-        network,
-        capacity,
-        residual,
-        states,
-        reached: vec![],
-        first_place: 1,
-        touched: vec![],
-        work: 0,
-    };
-    flow.states[network.root as usize].is_source = true;
+    let workers = workers_for(network.vertex_count());
+    let mut flows: Vec<_> = (0..workers).map(|_| Flow::new(network, &capacity)).collect();
+    let enough = units(1.0 - creep.max(1e-5));
+    let batch = if workers == 1 { 1 } else { SINKS_PER_WORKER * workers };
     let mut rows = vec![];
-    for &sink in sinks {
-        flow.serve(sink, units(1.0 - creep.max(1e-5)), &mut rows);
-        flow.reset();
-        flow.states[sink as usize].is_source = true;
-        if !effort.spend(std::mem::take(&mut flow.work)) {
+    for first in (0..sinks.len()).step_by(batch) {
+        let turns = first..sinks.len().min(first + batch);
+        let found = share_out(&mut flows, turns, |flow, turn| flow.cuts(&sinks[..turn], sinks[turn], enough));
+        rows.extend(found.into_iter().flatten());
+        if !effort.spend(flows.iter_mut().map(|flow| std::mem::take(&mut flow.work)).sum()) {
             break;
         }
     }
     rows
 }
 
-impl Flow<'_> {
-    fn serve(&mut self, sink: Vertex, enough: i32, rows: &mut Vec<Row>) {
-        let most_rows = rows.len() + MOST_NESTED;
-        while self.states[sink as usize].excess < enough && rows.len() < most_rows {
+impl<'a> Flow<'a> {
+    fn new(network: &'a Network, capacity: &'a [i32]) -> Self {
+        let mut states = vec![State::default(); network.vertex_count()];
+        states[network.root as usize].is_source = true;
+        let (residual, reached, touched) = (capacity.to_vec(), vec![], vec![]);
+        Self {
+            network,
+            capacity,
+            residual,
+            states,
+            sinks_passed: 0,
+            reached,
+            first_place: 1,
+            touched,
+            work: 0,
+        }
+    }
+
+    /// They depend only on which sinks come `earlier`, and not on who served those.
+    fn cuts(&mut self, earlier: &[Vertex], sink: Vertex, enough: i32) -> Vec<Row> {
+        for &source in &earlier[self.sinks_passed..] {
+            self.states[source as usize].is_source = true;
+        }
+        self.sinks_passed = earlier.len();
+        let rows = self.serve(sink, enough);
+        self.reset();
+        rows
+    }
+
+    fn serve(&mut self, sink: Vertex, enough: i32) -> Vec<Row> {
+        let mut rows = vec![];
+        while self.states[sink as usize].excess < enough && rows.len() < MOST_NESTED {
             let missing = WHOLE - self.states[sink as usize].excess;
             if self.search(sink, i64::from(missing) / 2) {
                 self.sweep();
@@ -86,6 +110,7 @@ impl Flow<'_> {
             cut.arcs().iter().for_each(|&arc| self.residual[arc as usize] += WHOLE);
             rows.push(cut);
         }
+        rows
     }
 
     /// Searches against the residual arcs until `wanted` excess is in reach. False if none is.

@@ -6,10 +6,10 @@
 use super::Run;
 use super::network::Network;
 use super::profit::Profits;
-use super::share::{share_out, workers_for};
 use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::graph::Vertex;
+use crate::share::{share_out, workers_for};
 use rayon::prelude::*;
 use search::Cost;
 use std::cmp::Reverse;

@@ -16,7 +16,6 @@ mod profit;
 mod progress;
 mod root_bounds;
 mod schedule;
-mod share;
 mod short_links;
 mod split;
 mod terminal_distances;

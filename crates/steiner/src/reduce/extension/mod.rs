@@ -16,9 +16,9 @@ pub(super) use dual::ReducedCosts;
 use super::Run;
 use super::distances::Distances;
 use super::network::Network;
-use super::share::{share_out, workers_for};
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
+use crate::share::{share_out, workers_for};
 use prober::{Evidence, Prober};
 
 const MAX_REPLACED_DEGREE: usize = 8;

@@ -4,11 +4,14 @@ use rayon::prelude::*;
 use std::sync::{Mutex, PoisonError};
 
 /// Each worker takes the next task whenever it is free. The results come in the order of the tasks.
-pub(super) fn share_out<Worker: Send, Task, Result: Send>(
+pub(crate) fn share_out<Worker: Send, Task, Result: Send>(
     workers: &mut [Worker],
     tasks: impl Iterator<Item = Task> + Send,
     work: impl Fn(&mut Worker, Task) -> Result + Sync,
 ) -> Vec<Result> {
+    if let [only] = workers {
+        return tasks.map(|task| work(only, task)).collect();
+    }
     let tasks = Mutex::new(tasks.enumerate());
     let next = || tasks.lock().unwrap_or_else(PoisonError::into_inner).next();
     let work = &work;
@@ -20,7 +23,9 @@ pub(super) fn share_out<Worker: Send, Task, Result: Send>(
 }
 
 /// How many workers are worth waking for a network with this many vertices.
-pub(super) fn workers_for(vertices: usize) -> usize {
+/// Only presolve has a pool: in the search, every thread has nodes of its own.
+pub(crate) fn workers_for(vertices: usize) -> usize {
     const VERTICES_PER_WORKER: usize = 128;
-    rayon::current_num_threads().min(1 + vertices / VERTICES_PER_WORKER)
+    let is_in_presolve = rayon::current_thread_index().is_some();
+    if is_in_presolve { rayon::current_num_threads().min(1 + vertices / VERTICES_PER_WORKER) } else { 1 }
 }
