@@ -26,6 +26,7 @@ struct State {
     touched: bool,
 }
 
+#[repr(align(128))] // Threads that write to one cache line would slow each other.
 struct Flow<'a> {
     network: &'a Network,
     capacity: &'a [i32],

@@ -128,6 +128,7 @@ impl Label {
     }
 }
 
+#[repr(align(128))] // Threads that write to one cache line would slow each other.
 struct Search<'a> {
     network: &'a Network,
     profits: &'a Profits,

@@ -7,6 +7,7 @@
 //! Every test here is strict and so keeps all optima, which lets threads test side by side.
 
 mod dual;
+mod lanes;
 mod prober;
 mod rejoin;
 mod subtree;
@@ -18,15 +19,12 @@ use super::distances::Distances;
 use super::network::Network;
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
-use crate::share::{share_out, workers_for};
+use crate::share::workers_for;
+use lanes::{Lanes, Tester};
 use prober::{Evidence, Prober};
 
 const MAX_REPLACED_DEGREE: usize = 8;
-const BATCH_PER_THREAD: usize = 128;
-const ITEMS_PER_TASK: usize = 16;
-/// For every so many tests in a row that fail, one more batch is skipped between two that are tried.
-const PATIENCE: usize = 200;
-const MOST_SKIPPED: usize = 15;
+const FEWEST_SHARED: usize = 128;
 
 /// How hard one pass tries.
 #[derive(Clone, Copy)]
@@ -47,14 +45,15 @@ enum Verdict {
     Replace(Vertex, Vec<[Neighbour; 2]>),
 }
 
+type Test = fn(&mut Prober, &Evidence, u32) -> Option<Verdict>;
+
 pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
-    let probers = (0..workers_for(network.vertex_limit())).map(|_| Prober::new()).collect();
     if !run.settings.uses(Technique::Extension) {
         reach.depth = 0;
     }
     network.trail.start_attempts(reach.width, reach.depth);
-    let mut pass = Pass { network, distances, dual, reach, probers, run };
+    let mut pass = Pass { network, distances, dual, reach, run };
     pass.sweep(pass.network.edges().map(|(edge, _)| edge).collect(), test_edge);
     if run.settings.uses(Technique::Replacement) {
         pass.sweep(pass.network.vertices().collect(), test_vertex);
@@ -67,45 +66,60 @@ struct Pass<'a> {
     distances: Distances,
     dual: Option<ReducedCosts>,
     reach: Reach,
-    probers: Vec<Prober>,
     run: Run<'a>,
 }
 
 impl Pass<'_> {
-    /// Tests the edges or vertices in short batches, since each verdict helps the tests around it.
-    fn sweep(&mut self, mut items: Vec<u32>, test: fn(&mut Prober, &Evidence, u32) -> Option<Verdict>) {
-        let share = if self.probers.len() == 1 { 1 } else { BATCH_PER_THREAD };
-        let (mut done, mut barren) = (0, 0);
-        while done < items.len() && !self.run.stopped() {
-            let batch = &items[done..items.len().min(done + share * self.probers.len())];
-            done += batch.len();
-            let (network, distances, dual) = (&*self.network, &self.distances, self.dual.as_ref());
-            let evidence = Evidence { network, distances, dual, reach: self.reach };
-            let test_all = |prober: &mut Prober, items: &[u32]| -> Vec<Verdict> {
-                items.iter().filter_map(|&item| test(prober, &evidence, item)).collect()
-            };
-            let verdicts = match &mut self.probers[..] {
-                [only] => test_all(only, batch),
-                probers => {
-                    share_out(probers, batch.chunks(ITEMS_PER_TASK), test_all).into_iter().flatten().collect()
-                }
-            };
-            barren = if verdicts.is_empty() { barren + batch.len() } else { 0 };
-            done = items.len().min(done + batch.len() * (barren / PATIENCE).min(MOST_SKIPPED));
-            let known_edges = self.network.edge_limit() as EdgeId;
-            for verdict in verdicts {
-                match verdict {
-                    Verdict::Delete(edge) => self.network.delete_edge(edge),
-                    Verdict::Replace(vertex, pairs) => {
-                        if self.network.links(vertex).iter().all(|link| link.edge < known_edges) {
-                            self.replace(vertex, pairs);
-                        } else {
-                            items.push(vertex);
-                        }
+    /// Tests the edges or vertices. Verdicts are applied as they come, since each helps the tests around it.
+    fn sweep(&mut self, mut items: Vec<u32>, test: Test) {
+        let workers = workers_for(self.network.vertex_limit());
+        while workers > 1 && items.len() > FEWEST_SHARED {
+            items = self.sweep_together(workers, &items, test);
+        }
+        let (mut tester, mut next) = (Tester::new(), 0);
+        while next < items.len() && !self.run.stopped() {
+            let verdict = test(&mut tester.prober, &self.evidence(), items[next]);
+            next += tester.stride(verdict.as_ref());
+            self.apply(verdict);
+        }
+    }
+
+    /// Returns the items to test again.
+    fn sweep_together(&mut self, workers: usize, items: &[u32], test: Test) -> Vec<u32> {
+        let (lanes, mut outdated) = (Lanes::new(items.len()), Vec::new());
+        while !lanes.is_done() && !self.run.stopped() {
+            let evidence = self.evidence();
+            let verdicts = lanes.round(workers, |prober, index| test(prober, &evidence, items[index]));
+            outdated.extend(self.apply(verdicts));
+        }
+        outdated
+    }
+
+    fn evidence(&self) -> Evidence<'_> {
+        Evidence {
+            network: self.network,
+            distances: &self.distances,
+            dual: self.dual.as_ref(),
+            reach: self.reach,
+        }
+    }
+
+    /// The verdicts are all on the present network. Returns the vertices whose own were overtaken by others.
+    fn apply(&mut self, verdicts: impl IntoIterator<Item = Verdict>) -> Vec<Vertex> {
+        let (known_edges, mut outdated) = (self.network.edge_limit() as EdgeId, Vec::new());
+        for verdict in verdicts {
+            match verdict {
+                Verdict::Delete(edge) => self.network.delete_edge(edge),
+                Verdict::Replace(vertex, pairs) => {
+                    if self.network.links(vertex).iter().all(|link| link.edge < known_edges) {
+                        self.replace(vertex, pairs);
+                    } else {
+                        outdated.push(vertex);
                     }
                 }
             }
         }
+        outdated
     }
 
     fn replace(&mut self, vertex: Vertex, mut pairs: Vec<[Neighbour; 2]>) {

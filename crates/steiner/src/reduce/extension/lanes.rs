@@ -1,0 +1,101 @@
+//! Shares a sweep among threads. Each keeps to a stretch of its own, so its caches stay warm and it sees the
+//! verdicts on its earlier neighbours soon, much as a single thread would.
+
+use super::Verdict;
+use super::prober::Prober;
+use rayon::prelude::*;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Verdicts are applied once any thread has passed this many items.
+const ROUND: usize = 128;
+/// For every so many tests in a row that fail, one more item is skipped between two that are tried.
+const PATIENCE: usize = 200;
+const MOST_SKIPPED: usize = 15;
+
+#[repr(align(128))] // Threads that write to one cache line would slow each other.
+pub(super) struct Tester {
+    pub prober: Prober,
+    failures_in_a_row: usize,
+}
+
+impl Tester {
+    pub fn new() -> Self {
+        Self { prober: Prober::new(), failures_in_a_row: 0 }
+    }
+
+    /// How far to move on after this outcome.
+    pub fn stride(&mut self, verdict: Option<&Verdict>) -> usize {
+        self.failures_in_a_row = if verdict.is_some() { 0 } else { self.failures_in_a_row + 1 };
+        1 + (self.failures_in_a_row / PATIENCE).min(MOST_SKIPPED)
+    }
+}
+
+/// One tester and one stretch for each thread of the pool. Only those that turn up get any items.
+pub(super) struct Lanes {
+    testers: Vec<Mutex<Option<Tester>>>,
+    stretches: Mutex<Vec<Range<usize>>>,
+}
+
+impl Lanes {
+    pub fn new(items: usize) -> Self {
+        let mut stretches = vec![0..0; rayon::current_num_threads()];
+        stretches[this_thread()] = 0..items;
+        Self {
+            testers: stretches.iter().map(|_| Mutex::default()).collect(),
+            stretches: Mutex::new(stretches),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        lock(&self.stretches).iter().all(Range::is_empty)
+    }
+
+    /// All stop when the first does, so that none waits for a slow one.
+    pub fn round(
+        &self,
+        workers: usize,
+        test: impl Fn(&mut Prober, usize) -> Option<Verdict> + Sync,
+    ) -> Vec<Verdict> {
+        let is_over = AtomicBool::new(false);
+        let work = |_| {
+            let mut tester = lock(&self.testers[this_thread()]);
+            let tester = tester.get_or_insert_with(Tester::new);
+            let (mut lease, mut verdicts) = (self.lease(), Vec::new());
+            while !lease.is_empty() && !is_over.load(Ordering::Relaxed) {
+                let verdict = test(&mut tester.prober, lease.start);
+                lease.start = lease.end.min(lease.start + tester.stride(verdict.as_ref()));
+                verdicts.extend(verdict);
+                if lease.is_empty() {
+                    is_over.store(true, Ordering::Relaxed);
+                }
+            }
+            lock(&self.stretches)[this_thread()].start = lease.start;
+            verdicts
+        };
+        (0..workers).into_par_iter().with_max_len(1).flat_map_iter(work).collect()
+    }
+
+    /// The next items of this thread's stretch. If that is used up, it takes half of the longest.
+    fn lease(&self) -> Range<usize> {
+        let (mut stretches, own) = (lock(&self.stretches), this_thread());
+        if stretches[own].is_empty()
+            && let Some(longest) = stretches.iter_mut().max_by_key(|stretch| stretch.len())
+        {
+            let middle = longest.start + longest.len() / 2;
+            stretches[own] = middle..std::mem::replace(&mut longest.end, middle);
+        }
+        let Range { start, end } = stretches[own];
+        stretches[own].start = end.min(start + ROUND);
+        start..stretches[own].start
+    }
+}
+
+fn this_thread() -> usize {
+    rayon::current_thread_index().unwrap_or(0)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
