@@ -145,6 +145,9 @@ impl BranchAndCut {
             && let Some(dual) = node.relaxation.evaluate(graph, dearest, &self.notes, effort)
         {
             node.bound = node.bound.max(dual.bound().next_multiple_of(self.divisor));
+            if self.path.is_empty() && self.code.is_empty() {
+                held.raise_root_bound(node.bound);
+            }
             let relaxation = &mut node.relaxation;
             if !effort.remains() {
                 return Expansion::Interrupted;

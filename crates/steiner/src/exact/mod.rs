@@ -49,21 +49,36 @@ pub(crate) trait Incumbent {
     fn cutoff(&self) -> Cost;
     fn tree(&self) -> Tree;
     fn offer(&mut self, tree: Tree);
+    /// No tree under the cutoff costs less than this.
+    fn raise_root_bound(&mut self, _: Cost) {}
 }
 
-impl Incumbent for Tree {
+/// Hears the best tree and a bound on the optimum, whenever either improves.
+pub(crate) type Listener<'a> = &'a mut dyn FnMut(&Tree, Cost);
+
+struct Overheard<'a, 'b> {
+    tree: &'a mut Tree,
+    listener: Listener<'b>,
+}
+
+impl Incumbent for Overheard<'_, '_> {
     fn cutoff(&self) -> Cost {
-        self.cost
+        self.tree.cost
     }
 
     fn tree(&self) -> Tree {
-        self.clone()
+        self.tree.clone()
     }
 
     fn offer(&mut self, tree: Tree) {
-        if tree.cost < self.cost {
-            *self = tree;
+        if tree.cost < self.tree.cost {
+            *self.tree = tree;
+            (self.listener)(self.tree, 0);
         }
+    }
+
+    fn raise_root_bound(&mut self, bound: Cost) {
+        (self.listener)(self.tree, bound.min(self.tree.cost));
     }
 }
 
@@ -121,7 +136,10 @@ pub(crate) fn try_subsets(graph: &Graph, tree: &mut Tree, settings: Settings, ef
     if settings.uses(Technique::Heuristics)
         && let Some(guided) = heuristic::follow_dual(graph, &dual)
     {
-        tree.offer(heuristic::local_search(graph, guided, &|| effort.interrupted()));
+        let improved = heuristic::local_search(graph, guided, &|| effort.interrupted());
+        if improved.cost < tree.cost {
+            *tree = improved;
+        }
     }
     let budget = EARLY_WORK * edges * (edges / graph.terminals().len()).clamp(1, WIDEST_SPACING);
     let network = Network::new(graph, dual.root);
@@ -135,6 +153,7 @@ pub(crate) fn attack(
     tree: &mut Tree,
     settings: Settings,
     notes: &Notes,
+    listener: Listener,
     effort: &mut Effort,
 ) -> Verdict {
     let edges = graph.edges().len() as u64;
@@ -143,7 +162,7 @@ pub(crate) fn attack(
     if suits_lp(graph, settings) {
         optimum = solve_outright(graph, settings, BEFORE_LP * edges, effort);
         if optimum.is_none() {
-            verdict = branch_and_cut(graph, tree, settings, notes, effort);
+            verdict = branch_and_cut(graph, &mut Overheard { tree, listener }, settings, notes, effort);
         }
     }
     if optimum.is_none() && verdict.bound < tree.cost && !verdict.is_worth_reducing() {
@@ -166,14 +185,14 @@ fn solve_outright(graph: &Graph, settings: Settings, budget: u64, effort: &mut E
 
 fn branch_and_cut(
     graph: &Graph,
-    tree: &mut Tree,
+    held: &mut dyn Incumbent,
     settings: Settings,
     notes: &Notes,
     effort: &mut Effort,
 ) -> Verdict {
     let mut search = BranchAndCut::new(graph, settings, notes.clone());
     let before = effort.spent();
-    let expansion = search.expand(graph, tree, effort);
+    let expansion = search.expand(graph, held, effort);
     let lp_work = effort.spent() - before;
     let useful = (0..graph.edges().len()).map(|edge| search.network().edge_alive(edge)).collect();
     let verdict = Verdict { bound: search.bound(), useful };
@@ -181,12 +200,12 @@ fn branch_and_cut(
         Expansion::Closed => true,
         Expansion::Split(decision) if !verdict.is_worth_reducing() => effort
             .within(SEARCH_SHARE * lp_work, |effort| {
-                notes.only_if(|| search.close_children(graph, decision, tree, effort))
+                notes.only_if(|| search.close_children(graph, decision, held, effort))
             }),
         _ => false,
     };
     // An old bound may meet a newer tree, but only a closed search leaves the notes that show it.
-    Verdict { bound: if closed { tree.cost } else { verdict.bound.min(tree.cost - 1) }, ..verdict }
+    Verdict { bound: if closed { held.cutoff() } else { verdict.bound.min(held.cutoff() - 1) }, ..verdict }
 }
 
 /// The best dual ascent from a few terminals.

@@ -3,14 +3,29 @@
 use super::Run;
 use super::piece::Piece;
 use crate::effort::Effort;
+use crate::heuristic::Tree;
 use crate::{Technique, exact};
 
 pub(super) fn reduce(piece: &mut Piece, run: Run) {
     let Some((graph, mut tree)) = piece.snapshot() else { return };
     let stop = || run.stopped();
     let notes = piece.network.trail.notes();
-    let mut verdict =
-        exact::attack(&graph, &mut tree, run.settings, &notes, &mut Effort::new(u64::MAX, &stop));
+    // This step can be long, so whoever watches should not have to wait for its end.
+    let mut report = |tree: &Tree, bound| {
+        if tree.cost < piece.upper_bound() {
+            piece.adopt(&graph, tree);
+        }
+        piece.raise_bound(bound);
+        run.progress.refresh(piece);
+    };
+    let mut verdict = exact::attack(
+        &graph,
+        &mut tree,
+        run.settings,
+        &notes,
+        &mut report,
+        &mut Effort::new(u64::MAX, &stop),
+    );
     piece.adopt(&graph, &tree);
     piece.raise_bound(verdict.bound);
     if verdict.bound == tree.cost {

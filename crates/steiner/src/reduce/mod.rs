@@ -42,6 +42,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Run<'a> {
     pub settings: Settings,
     stop: &'a AtomicBool,
+    progress: &'a Progress<'a>,
     /// Which of the instance's vertices the first tree has, once it is found.
     first_tree: &'a OnceLock<Vec<bool>>,
 }
@@ -66,20 +67,20 @@ pub(crate) fn presolve(
     let pool = pool.map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
     let stop = AtomicBool::new(context.interrupted());
     let first_tree = OnceLock::new();
-    let run = Run { settings, stop: &stop, first_tree: &first_tree };
     let (sender, news) = mpsc::channel();
     let mut pieces = Vec::new();
     pool.in_place_scope(|scope| {
         scope.spawn(|_| {
             let history = Arc::new(History::new(graph.edges().len()));
             let progress = Progress::new(graph, history.clone(), sender);
+            let run = Run { settings, stop: &stop, progress: &progress, first_tree: &first_tree };
             rayon::scope_fifo(|scope| {
                 scope.spawn_fifo(|scope| {
                     let trail = dossier.map(Dossier::first_trail).unwrap_or_default();
-                    work_on(Piece::new(Network::new(graph, history, trail), seed), run, &progress, scope);
+                    work_on(Piece::new(Network::new(graph, history, trail), seed), run, scope);
                 });
                 if settings.uses(Technique::Presolve) {
-                    first_tree.get_or_init(|| first_tree::find(graph, run, &progress).unwrap_or_default());
+                    first_tree.get_or_init(|| first_tree::find(graph, run).unwrap_or_default());
                 }
             });
             pieces = progress.into_pieces();
@@ -102,10 +103,10 @@ pub(crate) fn presolve(
 }
 
 /// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
-fn work_on<'a>(piece: Piece, run: Run<'a>, progress: &'a Progress, scope: &rayon::ScopeFifo<'a>) {
+fn work_on<'a>(piece: Piece, run: Run<'a>, scope: &rayon::ScopeFifo<'a>) {
     let (name, work) = (piece.name, piece.network.edge_count());
     let pieces = schedule::advance(piece, run);
-    for piece in progress.update(name, work, pieces, run.stopped()) {
-        scope.spawn_fifo(move |scope| work_on(piece, run, progress, scope));
+    for piece in run.progress.update(name, work, pieces, run.stopped()) {
+        scope.spawn_fifo(move |scope| work_on(piece, run, scope));
     }
 }

@@ -8,10 +8,11 @@ use crate::heuristic::Tree;
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A whole solution takes a pass over the instance, so one is made only after this many times less work.
 const CHEAPER_THAN_A_STEP: usize = 16;
+const REFRESHES_PER_STEP: usize = 8;
 
 pub(super) enum News {
     Solution(Solution),
@@ -44,16 +45,32 @@ impl<'a> Progress<'a> {
 
     /// A step on `work` edges has turned the named piece into `pieces`. Returns those that should go on.
     pub fn update(&self, name: u32, work: usize, pieces: Vec<Piece>, is_stopped: bool) -> Vec<Piece> {
-        let mut tally = self.tally.lock().unwrap_or_else(PoisonError::into_inner);
-        tally.bound -= tally.standings.remove(&name).map_or(0, |(_, bound)| bound);
+        let mut tally = self.tally();
+        tally.forget(name);
         let mut unfinished = Vec::new();
         for mut piece in pieces {
             tally.names_given += 1;
             piece.name = tally.names_given;
-            tally.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound()));
-            tally.bound += piece.lower_bound();
+            tally.enter(&piece);
             if is_stopped || piece.is_finished() { &mut tally.finished } else { &mut unfinished }.push(piece);
         }
+        self.add_up(tally, work);
+        unfinished
+    }
+
+    /// The piece has a better tree or bound, in the middle of a step.
+    pub fn refresh(&self, piece: &Piece) {
+        let mut tally = self.tally();
+        tally.forget(piece.name);
+        tally.enter(piece);
+        self.add_up(tally, piece.network.edge_count() / REFRESHES_PER_STEP);
+    }
+
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn add_up(&self, mut tally: MutexGuard<Tally>, work: usize) {
         tally.work += work;
         if tally.all_finished() || tally.work >= self.graph.edges().len() / CHEAPER_THAN_A_STEP {
             tally.work = 0;
@@ -64,7 +81,6 @@ impl<'a> Progress<'a> {
             }
             self.tell(News::Bound(bound));
         }
-        unfinished
     }
 
     /// `tree` is a tree of the whole instance, as [`Tree::spanning`] makes them.
@@ -79,7 +95,7 @@ impl<'a> Progress<'a> {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.tally.lock().unwrap_or_else(PoisonError::into_inner).all_finished()
+        self.tally().all_finished()
     }
 
     pub fn into_pieces(self) -> Vec<Piece> {
@@ -93,6 +109,15 @@ impl<'a> Progress<'a> {
 }
 
 impl Tally {
+    fn forget(&mut self, name: u32) {
+        self.bound -= self.standings.remove(&name).map_or(0, |(_, bound)| bound);
+    }
+
+    fn enter(&mut self, piece: &Piece) {
+        self.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound()));
+        self.bound += piece.lower_bound();
+    }
+
     fn all_finished(&self) -> bool {
         !self.finished.is_empty() && self.finished.len() == self.standings.len()
     }
