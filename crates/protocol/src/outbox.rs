@@ -106,3 +106,20 @@ impl Outbox {
         self.effects.push(Effect::Note(note));
     }
 }
+
+#[cfg(test)]
+impl Outbox {
+    /// For the peer with this number in a fleet of three sites.
+    pub fn for_test(site: crate::Site, number: u16) -> Self {
+        let (me, timing) = (PeerId::for_test(site, number), Timing::default());
+        let incarnation = me.rank();
+        Self::new(Config { me, incarnation, sites: 3, threads: 1, join: Vec::new(), timing }, EPOCH)
+    }
+}
+
+#[cfg(test)]
+impl PeerId {
+    pub fn for_test(site: crate::Site, number: u16) -> Self {
+        Self { site, address: ([127, 0, 0, site], number).into() }
+    }
+}

@@ -61,3 +61,40 @@ impl Outbox {
         self.multicast([next], Body::Forward { to, message });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Effect;
+
+    /// Peers 0 and 1 of each site are its gateways.
+    fn outbox(peer: PeerId) -> Outbox {
+        let mut out = Outbox::for_test(peer.site, peer.address.port());
+        out.routes =
+            Routes((0..3).map(|site| vec![PeerId::for_test(site, 0), PeerId::for_test(site, 1)]).collect());
+        out
+    }
+
+    #[test]
+    fn only_gateways_use_the_slow_link_and_three_hops_suffice() {
+        for (from, to) in [(0, 0), (0, 1), (0, 9), (9, 0), (9, 1), (9, 9)] {
+            let (origin, target) = (PeerId::for_test(0, from), PeerId::for_test(2, to));
+            let mut out = outbox(origin);
+            out.send(target, Body::NothingToGive);
+            let arrived = (0..3).find_map(|_| {
+                let Some(Effect::Send { to: address, message, .. }) = out.effects.pop() else {
+                    panic!("dropped")
+                };
+                let Some(Envelope { from, body: Body::Forward { to, message } }) = codec::decode(&message)
+                else {
+                    panic!("sent directly")
+                };
+                let site = if address.ip() == target.address.ip() { target.site } else { origin.site };
+                assert!(site == from.site || (address.port() < 2 && from.address.port() < 2));
+                out = outbox(PeerId { site, address });
+                out.on_forward(from, to, message)
+            });
+            assert_eq!((arrived.map(|envelope| envelope.from), out.me()), (Some(origin), target));
+        }
+    }
+}

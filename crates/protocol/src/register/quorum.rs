@@ -57,3 +57,43 @@ impl Ticket {
         self.keepers().filter(|peer| peer.site == keeper.site).count()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every set of keepers, as the bits of a number, and whether it is a quorum.
+    fn quorums(per_site: [u16; 3]) -> (Ticket, Vec<u32>) {
+        let site = |(site, count)| (0..count).map(move |number| (PeerId::for_test(site, number), 0));
+        let ticket = Ticket { nonce: 0, keepers: (0..).zip(per_site).flat_map(site).collect() };
+        let sets =
+            (0..1 << ticket.keepers.len()).filter(|&set| ticket.is_quorum(|peer| has(&ticket, set, peer)));
+        let sets = sets.collect();
+        (ticket, sets)
+    }
+
+    fn has(ticket: &Ticket, set: u32, peer: PeerId) -> bool {
+        ticket.keepers().position(|keeper| keeper == peer).is_some_and(|index| set >> index & 1 == 1)
+    }
+
+    #[test]
+    fn quorums_meet_and_span_two_sites_however_uneven_the_sites_are() {
+        for per_site in [[3, 3, 3], [5, 1, 1], [4, 2, 0], [1, 1, 1], [2, 3, 4]] {
+            let (ticket, sets) = quorums(per_site);
+            for &set in &sets {
+                assert!(sets.iter().all(|other| other & set != 0), "{per_site:?}");
+                let sites: BTreeSet<_> =
+                    ticket.keepers().filter(|&peer| has(&ticket, set, peer)).map(|peer| peer.site).collect();
+                assert!(sites.len() >= 2, "{per_site:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn any_site_or_any_four_of_nine_may_die() {
+        let (ticket, _) = quorums([5, 1, 1]);
+        assert!((0..3).all(|lost| ticket.is_quorum(|peer| peer.site != lost)));
+        let (_, sets) = quorums([3, 3, 3]);
+        assert_eq!(sets.iter().filter(|set| set.count_ones() == 5).count(), 126);
+    }
+}

@@ -147,3 +147,42 @@ fn to_wire<'a>(leases: impl Iterator<Item = (&'a Code, &'a Lease)>, out: &Outbox
     };
     leases.map(encode).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn code() -> Code {
+        vec![Decision::new(7, true)]
+    }
+
+    #[test]
+    fn of_two_holders_exactly_one_yields() {
+        for generations in [[0, 0], [0, 1], [1, 0]] {
+            let outs = [Outbox::for_test(0, 1), Outbox::for_test(1, 1)];
+            let mut tables = [Claims::default(), Claims::default()];
+            (0..2).for_each(|peer| tables[peer].claim(&code(), generations[peer], &outs[peer]));
+            let sent = [0, 1].map(|peer| tables[peer].all_for_sending(&outs[peer]));
+            let yields = [0, 1].map(|peer| {
+                tables[peer].merge(&sent[1 - peer], false, &outs[peer]);
+                tables[peer].rivals(&code(), Trie::blank(), &outs[peer]).next().is_some()
+            });
+            assert_ne!(yields[0], yields[1]);
+            assert!((0..2).all(|peer| !yields[peer] || generations[peer] <= generations[1 - peer]));
+        }
+    }
+
+    #[test]
+    fn a_dead_peers_lease_runs_out_though_it_goes_round_in_circles() {
+        let mut out = Outbox::for_test(0, 1);
+        let mut claims = Claims::default();
+        claims.claim(&code(), 0, &out);
+        for _ in 0..100 {
+            let sent = claims.all_for_sending(&out);
+            out.now += out.timing.beat;
+            claims = Claims::default();
+            claims.merge(&sent, false, &out);
+        }
+        assert_eq!(claims.live(&out).count(), 0);
+    }
+}

@@ -1,0 +1,175 @@
+//! How the jobs held at one peer share its threads: by weight, and in turn if there are too few.
+
+use super::{Crew, Slot, State};
+use crate::job::{Job, Jobs};
+use crate::outbox::Outbox;
+use crate::work::queue::{End, Subtree};
+use crate::work::worker::Work;
+use crate::{Effect, JobId, Order, Task, Time};
+use rand::Rng;
+use search::Code;
+use std::time::Duration;
+
+/// Heuristic rounds for each thread and plan, while there is no node to search.
+const HEURISTIC_ROUNDS: usize = 2;
+
+impl Crew {
+    /// Puts queued work on threads, and makes more of it if threads are free.
+    pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        while !self.leaving
+            && let Some(job) = self.most_deserving(jobs)
+            && self.make_room(job, jobs, out)
+            && let Some(job) = jobs.wake(job)
+        {
+            if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
+                && !self.is_searching(job, &subtree)
+            {
+                self.start(job, subtree, generation, false, out);
+            }
+        }
+        let mut wanted = self.free_threads(out).saturating_sub(self.shares_due(out) + self.queue.len());
+        while wanted > 0 && self.ask_to_share(|_| true, Duration::ZERO, out) {
+            wanted -= 1;
+        }
+    }
+
+    /// Evens out the threads among the jobs held here. It runs once a beat.
+    pub fn even_out(&mut self, jobs: &Jobs, out: &mut Outbox) {
+        for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
+            if self.workers_on(job.id) > 0 && self.overserved_beside(job, jobs).is_some() {
+                self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
+            }
+        }
+    }
+
+    /// Runs heuristics on free threads, while a plan's search is too young to have nodes for them.
+    pub fn improve_while_idle(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        jobs.for_each_running(|job| {
+            while !self.leaving
+                && self.slots.len() < out.config.threads
+                && out.since(job.watched_since) < out.timing.lease()
+                && let Some(search) = &mut job.search
+                && search.heuristic_rounds < HEURISTIC_ROUNDS * out.config.threads
+                && !search.parts.is_empty()
+            {
+                search.heuristic_rounds += 1;
+                let part = out.rng.random_range(0..search.parts.len() as u32);
+                if search.trie(part).is_some_and(|trie| !trie.is_finished()) {
+                    self.start(job, Subtree { part: Some(part), code: Code::new() }, 0, true, out);
+                }
+            }
+        });
+    }
+
+    /// A subtree can reach a peer twice, and claims do not tell a peer's own workers apart.
+    fn is_searching(&self, job: &Job, subtree: &Subtree) -> bool {
+        let mut working = self.slots.values().filter(|slot| slot.is_working() && slot.job == job.id);
+        working.any(|slot| slot.subtree.part == subtree.part && subtree.code.starts_with(&slot.subtree.code))
+    }
+
+    fn share_of(&self, job: &Job, extra_workers: usize) -> f64 {
+        (self.workers_on(job.id) + extra_workers) as f64 / job.weight()
+    }
+
+    /// The queued job with the smallest share of this peer, and of those the one that has waited longest.
+    fn most_deserving(&self, jobs: &Jobs) -> Option<JobId> {
+        let ready = self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready());
+        let order = |a: &&Job, b: &&Job| {
+            self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(a.last_served.cmp(&b.last_served))
+        };
+        ready.min_by(order).map(|job| job.id)
+    }
+
+    /// A job that would have the larger share even after giving `job` a thread.
+    fn overserved_beside(&self, job: &Job, jobs: &Jobs) -> Option<JobId> {
+        let others = jobs.running().filter(|other| self.workers_on(other.id) > 1);
+        let largest = others.max_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)))?;
+        (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
+    }
+
+    /// Returns whether a worker can start on `job`, having stopped another if need be.
+    fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
+        let Some(job) = jobs.get(job) else { return false };
+        let active = self.slots.values().filter(|slot| slot.state == State::Active).count();
+        let has_thread = self.slots.len() < out.config.most_workers();
+        if active < out.config.threads {
+            return has_thread;
+        }
+        let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
+        let mut must_yield = |slot: &Slot| {
+            let weight = jobs.get(slot.job).map_or(0.0, Job::weight);
+            let turn = out.timing.slice().mul_f64((weight / job.weight()).clamp(1.0, 64.0));
+            let turn_is_over = job.last_served == Time::ZERO || out.is_due(slot.since + turn);
+            slot.is_heuristic || (has_thread && (Some(slot.job) == overserved || (starved && turn_is_over)))
+        };
+        let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
+        // Presolve cannot stop halfway, so it is the last to be asked.
+        let order =
+            |(_, slot): &(_, &mut Slot)| (!slot.is_heuristic, slot.subtree.part.is_none(), slot.since);
+        match able.min_by_key(order) {
+            Some((&worker, slot)) if slot.is_heuristic => {
+                slot.stop(worker, Order::Abort, State::Dismissed, out)
+            }
+            Some((&worker, slot)) => slot.stop(worker, Order::Yield, State::Stopping, out),
+            None => return false,
+        }
+        has_thread
+    }
+
+    fn start(
+        &mut self,
+        job: &mut Job,
+        subtree: Subtree,
+        generation: u32,
+        is_heuristic: bool,
+        out: &mut Outbox,
+    ) {
+        let seed = out.rng.random();
+        let part = job.search.as_ref().zip(subtree.part);
+        let part = part.and_then(|(search, index)| Some((search, index, search.parts.get(index as usize)?)));
+        let (work, best) = match (part, job.file.instance.clone()) {
+            (Some((search, index, part)), _) => {
+                let (problem, code) = (part.ledger.problem().clone(), subtree.code.clone());
+                let work = if is_heuristic {
+                    Work::Improve { problem, seed }
+                } else {
+                    Work::Search {
+                        problem,
+                        code,
+                        plan: (search.offer.id.digest, search.bytes.clone()),
+                        part: index,
+                    }
+                };
+                (work, Some(part.ledger.best().clone()))
+            }
+            (None, Some(instance)) => {
+                let threads = (self.free_threads(out) / (1 + self.queue.len())).max(1);
+                (Work::Presolve { instance, threads, seed }, None)
+            }
+            (None, None) => return,
+        };
+        if !is_heuristic {
+            job.last_served = out.now;
+        }
+        self.last_worker += 1;
+        let (since, heard, state, plan) = (out.now, out.now, State::Active, job.plan());
+        let slot = Slot {
+            job: job.id,
+            plan,
+            subtree,
+            generation,
+            own_nodes: 0,
+            state,
+            is_heuristic,
+            since,
+            heard,
+            asked: None,
+            aborted: false,
+        };
+        self.slots.insert(self.last_worker, slot);
+        out.effects.push(Effect::Start(
+            self.last_worker,
+            Task { job: job.id, work, best, report_every: out.timing.beat },
+        ));
+    }
+}
