@@ -25,5 +25,7 @@ The next profile showed the disk threads at 14% of the machine. Taking the disk 
 
 **A 20 MB file.** It crosses each slow link once, 256 KB in flight at a time, and while it crosses solutions keep a
 median of about 50 ms. What hurts is afterwards: 900 copies are 18 GB through one machine's network stack and onto its
-one disk, which stalled every process for seconds. Leaves with other work now fetch large files slowly, which moved the
-stall and did not remove it. The real cure is for a leaf not to fetch the file of a job that has already ended.
+one disk, which stalled every process for seconds. Leaves with other work now fetch large files slowly, which only moved
+the stall to the end of the run. So a leaf also stops fetching a file of over 1 MiB once its job is acknowledged as
+ended. The gateways and relays of each site keep it. The price: a client that asks such a leaf for that job may hear
+`unavailable` for a few seconds while the leaf fetches the file at full speed.

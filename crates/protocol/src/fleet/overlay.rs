@@ -97,6 +97,11 @@ impl Overlay {
         self.usable(out.me().site).len() > FLAT_SITE
     }
 
+    /// A leaf of a large site: nobody relies on its copy of anything, since many others hold the same.
+    pub fn is_one_of_many(&self, out: &Outbox) -> bool {
+        self.is_leaf() && self.has_relays(out)
+    }
+
     /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
     /// If hundreds of such peers each rescued the whole search, they would keep each other overloaded.
     pub fn doubts_itself(&self, out: &Outbox) -> bool {

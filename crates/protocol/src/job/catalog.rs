@@ -54,7 +54,9 @@ pub struct Announcements {
 
 impl Herald {
     pub fn notice(&mut self, job: &mut Job, out: &Outbox) {
-        let gist = job.summary(false, out).gist();
+        // A leaf that does without a file echoes its parent, or they would repair the difference for ever.
+        let echo = job.announcements.from_above.filter(|_| job.file.is_left_to_parents);
+        let gist = echo.unwrap_or_else(|| job.summary(false, out).gist());
         let before = job.announcements.gist.replace(gist);
         if before == Some(gist) {
             return;
@@ -154,6 +156,10 @@ impl Job {
     /// Whether another peer says that the job is over, so that there is no point in rescuing its work.
     pub fn is_said_to_have_ended(&self) -> bool {
         self.announcements.wanted.is_some()
+    }
+
+    pub(super) fn is_settled_above(&self) -> bool {
+        self.announcements.from_above.is_some_and(|(.., settled)| settled)
     }
 
     pub(super) fn on_file_offer(

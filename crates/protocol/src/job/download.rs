@@ -23,10 +23,17 @@ pub struct Downloads {
     active: BTreeMap<(JobId, BlobId), Download>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// A client, or a peer that polls for one, is waiting for it.
+    Awaited,
+    Normal,
+    OldJob,
+}
+
 struct Download {
     since: Time,
-    /// Nobody is waiting for it.
-    is_deferred: bool,
+    urgency: Urgency,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -38,6 +45,10 @@ struct Download {
 /// An empty blob is one empty chunk.
 fn chunk_count(blob: BlobId) -> u32 {
     blob.length.div_ceil(CHUNK_BYTES as u32).max(1)
+}
+
+pub fn is_large(blob: BlobId) -> bool {
+    chunk_count(blob) > PROMPT_CHUNKS
 }
 
 impl Downloads {
@@ -57,9 +68,9 @@ impl Downloads {
         }
     }
 
-    pub fn set_deferred(&mut self, job: JobId, blob: BlobId, is_deferred: bool) {
+    pub fn set_urgency(&mut self, job: JobId, blob: BlobId, urgency: Urgency) {
         if let Some(download) = self.active.get_mut(&(job, blob)) {
-            download.is_deferred = is_deferred;
+            download.urgency = urgency;
         }
     }
 
@@ -88,7 +99,7 @@ impl Downloads {
     }
 
     pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
-        let may_dawdle = is_busy && overlay.is_leaf() && overlay.has_relays(out);
+        let may_dawdle = is_busy && overlay.is_one_of_many(out);
         let mut in_flight = [0, 0];
         for download in self.active.values_mut() {
             download.give_up_on_slow_sources(out);
@@ -99,13 +110,15 @@ impl Downloads {
         }
         // Smallest first, so that an easy job does not wait behind a large file. Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.sort_by_key(|((_, blob), download)| (download.is_deferred, blob.length));
+        queue.sort_by_key(|((_, blob), download)| (download.urgency == Urgency::OldJob, blob.length));
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, overlay, out) else { continue };
             let abroad = out.is_abroad(source);
             let count = &mut in_flight[usize::from(abroad)];
             while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
-                && (!may_dawdle || download.is_behind_gentle_pace(out))
+                && (!may_dawdle
+                    || download.urgency == Urgency::Awaited
+                    || download.is_behind_gentle_pace(out))
                 && let Some(index) = download.next_chunk(blob)
             {
                 *count += 1;
@@ -119,7 +132,7 @@ impl Downloads {
 impl Download {
     fn new(since: Time) -> Self {
         let (sources, chunks, in_flight, lost) = Default::default();
-        Self { since, is_deferred: false, sources, chunks, in_flight, next: 0, lost }
+        Self { since, urgency: Urgency::Normal, sources, chunks, in_flight, next: 0, lost }
     }
 
     /// A source that is dropped comes back with its next offer, if it is alive.

@@ -1,7 +1,9 @@
 //! A job's file: from the disk or from another peer, then loaded, and let go once the job is over.
 
+use super::download::{Urgency, is_large};
 use super::{Downloads, Job};
 use crate::chore::{Chore, Input};
+use crate::fleet::Overlay;
 use crate::outbox::Outbox;
 use crate::{BlobId, Bytes, Effect, Key, PeerId, Reply, RequestId, Time};
 use search::Instance;
@@ -20,6 +22,9 @@ pub struct File {
     looked_for: bool,
     bytes_needed_until: Time,
     instance_needed_until: Time,
+    awaited_until: Time,
+    /// The job ended before this leaf had its large file, so it fetches that only if someone asks.
+    pub is_left_to_parents: bool,
     pub requests: Vec<(RequestId, Time)>,
     /// Asked for while the file was only on the disk. Unanswered, each would cost its asker a timeout.
     chunks_owed: Vec<(PeerId, u32)>,
@@ -44,6 +49,8 @@ impl File {
             looked_for: was_on_disk,
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
+            awaited_until: Time::ZERO,
+            is_left_to_parents: false,
             requests: Vec::new(),
             chunks_owed: Vec::new(),
         }
@@ -97,6 +104,24 @@ impl Job {
         self.file.bytes = self.file.bytes.take().or(intact);
     }
 
+    pub(super) fn steer_download(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &Outbox) {
+        if self.is_asked_for() {
+            self.file.awaited_until = out.now + out.timing.beat * LINGER_BEATS;
+        }
+        let urgency = match (out.now < self.file.awaited_until, self.is_said_to_have_ended()) {
+            (true, _) => Urgency::Awaited,
+            (false, false) => Urgency::Normal,
+            (false, true) => Urgency::OldJob,
+        };
+        downloads.set_urgency(self.id, self.spec.file, urgency);
+        let is_dispensable =
+            urgency == Urgency::OldJob && self.is_settled_above() && overlay.is_one_of_many(out);
+        self.file.is_left_to_parents = is_dispensable && is_large(self.spec.file) && !self.file.is_held();
+        if self.file.is_left_to_parents {
+            downloads.cancel(self.id, self.spec.file);
+        }
+    }
+
     /// Returns whether anything is still in memory or on its way.
     pub(super) fn advance_file(&mut self, downloads: &mut Downloads, out: &mut Outbox) -> bool {
         if self.is_running() {
@@ -106,7 +131,6 @@ impl Job {
             let requests = std::mem::take(&mut self.file.requests);
             self.file = File { requests, looked_for: true, ..File::new(false) };
         }
-        downloads.set_deferred(self.id, self.spec.file, self.is_said_to_have_ended() && !self.is_asked_for());
         let file = &mut self.file;
         if file.is_held() || self.verdict.mark().is_forgotten() {
             downloads.cancel(self.id, self.spec.file);

@@ -146,9 +146,10 @@ impl Job {
     /// Does whatever is due. Returns whether there is more to wait for.
     pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) -> bool {
         self.conclude_if_proved(out);
+        self.steer_download(overlay, downloads, out);
         let loading = self.advance_file(downloads, out);
         self.advance_plan(downloads, out);
-        let saving = self.save(overlay.is_leaf() && overlay.has_relays(out), out);
+        let saving = self.save(overlay.is_one_of_many(out), out);
         let voting = self.advance_register(overlay, out);
         let fetching = self.fetch_verdict(out);
         self.is_running() || loading || saving || voting || fetching
