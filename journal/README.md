@@ -42,6 +42,8 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | Testing and measuring | |
 |---|---|
 | [bugs-found](bugs-found.md) | Every bug that a fault test found, and every test that was itself wrong |
+| [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
+| [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
 | [measuring-a-run](measuring-a-run.md) | A report made from files alone |
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
