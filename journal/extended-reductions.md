@@ -52,3 +52,9 @@ too dense for the LP, and too large for the search. Allowing 6 ways on, and 9 in
 Brute force stops at about 40 vertices, where an extension hardly gets going. So `tests/presolve.rs` also compares
 random mixes of techniques with the bare search on grids of up to 126 vertices, with ties and with huge costs. Longer
 runs of that test, on 12,000 and then 24,000 seeds with three mixes each, found no disagreement.
+
+`tests/extremes.rs` attacks the whole solver from outside: grids, hubs, long chains, set covers and hypercubes of up to
+900 vertices and 450 terminals, with costs that add up to the parser's limit, differ by 17 orders of magnitude, are
+zero or are all equal. Five mixes of techniques, one of them checked, must agree, on one to three threads and with
+overflow checks on. About 12,000 seeds, over three versions of the code, gave no wrong bound and no panic. 1 to 2% of
+them take over 2 s, and those that we looked at were grids of nearly equal costs.

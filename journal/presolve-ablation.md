@@ -43,27 +43,13 @@ Each stage repeats while a step removes enough edges (`reduce/schedule.rs`).
 - **No bounds at first.** Four dual ascents with local search took about 0.3 s a round on 25,000 edges.
 - **Short extensions before long ones.** Every replaced vertex brings the rest within fewer hops, so the first
   passes look at 8 neighbours and one step. Wider or deeper first passes were no better.
+- **Skimming.** For every 200 tests in a row that fail, a sweep skips one more item between two that it tries, and a
+  success resets that. PACE track2-079, where no extension ever succeeds, went from 9.0 to 4.5 s.
 - **The LP early.** Leaving the deep stage when a step removes under 20% rather than 2%, with two roots rather than
   four, took 22 `fibre` files from 1.36 s to 1.13 s. Every other threshold and width that was tried made no difference
   beyond the noise. A second sweep on the same distances was no better either.
 - **But no early end.** A piece that the LP does not close goes back to the deep stage for as long as that removes 2%,
   since the search that follows may take exponential time.
 
-## The first tree
-
-The aim was a tree within 0.1% of the optimum in the first tenth of the time. **That is missed**: it holds for 5 of
-the 49 files, and for 27 if the time is SCIP-Jack's. Reading the file and building one tree already take much of a
-tenth. On 22 files:
-
-| Passes of local search at the start | Mean time | Share of the time until a tree within 0.1% |
-|---|---|---|
-| 2 | 0.92 s | 90% |
-| **3** | 0.93 s | 51% |
-| 5 | 0.98 s | 45% |
-| Until none helps | 1.27 s | 44% |
-
-## Threads
-
-Pieces are tasks that wait for no other. Within a piece, the distance rows and the tests run in parallel, which is
-safe because every such test keeps all optima. Four threads gave only about 1.6 times on the largest `fibre` files,
-on a loaded machine: the Voronoi diagram, the rebuilding of the graph and the LP are serial.
+The first tree and the use of threads have pages of their own: [first-tree.md](first-tree.md) and
+[presolve-threads.md](presolve-threads.md).

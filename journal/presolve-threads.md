@@ -1,0 +1,48 @@
+# Presolve on several threads
+
+**Problem.** For a plain map or a fibre network presolve is the whole solve, and one piece holds nearly all the edges
+until the end. Running pieces side by side, and each pass's tests in fixed shares, gave little.
+
+Six of the largest `fibre` files, as a geometric mean shifted by 1 s. The runs were back to back, on 32 cores with a
+load of about 45, so a quiet machine should do better. More than four threads were not timed.
+
+| | One thread | Four threads | Gain | CPU on four |
+|---|---|---|---|---|
+| Before | 1.67 s | 1.42 s | 1.2 | 2.92 s |
+| Now | 1.74 s | 0.84 s | 2.1 | 2.15 s |
+
+## What helped
+
+- **Cache lines.** The threads' states lay side by side in one array, and each wrote to its own all the time. Giving
+  each its own lines took the CPU time of I029 on four threads from 4.3 to 3.4 s.
+- **The first tree** is sought beside the reductions: see [first-tree.md](first-tree.md).
+- **The LP's cuts.** Finding them is about 70% of the LP. A sink's cuts depend only on which sinks come before it, and
+  not on their flows, so the threads share the sinks and find the same rows as one thread would.
+- **Less serial work.** The network is renumbered in place, and its largest block stays where it is at a split. The
+  distance rows are first touched by the threads that fill them.
+- **A stretch for each thread** in a sweep. A verdict helps the tests near it, so testing many neighbours at once
+  removes less. The table has the edges left of I029 after its first pass at depth 3, which starts from about 48,000.
+
+| How a sweep is shared | Edges left | CPU for the file |
+|---|---|---|
+| One thread | 20,485 | 2.0 s |
+| Batches of 512 neighbours, handed out 16 at a time (39c834d) | 26,355 | 3.0 to 3.4 s |
+| The same with batches of 128 | 21,364 | 3.2 s, and slower by the clock |
+| Batches drawn from 512 distant places | 21,684 | 3.7 s: the caches stay cold |
+| **A stretch for each thread, and all stop when the first has done 128** | 21,600 to 23,900 | 2.7 to 3.4 s |
+
+On G301 the last took 1.9 s of CPU against 2.2 to 2.6 s for the batches. Its price is that two runs with several
+threads may reduce differently, which design rule 3 allows above the root.
+
+## What did not
+
+- One root of dual ascent for each thread, rather than two: 1.0 s against 0.97 s.
+- Leaving out the short-link test, which is serial: 0.91 s against 0.84 s.
+
+## What stays serial
+
+By a profile, about a quarter of the work: spanning trees, the Voronoi diagram, applying verdicts, dual ascent and the
+LP's gradient steps. That caps the gain near four.
+
+**A wrong turn.** Keeping the largest block in place made the checker reject true proofs. In a certificate a bound on a
+piece also caps the pieces that were detached from it earlier. So under proof every block is still copied.
