@@ -63,7 +63,8 @@ def solve(
     chosen = [edges[min(start, end), max(start, end)] for start, end, _ in answer["edges"]]
     tree = graph.edge_subgraph(edge.name for edge in chosen).copy()
     tree.add_nodes_from((terminal, graph.nodes[terminal]) for terminal in required)
-    cost: Any = sum(edge.weight for edge in chosen)
+    # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
+    cost: Any = sum(data.get(weight, 1) for *_, data in tree.edges(data=True))
     lower_bound = cost if answer["status"] == "optimal" else type(cost)(answer["lower_bound"] or 0)
     tree.graph.update(status=answer["status"], cost=cost, lower_bound=lower_bound)
     return tree
