@@ -1,7 +1,7 @@
 //! The process around the protocol. It decides nothing: it turns sockets, a disk, threads and a clock into
 //! the protocol's events, and carries out its effects.
 //!
-//! One thread runs the [`host`] loop and the [`network`]. Another serves [`http`]. Searching, parsing and
+//! One thread runs the `host` loop and the `network`. Another serves `http`. Searching, parsing and
 //! syncing happen on other threads, so that neither of the two ever waits.
 
 mod address;

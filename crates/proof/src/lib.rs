@@ -1,7 +1,7 @@
 //! Certificates of optimality for Steiner trees, and their checker. `docs/certificate.md` is the specification.
 //!
 //! A certificate holds a tree, and a proof that none is cheaper. The proof shrinks the file's graph and cuts
-//! it into pieces ([`reduce`]), then bounds each piece that is left by cases ([`search`]). [`check`] runs it all.
+//! it into pieces ([`reduce`]), then bounds each piece that is left by cases ([`search`]). [`check()`] runs it all.
 //!
 //! This crate shares no code with the solver. It evaluates witnesses in integers, and never looks for one.
 
