@@ -96,5 +96,7 @@ expire within seconds. The simulator also holds each peer to its threads and to 
 The faults are harsh enough to reach the stated limits. 6,396 jobs lost every disk that held them. 383 reads went back for
 want of a quorum and 58,365 after lost disks, all to clients that had not seen the better answer themselves.
 
-The campaign before it, at 7ca5bc1, failed on two seeds: one bug and one wrong check, both in
+It was repeated at 98f3dab, after further changes to the protocol: none broken, 220 s, fingerprint 8989770321032839438.
+
+The first campaign, at 7ca5bc1, failed on two seeds: one bug and one wrong check, both in
 [bugs-found.md](bugs-found.md). Each widening of what the seeds draw has found something, so the next one probably will.
