@@ -20,7 +20,8 @@ a loaded machine, with the two builds run back to back on one thread.
   five lines, and was worth more than all the work on local search. On G107 it is slightly worse, 3.5% against 3.2%.
 - **More moves a pass.** The published pass freezes the subtree below each move. Ours judges all moves against one
   tree and lets them compete in Kruskal's algorithm. One pass takes I041 from 0.42% to 0.15%, not 0.29%.
-- **The bucket queue** (`frontier.rs`) nearly halves the time to grow a tree, and takes about 15% off a pass.
+- **The bucket queue** (`frontier.rs`) nearly halves the time to grow a tree, and takes about 15% off a pass. Its worst case
+  is small costs behind a huge one, which all share a bucket: such a grid of 500,000 edges takes 3.3 s, not 3.0 s.
 - **Rounds are rationed on one thread.** Three rounds were 40% of the time for a generated map, which the reductions
   finish at once. Rationing them by edges for each terminal took such maps from 0.31 to 0.21 s, against 0.25 s before.
 

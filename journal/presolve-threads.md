@@ -46,3 +46,21 @@ LP's gradient steps. That caps the gain near four.
 
 **A wrong turn.** Keeping the largest block in place made the checker reject true proofs. In a certificate a bound on a
 piece also caps the pieces that were detached from it earlier. So under proof every block is still copied.
+
+## Large and awkward graphs
+
+Single runs on a loaded machine. The G files with new random terminals, from 100 to 4,500, take 0.7 to 1.6 s on one
+thread, and a 300 by 300 grid with 9,000 terminals takes 3 s. Grids with few terminals are the slow case.
+
+| Graph | One thread, before | Four threads, now |
+|---|---|---|
+| 200 by 200, costs 1 to 3, 500 terminals | 13 s | 2.4 s |
+| 300 by 300, costs 1 to 100, 200 terminals | Over 20 s | 9.6 s |
+| 100 by 100, equal costs, 100 terminals | Over 20 s | 6.4 s |
+| PACE track2-191 | 11 s | 4.3 s |
+| 707 by 707, 50,000 terminals | 0.002% short after 30 s | 0.002% short after 25 s |
+
+The machine was far busier for the first column, so the two are no measure of the gain.
+
+A stop is noticed between passes and inside local search. On a million edges about a second then goes to making and
+opening the plan, with no one hot spot.
