@@ -18,7 +18,7 @@ No one method wins. Annealing suits the dense graphs, and dives the sparse ones.
 explorer dives and anneals from the root, giving three quarters of its work to whichever has found the better tree.
 
 Dives start from a pool of 20 different trees: they keep part of one, or what two share, or only what a few use. On cc6-3p,
-cc9-2p, cc3-10p and i640-314 the mix of all three had about a third less excess over the first 6 s than keeping part of one
+cc9-2p, cc3-10p and i640-314 the mix of all three had about a fifth less excess over the first 6 s than keeping part of one
 tree alone, though seeds differed by as much. No run reached the best known tree of those four in that time.
 
 The heuristics get 40% of the bound's work at first, which falls to 6% over a minute or so. Between about half and twice

@@ -15,7 +15,7 @@ step for its two capacities, then all its flows. After each sweep the potentials
 
 | Tried at the root of i320-315, whose LP is 17,767 | Bound after 1,024 sweeps |
 |---|---|
-| Edges in a fixed order | 17,576: it circles and never converges |
+| Edges in a fixed order | 17,578: it circles and never converges |
 | A fresh random order for each sweep | **17,766** |
 | The same with one Newton step, not an exact solve | 17,766 |
 | The same with flow-balance rows | 17,766, and they added nothing to the LP of 13 other files either |
@@ -72,5 +72,5 @@ With AVX2 alone, the whole search takes 1.4 times as long. Unrolling rows of kno
 
 The constants sit on a plateau: halving or doubling the penalty, or the memory of the mean, costs 5 to 15%.
 
-A jump starts from the top of the thread's last task, and costs about two nodes more than a descent, or five on the densest
+A jump starts from the top of the thread's last task, and costs one or two nodes more than a descent, even on the densest
 graphs. Four threads proved i320-345 in 2,929 nodes, and one in 3,109.
