@@ -1,4 +1,8 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
+//!
+//! `engine` chooses a bound for the part. `relaxed_cursor` searches with an LP relaxation, which `relaxed` steers,
+//! while `scout` runs the heuristics that follow it. `ascent_cursor` searches parts that are too large for those.
+//! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
 
 mod ascent_cursor;
 mod elite;
