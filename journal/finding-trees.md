@@ -27,4 +27,5 @@ explorer's share shrinks with the depth of a thread's task, since rounding in hu
 
 The explorer is insurance. It does nothing for the suite's mean, but it took i320-343 from 3,485 nodes to 917.
 
-**Still open.** cc6-3p took 50,000 nodes, and needs 9,700 with the optimum given.
+**Still open.** cc6-3p took 50,000 nodes before the pool and 15,000 with it, in one run each. It needs 9,700 with the
+optimum given.

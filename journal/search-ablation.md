@@ -22,5 +22,21 @@ The lead over PUW is smallest on the dense graphs, a factor of about two, where 
 nothing and every edge must be priced. Reduced costs matter little under the flow bound: an inner node stops while its dual is
 still rough.
 
+At 85771e6 the whole suite, with nothing off, gave 31 proved, a mean of 1.51 s and a slowest run of 24 s.
+
+## The `long` suite on one thread
+
+Under the same conditions, at 2ad292e. The two marked with a star are from 3b80ef1.
+
+| File | CPU seconds | Nodes | | File | CPU seconds | Nodes |
+|---|---|---|---|---|---|---|
+| cc6-3u | 1.6 | 267 | | i640-313 | 564 | 56,151 |
+| bip42u | 11 | 58,024 | | i640-345* | 1,127 | 34,255 |
+| bip42p | 13 | 79,228 | | hc8u* | 1,529 | 68,137,159 |
+| cc6-3p | 94 | 14,866 | | i640-341 | unproved at 1,269 | 36,059 |
+| hc8p | 300 | 10,534,022 | | i640-343 | unproved at 1,269 | 38,238 |
+
+The two unproved runs held the optimum when they were stopped.
+
 How the bounds and heuristics were chosen is in [flow-bound](flow-bound.md), [star-bound](star-bound.md) and
 [finding-trees](finding-trees.md).
