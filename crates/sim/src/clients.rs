@@ -233,10 +233,6 @@ impl Clients {
                 job.acknowledged |= view.acknowledged.is_some() || call.ask == Ask::Submit;
                 job.latest = Some(view.status);
                 job.nodes = job.nodes.max(view.nodes);
-                if !self.site_is_alone && job.nodes > 10 * world.library.subjects[call.job].nodes.max(300) {
-                    // With no heuristics an unlucky order of search can take for ever, and seeds must be cheap.
-                    job.errand.cancel_at = Some(world.now());
-                }
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
                 }

@@ -100,12 +100,28 @@ impl<'a> Run<'a> {
         self.digest()?;
         self.calm_at = self.world.now();
         if self.checks.durability.saw_damage || self.world.live().count() < self.world.machines.len() {
-            self.world.library.excuse_repeats();
+            self.excuse_lost_work();
         }
         for job in &mut self.clients.jobs {
             job.lost = self.checks.durability.is_lost(job, &self.world)?;
         }
         Ok(())
+    }
+
+    /// A fault may have destroyed the only record of some work. What a live peer holds is still owed.
+    fn excuse_lost_work(&self) {
+        let library = &self.world.library;
+        library.excuse_repeats();
+        for peer in self.world.live().filter_map(|machine| self.world.peer(machine)) {
+            for (subject, job) in self.clients.jobs.iter().enumerate() {
+                let Some((_, ledgers)) = job.id.and_then(|id| peer.ledgers(id)) else { continue };
+                for ledger in ledgers {
+                    if let Some(part) = library.part(subject, ledger.problem()) {
+                        part.remember(ledger.trie(), &mut Vec::new());
+                    }
+                }
+            }
+        }
     }
 
     /// The only site with a live peer, in a fleet that is configured with more.
@@ -133,13 +149,13 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// How long the jobs take on one thread. A fleet's tree can be larger than the one searched alone.
+    /// How long the jobs take on one thread.
     fn work(&self) -> Duration {
         let jobs = self.world.library.subjects.iter().zip(&self.clients.jobs).skip(self.endless.into());
         self.world
             .physics
             .node_time
-            .mul_f64(jobs.map(|(subject, job)| subject.nodes.max(job.nodes) as f64).sum())
+            .mul_f64(jobs.map(|(subject, job)| subject.tree_size(job.nodes) as f64).sum())
     }
 
     fn recover(&mut self) -> Verdict {

@@ -20,11 +20,16 @@ impl Census {
         later.next().is_some_and(|visited| visited.starts_with(code)) || self.covers(code)
     }
 
-    pub fn visit(&mut self, leaf: &[Decision]) {
-        if self.covers(leaf) {
+    pub fn visit(&mut self, subtree: &[Decision]) {
+        if self.covers(subtree) {
             return;
         }
-        let mut code = leaf.to_vec();
+        let later = self.0.range::<[Decision], _>((Included(subtree), Unbounded));
+        let inside: Vec<Code> = later.take_while(|code| code.starts_with(subtree)).cloned().collect();
+        for code in inside {
+            self.0.remove(&code);
+        }
+        let mut code = subtree.to_vec();
         while let Some(last) = code.pop() {
             code.push(last.complement());
             let sibling_was_visited = self.0.remove(&code);

@@ -87,6 +87,11 @@ impl Subject {
         }
     }
 
+    /// A fleet's tree can be larger than the one searched alone, unless it is synthetic.
+    pub fn tree_size(&self, nodes_in_ledger: u64) -> u64 {
+        if matches!(self.kind, Kind::Synthetic { .. }) { self.nodes } else { self.nodes.max(nodes_in_ledger) }
+    }
+
     /// What a solution really costs. For a Steiner tree the oracle says so.
     pub fn price(&self, solution: &Solution) -> Result<Cost, String> {
         let Kind::Steiner(case, solver) = &self.kind else {

@@ -6,6 +6,7 @@ use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
     Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+    Trie,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -145,6 +146,16 @@ impl WatchedPart {
     /// For a synthetic tree: whether workers have really visited every leaf of the subtree.
     pub fn was_searched(&self, code: &[Decision]) -> bool {
         lock(&self.census).covers(code)
+    }
+
+    /// For a synthetic tree: what this trie has finished counts as repeated if it is searched again.
+    pub fn remember(&self, trie: &Trie, code: &mut Code) {
+        let Trie::Open { splits, .. } = trie else { return lock(&self.remembered).visit(code) };
+        for (decision, child) in splits.iter().flat_map(|split| split.branches()) {
+            code.push(decision);
+            self.remember(child, code);
+            code.pop();
+        }
     }
 
     /// Whether a search of the subtree would find an optimum.
