@@ -67,3 +67,29 @@ so at any peer, and not only at one that is cut off. Its calm phase still demand
   The likely cause is that votes share a lane with solutions, which are sent again while they are still on their way.
 - Two sites of three were wiped, and one keeper of the third never returned. The running jobs were `unavailable` until they
   ended, and then `awaiting_second_site` for 30 s although three sites were up. All answers were right.
+
+## A second review
+
+A different reviewer checked the later changes, the first reviewer's own, and the simulator's four corrected checks one by one.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| After lost disks or deaths, repeats count from the calm on | Yes. Work that no disk or peer remembers must be done again | **No**, see below |
+| After `forgotten`, a peer may still show the final answer | Yes. A deletion is promised to arrive, but not everywhere at once | Yes. No unfinished status may follow it, and `forgotten` still needs a client's request |
+| The disk queue is bounded at 8 for each key, not 200 for each peer | Yes. The queue may grow with the jobs, and the fuzzer forges jobs | Stricter. A seeded run has at most 13 keys, so at most 104 operations |
+| In a tree with `improvements`, the last leaf to be visited holds the optimum | Yes. The floor was reached only by luck | Yes. Any early end is a wrong cost, and `coverage` still finds a finished leaf that nobody visited |
+| The client cancels with every other call (seed 133492) | Yes. It left the fleet 2 s for an answer that may take 30 | Yes. The deadline is the same, and only an unacknowledged job that is due to be cancelled is retried less |
+| The deadline counts the ledger's nodes (seed 49281) | Yes. One thread needs 36 nodes, and the fleet's order of search 9,857, of 9,866 expanded | **No**, see below |
+| "A job is listed that nobody submitted" is no longer part of the host's contract | Yes. The fuzzer's forged jobs are such jobs | Yes. A seeded run fails on any promise, and the fuzzer's inputs are the same |
+| The command-line check waits past `queued` before it kills | Yes. A first solution may be acknowledged while presolve still runs | Yes. It demands `running` with a cost, within the same 40 s |
+| It waits for each peer's answer before SIGTERM | Yes. It signalled peers that had only just been started | Stricter. Each peer must now serve the optimum too, and the handler is in place before its first answer |
+
+Both weaker checks are now tightened.
+
+- **Repeats.** One torn disk or one death excused repeating *all* earlier work, so a fleet that threw its ledgers away
+  would have passed. Now whatever a live peer has finished when the calm begins still counts as repeated.
+- **Large trees.** Along with the new deadline, the client began to cancel any job whose ledger passed 3,000 nodes and ten
+  times its expected size. A search that never converged would have passed as `cancelled`, and seed 49281 itself passed that
+  way. The cancel is gone, and that seed ends `optimal`. A synthetic tree's size is known, so its ledger earns it no time.
+
+The price is that an unlucky seed may run long. The tightened checks found no new bug.
