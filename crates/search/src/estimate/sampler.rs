@@ -69,7 +69,8 @@ impl<'a> Sampler<'a> {
         self.nodes_sampled += 1;
 
         if depth == 0 {
-            self.root_bound = self.root_bound.max(self.held.bound);
+            let bound = if expansion == Expansion::Closed { self.held.cutoff() } else { self.held.bound };
+            self.root_bound = self.root_bound.max(bound);
         }
         let Expansion::Split(decision) = expansion else { return Ok(()) };
         let chance = self.chance_to_keep(depth, weight);
