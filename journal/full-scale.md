@@ -3,10 +3,10 @@
 Real, at commit c485377. **900 peers proved four instances that the public table lists as open in 127 s**, while 36
 machines lost power and one site was cut off for a minute. No promise was broken.
 
-## What differs from the brief
+## What differs from the run that was planned
 
-- **114 machines, not 900.** Between none and 41 were on offer for most of the time. When more came, too little time was
-  left to start 900. So each site had 300 one-thread peers on 38 virtual machines of 8 cores, at most a peer a core.
+- **114 machines, not 900.** No more could be had in time.
+  So each site had 300 one-thread peers on 38 virtual machines of 8 cores, at most a peer a core.
   A death therefore took 7 or 8 peers at once.
 - **Not one `long` instance for ten minutes.** The solver has outgrown them: this fleet proved i640-313 in 2.6 s and
   i640-341 in 15 s. The job was i640-311, 312, 314 and 315 at once, [estimated](estimates.md) at 21.5 core-hours.
