@@ -43,6 +43,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 
 | Testing and measuring | |
 |---|---|
+| [baseline](baseline.md) | The commit that later work is timed against, and its figures |
 | [bugs-found](bugs-found.md) | Every bug that a fault test found, and every test that was itself wrong |
 | [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
 | [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
