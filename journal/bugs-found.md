@@ -24,6 +24,7 @@
 | Peers that were stopping at the same time handed their work to each other without end. Duplicated messages multiplied it to gigabytes | sim: seed 68851, at 7ca5bc1, on which the first campaign of 100,000 hung | A peer that is leaving takes no gifts. The simulator now counts a beat's steps as they happen, and stops whole fleets more often |
 | A test was wrong: the deadline took a fleet's tree to be as small as the one that a single thread had searched. With no heuristics it was 8 times larger, and only 3% of its nodes were repeats | sim: seed 49281, at 7ca5bc1 | The same deadline for each node, counted from the ledger if that holds more. Repeats and stalls earn no time |
 | Two replaced checks of the simulator were weaker than the old: any damage excused all repeats, and the client cancelled a job whose tree grew large | [A second review](judging-histories.md#a-second-review) | What a live peer holds still counts, and such a job must reach its proof |
+| A test was wrong: that tightened check waited without end for a search that had been given no bound | sim: seed 761595443, at 32595c6 | Only such a job is cancelled, past 100,000 nodes |
 | Files were fetched smallest first, so a wiped site copied every smaller ended job before it could work on the running one. With a year's jobs that would pass promise 5's minute | An outside check. lab: 36 MB of ended jobs behind 20 Mbit/s, seed 1155391537 | The files of ended jobs come last, unless someone asks for them. The peer joins the search after 1.0 s, not 17.2 |
 | Traffic between sites grows with the number of jobs held. It costs bandwidth, not answers | Separate machines: [power cuts](power-cuts.md), with 1,700 jobs | Not measured again since that run |
 | `lab record` does not know of deaths, so its closing reads wait for dead peers until the timeout. And a second recording on one fleet breaks `one_job`, because the checker knows jobs by name | Separate machines: [real instances](real-machines.md) | Not fixed. docs/lab.md states both limits |

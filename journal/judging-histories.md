@@ -92,4 +92,11 @@ Both weaker checks are now tightened.
   times its expected size. A search that never converged would have passed as `cancelled`, and seed 49281 itself passed that
   way. The cancel is gone, and that seed ends `optimal`. A synthetic tree's size is known, so its ledger earns it no time.
 
-The price is that an unlucky seed may run long. The tightened checks found no new bug.
+The tightened checks found no new bug in 245,000 seeds.
+
+**Removing the cancel altogether went too far.** In the next campaign, at 32595c6, seed 761595443 had not ended after five
+minutes. Its job has 42 vertices and no bound at all, since the seed switches `dual-ascent` off. The fleet held the optimum
+after 6 s, and was trying every set of vertices. The fleet is not the cause: with the same techniques `solve` needs 33 nodes on one
+thread, by luck, and is not done after a million on eight. With `dual-ascent` on it needs one. So the client gives up again, but
+only on a Steiner job with that bound off, and only past 100,000 nodes. The largest tree that ended in those seeds had 34,361.
+This last change is the second reviewer's own, and nobody else has checked it.

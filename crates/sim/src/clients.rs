@@ -233,6 +233,9 @@ impl Clients {
                 job.acknowledged |= view.acknowledged.is_some() || call.ask == Ask::Submit;
                 job.latest = Some(view.status);
                 job.nodes = job.nodes.max(view.nodes);
+                if !self.site_is_alone && world.library.subjects[call.job].is_hopeless(job.nodes) {
+                    job.errand.cancel_at = Some(world.now());
+                }
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
                 }

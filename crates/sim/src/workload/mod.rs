@@ -20,6 +20,9 @@ use watched::WatchedInstance;
 /// A Steiner instance with a larger tree is drawn again, to keep seeds cheap.
 const MOST_STEINER_NODES: u64 = 300;
 
+/// With no bound, a search may try every set of vertices. Past this many nodes its clients give up.
+const MOST_NODES_WITHOUT_BOUND: u64 = 100_000;
+
 /// One instance, with its answer from a source that shares no code with the solver.
 pub(crate) struct Subject {
     pub file: Bytes,
@@ -32,7 +35,7 @@ pub(crate) struct Subject {
 }
 
 enum Kind {
-    Steiner(Case, Arc<steiner::Instance>),
+    Steiner(Case, Arc<steiner::Instance>, Settings),
     Tables,
     /// Subtrees of up to `grain` nodes are skipped through in one step.
     Synthetic {
@@ -47,8 +50,8 @@ impl Subject {
             let case =
                 dice.pick(&[Case::tied, Case::tied, Case::tied, Case::small, Case::sparse])(dice.number());
             let file = case.stp().into_bytes();
-            let solver =
-                steiner::Instance::parse(&file, weak_settings(dice)).expect("the oracle's files load");
+            let settings = weak_settings(dice);
+            let solver = steiner::Instance::parse(&file, settings).expect("the oracle's files load");
             let solver = Arc::new(solver);
             if let Some(nodes) = reference::tree_size(&*solver, MOST_STEINER_NODES) {
                 let (optimum, instance) = (case.optimum(), solver.clone());
@@ -57,7 +60,7 @@ impl Subject {
                     optimum,
                     nodes,
                     instance,
-                    kind: Kind::Steiner(case, solver),
+                    kind: Kind::Steiner(case, solver, settings),
                 };
             }
         }
@@ -92,9 +95,15 @@ impl Subject {
         if matches!(self.kind, Kind::Synthetic { .. }) { self.nodes } else { self.nodes.max(nodes_in_ledger) }
     }
 
+    /// Every other job must reach its proof, however large its tree grows.
+    pub fn is_hopeless(&self, nodes_in_ledger: u64) -> bool {
+        matches!(&self.kind, Kind::Steiner(.., settings) if !settings.uses(Technique::DualAscent))
+            && nodes_in_ledger > MOST_NODES_WITHOUT_BOUND
+    }
+
     /// What a solution really costs. For a Steiner tree the oracle says so.
     pub fn price(&self, solution: &Solution) -> Result<Cost, String> {
-        let Kind::Steiner(case, solver) = &self.kind else {
+        let Kind::Steiner(case, solver, _) = &self.kind else {
             return self.instance.cost_of(&solution.bytes).ok_or_else(|| "it is no solution".into());
         };
         let in_oracle_units =
@@ -107,7 +116,7 @@ impl Subject {
 
     /// The solver drops decimals that no cost uses, and the oracle does not.
     pub fn in_true_units(&self, cost: Cost) -> Cost {
-        let Kind::Steiner(case, solver) = &self.kind else { return cost };
+        let Kind::Steiner(case, solver, _) = &self.kind else { return cost };
         case.parse_cost(&solver.format_cost(cost)).unwrap_or(Cost::MAX)
     }
 }
