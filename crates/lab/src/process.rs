@@ -24,6 +24,8 @@ impl Binary {
         // This link still leads to the running build after a rebuild has replaced the file.
         let mut command = Command::new(self.binary.as_deref().unwrap_or(Path::new("/proc/self/exe")));
         command.arg0("gridwise").arg(name).stdin(Stdio::null());
+        // A paused peer in the lab's own group would get SIGHUP when the shell that started the lab ends.
+        command.process_group(0);
         for (variable, _) in
             std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"GRIDWISE_"))
         {
