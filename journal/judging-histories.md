@@ -99,4 +99,15 @@ minutes. Its job has 42 vertices and no bound at all, since the seed switches `d
 after 6 s, and was trying every set of vertices. The fleet is not the cause: with the same techniques `solve` needs 33 nodes on one
 thread, by luck, and is not done after a million on eight. With `dual-ascent` on it needs one. So the client gives up again, but
 only on a Steiner job with that bound off, and only past 100,000 nodes. The largest tree that ended in those seeds had 34,361.
-This last change is the second reviewer's own, and nobody else has checked it.
+
+A third reviewer checked this last change, f810d47.
+
+- **The old test was wrong.** Its deadline grew with the ledger, so on this seed it could not fail, and could not end in any useful
+  time. With every technique off, `solve` on that instance still has a bound of 0 after 1.9 million nodes, with no fleet at all.
+  Replayed, the seed passes 100,000 nodes in the ledger with 100,021 expanded, so the fleet was neither stalled nor repeating work.
+- **The new one hides no stall, lost subtree or wrong answer.** A stall adds no nodes, and the limit on stalls is the same.
+  `coverage` and `optimum` still run at every step, and the cancelled job must still end at several peers in time.
+- **It is as strict but for one case.** Such a job need not reach its proof past 100,000 nodes, and the condition is wider than "no
+  bound". It asks only whether `dual-ascent` is off, as it is in about two draws of five, though `flow-bound`, `star-bound` or the LP may
+  still bound the search. With `flow-bound` alone, this instance takes one node. A bug that blew up only such a tree used to hang the
+  campaign, and would now pass as `cancelled`, which no report counts. Narrowing the condition and counting these cancels are not done.
