@@ -97,7 +97,8 @@ impl Subject {
 
     /// Every other job must reach its proof, however large its tree grows.
     pub fn is_hopeless(&self, nodes_in_ledger: u64) -> bool {
-        matches!(&self.kind, Kind::Steiner(.., settings) if !settings.uses(Technique::DualAscent))
+        let bounds = [Technique::DualAscent, Technique::FlowBound, Technique::StarBound, Technique::CutLp];
+        matches!(&self.kind, Kind::Steiner(.., settings) if !bounds.iter().any(|&bound| settings.uses(bound)))
             && nodes_in_ledger > MOST_NODES_WITHOUT_BOUND
     }
 
