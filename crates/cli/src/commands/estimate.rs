@@ -2,12 +2,12 @@ use crate::exit::Exit;
 use crate::input::{Input, seconds};
 use crate::show;
 use anyhow::{Context, Result};
+use peer::loader::JobSettings;
 use search::estimate::{Mean, Options, estimate};
 use serde_json::json;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
-use steiner::Settings;
 
 /// Estimate the core-hours that a proof would take, by sampling its search tree on one core
 #[derive(clap::Args)]
@@ -23,6 +23,10 @@ pub struct Args {
     #[arg(long)]
     cost: Option<String>,
 
+    /// Switch techniques off, as `solve` and `submit` can
+    #[arg(long, value_name = "TECHNIQUES", value_delimiter = ',')]
+    without: Vec<String>,
+
     /// Seeds the heuristics and the sample
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -33,7 +37,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let Input { name, loaded, .. } = Input::read(&args.file, Settings::default())?;
+    let settings = JobSettings { without: args.without, ..JobSettings::default() };
+    let Input { name, loaded, .. } = Input::read(&args.file, settings.solver()?)?;
     let units = loaded.units();
     let assumed_cost =
         args.cost.map(|cost| units.parse(&cost).context("--cost is not a cost in this file's units"));
