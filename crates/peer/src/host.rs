@@ -187,7 +187,7 @@ impl Host {
                 }
                 let _ = self.endings.send(job);
             }
-            Note::Rescued { job, subtrees, holders } => {
+            Note::Rescued { job, subtrees, holders, .. } => {
                 tracing::info!(job, subtrees, ?holders, "rescued work")
             }
             Note::Trouble { job, message } => tracing::error!(job, "{message}"),

@@ -79,7 +79,9 @@ pub fn run(options: Options) -> Result<()> {
     let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf.clone())
         .context("cannot start threads")?;
     let trace = options.trace.as_deref().map(Trace::open).transpose()?;
-    trace.iter().for_each(|trace| trace.record(Mark::Boot { peer: me, threads: options.threads }));
+    trace.iter().for_each(|trace| {
+        trace.record(Mark::Boot { peer: me, boot: config.boot(), threads: options.threads })
+    });
 
     let (left, has_left) = oneshot::channel();
     let leave = events.clone();

@@ -24,7 +24,7 @@ pub struct Trace {
 #[derive(Serialize)]
 #[serde(tag = "note", rename_all = "snake_case")]
 pub enum Mark {
-    Boot { peer: PeerId, threads: usize },
+    Boot { peer: PeerId, boot: u32, threads: usize },
     Stats(Stats),
 }
 

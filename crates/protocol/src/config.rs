@@ -21,6 +21,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// What other peers' notes call this life of the peer.
+    pub fn boot(&self) -> u32 {
+        crate::work::Holder::new(self.me.site, self.incarnation).boot()
+    }
+
     pub fn most_workers(&self) -> usize {
         self.threads + LINGERING_WORKERS
     }

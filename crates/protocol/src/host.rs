@@ -89,8 +89,9 @@ pub enum Note {
     Solution { job: String, part: u32, cost: Cost, found: bool },
     /// The peer received work that it had asked for.
     Stole { job: String, from: PeerId, across_sites: bool, subtrees: usize },
-    /// The peer queued orphaned work, last claimed by these peers.
-    Rescued { job: String, subtrees: usize, holders: Vec<PeerId> },
+    /// The peer queued orphaned work, last claimed by these peers. `boots` says in which of their lives, by
+    /// [`Config::boot`](crate::Config::boot), and includes lives that the peer can no longer put a name to.
+    Rescued { job: String, subtrees: usize, holders: Vec<PeerId>, boots: Vec<u32> },
     /// The peer dropped work that is finished, or that another peer holds.
     Yielded { job: String },
     /// The peer learned that the job's search is over.

@@ -3,23 +3,27 @@
 use anyhow::{Context, Result};
 use history::{Event, History, Record, Seconds};
 use serde::Deserialize;
-use std::fs;
 use std::ops::Range;
 use std::path::Path;
+use std::{fmt, fs};
+
+/// Peers report their last nodes up to this long after the history closes.
+const LAST_COUNTS: Seconds = 1.5;
 
 /// One life of one peer.
 #[derive(Debug, Default)]
 pub struct Boot {
     pub peer: usize,
-    /// What other peers' notes call it.
-    pub address: String,
+    pub site: String,
+    /// What other peers' notes call this life.
+    pub number: u32,
     /// When the process was started, which is a little before its trace begins.
     pub started: Seconds,
     /// From the first line of its trace until its death, or its last line.
     pub life: Range<Seconds>,
     pub killed: bool,
     pub pauses: Vec<Range<Seconds>>,
-    /// The first is all zeros, at the boot.
+    /// The first is all zeros, at the boot or just before the recording began.
     pub stats: Vec<(Seconds, Stats)>,
     pub notes: Vec<(Seconds, Note)>,
 }
@@ -34,23 +38,33 @@ pub struct Stats {
     pub ledger_bytes: u64,
     pub ledger_bytes_max: u64,
     pub steal_requests: u64,
+    pub bytes_sent_across_sites: u64,
+}
+
+impl Stats {
+    fn since(self, earlier: &Self) -> Self {
+        Self {
+            busy_micros: self.busy_micros.saturating_sub(earlier.busy_micros),
+            nodes: self.nodes.saturating_sub(earlier.nodes),
+            steal_requests: self.steal_requests.saturating_sub(earlier.steal_requests),
+            bytes_sent_across_sites: self
+                .bytes_sent_across_sites
+                .saturating_sub(earlier.bytes_sent_across_sites),
+            ..self
+        }
+    }
 }
 
 #[derive(Debug, Deserialize)]
 #[serde(tag = "note", rename_all = "snake_case")]
 pub enum Note {
-    Boot { peer: Name, threads: usize },
+    Boot { boot: u32, threads: usize },
     Stats(Stats),
     Solution { job: String, part: u32, cost: u64, found: bool },
     Stole { job: String, across_sites: bool },
-    Rescued { holders: Vec<Name> },
+    Rescued { subtrees: usize, boots: Vec<u32> },
     Ended { job: String },
     Trouble { message: String },
-}
-
-#[derive(Debug, Deserialize)]
-pub struct Name {
-    pub address: String,
 }
 
 #[derive(Deserialize)]
@@ -60,37 +74,42 @@ struct Line {
     note: Note,
 }
 
-/// Reads every `PEER.jsonl` in the folder, if there is such a folder.
+/// Reads every `PEER.jsonl` in the folder, if there is such a folder. What the peers did before or after the
+/// recording is left out, so one fleet can serve many.
 pub fn read_all(folder: &Path, epoch: f64, history: &History) -> Result<Vec<Boot>> {
     let faults: Vec<_> =
         history.records.iter().filter(|record| !matches!(record.event, Event::Call(_))).collect();
+    let closed = history.records.iter().find(|record| record.event == Event::End);
+    let until = closed.map_or(f64::INFINITY, |end| end.at + LAST_COUNTS);
     let mut boots = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten() {
         let path = entry?.path();
         let peer = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
         let peer = peer.with_context(|| format!("{} is not named after a peer's number", path.display()))?;
-        let mut lives = parse(peer, &fs::read(&path)?, epoch);
+        let mut lives = parse(peer, &fs::read(&path)?, epoch, until);
         let mut next_boot = f64::INFINITY;
         for boot in lives.iter_mut().rev() {
             boot.apply(&faults, next_boot);
+            boot.count_from_time_0();
             next_boot = boot.life.start;
         }
-        boots.extend(lives);
+        boots.extend(lives.into_iter().filter(|boot| boot.life.end >= 0.0));
     }
     Ok(boots)
 }
 
 /// Skips lines that are torn, or of no use here.
-fn parse(peer: usize, trace: &[u8], epoch: f64) -> Vec<Boot> {
+fn parse(peer: usize, trace: &[u8], epoch: f64, until: Seconds) -> Vec<Boot> {
     let mut boots: Vec<Boot> = Vec::new();
     for Line { t, note } in
         trace.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok())
     {
         let at = t as f64 / 1e6 - epoch;
         match (note, boots.last_mut()) {
-            (Note::Boot { peer: Name { address }, threads }, _) => {
+            _ if at > until => {}
+            (Note::Boot { boot: number, threads }, _) => {
                 let stats = vec![(at, Stats { threads, ..Stats::default() })];
-                boots.push(Boot { peer, address, started: at, life: at..at, stats, ..Boot::default() });
+                boots.push(Boot { peer, number, started: at, life: at..at, stats, ..Boot::default() });
             }
             (Note::Stats(stats), Some(boot)) => {
                 boot.life.end = at;
@@ -103,12 +122,19 @@ fn parse(peer: usize, trace: &[u8], epoch: f64) -> Vec<Boot> {
     boots
 }
 
+impl fmt::Display for Boot {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "peer {} in {}", self.peer, self.site)
+    }
+}
+
 impl Boot {
     fn apply(&mut self, faults: &[&Record], next_boot: Seconds) {
         for &&Record { at, ref event } in faults.iter().take_while(|record| record.at < next_boot) {
             match event {
-                Event::Started { peer, .. } if *peer == self.peer && at <= self.life.start => {
-                    self.started = at
+                Event::Started { peer, site, .. } if *peer == self.peer => {
+                    self.site.clone_from(site);
+                    self.started = if at <= self.life.start { at } else { self.started };
                 }
                 _ if at <= self.life.start => {}
                 Event::Paused { peers } if peers.contains(&self.peer) => self.pauses.push(at..f64::INFINITY),
@@ -122,6 +148,13 @@ impl Boot {
                 _ => {}
             }
         }
+    }
+
+    fn count_from_time_0(&mut self) {
+        self.stats.drain(..self.stats.partition_point(|&(at, _)| at < 0.0).saturating_sub(1));
+        let (_, first) = self.stats[0];
+        self.stats.iter_mut().for_each(|(_, stats)| *stats = stats.since(&first));
+        self.notes.retain(|&(at, _)| at >= 0.0);
     }
 
     /// If the peer is live at this time, when it next dies or is paused.

@@ -1,15 +1,17 @@
 //! A run's report. `docs/lab.md` says how each figure is measured. One that was not is `None`.
 
 use super::jobs::{self, JobSummary};
-use super::recovery::{self, Aftermath};
+use super::recovery::{self, Aftermath, Recovery};
 use super::samples::Samples;
 use super::timeline::Timeline;
+use super::waits::{self, Wait};
 use super::{largest, percentile, ratio, spread};
 use crate::evidence::{Boot, Evidence, Note};
 use crate::network::Measured;
-use history::{Event, Seconds};
+use history::{Event, History, Seconds};
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 #[derive(Default, Serialize)]
 pub struct Figures {
@@ -35,6 +37,8 @@ pub struct Figures {
     pub steal_requests: Option<u64>,
     pub solutions: Option<usize>,
     pub bound_spread_ms_median: Option<f64>,
+    pub bound_spread_ms_without_cuts: Option<f64>,
+    pub recovery_seconds_max_without_cuts: Option<Seconds>,
     pub deaths: usize,
     pub unattributed_deaths: Option<usize>,
     pub rescue_seconds_max: Option<Seconds>,
@@ -53,6 +57,8 @@ pub struct Figures {
     pub jobs: Vec<JobSummary>,
     pub load_jobs: usize,
     pub faults: Vec<Aftermath>,
+    pub slowest_spreads: Vec<String>,
+    pub slowest_recoveries: Vec<String>,
     /// How many cases each check judged, and how many more it let pass because of a documented limit.
     pub checked: BTreeMap<&'static str, usize>,
     pub excused: BTreeMap<&'static str, usize>,
@@ -99,7 +105,8 @@ impl Figures {
         figures.peers = peers.len();
         figures.add_samples(&Samples::covering(&manifest.samples, &timeline.span));
         if !boots.is_empty() {
-            figures.add_notes(boots, &timeline);
+            figures.add_notes(boots);
+            figures.add_waits(history, boots, &timeline.span);
             let every_peer_traced = boots.iter().map(|boot| boot.peer).collect::<HashSet<_>>() == peers;
             figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| every_peer_traced));
         }
@@ -120,7 +127,7 @@ impl Figures {
         self.nodes_per_worker_second = timeline.throughput(timeline.span.clone());
     }
 
-    fn add_notes(&mut self, boots: &[Boot], timeline: &Timeline) {
+    fn add_notes(&mut self, boots: &[Boot]) {
         let ids: HashSet<_> = self.jobs.iter().filter_map(|job| job.id.as_deref()).collect();
         let (mut steals, mut across) = (0, 0);
         for (_, note) in boots.iter().flat_map(|boot| &boot.notes) {
@@ -134,16 +141,34 @@ impl Figures {
             }
         }
         (self.steals, self.cross_site_steal_fraction) = (Some(steals), ratio(across as f64, steals as f64));
-        let spreads = spread::spreads(boots, &ids);
+    }
+
+    fn add_waits(&mut self, history: &History, boots: &[Boot], span: &Range<Seconds>) {
+        let cuts = waits::cuts(history);
+        let seconds = |waits: &[Wait]| waits.iter().map(Wait::seconds).collect::<Vec<_>>();
+        let uncut =
+            |waits: &[Wait]| waits.iter().filter(|wait| !wait.meets(&cuts)).cloned().collect::<Vec<_>>();
+        let millis = |waits: &[Wait], share| percentile(seconds(waits), share).map(|seconds| seconds * 1e3);
+
+        let spreads = spread::spreads(boots, &self.names());
         self.solutions = Some(spreads.len());
-        self.bound_spread_ms_median = percentile(spreads.clone(), 0.5);
-        self.bound_spread_ms = percentile(spreads, 0.99);
-        let recovery = recovery::measure(boots, &timeline.span);
-        self.unattributed_deaths = Some(recovery.unattributed_deaths);
+        (self.bound_spread_ms, self.bound_spread_ms_median) = (millis(&spreads, 0.99), millis(&spreads, 0.5));
+        self.bound_spread_ms_without_cuts = millis(&uncut(&spreads), 0.99);
+        self.slowest_spreads = waits::name_longest(spreads, span.start, &cuts);
+
+        let Recovery { rescues, restarts, unattributed_deaths } = recovery::measure(boots, span);
+        self.unattributed_deaths = Some(unattributed_deaths);
         (self.rescue_seconds_max, self.restart_seconds_max) =
-            (largest(recovery.rescues), largest(recovery.restarts));
-        self.recovery_seconds_max =
-            largest(self.rescue_seconds_max.into_iter().chain(self.restart_seconds_max));
+            (largest(seconds(&rescues)), largest(seconds(&restarts)));
+        let recoveries = [rescues, restarts].concat();
+        self.recovery_seconds_max = largest(seconds(&recoveries));
+        self.recovery_seconds_max_without_cuts = largest(seconds(&uncut(&recoveries)));
+        self.slowest_recoveries = waits::name_longest(recoveries, span.start, &cuts);
+    }
+
+    /// The jobs' names, by id.
+    fn names(&self) -> HashMap<&str, &str> {
+        self.jobs.iter().filter_map(|job| Some((job.id.as_deref()?, job.name.as_str()))).collect()
     }
 
     fn add_samples(&mut self, samples: &Samples) {

@@ -10,6 +10,7 @@ mod spread;
 mod tests;
 mod text;
 mod timeline;
+mod waits;
 
 use crate::evidence::{Evidence, Manifest};
 use anyhow::Result;

@@ -1,6 +1,7 @@
 //! How soon the fleet makes up for deaths, and restarted peers get back to work.
 
 use super::timeline::Timeline;
+use super::waits::Wait;
 use crate::evidence::{self, Boot, Note};
 use history::{Event, History, Seconds};
 use serde::Serialize;
@@ -11,47 +12,76 @@ const WINDOW: Seconds = 5.0;
 
 #[derive(Default)]
 pub struct Recovery {
-    /// For each death, until the last rescue that names the dead peer. One that names nobody counts for the
-    /// latest death.
-    pub rescues: Vec<Seconds>,
+    /// For each death, until the last rescue of a claim from the life that ended. A rescue of work that nobody
+    /// was known to have claimed counts for the latest death.
+    pub rescues: Vec<Wait>,
     /// For each restart or join, until the peer searches, dies or is paused, or the jobs end.
-    pub restarts: Vec<Seconds>,
+    pub restarts: Vec<Wait>,
     /// Deaths of busy peers with no such rescue, as when the peer handed its work on.
     pub unattributed_deaths: usize,
 }
 
 pub fn measure(boots: &[Boot], span: &Range<Seconds>) -> Recovery {
-    let notes = boots.iter().flat_map(|boot| &boot.notes);
-    let rescues: Vec<_> = notes
-        .filter_map(
-            |(at, note)| if let Note::Rescued { holders } = note { Some((*at, holders)) } else { None },
-        )
-        .collect();
     let mut recovery = Recovery::default();
     let deaths = || boots.iter().filter(|boot| boot.killed && span.contains(&boot.life.end));
-    for boot in deaths() {
-        let death = boot.life.end;
-        let later = boots.iter().filter(|other| other.peer == boot.peer && other.life.start > death);
-        let next_fault =
-            later.filter_map(|other| other.live_until(other.life.start)).fold(span.end, f64::min);
-        let later_deaths = deaths().map(|other| other.life.end).filter(|&at| at > death);
-        let next_death = later_deaths.fold(span.end, f64::min);
-        let own = rescues.iter().filter(|(at, holders)| {
-            let named = holders.iter().any(|holder| holder.address == boot.address);
-            (named && (death..next_fault).contains(at))
-                || (holders.is_empty() && (death..next_death).contains(at))
-        });
-        match own.map(|&(at, _)| at).reduce(f64::max) {
-            Some(last) => recovery.rescues.push(last - death),
-            None => recovery.unattributed_deaths += usize::from(boot.last_stats().busy > 0),
+    let rescues = rescues(boots, span);
+    for dead in deaths() {
+        let later_deaths = deaths().map(|other| other.life.end).filter(|&at| at > dead.life.end);
+        match wait_for_rescue(dead, later_deaths.fold(span.end, f64::min), &rescues) {
+            Some(wait) => recovery.rescues.push(wait),
+            None => recovery.unattributed_deaths += usize::from(dead.last_stats().busy > 0),
         }
     }
     for boot in boots.iter().filter(|boot| span.contains(&boot.started)) {
         let searching = boot.stats.iter().find(|(_, stats)| stats.busy > 0 || stats.busy_micros > 0);
         let next_fault = boot.live_until(boot.life.start).unwrap_or(boot.life.start).min(span.end);
-        recovery.restarts.push(searching.map_or(next_fault, |&(at, _)| at.min(next_fault)) - boot.started);
+        let end = searching.map_or(next_fault, |&(at, _)| at.min(next_fault));
+        let outcome = if end < next_fault { "searched" } else { "never searched" };
+        recovery
+            .restarts
+            .push(Wait { time: boot.started..end, story: format!("{boot} started, and {outcome}") });
     }
     recovery
+}
+
+struct Rescue<'a> {
+    at: Seconds,
+    by: &'a Boot,
+    subtrees: usize,
+    boots: &'a [u32],
+}
+
+/// In the order of time.
+fn rescues<'a>(boots: &'a [Boot], span: &Range<Seconds>) -> Vec<Rescue<'a>> {
+    let mut rescues = Vec::new();
+    for by in boots {
+        for &(at, ref note) in by.notes.iter().filter(|(at, _)| span.contains(at)) {
+            if let Note::Rescued { subtrees, boots } = note {
+                rescues.push(Rescue { at, by, subtrees: *subtrees, boots });
+            }
+        }
+    }
+    rescues.sort_by(|one, other| one.at.total_cmp(&other.at));
+    rescues
+}
+
+fn wait_for_rescue(dead: &Boot, next_death: Seconds, rescues: &[Rescue]) -> Option<Wait> {
+    let death = dead.life.end;
+    let is_own = |rescue: &&Rescue| {
+        rescue.boots.contains(&dead.number) || (rescue.boots.is_empty() && rescue.at < next_death)
+    };
+    let own: Vec<_> = rescues.iter().filter(|rescue| rescue.at >= death).filter(is_own).collect();
+    let tell = |&Rescue { at, by, subtrees, boots }: &Rescue| {
+        format!("after {:.1} s by {by}, with {subtrees} subtrees of {} holders", at - death, boots.len())
+    };
+    let story = match own[..] {
+        [] => return None,
+        [only] => format!("{dead} died, and was rescued {}", tell(only)),
+        [first, .., last] => {
+            format!("{dead} died, and was first rescued {}, and last {}", tell(first), tell(last))
+        }
+    };
+    Some(Wait { time: death..own.last()?.at, story })
 }
 
 /// Nodes a second for each live worker, around one fault or repair.

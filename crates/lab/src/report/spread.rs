@@ -1,42 +1,92 @@
 //! How long better solutions take to reach the fleet.
 
+use super::waits::Wait;
 use crate::evidence::{Boot, Note};
 use history::Seconds;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+
+const REACHED_SHARE: f64 = 0.99;
+const LATEST_NAMED: usize = 3;
 
 /// A job and one of its parts.
 type Part<'a> = (&'a str, u32);
 
-/// For each solution of these jobs, the milliseconds until 99% of the live peers held it or a better one.
+/// When one boot learned each solution, by cost.
+type Learned<'a> = HashMap<Part<'a>, Vec<(Seconds, u64)>>;
+
+struct Discovery<'a> {
+    at: Seconds,
+    by: &'a Boot,
+    part: Part<'a>,
+    cost: u64,
+}
+
+/// For each solution of these jobs, the wait until 99% of the live peers held it or a better one.
 ///
 /// A peer is waited for until it dies or is paused, or the job's search ends. Being cut off is no excuse.
-pub fn spreads(boots: &[Boot], jobs: &HashSet<&str>) -> Vec<f64> {
-    let mut discoveries: BTreeMap<(Part, u64), Seconds> = BTreeMap::new();
+/// `jobs` gives each id's name.
+pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
+    let mut discoveries = Vec::new();
     let mut ends: HashMap<&str, Seconds> = HashMap::new();
-    let mut held: Vec<HashMap<Part, Vec<(Seconds, u64)>>> = vec![HashMap::new(); boots.len()];
-    for (boot, held) in boots.iter().zip(&mut held) {
-        for &(at, ref note) in &boot.notes {
-            let keep_earliest = |earliest: &mut Seconds| *earliest = earliest.min(at);
+    let mut learned = vec![Learned::new(); boots.len()];
+    for (by, learned) in boots.iter().zip(&mut learned) {
+        for &(at, ref note) in &by.notes {
             match *note {
-                Note::Solution { ref job, part, cost, found } if jobs.contains(job.as_str()) => {
-                    held.entry((job, part)).or_default().push((at, cost));
-                    if found {
-                        keep_earliest(discoveries.entry(((job, part), cost)).or_insert(at));
-                    }
+                Note::Solution { ref job, part, cost, found } if jobs.contains_key(job.as_str()) => {
+                    learned.entry((job, part)).or_default().push((at, cost));
+                    discoveries.extend(found.then_some(Discovery { at, by, part: (job, part), cost }));
                 }
-                Note::Ended { ref job } => keep_earliest(ends.entry(job).or_insert(at)),
+                Note::Ended { ref job } => {
+                    _ = ends.entry(job).and_modify(|end| *end = end.min(at)).or_insert(at)
+                }
                 _ => {}
             }
         }
     }
-    let spread = |((part, cost), found): ((Part, u64), Seconds)| {
+    let spread = |discovery: Discovery| {
+        let Discovery { at: found, part, cost, .. } = discovery;
         let end = ends.get(part.0).copied().unwrap_or(f64::INFINITY);
-        let waits = boots.iter().zip(&held).filter_map(|(boot, held)| {
-            let learned = held.get(&part).and_then(|held| held.iter().find(|&&(_, other)| other <= cost));
+        let arrivals = boots.iter().zip(&learned).filter_map(|(boot, learned)| {
+            let first = learned.get(&part).and_then(|all| all.iter().find(|&&(_, other)| other <= cost));
             let excused = boot.live_until(found)?.min(end);
-            Some((learned.map_or(excused, |&(at, _)| at.min(excused)) - found).max(0.0) * 1e3)
+            Some((first.map_or(excused, |&(at, _)| at.min(excused)).max(found), boot))
         });
-        super::percentile(waits.collect(), 0.99)
+        discovery.wait(jobs[part.0], arrivals.collect())
     };
-    discoveries.into_iter().filter_map(spread).collect()
+    improvements(discoveries).into_iter().filter_map(spread).collect()
+}
+
+/// A peer that lags may find what was beaten long ago. Nobody else will prune with that, and its wait
+/// of next to nothing would dilute the others.
+fn improvements(mut discoveries: Vec<Discovery>) -> Vec<Discovery> {
+    discoveries.sort_by(|one, other| one.at.total_cmp(&other.at));
+    let mut best = HashMap::new();
+    discoveries.retain(|&Discovery { part, cost, .. }| {
+        let is_better = best.get(&part).is_none_or(|&best| cost < best);
+        best.extend(is_better.then_some((part, cost)));
+        is_better
+    });
+    discoveries
+}
+
+impl Discovery<'_> {
+    fn wait(&self, job: &str, mut arrivals: Vec<(Seconds, &Boot)>) -> Option<Wait> {
+        arrivals.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let reached = super::percentile(arrivals.iter().map(|&(at, _)| at).collect(), REACHED_SHARE)?;
+        let millis = |at: Seconds| ((at - self.at) * 1e3).round();
+        let mut by_site: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
+        arrivals.iter().for_each(|&(at, boot)| by_site.entry(&boot.site).or_default().push(millis(at)));
+        let site = |(site, times): (&&str, &Vec<f64>)| {
+            format!("{site} {}/{}/{}", times[0], times[times.len() / 2], times[times.len() - 1])
+        };
+        let sites: Vec<_> = by_site.iter().map(site).collect();
+        let latest: Vec<_> =
+            arrivals.iter().rev().take(LATEST_NAMED).map(|(_, boot)| boot.to_string()).collect();
+        let Self { by, part: (_, part), cost, .. } = self;
+        let (sites, latest) = (sites.join(", "), latest.join(", "));
+        let story = format!(
+            "{by} found {cost} for part {part} of {job}. First/median/last ms: {sites}. Latest: {latest}"
+        );
+        Some(Wait { time: self.at..reached, story })
+    }
 }

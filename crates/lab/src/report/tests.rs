@@ -20,14 +20,14 @@ fn timed(at: f64, mut line: Value) -> Value {
 }
 
 /// A peer that expands 100 nodes a second until `busy_until`, and is last heard of at `last`.
-fn life(address: &str, boot: u32, busy_until: u32, last: u32) -> Vec<Value> {
+fn life(number: u32, boot: u32, busy_until: u32, last: u32) -> Vec<Value> {
     let stats = (boot + 1..=last).map(|at| {
         let worked = at.min(busy_until) - boot;
         let stats = json!({"note": "stats", "threads": 1, "busy": u32::from(at < busy_until), "nodes": worked * 100,
                            "busy_micros": worked * 1_000_000, "ledger_bytes_max": at * 10});
         timed(at.into(), stats)
     });
-    let boot = timed(boot.into(), json!({"note": "boot", "peer": {"address": address}, "threads": 1}));
+    let boot = timed(boot.into(), json!({"note": "boot", "boot": number, "threads": 1}));
     [boot].into_iter().chain(stats).collect()
 }
 
@@ -53,15 +53,17 @@ fn write_run(dir: &Path) {
         timed(at, json!({"note": "solution", "job": "j", "part": 0, "cost": cost, "found": found}))
     };
     let stole = |across| timed(1.0, json!({"note": "stole", "job": "j", "across_sites": across}));
-    let rescued = timed(12.0, json!({"note": "rescued", "holders": [{"address": "one"}]}));
+    let rescued = |at, boot| timed(at, json!({"note": "rescued", "subtrees": 1, "boots": [boot]}));
     // The first solution never reaches peer 1, which learns the second. The third is found while it is dead.
     let found = [solution(2.0, 9, true), solution(2.1, 8, true), solution(10.0, 7, true)];
-    let notes = [stole(true), stole(false), stole(false), stole(false), rescued];
+    // Neither is news: a rescue from peer 1's second life, and a tree that it finds there.
+    let (second_life, beaten) = (rescued(19.0, 2), solution(15.0, 12, true));
+    let notes = [stole(true), stole(false), stole(false), stole(false), rescued(12.0, 1), second_life];
     let traces = dir.join(evidence::TRACES);
     fs::create_dir(&traces).unwrap();
-    write_lines(&traces.join("0.jsonl"), [life("zero", 0, 20, 21), found.into(), notes.into()].concat());
+    write_lines(&traces.join("0.jsonl"), [life(0, 0, 20, 21), found.into(), notes.into()].concat());
     let second =
-        [life("one", 0, 99, 8), vec![solution(2.15, 8, false), "torn".into()], life("one", 14, 16, 21)];
+        [life(1, 0, 99, 8), vec![solution(2.15, 8, false), "torn".into()], life(2, 14, 16, 21), vec![beaten]];
     write_lines(&traces.join("1.jsonl"), second.concat());
 
     // One link carries 1 Mbit/s, and 10 Mbit more in the fifth second.
@@ -97,6 +99,7 @@ fn the_figures_match_those_worked_out_on_paper() {
         ("cross_site_steal_fraction", 0.25),
         ("bound_spread_ms", 150.0),
         ("bound_spread_ms_median", 50.0),
+        ("solutions", 3.0),
         ("ledger_bytes_max", 210.0),
         ("link_mbit_mean", 1.5),
         ("link_mbit_peak", 2.0),
@@ -106,6 +109,38 @@ fn the_figures_match_those_worked_out_on_paper() {
     ] {
         assert!((figures[key].as_f64().unwrap() - expected).abs() < 1e-6, "{key} is {}", figures[key]);
     }
+}
+
+#[test]
+fn the_worst_cases_are_named_and_cuts_excuse_none() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    let link = |at, event| timed(at, json!({"event": event, "links": [["a", "b"]]}));
+    let cuts = [link(2.01, "cut"), link(2.05, "healed"), link(9.0, "cut"), link(9.5, "healed")];
+    let log = dir.path().join("faults.jsonl");
+    write_lines(
+        &log,
+        fs::read_to_string(&log).unwrap().lines().map(|line| line.parse().unwrap()).chain(cuts),
+    );
+    let figures = figures(dir.path());
+    let rounded = |key: &str| (figures[key].as_f64().unwrap() * 10.0).round() / 10.0;
+    assert_eq!(["bound_spread_ms", "bound_spread_ms_without_cuts"].map(rounded), [150.0, 50.0]);
+    assert_eq!(["recovery_seconds_max", "recovery_seconds_max_without_cuts"].map(rounded), [3.5, 1.5]);
+    let worst = |key: &str| figures[key][0].as_str().unwrap();
+    assert!(
+        worst("slowest_spreads").starts_with("0.150 s from 2.00 s, with a link cut: peer 0 in a found 9")
+    );
+    assert!(
+        worst("slowest_recoveries").contains("peer 1 in b died, and was rescued after 3.5 s by peer 0 in a")
+    );
+}
+
+#[test]
+fn work_from_before_the_recording_is_left_out() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    Manifest { epoch: EPOCH + 4.5, ..Manifest::default() }.write(dir.path()).unwrap();
+    assert_eq!(figures(dir.path())["nodes"], 3100 - 2 * 400);
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub fn render(figures: &Figures, dir: &Path) -> Result<String> {
     };
     let mut lines = list("measured", &figures.links);
     lines.extend(list("job", figures.jobs.iter().map(job)));
+    lines.extend(list("slow spread", &figures.slowest_spreads));
+    lines.extend(list("slow recovery", &figures.slowest_recoveries));
     lines.extend(list("cases checked", counted(&figures.checked)));
     lines.extend(list("cases excused", counted(&figures.excused)));
     lines.extend(list("trouble", &figures.troubles));

@@ -26,6 +26,10 @@ impl Holder {
         Self { site, tag: (crate::names::mix(incarnation) as u32).to_le_bytes() }
     }
 
+    pub fn boot(self) -> u32 {
+        u32::from_le_bytes(self.tag)
+    }
+
     pub fn me(out: &Outbox) -> Self {
         Self::new(out.me().site, out.config.incarnation)
     }

@@ -72,7 +72,7 @@ fn rescue_job(
             |lease: Option<Lease>| lease.map_or(unclaimed_too, |lease| !may_be_late(&lease, overlay, out));
         for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease)) {
             subtrees += 1;
-            holders.extend(lease.and_then(|lease| overlay.roster.peer_of(lease.holder)));
+            holders.extend(lease.map(|lease| lease.holder));
             let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
             crew.queue.push(job, Subtree { part, code }, generation, out);
         }
@@ -80,7 +80,9 @@ fn rescue_job(
     if subtrees > 0 {
         job.hurry();
         out.stats.rescued += subtrees as u64;
-        out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders: holders.into_iter().collect() });
+        let boots = holders.iter().map(|holder| holder.boot()).collect();
+        let holders = holders.into_iter().filter_map(|holder| overlay.roster.peer_of(holder)).collect();
+        out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders, boots });
     }
 }
 
