@@ -36,4 +36,4 @@ pub use spec::{BlobId, JobOptions, Spec, Ticket};
 pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;

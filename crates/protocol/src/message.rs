@@ -1,7 +1,7 @@
 //! Everything that peers say to each other. Any message may be lost, repeated or late.
 
 use crate::fleet::{Attachment, RosterEntry};
-use crate::job::{Catalog, PlanOffer};
+use crate::job::{Catalog, Outlook, PlanOffer};
 use crate::register::{KeeperState, Mark, Verdict};
 use crate::work::{Subtree, WireLease};
 use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
@@ -87,6 +87,8 @@ impl Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Beat {
     pub attachment: Attachment,
+    /// The sender has no use for whole ledgers.
+    pub wants_excerpts: bool,
     pub members: Vec<RosterEntry>,
     pub catalog: Catalog,
 }
@@ -118,13 +120,27 @@ pub struct PartId {
 pub struct JobGossip {
     pub job: JobId,
     pub plan: Option<Digest>,
-    /// The whole ledger, and not only the news from below.
-    pub whole: bool,
+    pub scope: Scope,
     /// A task has ended, and it may have been the last.
     pub hurry: bool,
     pub presolve_bound: Cost,
     pub presolve_claims: Vec<WireLease>,
     pub parts: Vec<PartGossip>,
+}
+
+/// How much of its ledgers and claims the sender has put in.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Scope {
+    /// Upwards: what the parents have yet to be told.
+    News,
+    /// Downwards or abroad: all of them.
+    Whole,
+    /// From a leaf: its few paths, and its claims.
+    Paths,
+    /// The answer to that.
+    Excerpt,
+    /// To leaves: the parts' roots, and a sample of the claims.
+    Sample(Outlook),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

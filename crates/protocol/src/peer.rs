@@ -224,13 +224,7 @@ impl Peer {
                     .into_iter()
                     .for_each(|summary| jobs.on_summary(from, summary, overlay, downloads, out));
             }
-            Body::Gossip(batch) => {
-                for gossip in batch {
-                    if let Some(job) = jobs.wake(gossip.job).filter(|job| job.is_running()) {
-                        job.on_gossip(from, gossip, overlay, out);
-                    }
-                }
-            }
+            Body::Gossip(batch) => jobs.on_gossip(from, batch, overlay, out),
             Body::Keep(keep) => {
                 if let Some(job) = jobs.learn(keep.spec.clone(), out) {
                     job.on_keep(from, &keep, downloads, out);

@@ -6,6 +6,7 @@
 mod archive;
 mod code;
 pub mod estimate;
+mod excerpt;
 pub mod flaws;
 mod ledger;
 pub mod local;

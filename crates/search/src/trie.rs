@@ -21,6 +21,8 @@ pub enum Trie {
 pub struct Split {
     pub variable: u32,
     pub children: [Trie; 2],
+    /// Stands for work that an [excerpt](Trie::excerpt) left out. Otherwise it is zero.
+    pub(crate) least_rank: u8,
 }
 
 impl Split {
@@ -31,6 +33,11 @@ impl Split {
 
     fn nodes(&self) -> u64 {
         self.children[0].nodes().saturating_add(self.children[1].nodes()).saturating_add(1)
+    }
+
+    /// The order of magnitude of the work behind it, so that two peers whose counts are a little out of date agree.
+    pub(crate) fn rank(&self) -> u8 {
+        self.least_rank.max(self.nodes().ilog(4) as u8)
     }
 
     fn is_finished(&self) -> bool {
@@ -59,8 +66,8 @@ impl Trie {
     /// The parent of `child`, which `decision` leads to, and of its sibling.
     pub fn parent(bound: Cost, decision: Decision, child: Self, sibling: Self) -> Self {
         let children = if decision.included() { [sibling, child] } else { [child, sibling] };
-        let mut parent =
-            Self::Open { bound, splits: vec![Split { variable: decision.variable(), children }] };
+        let split = Split { variable: decision.variable(), children, least_rank: 0 };
+        let mut parent = Self::Open { bound, splits: vec![split] };
         parent.settle();
         parent
     }
@@ -97,6 +104,7 @@ impl Trie {
             let is_same = |mine: &Split| mine.variable == theirs.variable || is_planted(Flaw::BareBits);
             match splits.iter().position(is_same) {
                 Some(index) => {
+                    splits[index].least_rank = splits[index].least_rank.max(theirs.least_rank);
                     for (mine, theirs) in splits[index].children.iter_mut().zip(&theirs.children) {
                         news |= mine.merge_below(inherited, theirs);
                     }
@@ -112,16 +120,13 @@ impl Trie {
         news
     }
 
-    /// Collapses true complements, the two children of one split (rule 1), and ranks rival splits.
-    ///
-    /// The split with more work behind it wins. Work is compared by its order of magnitude, so that two peers
-    /// whose counts are a little out of date still agree.
+    /// Collapses true complements, the two children of one split (rule 1). Of rival splits the higher rank wins.
     pub(crate) fn settle(&mut self) {
         let Self::Open { splits, .. } = self else { return };
         if let Some(split) = splits.iter().find(|split| split.is_finished()) {
             *self = Self::Finished { nodes: split.nodes() };
         } else if splits.len() > 1 {
-            splits.sort_by_cached_key(|split| (Reverse(split.nodes().ilog(4)), split.variable));
+            splits.sort_by_cached_key(|split| (Reverse(split.rank()), split.variable));
         }
     }
 
@@ -140,7 +145,7 @@ impl Trie {
             };
             let children = [0, 1].map(|side| mine.children[side].beyond_below(&theirs.children[side], known));
             let any = children.iter().any(Option::is_some);
-            any.then(|| Split { variable: mine.variable, children: children.map(Option::unwrap_or_default) })
+            any.then(|| Split { children: children.map(Option::unwrap_or_default), ..*mine })
         };
         let splits: Vec<Split> = splits.iter().filter_map(news).collect();
         (*bound > known || !splits.is_empty()).then_some(Self::Open { bound: *bound, splits })

@@ -1,7 +1,7 @@
 //! A trie as bytes: its nodes in preorder, as variable-length integers.
 //!
 //! A finished node is `nodes * 2 + 1`. An open node is `splits * 4 + raised * 2`, then the rise of its bound
-//! over its parent's if `raised`, then each split's variable and two children.
+//! over its parent's if `raised`, then for each split `least_rank << 32 | variable` and its two children.
 
 use crate::{Cost, Decision, MAX_DEPTH, Split, Trie};
 
@@ -27,7 +27,7 @@ impl Trie {
                     write_number(rise, bytes);
                 }
                 for split in splits {
-                    write_number(split.variable.into(), bytes);
+                    write_number(u64::from(split.least_rank) << 32 | u64::from(split.variable), bytes);
                     split.children.iter().for_each(|child| child.write(inherited + rise, bytes));
                 }
             }
@@ -45,12 +45,13 @@ impl Trie {
         let bound = if head & 2 == 0 { inherited } else { inherited.checked_add(read_number(bytes)?)? };
         let mut splits: Vec<Split> = Vec::with_capacity(usize::from(head >= 4));
         for _ in 0..head / 4 {
-            let variable = u32::try_from(read_number(bytes)?).ok()?;
+            let label = read_number(bytes)?;
+            let (least_rank, variable) = (u8::try_from(label >> 32).ok()?, label as u32);
             if variable > Decision::MAX_VARIABLE || splits.iter().any(|split| split.variable == variable) {
                 return None;
             }
             let children = [Self::read(bytes, bound, depth + 1)?, Self::read(bytes, bound, depth + 1)?];
-            splits.push(Split { variable, children });
+            splits.push(Split { variable, children, least_rank });
         }
         let mut node = Self::Open { bound, splits };
         node.settle();

@@ -63,6 +63,16 @@ proptest! {
     }
 
     #[test]
+    fn an_excerpt_says_nothing_new_and_settles_what_was_asked(mine in codes(), theirs in codes(), claim in code()) {
+        let (mut paths, whole) = (finished(&mine), finished(mine.iter().chain(&theirs)));
+        let excerpt = whole.excerpt(paths.clone(), std::slice::from_ref(&claim));
+        let excerpt = Trie::from_bytes(&excerpt.to_bytes()).unwrap();
+        prop_assert!(excerpt.beyond(&whole).is_blank());
+        paths.merge(&excerpt);
+        prop_assert_eq!(paths.frontier(&claim), whole.frontier(&claim));
+    }
+
+    #[test]
     fn bytes_round_trip_and_no_prefix_decodes(codes in codes(), bounded in code(), bound in 0..1000u64) {
         let mut trie = finished(&codes);
         trie.merge(&Trie::at(&bounded, Trie::bounded(bound)));
@@ -84,6 +94,17 @@ fn a_stale_split_does_not_displace_one_with_more_work() {
         trie.merge(&Trie::at(&[Decision::new(stale, true)], Trie::Finished { nodes: 3 }));
         assert_eq!(trie.frontier(&[]), [[Decision::new(worked, false)]]);
     }
+}
+
+#[test]
+fn an_excerpt_leaves_out_other_paths_but_not_their_rank() {
+    let path =
+        |variables: &[u32]| variables.iter().map(|&variable| Decision::new(variable, true)).collect::<Code>();
+    let mut paths = Trie::at(&path(&[0, 1]), Trie::Finished { nodes: 20 });
+    let mut whole = paths.clone();
+    whole.merge(&Trie::at(&path(&[9, 8, 7]), Trie::Finished { nodes: 1000 }));
+    paths.merge(&Trie::from_bytes(&whole.excerpt(paths.clone(), &[]).to_bytes()).unwrap());
+    assert_eq!((paths.wanted(&path(&[0])), paths.wanted(&path(&[9]))), (None, Some(Trie::blank())));
 }
 
 #[test]

@@ -44,13 +44,17 @@ pub enum Attachment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Audience {
     Parents,
+    /// Those that want whole ledgers.
     Children,
     Abroad,
+    /// The children that want excerpts.
+    Leaves,
 }
 
 #[derive(Clone, Copy)]
 struct Link {
     attachment: Attachment,
+    wants_excerpts: bool,
     heard: Time,
 }
 
@@ -102,6 +106,11 @@ impl Overlay {
         self.is_leaf() && self.has_relays(out)
     }
 
+    /// Whether this peer is below the relays, and so does without whole ledgers.
+    pub fn wants_excerpts(&self, out: &Outbox) -> bool {
+        self.is_leaf() && self.place >= GATEWAYS + relay_count(self.usable(out.me().site).len())
+    }
+
     /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
     /// If hundreds of such peers each rescued the whole search, they would keep each other overloaded.
     pub fn doubts_itself(&self, out: &Outbox) -> bool {
@@ -119,17 +128,22 @@ impl Overlay {
     }
 
     pub fn audience(&self, audience: Audience, out: &Outbox) -> Vec<PeerId> {
-        let primary = |links: &BTreeMap<PeerId, Link>, peer| {
-            links.get(&peer).is_some_and(|link| link.attachment == Attachment::Primary)
+        self.links().filter(|&peer| self.is_in(audience, peer, out)).collect()
+    }
+
+    pub fn is_in(&self, audience: Audience, peer: PeerId, out: &Outbox) -> bool {
+        let primary = |links: &BTreeMap<PeerId, Link>| {
+            links.get(&peer).copied().filter(|link| link.attachment == Attachment::Primary)
         };
-        let belongs = |&peer: &PeerId| match audience {
+        let child = primary(&self.attached).filter(|_| !out.is_abroad(peer));
+        match audience {
             Audience::Parents => self.is_parent(peer, out),
-            Audience::Children => !out.is_abroad(peer) && primary(&self.attached, peer),
+            Audience::Children => child.is_some_and(|link| !link.wants_excerpts),
+            Audience::Leaves => child.is_some_and(|link| link.wants_excerpts),
             Audience::Abroad => {
-                out.is_abroad(peer) && (primary(&self.chosen, peer) || primary(&self.attached, peer))
+                out.is_abroad(peer) && primary(&self.chosen).or(primary(&self.attached)).is_some()
             }
-        };
-        self.links().filter(belongs).collect()
+        }
     }
 
     /// Any message is a sign of life. Under load, a beat can be stuck behind seconds of others.
@@ -157,7 +171,8 @@ impl Overlay {
             }
             attachment => {
                 let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
-                room && self.attached.insert(from, Link { attachment, heard: out.now }).is_none()
+                let link = Link { attachment, wants_excerpts: beat.wants_excerpts, heard: out.now };
+                room && self.attached.insert(from, link).is_none()
             }
         };
         if answer {
@@ -221,7 +236,8 @@ impl Overlay {
         let before = std::mem::take(&mut self.chosen);
         for (peer, attachment) in wanted {
             let known = before.get(&peer);
-            self.chosen.insert(peer, Link { attachment, heard: known.map_or(out.now, |link| link.heard) });
+            let heard = known.map_or(out.now, |link| link.heard);
+            self.chosen.insert(peer, Link { attachment, wants_excerpts: false, heard });
             if known.is_none_or(|link| link.attachment != attachment) {
                 self.send_beat([peer], attachment, Extent::Fleet, catalog, out);
             }
@@ -230,7 +246,7 @@ impl Overlay {
 
     fn wanted_links(&self, me: PeerId) -> Vec<(PeerId, Attachment)> {
         let home = self.usable(me.site);
-        let relays = if home.len() <= FLAT_SITE { home.len() } else { home.len().isqrt() };
+        let relays = relay_count(home.len());
         let parents = if self.place < GATEWAYS + relays {
             home[..self.place.min(GATEWAYS)].to_vec()
         } else {
@@ -287,8 +303,7 @@ impl Overlay {
             addresses.extend(seeds.choose_multiple(&mut out.rng, 8));
         }
         if !addresses.is_empty() {
-            let beat =
-                Beat { attachment: Attachment::Probe, members: self.entries(Extent::Me, out), catalog };
+            let beat = self.new_beat(Attachment::Probe, Extent::Me, catalog, out);
             out.send_to_addresses(addresses.into_iter(), Body::Beat(beat));
         }
     }
@@ -301,7 +316,16 @@ impl Overlay {
         catalog: Catalog,
         out: &mut Outbox,
     ) {
-        out.multicast(to, Body::Beat(Beat { attachment, members: self.entries(extent, out), catalog }));
+        out.multicast(to, Body::Beat(self.new_beat(attachment, extent, catalog, out)));
+    }
+
+    fn new_beat(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Beat {
+        Beat {
+            attachment,
+            wants_excerpts: self.wants_excerpts(out),
+            members: self.entries(extent, out),
+            catalog,
+        }
     }
 
     fn entries(&self, extent: Extent, out: &Outbox) -> Vec<RosterEntry> {
@@ -325,6 +349,11 @@ impl Overlay {
         }
         entries
     }
+}
+
+/// In a small site every peer attaches to the gateways, as relays do.
+fn relay_count(site_size: usize) -> usize {
+    if site_size <= FLAT_SITE { site_size } else { site_size.isqrt() }
 }
 
 /// How much of the roster a beat carries.

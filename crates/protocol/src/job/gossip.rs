@@ -1,27 +1,28 @@
 //! How ledgers and claims travel.
 //!
 //! News goes up: a peer sends its parents what it and its children have added, merged into one trie. The first
-//! gateways exchange whole ledgers, and whole ledgers come back down. A collapsed ledger is little more than
-//! its workers' current paths, so sending it whole costs about as much as a difference would, and repairs
-//! every loss. Solutions do not wait for any of this: they are flooded at once.
+//! gateways exchange whole ledgers, and whole ledgers come back down as far as the relays. A collapsed ledger is
+//! little more than its workers' current paths, so sending it whole costs about as much as a difference would, and
+//! repairs every loss. Leaves get [excerpts](super::excerpts). Solutions wait for none of this: they are flooded.
 
-use super::{Job, Jobs, Search};
+use super::search::Part;
+use super::{Job, Jobs, Outlook, Search};
 use crate::fleet::{Audience, Overlay};
-use crate::message::{Body, JobGossip, PartGossip, PartId};
+use crate::message::{Body, JobGossip, PartGossip, PartId, Scope};
 use crate::outbox::Outbox;
-use crate::{Note, PeerId, Time};
-use search::{Solution, Trie};
-use std::sync::Arc;
+use crate::work::WireLease;
+use crate::{PeerId, Time};
+use search::Trie;
 
-const AUDIENCES: [Audience; 3] = [Audience::Parents, Audience::Abroad, Audience::Children];
+const AUDIENCES: [Audience; 4] = [Audience::Parents, Audience::Abroad, Audience::Children, Audience::Leaves];
 
 /// When a job's ledger is next sent to each audience.
 #[derive(Default)]
 pub struct Cadence {
     /// No sooner than this, to stay within the link's budget.
-    rested: [Time; 3],
+    rested: [Time; AUDIENCES.len()],
     /// Whether to send as soon as rested, or only with the next beat.
-    hurry: [bool; 3],
+    hurry: [bool; AUDIENCES.len()],
     ledger_bytes: usize,
 }
 
@@ -39,6 +40,7 @@ impl Audience {
             Self::Parents => (40_000, 1),
             Self::Abroad => (40_000, 2),
             Self::Children => (25_000, 3),
+            Self::Leaves => (250, 3),
         }
     }
 }
@@ -58,7 +60,7 @@ impl Jobs {
                 if peers.get_or_insert_with(|| overlay.audience(audience, out)).is_empty() {
                     return job.forget_news(audience);
                 }
-                let gossip = job.gossip(audience, hurry[index], out);
+                let gossip = job.gossip(audience, hurry[index], overlay, out);
                 let (per_beat, longest) = audience.budget();
                 let beats = (gossip.size() * running) as f64 / per_beat as f64;
                 let rest = out.timing.beat.mul_f64(beats.min(longest.into())).max(out.timing.moment());
@@ -70,6 +72,18 @@ impl Jobs {
             if let Some(peers) = peers.filter(|_| !batch.is_empty()) {
                 out.multicast(peers, Body::Gossip(batch));
             }
+        }
+    }
+
+    pub fn on_gossip(&mut self, from: PeerId, batch: Vec<JobGossip>, overlay: &Overlay, out: &mut Outbox) {
+        let mut answers = Vec::new();
+        for gossip in batch {
+            if let Some(job) = self.wake(gossip.job).filter(|job| job.is_running()) {
+                answers.extend(job.on_gossip(from, gossip, overlay, out));
+            }
+        }
+        if !answers.is_empty() {
+            out.send(from, Body::Gossip(answers));
         }
     }
 }
@@ -103,124 +117,134 @@ impl Job {
         }
     }
 
-    fn gossip(&mut self, audience: Audience, hurry: bool, out: &mut Outbox) -> JobGossip {
-        let whole = audience != Audience::Parents;
-        let (mut parts, mut ledger_bytes) = (Vec::new(), 0);
-        for (index, part) in (0..).zip(self.search.iter_mut().flat_map(|search| &mut search.parts)) {
-            let (trie, claims) = if whole {
-                part.claims.drop_unwanted(part.ledger.trie());
-                (part.ledger.trie().to_bytes(), part.claims.all_for_sending(out))
-            } else {
-                let (news, claims) = (std::mem::take(&mut part.news), part.claims.take_news(out));
-                if news.is_blank() && claims.is_empty() {
-                    continue;
-                }
-                (news.to_bytes(), claims)
-            };
-            ledger_bytes += trie.len() + part.ledger.best().bytes.len();
-            parts.push(PartGossip {
-                part: index,
-                cutoff: part.ledger.best().cost,
-                trie: trie.into(),
-                claims,
-            });
-        }
-        let presolve_claims = match (&self.search, whole) {
-            (Some(_), _) => Vec::new(),
-            (None, true) => self.presolve_claims.all_for_sending(out),
-            (None, false) => self.presolve_claims.take_news(out),
+    fn gossip(&mut self, audience: Audience, hurry: bool, overlay: &Overlay, out: &mut Outbox) -> JobGossip {
+        let scope = match audience {
+            Audience::Parents if overlay.wants_excerpts(out) => Scope::Paths,
+            Audience::Parents => Scope::News,
+            Audience::Children | Audience::Abroad => Scope::Whole,
+            Audience::Leaves => Scope::Sample(self.outlook(out)),
         };
-        if whole {
-            self.cadence.measured(ledger_bytes, out);
+        let mut gossip = JobGossip { hurry, ..self.blank_gossip(scope) };
+        match (&mut self.search, audience) {
+            (None, Audience::Parents) => gossip.presolve_claims = self.presolve_claims.take_news(out),
+            (None, _) => gossip.presolve_claims = self.presolve_claims.all_for_sending(out),
+            (Some(search), Audience::Parents) => gossip.parts = search.take_news(scope, out),
+            (Some(search), Audience::Leaves) => gossip.parts = search.sample(out),
+            (Some(search), Audience::Children | Audience::Abroad) => {
+                gossip.parts = search.whole(out);
+                let tries: usize = gossip.parts.iter().map(|part| part.trie.len()).sum();
+                let solutions: usize = search.ledgers().map(|ledger| ledger.best().bytes.len()).sum();
+                self.cadence.measured(tries + solutions, out);
+            }
         }
+        gossip
+    }
+
+    fn blank_gossip(&self, scope: Scope) -> JobGossip {
         let (job, plan, presolve_bound) = (self.id, self.plan(), self.presolve_bound);
-        JobGossip { job, plan, whole, hurry, presolve_bound, presolve_claims, parts }
-    }
-
-    pub fn on_gossip(&mut self, from: PeerId, gossip: JobGossip, overlay: &Overlay, out: &mut Outbox) {
-        let from_below = !gossip.whole;
-        self.disturbed = true;
-        self.presolve_bound = self.presolve_bound.max(gossip.presolve_bound);
-        if gossip.hurry && from_below {
-            self.hurry();
-        }
-        let (job, plan) = (self.id, self.plan());
-        let Some(search) = &mut self.search else {
-            return self.presolve_claims.merge(&gossip.presolve_claims, from_below, out);
-        };
-        let Some(plan) = plan.filter(|_| plan == gossip.plan) else { return };
-        let from_above = gossip.whole && overlay.is_parent(from, out);
-        for part in gossip.parts {
-            search.on_part_gossip(
-                from,
-                PartId { job, plan, part: part.part },
-                part,
-                from_below,
-                from_above,
-                out,
-            );
+        JobGossip {
+            job,
+            plan,
+            scope,
+            hurry: false,
+            presolve_bound,
+            presolve_claims: Vec::new(),
+            parts: Vec::new(),
         }
     }
 
-    /// A solution for one part, from a neighbour or from this peer's own worker. Returns whether it is better.
-    pub fn on_solution(
+    /// Returns the excerpt that a leaf is owed.
+    fn on_gossip(
         &mut self,
-        from: Option<PeerId>,
-        id: PartId,
-        solution: &Arc<Solution>,
+        from: PeerId,
+        gossip: JobGossip,
         overlay: &Overlay,
         out: &mut Outbox,
-    ) -> bool {
-        let better =
-            self.plan() == Some(id.plan) && self.search.as_mut().is_some_and(|s| s.offer(id.part, solution));
-        if better {
-            // What came from abroad was sent to the other sites by its own gateways.
-            let from_abroad = from.is_some_and(|from| out.is_abroad(from));
-            let onward =
-                overlay.links().filter(|&peer| Some(peer) != from && !(from_abroad && out.is_abroad(peer)));
-            let mut onward: Vec<PeerId> = onward.collect();
-            onward.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
-            out.multicast(onward, Body::Solution(id, solution.clone()));
-            let (job, part, cost) = (self.id.to_string(), id.part, solution.cost);
-            out.note(Note::Solution { job, part, cost, found: from.is_none() });
+    ) -> Option<JobGossip> {
+        let JobGossip { job, scope, .. } = gossip;
+        self.disturbed = true;
+        self.presolve_bound = self.presolve_bound.max(gossip.presolve_bound);
+        if gossip.hurry && scope.is_from_below() {
+            self.hurry();
         }
-        better
+        let plan = self.plan().filter(|&plan| Some(plan) == gossip.plan);
+        let Some(search) = &mut self.search else {
+            self.presolve_claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
+            return None;
+        };
+        let plan = plan?;
+        match scope {
+            Scope::Whole => search.outlook = Outlook::default(),
+            Scope::Sample(outlook) => search.outlook = outlook,
+            _ => {}
+        }
+        let merge = |part: PartGossip| {
+            let id = PartId { job, plan, part: part.part };
+            search.on_part_gossip(from, id, scope, part, overlay, out)
+        };
+        let parts: Vec<PartGossip> = gossip.parts.into_iter().filter_map(merge).collect();
+        (!parts.is_empty()).then(|| JobGossip { parts, ..self.blank_gossip(Scope::Excerpt) })
     }
+}
 
-    pub fn send_solution(&self, to: PeerId, id: PartId, out: &mut Outbox) {
-        let search = self.search.as_ref().filter(|_| self.plan() == Some(id.plan));
-        if let Some(part) = search.and_then(|search| search.parts.get(id.part as usize)) {
-            out.send(to, Body::Solution(id, part.ledger.best().clone()));
-        }
+impl Scope {
+    fn is_from_below(self) -> bool {
+        matches!(self, Self::News | Self::Paths)
+    }
+}
+
+impl Part {
+    pub(super) fn gossip(&self, part: u32, trie: &Trie, claims: Vec<WireLease>) -> PartGossip {
+        PartGossip { part, cutoff: self.ledger.best().cost, trie: trie.to_bytes().into(), claims }
     }
 }
 
 impl Search {
+    fn whole(&mut self, out: &Outbox) -> Vec<PartGossip> {
+        let whole = |(index, part): (u32, &mut Part)| {
+            part.claims.drop_unwanted(part.ledger.trie());
+            part.gossip(index, part.ledger.trie(), part.claims.all_for_sending(out))
+        };
+        (0..).zip(&mut self.parts).map(whole).collect()
+    }
+
+    fn take_news(&mut self, scope: Scope, out: &Outbox) -> Vec<PartGossip> {
+        let take = |(index, part): (u32, &mut Part)| {
+            let (news, claims) = (std::mem::take(&mut part.news), part.claims.take_news(out));
+            let trie = if matches!(scope, Scope::Paths) { part.ledger.trie() } else { &news };
+            (!news.is_blank() || !claims.is_empty()).then(|| part.gossip(index, trie, claims))
+        };
+        (0..).zip(&mut self.parts).filter_map(take).collect()
+    }
+
     fn on_part_gossip(
         &mut self,
         from: PeerId,
         id: PartId,
+        scope: Scope,
         gossip: PartGossip,
-        from_below: bool,
-        from_above: bool,
+        overlay: &Overlay,
         out: &mut Outbox,
-    ) {
+    ) -> Option<PartGossip> {
         let (Some(part), Some(trie)) = (self.parts.get_mut(id.part as usize), Trie::from_bytes(&gossip.trie))
         else {
             out.stats.messages_refused += 1;
-            return;
+            return None;
         };
-        part.claims.merge(&gossip.claims, from_below, out);
-        if from_above {
-            // Whatever the parent lacks was lost on the way up, or is still on its way.
+        part.claims.merge(&gossip.claims, scope.is_from_below(), out);
+        if matches!(scope, Scope::Whole | Scope::Sample(_)) && overlay.is_parent(from, out) {
+            // Whatever the parent does not show may have been lost on the way up.
             part.news = part.ledger.trie().beyond(&trie);
         }
         if part.ledger.best().cost < gossip.cutoff {
             out.send(from, Body::Solution(id, part.ledger.best().clone()));
         }
-        if self.merge(id.part, &trie, gossip.cutoff, from_below).is_err() {
-            self.parts[id.part as usize].early = Some((trie, gossip.cutoff, from_below));
+        if self.merge(id.part, &trie, gossip.cutoff, scope.is_from_below()).is_err() {
+            self.parts[id.part as usize].early = Some((trie, gossip.cutoff, scope.is_from_below()));
             out.send(from, Body::WantSolution(id));
+            return None;
         }
+        let is_owed = matches!(scope, Scope::Paths) && overlay.is_in(Audience::Leaves, from, out);
+        is_owed.then(|| self.parts[id.part as usize].excerpt(&gossip, trie, out))
     }
 }

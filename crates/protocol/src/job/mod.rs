@@ -3,17 +3,20 @@
 mod acknowledge;
 mod catalog;
 mod download;
+mod excerpts;
 mod file;
 mod gossip;
 mod jobs;
 mod plan;
 mod save;
 mod search;
+mod solutions;
 
 pub use self::search::Search;
 pub use acknowledge::Waiter;
 pub use catalog::Catalog;
 pub use download::Downloads;
+pub use excerpts::Outlook;
 pub use jobs::Jobs;
 pub use plan::PlanOffer;
 pub use save::JobRecord;

@@ -1,6 +1,6 @@
 //! The search of one plan: a ledger and a table of claims for each part.
 
-use super::PlanOffer;
+use super::{Outlook, PlanOffer};
 use crate::Bytes;
 use crate::outbox::Outbox;
 use crate::work::Claims;
@@ -17,6 +17,8 @@ pub struct Search {
     pub unsaved: bool,
     /// Rounds of heuristics that idle threads have run.
     pub heuristic_rounds: usize,
+    /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
+    pub outlook: Outlook,
     plan: Arc<dyn Plan>,
 }
 
@@ -33,7 +35,16 @@ impl Search {
     pub fn new(offer: PlanOffer, bytes: Bytes, plan: Arc<dyn Plan>) -> Self {
         let part = |ledger| Part { ledger, claims: Claims::default(), news: Trie::default(), early: None };
         let parts = plan.parts().iter().cloned().map(Ledger::new).map(part).collect();
-        Self { offer, bytes, parts, improved: true, unsaved: true, heuristic_rounds: 0, plan }
+        Self {
+            offer,
+            bytes,
+            parts,
+            improved: true,
+            unsaved: true,
+            heuristic_rounds: 0,
+            outlook: Outlook::default(),
+            plan,
+        }
     }
 
     pub fn ledgers(&self) -> impl Iterator<Item = &Ledger> {
@@ -49,7 +60,7 @@ impl Search {
     }
 
     pub fn standing(&self) -> Standing {
-        Standing::of(self.plan.fixed_cost(), self.ledgers())
+        self.outlook.complete(Standing::of(self.plan.fixed_cost(), self.ledgers()))
     }
 
     pub fn assemble(&self, instance: &dyn Instance) -> Result<Solution, Failure> {

@@ -5,7 +5,8 @@
 //! known. So a claim under another is normal, and only one at or under a worker's own means double work.
 
 use crate::outbox::Outbox;
-use crate::{Incarnation, Site, Time};
+use crate::{Incarnation, Site, Time, Timing};
+use rand::Rng;
 use search::{Code, Decision, MAX_DEPTH, Trie};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -84,27 +85,41 @@ impl Claims {
     }
 
     pub fn merge(&mut self, leases: &[WireLease], is_news: bool, out: &Outbox) {
-        let mut code = Code::new();
-        for &WireLease { shared, ref rest, holder, generation, tolls_left } in leases {
-            if usize::from(shared) > code.len() || usize::from(shared) + rest.len() > MAX_DEPTH {
-                return;
-            }
-            code.truncate(shared.into());
-            code.extend(rest);
+        from_wire(leases, |code, &WireLease { holder, generation, tolls_left, .. }| {
             if tolls_left > 1 && holder.site < out.config.sites {
                 let expires =
                     out.now + (out.timing.toll() * u32::from(tolls_left - 1)).min(out.timing.lease());
-                self.add(&code, Lease { holder, generation, expires, is_news }, out);
+                self.add(code, Lease { holder, generation, expires, is_news }, out);
             }
-        }
+        });
+    }
+
+    /// The codes of the leases that lie under no other of them.
+    pub fn outermost_codes(leases: &[WireLease]) -> Vec<Code> {
+        let mut codes: Vec<Code> = Vec::new();
+        from_wire(leases, |code, _| {
+            if codes.last().is_none_or(|last| code > last && !code.starts_with(last)) {
+                codes.push(code.clone());
+            }
+        });
+        codes
     }
 
     pub fn all_for_sending(&self, out: &Outbox) -> Vec<WireLease> {
-        to_wire(self.live(out), out)
+        to_wire(self.live(out), out.now, out.timing)
+    }
+
+    pub fn under_for_sending(&self, codes: &[Code], out: &Outbox) -> Vec<WireLease> {
+        let under = codes.iter().flat_map(|code| self.under(code));
+        to_wire(under.filter(|(_, lease)| lease.expires > out.now), out.now, out.timing)
+    }
+
+    pub fn sample_for_sending(&self, share: f64, out: &mut Outbox) -> Vec<WireLease> {
+        to_wire(self.live(out).filter(|_| out.rng.random_bool(share)), out.now, out.timing)
     }
 
     pub fn take_news(&mut self, out: &Outbox) -> Vec<WireLease> {
-        let news = to_wire(self.live(out).filter(|(_, lease)| lease.is_news), out);
+        let news = to_wire(self.live(out).filter(|(_, lease)| lease.is_news), out.now, out.timing);
         self.leases.values_mut().for_each(|lease| lease.is_news = false);
         news
     }
@@ -141,15 +156,33 @@ impl Claims {
     }
 }
 
-fn to_wire<'a>(leases: impl Iterator<Item = (&'a Code, &'a Lease)>, out: &Outbox) -> Vec<WireLease> {
+fn to_wire<'a>(
+    leases: impl Iterator<Item = (&'a Code, &'a Lease)>,
+    now: Time,
+    timing: Timing,
+) -> Vec<WireLease> {
     let mut last: &[Decision] = &[];
     let encode = |(code, &Lease { holder, generation, expires, .. }): (&'a Code, &Lease)| {
         let shared = last.iter().zip(code).take_while(|(a, b)| a == b).count();
         last = code;
-        let tolls_left = (expires - out.now).div_duration_f32(out.timing.toll()) as u8;
+        let tolls_left = (expires - now).div_duration_f32(timing.toll()) as u8;
         WireLease { shared: shared as u16, rest: code[shared..].to_vec(), holder, generation, tolls_left }
     };
     leases.map(encode).collect()
+}
+
+/// Visits each lease with its whole code, up to the first that is malformed.
+fn from_wire(leases: &[WireLease], mut visit: impl FnMut(&Code, &WireLease)) {
+    let mut code = Code::new();
+    for lease in leases {
+        let shared = usize::from(lease.shared);
+        if shared > code.len() || shared + lease.rest.len() > MAX_DEPTH {
+            return;
+        }
+        code.truncate(shared);
+        code.extend(&lease.rest);
+        visit(&code, lease);
+    }
 }
 
 #[cfg(test)]

@@ -17,7 +17,6 @@ use crate::{Digest, JobId, Note, PeerId, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use search::MAX_DEPTH;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 const RANDOM_TRIES: u32 = 3;
@@ -127,10 +126,7 @@ impl Thief {
     pub fn rebalance(crew: &Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !crew.holds(job.id)).collect();
         let Some(&job) = lacking.choose(&mut out.rng).filter(|_| crew.free_threads(out) == 0) else { return };
-        let holders = |job: &Job| {
-            let leases = job.all_claims().flat_map(|claims| claims.live(out));
-            leases.map(|(_, lease)| lease.holder).collect::<BTreeSet<Holder>>().len() as f64
-        };
+        let holders = |job: &Job| job.holders(out) as f64;
         let held = jobs.running().filter(|job| crew.holds(job.id)).map(|job| holders(job) / job.weight());
         // Only the smallest share held here counts, or every peer would come to hold every job.
         let mine = held.fold(f64::INFINITY, f64::min);
