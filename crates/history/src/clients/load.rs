@@ -22,7 +22,7 @@ pub fn generate(mut source: Client) {
         let gap = 1.0 / shared.workload.load_jobs_per_second;
         due = (due + gap).max(shared.recorder.now() - gap);
         let number = jobs.iter().filter(|tracked| tracked.job.load).count();
-        let tracked = shared.track(small_job(format!("load-{number}"), seed));
+        let tracked = shared.track(small_job(format!("load-{number}{}", shared.workload.load_suffix), seed));
         let cancelled = source.random.random::<f64>() < shared.workload.cancelled_share;
         // The file of a cancelled job is submitted again, and has to become a job of its own.
         if !cancelled {

@@ -21,6 +21,8 @@ pub struct Workload {
     pub seed: u64,
     /// The rate of small side jobs with known optima.
     pub load_jobs_per_second: f64,
+    /// Ends the name of every side job.
+    pub load_suffix: String,
     /// The share of side jobs that are cancelled as soon as they are acknowledged.
     pub cancelled_share: f64,
     /// The mean wait between one client's calls.
@@ -34,6 +36,7 @@ impl Default for Workload {
             clients: 8,
             seed: 0,
             load_jobs_per_second: 0.5,
+            load_suffix: String::new(),
             cancelled_share: 0.25,
             pause: Duration::from_millis(100),
             call_timeout: Duration::from_secs(6),

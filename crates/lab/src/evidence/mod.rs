@@ -32,6 +32,9 @@ pub struct Evidence {
 pub struct Manifest {
     pub scenario: String,
     pub seed: u64,
+    /// Ends the name of every job, to tell it from those of other recordings on the same fleet.
+    #[serde(default)]
+    pub suffix: String,
     /// The history's time 0, in seconds since 1970.
     pub epoch: f64,
     /// The scenario's time 0, and the end of its jobs and faults.

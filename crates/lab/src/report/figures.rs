@@ -3,6 +3,7 @@
 use super::jobs::{self, JobSummary};
 use super::recovery::{self, Aftermath, Recovery};
 use super::samples::Samples;
+use super::sites::SiteTraffic;
 use super::timeline::Timeline;
 use super::waits::{self, Wait};
 use super::{largest, percentile, ratio, spread};
@@ -44,6 +45,8 @@ pub struct Figures {
     pub rescue_seconds_max: Option<Seconds>,
     pub restart_seconds_max: Option<Seconds>,
     pub throughput_recovery_seconds_max: Option<Seconds>,
+    pub site_mbit_mean: Option<f64>,
+    pub site_mbit_peak: Option<f64>,
     pub peer_cpu_mean: Option<f64>,
     pub peer_cpu_peak: Option<f64>,
     pub peer_mib_mean: Option<f64>,
@@ -122,6 +125,8 @@ impl Figures {
             distinct_nodes.and_then(|distinct| ratio(nodes as f64 - distinct as f64, nodes as f64));
         self.ledger_bytes_max = totals().map(|stats| stats.ledger_bytes_max).max();
         self.steal_requests = Some(totals().map(|stats| stats.steal_requests).sum());
+        let traffic = SiteTraffic::new(boots, &timeline.span);
+        (self.site_mbit_mean, self.site_mbit_peak) = (traffic.mbit_mean(&timeline.span), traffic.mbit_peak());
         self.busy_fraction = timeline.busy_fraction();
         self.tail_seconds = timeline.tail_seconds().filter(|_| self.seconds.is_some());
         self.nodes_per_worker_second = timeline.throughput(timeline.span.clone());

@@ -5,6 +5,7 @@ mod jobs;
 mod plots;
 mod recovery;
 mod samples;
+mod sites;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use figures::Figures;
 use jobs::JobSummary;
 use plots::Plots;
 use samples::Samples;
+use sites::SiteTraffic;
 use std::path::PathBuf;
 
 /// Check the promises and measure a run, from its history, traces and fault log
@@ -41,6 +43,7 @@ impl Report {
         let plots = Plots { dir: &self.dir, timeline: &timeline, faults };
         if !evidence.boots.is_empty() {
             plots.work()?;
+            plots.sites(&SiteTraffic::new(&evidence.boots, &timeline.span))?;
         }
         plots.links(&figures.links, &Samples::covering(&evidence.manifest.samples, &timeline.span))?;
         let improvements = |job: &&JobSummary| job.bounds.chunk_by(|one, other| one.1 == other.1).count();
@@ -59,6 +62,7 @@ fn missed_targets(figures: &serde_json::Value, manifest: &Manifest) -> Vec<Strin
     let missed = ceilings.chain(floors).filter_map(|(key, side, target, allowed)| {
         // `easy.seconds` is the `seconds` of the job named `easy`.
         let job = |(name, key): (&str, &str)| {
+            let name = format!("{name}{}", manifest.suffix);
             Some(&figures["jobs"].as_array()?.iter().find(|job| job["name"] == name)?[key])
         };
         let figure = key.rsplit_once('.').and_then(job).unwrap_or(&figures[key]);

@@ -2,6 +2,7 @@
 
 use super::jobs::JobSummary;
 use super::samples::{self, Samples};
+use super::sites::SiteTraffic;
 use super::timeline::{Slot, Timeline};
 use crate::network::Measured;
 use anyhow::Result;
@@ -57,6 +58,14 @@ impl Plots<'_> {
             0.0,
             &links.iter().enumerate().map(line).collect::<Vec<_>>(),
         )
+    }
+
+    pub fn sites(&self, traffic: &SiteTraffic) -> Result<()> {
+        let times = || (0..).map(|second| self.timeline.span.start + f64::from(second));
+        let line =
+            |(site, mbit): (&&str, &Vec<f64>)| (format!("from {site}"), times().zip(mbit.clone()).collect());
+        let lines: Vec<Line> = traffic.0.iter().map(line).collect();
+        self.draw("sites", "Sent to other sites by the peers' count, Mbit/s", 0.0, &lines)
     }
 
     fn draw(&self, name: &str, title: &str, least: f64, lines: &[Line]) -> Result<()> {

@@ -24,7 +24,8 @@ fn life(number: u32, boot: u32, busy_until: u32, last: u32) -> Vec<Value> {
     let stats = (boot + 1..=last).map(|at| {
         let worked = at.min(busy_until) - boot;
         let stats = json!({"note": "stats", "threads": 1, "busy": u32::from(at < busy_until), "nodes": worked * 100,
-                           "busy_micros": worked * 1_000_000, "ledger_bytes_max": at * 10});
+                           "busy_micros": worked * 1_000_000, "ledger_bytes_max": at * 10,
+                           "bytes_sent_across_sites": worked * 125_000});
         timed(at.into(), stats)
     });
     let boot = timed(boot.into(), json!({"note": "boot", "boot": number, "threads": 1}));
@@ -103,6 +104,8 @@ fn the_figures_match_those_worked_out_on_paper() {
         ("ledger_bytes_max", 210.0),
         ("link_mbit_mean", 1.5),
         ("link_mbit_peak", 2.0),
+        ("site_mbit_mean", 0.95),
+        ("site_mbit_peak", 1.0),
         ("recovery_seconds_max", 3.5),
         ("restart_seconds_max", 1.5),
         ("tail_seconds", 4.0),

@@ -5,6 +5,7 @@ use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
 use history::Event;
 use std::path::PathBuf;
+use std::time::Instant;
 
 /// Play a scenario's jobs and clients on a fleet that is already running, for `lab report`
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct Record {
 
 impl Record {
     pub fn run(self) -> Result<()> {
-        let (scenario, submissions) = Scenario::read(&self.options.scenario, self.options.seed)?;
+        let (scenario, mut submissions) = Scenario::read(&self.options.scenario, self.options.seed)?;
         ensure!(
             scenario.faults.is_empty(),
             "`lab record` cannot play faults: make them yourself, and log them"
@@ -31,11 +32,18 @@ impl Record {
         sites.sort();
         sites.dedup();
         let mut session = Session::open(&self.options, &scenario, &sites)?;
+        // The checker pairs names with ids, and the fleet may still list an earlier recording's jobs.
+        session.manifest.suffix = format!("@{:.0}", session.manifest.epoch * 1e3);
+        for submission in &mut submissions {
+            submission.job.name += &session.manifest.suffix;
+        }
         for (peer, (site, api)) in self.peer.into_iter().enumerate() {
             session.recorder.record(Event::Started { peer, site, api });
         }
-        let play = session.start_clients(&scenario, &self.client)?;
+        let mut play = session.start_clients(&scenario, &self.client)?;
         play.jobs(&submissions, &session.recorder);
+        // Nobody has told the clients who is dead, so the last reads get only their least time.
+        play.deadline = Instant::now();
         session.close(play)?;
         eprintln!(
             "add traces/PEER.jsonl and faults.jsonl, then run: gridwise lab report {}",

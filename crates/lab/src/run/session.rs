@@ -56,6 +56,7 @@ impl Session {
             clients: scenario.clients.count,
             load_jobs_per_second: scenario.clients.load_jobs_per_second,
             seed: self.manifest.seed,
+            load_suffix: self.manifest.suffix.clone(),
             ..Workload::default()
         };
         let clients = Clients::start(&self.recorder, client_file, workload)?;
