@@ -24,7 +24,8 @@ struct Discovery<'a> {
 /// For each solution of these jobs, the wait until 99% of the live peers held it or a better one.
 ///
 /// A peer is waited for until it dies or is paused, or the job's search ends. Being cut off is no excuse.
-/// `jobs` gives each id's name.
+/// A find is no discovery if some live peer already held one as good: a peer that lags makes many such, and
+/// their waits of next to nothing would dilute the others. `jobs` gives each id's name.
 pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
     let mut discoveries = Vec::new();
     let mut ends: HashMap<&str, Seconds> = HashMap::new();
@@ -43,30 +44,20 @@ pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
             }
         }
     }
-    let spread = |discovery: Discovery| {
-        let Discovery { at: found, part, cost, .. } = discovery;
+    let wait = |discovery: &Discovery| {
+        let &Discovery { at: found, part, cost, .. } = discovery;
         let end = ends.get(part.0).copied().unwrap_or(f64::INFINITY);
-        let arrivals = boots.iter().zip(&learned).filter_map(|(boot, learned)| {
-            let first = learned.get(&part).and_then(|all| all.iter().find(|&&(_, other)| other <= cost));
-            let excused = boot.live_until(found)?.min(end);
-            Some((first.map_or(excused, |&(at, _)| at.min(excused)).max(found), boot))
-        });
-        discovery.wait(jobs[part.0], arrivals.collect())
+        let mut arrivals = Vec::new();
+        for (boot, learned) in boots.iter().zip(&learned) {
+            let Some(excused) = boot.live_until(found).map(|until| until.min(end)) else { continue };
+            match learned.get(&part).and_then(|all| all.iter().find(|&&(_, other)| other <= cost)) {
+                Some(&(at, _)) if at < found => return None,
+                first => arrivals.push((first.map_or(excused, |&(at, _)| at.min(excused)).max(found), boot)),
+            }
+        }
+        discovery.wait(jobs[part.0], arrivals)
     };
-    improvements(discoveries).into_iter().filter_map(spread).collect()
-}
-
-/// A peer that lags may find what was beaten long ago. Nobody else will prune with that, and its wait
-/// of next to nothing would dilute the others.
-fn improvements(mut discoveries: Vec<Discovery>) -> Vec<Discovery> {
-    discoveries.sort_by(|one, other| one.at.total_cmp(&other.at));
-    let mut best = HashMap::new();
-    discoveries.retain(|&Discovery { part, cost, .. }| {
-        let is_better = best.get(&part).is_none_or(|&best| cost < best);
-        best.extend(is_better.then_some((part, cost)));
-        is_better
-    });
-    discoveries
+    discoveries.iter().filter_map(wait).collect()
 }
 
 impl Discovery<'_> {
