@@ -127,6 +127,11 @@ impl Overlay {
         !out.is_abroad(peer) && self.chosen.contains_key(&peer)
     }
 
+    /// Whether the peer has another parent that comes first.
+    pub fn is_backup(&self, peer: PeerId) -> bool {
+        self.attached.get(&peer).is_some_and(|link| link.attachment == Attachment::Backup)
+    }
+
     pub fn audience(&self, audience: Audience, out: &Outbox) -> Vec<PeerId> {
         self.links().filter(|&peer| self.is_in(audience, peer, out)).collect()
     }

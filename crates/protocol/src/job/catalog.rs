@@ -3,6 +3,7 @@
 //! A peer sends its neighbours a summary whenever its copy of a job changes, and they ask for what they lack.
 //! Every beat also carries a digest of all summaries, so that lost news is repaired for ever.
 
+use super::file::Need;
 use super::{Downloads, Job, Jobs};
 use crate::fleet::Overlay;
 use crate::message::{Body, Summary};
@@ -55,7 +56,7 @@ pub struct Announcements {
 impl Herald {
     pub fn notice(&mut self, job: &mut Job, out: &Outbox) {
         // A leaf that does without a file echoes its parent, or they would repair the difference for ever.
-        let echo = job.announcements.from_above.filter(|_| job.file.is_left_to_parents);
+        let echo = job.announcements.from_above.filter(|_| job.file.need == Need::None);
         let gist = echo.unwrap_or_else(|| job.summary(false, out).gist());
         let before = job.announcements.gist.replace(gist);
         if before == Some(gist) {

@@ -4,6 +4,7 @@
 //! Less than the link's bandwidth times its delay is ever in flight, so no queue builds up in front of
 //! solutions.
 
+use super::file::Need;
 use crate::fleet::Overlay;
 use crate::message::Body;
 use crate::outbox::Outbox;
@@ -23,17 +24,9 @@ pub struct Downloads {
     active: BTreeMap<(JobId, BlobId), Download>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// A client, or a peer that polls for one, is waiting for it.
-    Awaited,
-    Normal,
-    OldJob,
-}
-
 struct Download {
     since: Time,
-    urgency: Urgency,
+    need: Need,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -68,9 +61,9 @@ impl Downloads {
         }
     }
 
-    pub fn set_urgency(&mut self, job: JobId, blob: BlobId, urgency: Urgency) {
+    pub fn set_need(&mut self, job: JobId, blob: BlobId, need: Need) {
         if let Some(download) = self.active.get_mut(&(job, blob)) {
-            download.urgency = urgency;
+            download.need = need;
         }
     }
 
@@ -110,15 +103,13 @@ impl Downloads {
         }
         // Smallest first, so that an easy job does not wait behind a large file. Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.sort_by_key(|((_, blob), download)| (download.urgency == Urgency::OldJob, blob.length));
+        queue.sort_by_key(|((_, blob), download)| (download.need == Need::Copy, blob.length));
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, overlay, out) else { continue };
             let abroad = out.is_abroad(source);
             let count = &mut in_flight[usize::from(abroad)];
             while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
-                && (!may_dawdle
-                    || download.urgency == Urgency::Awaited
-                    || download.is_behind_gentle_pace(out))
+                && (!may_dawdle || download.need == Need::Awaited || download.is_behind_gentle_pace(out))
                 && let Some(index) = download.next_chunk(blob)
             {
                 *count += 1;
@@ -132,7 +123,7 @@ impl Downloads {
 impl Download {
     fn new(since: Time) -> Self {
         let (sources, chunks, in_flight, lost) = Default::default();
-        Self { since, urgency: Urgency::Normal, sources, chunks, in_flight, next: 0, lost }
+        Self { since, need: Need::Search, sources, chunks, in_flight, next: 0, lost }
     }
 
     /// A source that is dropped comes back with its next offer, if it is alive.

@@ -1,6 +1,6 @@
 //! A job's file: from the disk or from another peer, then loaded, and let go once the job is over.
 
-use super::download::{Urgency, is_large};
+use super::download::is_large;
 use super::{Downloads, Job};
 use crate::chore::{Chore, Input};
 use crate::fleet::Overlay;
@@ -23,11 +23,22 @@ pub struct File {
     bytes_needed_until: Time,
     instance_needed_until: Time,
     awaited_until: Time,
-    /// The job ended before this leaf had its large file, so it fetches that only if someone asks.
-    pub is_left_to_parents: bool,
+    pub need: Need,
     pub requests: Vec<(RequestId, Time)>,
     /// Asked for while the file was only on the disk. Unanswered, each would cost its asker a timeout.
     chunks_owed: Vec<(PeerId, u32)>,
+}
+
+/// Why this peer wants a file that it lacks, which decides how soon it is fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// A client, or a peer that polls for one, is waiting for it.
+    Awaited,
+    Search,
+    /// The job is said to have ended, so the file only makes one more copy.
+    Copy,
+    /// Not even that: it is large, this peer is a leaf, and the relays keep it.
+    None,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +61,7 @@ impl File {
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
             awaited_until: Time::ZERO,
-            is_left_to_parents: false,
+            need: Need::Search,
             requests: Vec::new(),
             chunks_owed: Vec::new(),
         }
@@ -108,17 +119,19 @@ impl Job {
         if self.is_asked_for() {
             self.file.awaited_until = out.now + out.timing.beat * LINGER_BEATS;
         }
-        let urgency = match (out.now < self.file.awaited_until, self.is_said_to_have_ended()) {
-            (true, _) => Urgency::Awaited,
-            (false, false) => Urgency::Normal,
-            (false, true) => Urgency::OldJob,
+        let is_kept_above = self.is_settled_above() && overlay.is_one_of_many(out);
+        self.file.need = if out.now < self.file.awaited_until {
+            Need::Awaited
+        } else if self.file.is_held() || !self.is_said_to_have_ended() {
+            Need::Search
+        } else if is_kept_above && is_large(self.spec.file) {
+            Need::None
+        } else {
+            Need::Copy
         };
-        downloads.set_urgency(self.id, self.spec.file, urgency);
-        let is_dispensable =
-            urgency == Urgency::OldJob && self.is_settled_above() && overlay.is_one_of_many(out);
-        self.file.is_left_to_parents = is_dispensable && is_large(self.spec.file) && !self.file.is_held();
-        if self.file.is_left_to_parents {
-            downloads.cancel(self.id, self.spec.file);
+        match self.file.need {
+            Need::None => downloads.cancel(self.id, self.spec.file),
+            need => downloads.set_need(self.id, self.spec.file, need),
         }
     }
 

@@ -209,10 +209,11 @@ impl Search {
     }
 
     fn take_news(&mut self, scope: Scope, out: &Outbox) -> Vec<PartGossip> {
+        let is_new = std::mem::take(&mut self.is_new);
         let take = |(index, part): (u32, &mut Part)| {
             let (news, claims) = (std::mem::take(&mut part.news), part.claims.take_news(out));
             let trie = if matches!(scope, Scope::Paths) { part.ledger.trie() } else { &news };
-            (!news.is_blank() || !claims.is_empty()).then(|| part.gossip(index, trie, claims))
+            (is_new || !news.is_blank() || !claims.is_empty()).then(|| part.gossip(index, trie, claims))
         };
         (0..).zip(&mut self.parts).filter_map(take).collect()
     }

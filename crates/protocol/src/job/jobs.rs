@@ -1,6 +1,7 @@
 //! The jobs that a peer knows.
 
 use super::catalog::Herald;
+use super::file::Need;
 use super::{Downloads, Job};
 use crate::fleet::Overlay;
 use crate::outbox::Outbox;
@@ -79,8 +80,7 @@ impl Jobs {
             }
             self.herald.notice(job, out);
             // A peer with an empty disk hears of every old job at once, and each event would walk them all.
-            let only_to_copy = job.is_said_to_have_ended() && !job.file.is_held();
-            if job.is_running() && !only_to_copy {
+            if job.is_running() && matches!(job.file.need, Need::Awaited | Need::Search) {
                 self.running.insert(id);
             } else {
                 self.running.remove(&id);

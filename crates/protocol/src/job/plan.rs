@@ -107,6 +107,7 @@ impl Job {
         self.search = Some(Search::new(offer, bytes, plan));
         self.watched_since = out.now;
         self.restore_checkpoint();
+        self.hurry();
         true
     }
 

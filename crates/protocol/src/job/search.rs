@@ -15,6 +15,8 @@ pub struct Search {
     pub improved: bool,
     /// Whether anything has changed since the last checkpoint.
     pub unsaved: bool,
+    /// Until the parents have heard its cutoffs, which makes them send the solutions that came before the plan.
+    pub is_new: bool,
     /// Rounds of heuristics that idle threads have run.
     pub heuristic_rounds: usize,
     /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
@@ -41,6 +43,7 @@ impl Search {
             parts,
             improved: true,
             unsaved: true,
+            is_new: true,
             heuristic_rounds: 0,
             outlook: Outlook::default(),
             plan,

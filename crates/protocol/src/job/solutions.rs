@@ -26,7 +26,7 @@ impl Job {
             let onward =
                 overlay.links().filter(|&peer| Some(peer) != from && !(from_abroad && out.is_abroad(peer)));
             let mut onward: Vec<PeerId> = onward.collect();
-            onward.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
+            onward.sort_by_key(|&peer| (!out.is_abroad(peer), overlay.is_backup(peer), peer.rank()));
             out.multicast(onward, Body::Solution(id, solution.clone()));
             let (job, part, cost) = (self.id.to_string(), id.part, solution.cost);
             out.note(Note::Solution { job, part, cost, found: from.is_none() });
