@@ -55,6 +55,8 @@ pub enum Body {
     Gift(Gift),
     NothingToGive,
     NoLongerHungry,
+    /// Asks for fresh claims on these jobs, and their ledgers.
+    RollCall(Vec<JobId>),
 }
 
 impl Body {

@@ -6,7 +6,7 @@ use crate::message::{Body, Envelope};
 use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
 use crate::requests::Requests;
-use crate::work::{Crew, Giver, Thief, rescue};
+use crate::work::{Crew, Giver, RollCall, Thief, rescue};
 use crate::{
     BlobId, Bytes, Config, Effect, Event, Glance, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec,
 };
@@ -26,6 +26,7 @@ pub struct Peer {
     crew: Crew,
     thief: Thief,
     giver: Giver,
+    roll_call: RollCall,
     requests: Requests,
     next_beat: Time,
     has_left: bool,
@@ -42,10 +43,21 @@ impl Peer {
                 _ => jobs.restore(key, &bytes, &mut out),
             }
         }
-        let (downloads, crew, thief, giver, requests) = Default::default();
+        let (downloads, crew, thief, giver, roll_call, requests) = Default::default();
         let next_beat = out.now;
-        let mut peer =
-            Self { out, overlay, jobs, downloads, crew, thief, giver, requests, next_beat, has_left: false };
+        let mut peer = Self {
+            out,
+            overlay,
+            jobs,
+            downloads,
+            crew,
+            thief,
+            giver,
+            roll_call,
+            requests,
+            next_beat,
+            has_left: false,
+        };
         peer.tick(now);
         peer
     }
@@ -178,11 +190,13 @@ impl Peer {
         let Self { out, overlay, jobs, crew, downloads, .. } = self;
         jobs.announce(overlay, out);
         downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
+        self.roll_call.advance(self.thief.hungry_since(), crew, jobs, overlay, out);
         crew.review(jobs, out);
         crew.schedule(jobs, out);
         self.giver.feed(crew, jobs, out);
         self.thief.advance(crew, jobs, overlay, out);
         crew.improve_while_idle(jobs, out);
+        crew.back_up_presolve(jobs, overlay, out);
         out.stats.busy = crew.busy().min(out.config.threads);
         let is_leaving_now = crew.leaving && crew.busy() == 0 && !self.has_left;
         if crew.leaving {
@@ -233,6 +247,7 @@ impl Peer {
             Body::Steal(steal) => self.giver.on_steal(from, steal, crew, jobs, out),
             Body::NoLongerHungry => self.giver.forget(from),
             Body::Gift(gift) => self.thief.on_gift(from, gift, crew, jobs, out),
+            Body::RollCall(about) => self.roll_call.on_call(from, &about, crew, jobs, overlay, out),
             Body::NothingToGive => self.thief.on_refusal(from, out),
             body => self.receive_about_job(from, body),
         }

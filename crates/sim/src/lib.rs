@@ -10,6 +10,8 @@ mod dice;
 mod faults;
 #[cfg(test)]
 mod fuzz;
+#[cfg(test)]
+mod pace;
 mod parallel;
 mod run;
 mod scale;

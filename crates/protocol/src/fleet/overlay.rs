@@ -97,6 +97,11 @@ impl Overlay {
         self.usable.get(usize::from(site)).map_or(&[], Vec::as_slice)
     }
 
+    /// Of every site.
+    pub fn gateways(&self) -> impl Iterator<Item = PeerId> {
+        self.usable.iter().flat_map(|site| site.iter().copied().take(GATEWAYS))
+    }
+
     pub fn has_relays(&self, out: &Outbox) -> bool {
         self.usable(out.me().site).len() > FLAT_SITE
     }

@@ -103,6 +103,14 @@ impl Job {
         self.cadence.hurry[Audience::Abroad as usize] = true;
     }
 
+    /// Sends one peer the ledgers and claims, out of turn.
+    pub fn tell_all(&mut self, to: PeerId, overlay: &Overlay, out: &mut Outbox) {
+        let mut gossip =
+            self.blank_gossip(if overlay.wants_excerpts(out) { Scope::Paths } else { Scope::Whole });
+        gossip.parts = self.search.as_mut().map(|search| search.whole(out)).unwrap_or_default();
+        out.send(to, Body::Gossip(vec![gossip]));
+    }
+
     /// As last encoded.
     pub fn ledger_bytes(&self) -> usize {
         self.cadence.ledger_bytes

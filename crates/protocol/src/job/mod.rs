@@ -86,6 +86,11 @@ impl Job {
         self.is_running() && self.file.instance.is_some()
     }
 
+    /// Whether it is ready, and no plan or verdict is on its way that would make new work on it a waste.
+    pub fn is_up_to_date(&self) -> bool {
+        self.is_ready() && !self.awaits_plan() && !self.is_said_to_have_ended()
+    }
+
     pub fn plan(&self) -> Option<Digest> {
         self.search.as_ref().map(|search| search.offer.id.digest)
     }

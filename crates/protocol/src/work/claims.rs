@@ -147,6 +147,11 @@ impl Claims {
         foreign.map(|(code, _)| code).filter(|code| trie.wanted(code).is_some())
     }
 
+    /// Whoever has, or lately had, a lease on something that is still wanted.
+    pub fn holders<'a>(&'a self, trie: &'a Trie) -> impl Iterator<Item = Holder> {
+        self.leases.iter().filter(|(code, _)| trie.wanted(code).is_some()).map(|(_, lease)| lease.holder)
+    }
+
     pub fn drop_expired_before(&mut self, moment: Time) {
         self.leases.retain(|_, lease| lease.expires > moment);
     }

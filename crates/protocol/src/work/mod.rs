@@ -5,6 +5,7 @@ mod crew;
 mod giving;
 mod queue;
 mod rescue;
+mod roll_call;
 mod stealing;
 pub mod worker;
 
@@ -13,4 +14,5 @@ pub use crew::Crew;
 pub use giving::Giver;
 pub use queue::Subtree;
 pub use rescue::rescue;
+pub use roll_call::RollCall;
 pub use stealing::Thief;

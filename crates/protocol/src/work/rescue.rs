@@ -9,7 +9,7 @@ use super::{Crew, Subtree};
 use crate::fleet::Overlay;
 use crate::job::{Job, Jobs};
 use crate::outbox::Outbox;
-use crate::{Note, Site, Time};
+use crate::{Note, Site};
 use search::{Code, Trie};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,15 +24,19 @@ pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
     let longest =
         patience.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
     let on_duty = overlay.gateway_since().filter(|_| !crew.leaving && !overlay.doubts_itself(out));
+    // When a lease that was renewed just now would expire.
+    let horizon = out.now + out.timing.lease();
+    let stands = |lease: &Lease| lease.expires + patience[usize::from(lease.holder.site)] > horizon;
     jobs.for_each_running(|job| {
-        if let Some(since) =
-            on_duty.filter(|_| job.is_ready() && !job.awaits_plan() && !job.is_said_to_have_ended())
-        {
+        if let Some(since) = on_duty {
             let watched = out.since(since.max(job.watched_since));
             // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
             let unclaimed_too = watched >= patience[usize::from(job.id.0[1]) % patience.len()];
             if watched >= patience[usize::from(out.me().site)] {
-                rescue_job(job, &patience, unclaimed_too, crew, overlay, out);
+                let is_due = |last: Option<Lease>, out: &Outbox| {
+                    last.map_or(unclaimed_too, |lease| !may_be_late(&lease, overlay, out))
+                };
+                rescue_job(job, &stands, is_due, crew, overlay, out);
             }
         }
         job.drop_claims_expired_before(out.now - longest);
@@ -52,25 +56,27 @@ fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Durat
         + out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
 }
 
-fn rescue_job(
+/// Queues what lies under no lease that `stands`, if the last lease on it says that it `is_due`.
+/// Returns whether there was any.
+pub(super) fn rescue_job(
     job: &mut Job,
-    patience: &[Duration],
-    unclaimed_too: bool,
+    stands: &dyn Fn(&Lease) -> bool,
+    is_due: impl Fn(Option<Lease>, &Outbox) -> bool,
     crew: &mut Crew,
     overlay: &Overlay,
     out: &mut Outbox,
-) {
+) -> bool {
+    if !job.is_up_to_date() {
+        return false;
+    }
     let parts = job.search.as_ref().map(|search| search.parts.len() as u32);
     let parts: Vec<Option<u32>> = parts.map_or(vec![None], |count| (0..count).map(Some).collect());
     let (mut subtrees, mut holders) = (0, BTreeSet::new());
     for part in parts {
         let Some((trie, claims)) = job.trie(part).zip(job.claims(part)) else { continue };
-        let mut scan =
-            Scan { claims, trie, patience, horizon: out.now + out.timing.lease(), orphans: Vec::new() };
+        let mut scan = Scan { claims, trie, stands, orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);
-        let is_due =
-            |lease: Option<Lease>| lease.map_or(unclaimed_too, |lease| !may_be_late(&lease, overlay, out));
-        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease)) {
+        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease, out)) {
             subtrees += 1;
             holders.extend(lease.map(|lease| lease.holder));
             let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
@@ -84,6 +90,7 @@ fn rescue_job(
         let holders = holders.into_iter().filter_map(|holder| overlay.roster.peer_of(holder)).collect();
         out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders, boots });
     }
+    subtrees > 0
 }
 
 /// A holder that was heard from well after its last renewal is alive, and under load its claims may just be late.
@@ -98,9 +105,7 @@ fn may_be_late(lease: &Lease, overlay: &Overlay, out: &Outbox) -> bool {
 struct Scan<'a> {
     claims: &'a Claims,
     trie: &'a Trie,
-    patience: &'a [Duration],
-    /// When a lease that was renewed just now would expire.
-    horizon: Time,
+    stands: &'a dyn Fn(&Lease) -> bool,
     /// Each with the last lease that covered it.
     orphans: Vec<(Code, Option<Lease>)>,
 }
@@ -110,12 +115,10 @@ impl Scan<'_> {
         if node.is_finished() {
             return;
         }
-        let covers =
-            |lease: &Lease| lease.expires + self.patience[usize::from(lease.holder.site)] > self.horizon;
         let mut leases =
             self.claims.under(code).filter(|(under, _)| self.trie.wanted(under).is_some()).peekable();
         if let Some((_, lease)) = leases.next_if(|(under, _)| under.len() == code.len()) {
-            if covers(lease) {
+            if (self.stands)(lease) {
                 return;
             }
             last = Some(*lease);
@@ -131,7 +134,7 @@ impl Scan<'_> {
                 }
             }
             // A claim may be known a moment before the splits that lead to it.
-            _ if leases.any(|(_, lease)| covers(lease)) => {}
+            _ if leases.any(|(_, lease)| (self.stands)(lease)) => {}
             _ => self.orphans.push((code.clone(), last)),
         }
     }

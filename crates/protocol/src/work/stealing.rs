@@ -50,6 +50,10 @@ struct Hunger {
 }
 
 impl Thief {
+    pub fn hungry_since(&self) -> Option<Time> {
+        self.hunger.as_ref().map(|hunger| hunger.since)
+    }
+
     pub fn on_refusal(&mut self, from: PeerId, out: &Outbox) {
         if let Some(hunger) = self.hunger.as_mut().filter(|hunger| hunger.asked == Some(from)) {
             (hunger.asked, hunger.next_try) = (None, out.now);
@@ -70,6 +74,8 @@ impl Thief {
                 crew.queue.push(job, subtree, generation, out);
             }
         }
+        // Until its claims are known, a roll call would take the gift for an orphan.
+        job.hurry();
         out.stats.steals += 1;
         out.stats.steals_across_sites += u64::from(across_sites);
         out.note(Note::Stole { job: job.id.to_string(), from, across_sites, subtrees });

@@ -1,6 +1,7 @@
 //! This peer's workers, and what each of them holds.
 
 mod reports;
+mod spare;
 mod turns;
 
 use super::queue::{Queue, Subtree, is_contested};
@@ -19,6 +20,7 @@ pub struct Crew {
     pub queue: Queue,
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
+    last_backup: Time,
     pub leaving: bool,
 }
 
@@ -31,7 +33,7 @@ struct Slot {
     /// The nodes in `subtree` that the worker has itself reported.
     own_nodes: u64,
     state: State,
-    is_heuristic: bool,
+    is_spare: bool,
     since: Time,
     heard: Time,
     /// When it was told to share, and a node of what age, if it has not yet.
@@ -50,7 +52,7 @@ enum State {
 
 impl Slot {
     fn is_working(&self) -> bool {
-        self.state == State::Active && !self.is_heuristic
+        self.state == State::Active && !self.is_spare
     }
 
     fn stop(&mut self, worker: WorkerId, order: Order, state: State, out: &mut Outbox) {
@@ -63,7 +65,7 @@ impl Slot {
 impl Crew {
     /// Workers that are searching or presolving.
     pub fn busy(&self) -> usize {
-        self.slots.values().filter(|slot| !slot.is_heuristic && slot.state != State::Dismissed).count()
+        self.slots.values().filter(|slot| !slot.is_spare && slot.state != State::Dismissed).count()
     }
 
     pub fn free_threads(&self, out: &Outbox) -> usize {
@@ -120,7 +122,7 @@ impl Crew {
     }
 
     pub fn renew_claims(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
-        for (&worker, slot) in self.slots.iter_mut().filter(|(_, slot)| !slot.is_heuristic) {
+        for (&worker, slot) in self.slots.iter_mut().filter(|(_, slot)| !slot.is_spare) {
             let Some(job) = jobs.wake(slot.job).filter(|job| job.plan() == slot.plan) else { continue };
             if slot.state != State::Dismissed && out.since(slot.heard) > out.timing.beat * WEDGED_AFTER_BEATS
             {

@@ -75,7 +75,8 @@ impl Crew {
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
                 let parts = plan.parts().len() as u32;
-                if job.adopt(id, bytes, plan, out) {
+                let is_too_late = slot.is_spare && job.awaits_plan() && parts > 0;
+                if !is_too_late && job.adopt(id, bytes, plan, out) {
                     (0..parts).for_each(|part| {
                         self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
                     });

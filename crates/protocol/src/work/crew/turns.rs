@@ -7,15 +7,12 @@ use crate::work::queue::{End, Subtree};
 use crate::work::worker::Work;
 use crate::{Effect, JobId, Order, Task, Time};
 use rand::Rng;
-use search::Code;
 use std::time::Duration;
-
-/// Heuristic rounds for each thread and plan, while there is no node to search.
-const HEURISTIC_ROUNDS: usize = 2;
 
 impl Crew {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        self.promote_backups(jobs, out);
         while !self.leaving
             && let Some(job) = self.most_deserving(jobs)
             && self.make_room(job, jobs, out)
@@ -40,25 +37,6 @@ impl Crew {
                 self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
             }
         }
-    }
-
-    /// Runs heuristics on free threads, while a plan's search is too young to have nodes for them.
-    pub fn improve_while_idle(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
-        jobs.for_each_running(|job| {
-            while !self.leaving
-                && self.slots.len() < out.config.threads
-                && out.since(job.watched_since) < out.timing.lease()
-                && let Some(search) = &mut job.search
-                && search.heuristic_rounds < HEURISTIC_ROUNDS * out.config.threads
-                && !search.parts.is_empty()
-            {
-                search.heuristic_rounds += 1;
-                let part = out.rng.random_range(0..search.parts.len() as u32);
-                if search.trie(part).is_some_and(|trie| !trie.is_finished()) {
-                    self.start(job, Subtree { part: Some(part), code: Code::new() }, 0, true, out);
-                }
-            }
-        });
     }
 
     /// A subtree can reach a peer twice, and claims do not tell a peer's own workers apart.
@@ -100,28 +78,25 @@ impl Crew {
             let weight = jobs.get(slot.job).map_or(0.0, Job::weight);
             let turn = out.timing.slice().mul_f64((weight / job.weight()).clamp(1.0, 64.0));
             let turn_is_over = job.last_served == Time::ZERO || out.is_due(slot.since + turn);
-            slot.is_heuristic || (has_thread && (Some(slot.job) == overserved || (starved && turn_is_over)))
+            slot.is_spare || (has_thread && (Some(slot.job) == overserved || (starved && turn_is_over)))
         };
         let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
         // Presolve cannot stop halfway, so it is the last to be asked.
-        let order =
-            |(_, slot): &(_, &mut Slot)| (!slot.is_heuristic, slot.subtree.part.is_none(), slot.since);
+        let order = |(_, slot): &(_, &mut Slot)| (!slot.is_spare, slot.subtree.part.is_none(), slot.since);
         match able.min_by_key(order) {
-            Some((&worker, slot)) if slot.is_heuristic => {
-                slot.stop(worker, Order::Abort, State::Dismissed, out)
-            }
+            Some((&worker, slot)) if slot.is_spare => slot.stop(worker, Order::Abort, State::Dismissed, out),
             Some((&worker, slot)) => slot.stop(worker, Order::Yield, State::Stopping, out),
             None => return false,
         }
         has_thread
     }
 
-    fn start(
+    pub(super) fn start(
         &mut self,
         job: &mut Job,
         subtree: Subtree,
         generation: u32,
-        is_heuristic: bool,
+        is_spare: bool,
         out: &mut Outbox,
     ) {
         let seed = out.rng.random();
@@ -130,7 +105,7 @@ impl Crew {
         let (work, best) = match (part, job.file.instance.clone()) {
             (Some((search, index, part)), _) => {
                 let (problem, code) = (part.ledger.problem().clone(), subtree.code.clone());
-                let work = if is_heuristic {
+                let work = if is_spare {
                     Work::Improve { problem, seed }
                 } else {
                     Work::Search {
@@ -148,7 +123,7 @@ impl Crew {
             }
             (None, None) => return,
         };
-        if !is_heuristic {
+        if !is_spare {
             job.last_served = out.now;
         }
         self.last_worker += 1;
@@ -160,7 +135,7 @@ impl Crew {
             generation,
             own_nodes: 0,
             state,
-            is_heuristic,
+            is_spare,
             since,
             heard,
             asked: None,
