@@ -4,7 +4,7 @@ import { write } from "./dom.js";
 
 /** Each status's label, tone and meaning. */
 const STATUSES = {
-  queued: ["Presolving", "active", "Stored, and being simplified before the search."],
+  queued: ["Queued", "active", "Stored, and waiting for its first tree."],
   running: ["Searching", "active", "No tree can cost less than the lower bound."],
   awaiting_second_site: [
     "Awaiting a site",

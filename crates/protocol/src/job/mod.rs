@@ -267,8 +267,8 @@ impl Job {
             None => self.standing(),
         };
         let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
-        let unended =
-            if self.search.is_some() || figures.is_some() { Status::Running } else { Status::Queued };
+        // Presolve offers a solution at once. Unlike a claim or a plan, one that was shown never goes back (rule 9).
+        let unended = if shown.best.is_some() { Status::Running } else { Status::Queued };
         JobView {
             job: self.id,
             options: self.spec.options.clone(),
