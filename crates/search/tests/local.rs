@@ -1,6 +1,6 @@
 use gridwise_search::local::{Options, Outcome, solve};
 use gridwise_search::synthetic::Synthetic;
-use gridwise_search::{Ledger, NeedsSolution, Trie};
+use gridwise_search::{Context, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Presolved, Trie};
 use std::sync::Arc;
 
 #[test]
@@ -21,6 +21,28 @@ fn a_stopped_search_is_not_called_optimal() {
     let options = Options { threads: 2, ..Options::default() };
     let outcome = solve(&Synthetic::new(1 << 50, 1), &options, |progress| progress.nodes == 0).unwrap();
     assert!(matches!(outcome, Outcome::Stopped { lower_bound: 0, nodes: 1.., .. }), "{outcome:?}");
+}
+
+struct Buggy;
+
+impl Instance for Buggy {
+    fn cost_of(&self, _: &[u8]) -> Option<Cost> {
+        None
+    }
+
+    fn presolve(&self, _: usize, _: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
+        panic!("a planted bug")
+    }
+
+    fn open(&self, _: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
+        unreachable!()
+    }
+}
+
+#[test]
+fn a_panic_in_the_solver_is_a_failure() {
+    let failure = solve(&Buggy, &Options::default(), |_| true).unwrap_err();
+    assert_eq!(failure.0, "the solver panicked");
 }
 
 #[test]

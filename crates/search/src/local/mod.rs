@@ -69,11 +69,15 @@ fn supervise(
     let started = Instant::now();
     thread::scope(|scope| {
         let (sender, receiver) = channel();
-        spawn(scope, move || sender.send(run.solve(options)))?;
+        let solver = spawn(scope, move || sender.send(run.solve(options)))?;
         loop {
             match receiver.recv_timeout(WATCH_EVERY) {
                 Ok(outcome) => return outcome,
-                Err(RecvTimeoutError::Disconnected) => return Err(panicked()),
+                Err(RecvTimeoutError::Disconnected) => {
+                    // A panic that is not collected here would be raised again by the scope.
+                    let _panic = solver.join();
+                    return Err(panicked());
+                }
                 Err(RecvTimeoutError::Timeout) => {}
             }
             if !watch(run.progress()) || options.time_limit.is_some_and(|limit| started.elapsed() >= limit) {

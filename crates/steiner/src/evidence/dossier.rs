@@ -26,6 +26,9 @@ pub(crate) struct Dossier {
     last_piece: AtomicU32,
     evidence: Mutex<Evidence>,
     rejection: OnceLock<Rejection>,
+    /// Extended reductions that the solver wanted to make, and those of them that had no witness.
+    attempts: AtomicU32,
+    refusals: AtomicU32,
 }
 
 impl Dossier {
@@ -33,8 +36,15 @@ impl Dossier {
     pub fn open(file: &[u8], assurance: Assurance) -> Result<Arc<Self>, Failure> {
         let file = proof::Instance::parse(file).map_err(failure)?;
         let evidence = Mutex::new(Evidence { file_hash: file.hash(), ..Evidence::default() });
-        let keeps_steps = assurance == Assurance::Certify;
-        Ok(Arc::new(Self { keeps_steps, file, last_piece: 0.into(), evidence, rejection: OnceLock::new() }))
+        Ok(Arc::new(Self {
+            keeps_steps: assurance == Assurance::Certify,
+            file,
+            last_piece: 0.into(),
+            evidence,
+            rejection: OnceLock::new(),
+            attempts: 0.into(),
+            refusals: 0.into(),
+        }))
     }
 
     pub fn first_trail(self: &Arc<Self>) -> Trail {
@@ -55,9 +65,23 @@ impl Dossier {
 
     /// All trails must have been dropped.
     pub fn conclude(&self) -> Result<Evidence, Failure> {
-        self.rejection
-            .get()
-            .map_or_else(|| Ok(std::mem::take(&mut *self.evidence())), |why| Err(failure(why.clone())))
+        if let Some(why) = self.rejection.get() {
+            return Err(failure(why.clone()));
+        }
+        let [attempts, refusals] =
+            [&self.attempts, &self.refusals].map(|count| count.load(Ordering::Relaxed));
+        if refusals > 0 {
+            // The search for witnesses is weaker than the solver's, so a few are normal. A bug would show as many.
+            tracing::info!(
+                "presolve left {refusals} of {attempts} extended reductions undone, for want of a witness"
+            );
+        }
+        Ok(std::mem::take(&mut *self.evidence()))
+    }
+
+    pub(super) fn count_attempt(&self, has_witness: bool) {
+        self.attempts.fetch_add(1, Ordering::Relaxed);
+        self.refusals.fetch_add(u32::from(!has_witness), Ordering::Relaxed);
     }
 
     pub(super) fn next_piece(&self) -> PieceId {

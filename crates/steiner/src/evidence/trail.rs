@@ -71,8 +71,8 @@ impl Trail {
                 pruned.push(edge);
                 return Ok(true);
             }
-            let cases = match &mut log.attempts {
-                Some((shortcuts, depth)) => Inquiry::new(&log.piece, shortcuts).avoid(edge, *depth),
+            let cases = match log.attempts {
+                Some(_) => log.attempt(|inquiry, depth| inquiry.avoid(edge, depth)),
                 None => Some(vec![log.find_exchange(edge)?]),
             };
             cases.map_or(Ok(false), |cases| log.take(Step::Delete { edge, cases }).map(|_| true))
@@ -84,10 +84,8 @@ impl Trail {
     pub fn bypass(&mut self, vertex: Vertex, pairs: impl Iterator<Item = Ends>) -> bool {
         self.ask(|log| {
             let pairs: Vec<Ends> = pairs.collect();
-            let cases = match &mut log.attempts {
-                Some((shortcuts, depth)) => {
-                    Inquiry::new(&log.piece, shortcuts).pass_through(vertex, &pairs, *depth)
-                }
+            let cases = match log.attempts {
+                Some(_) => log.attempt(|inquiry, depth| inquiry.pass_through(vertex, &pairs, depth)),
                 None => Some(vec![Case::Passes]),
             };
             cases.map_or(Ok(false), |cases| log.take(Step::Bypass { vertex, pairs, cases }).map(|_| true))
@@ -95,7 +93,7 @@ impl Trail {
     }
 
     /// Changes from now until [`Trail::finish_attempts`] come from extended reductions of this reach.
-    /// One for which no witness is found is refused, and is no failure.
+    /// One for which no witness is found is refused and counted, and is no failure.
     pub fn start_attempts(&mut self, width: usize, depth: u32) {
         self.with_log(|log| {
             log.take(Step::Survey)?;
@@ -212,6 +210,14 @@ impl Log {
             Sequel::Detached(piece) => Ok(Some(*piece)),
             Sequel::Lemma(lemma) => lemma.check().map(|()| None),
         }
+    }
+
+    /// Seeks the cases behind an extended reduction.
+    fn attempt(&mut self, seek: impl FnOnce(Inquiry, u32) -> Option<Vec<Case>>) -> Option<Vec<Case>> {
+        let (shortcuts, depth) = self.attempts.as_mut()?;
+        let cases = seek(Inquiry::new(&self.piece, shortcuts), *depth);
+        self.dossier.count_attempt(cases.is_some());
+        cases
     }
 
     /// Tries the cheap ways first: a dead end, what is already surveyed, and only then a new survey.

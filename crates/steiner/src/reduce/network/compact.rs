@@ -29,6 +29,9 @@ impl Network {
     /// Drops what is gone or out of the terminals' reach. There must be several terminals.
     pub fn compact(&mut self) {
         let (vertices, edges) = self.breadth_first();
+        // Only a wrong reduction could cut one off. The piece would then never finish, so it fails here.
+        let reached = vertices.order.iter().filter(|&&vertex| self.is_terminal(vertex)).count();
+        assert_eq!(reached, self.terminal_count, "reductions keep the terminals connected");
         let wires = edges.order.iter().filter_map(|&edge| self.wires[edge as usize].take());
         let mut wires: Vec<_> = wires.map(Some).collect();
         self.trail.renumber(&vertices.order);
@@ -59,5 +62,22 @@ impl Network {
             }
         }
         (vertices, edges)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::evidence::Trail;
+    use crate::graph::{Edge, Graph};
+    use crate::reduce::history::History;
+
+    #[test]
+    #[should_panic(expected = "keep the terminals connected")]
+    fn a_reduction_that_cuts_off_a_terminal_is_caught() {
+        let graph = Graph::new(2, vec![Edge { ends: [0, 1], cost: 1 }], vec![0, 1]);
+        let mut network = Network::new(&graph, History::new(1).into(), Trail::default());
+        network.delete_edge(0);
+        network.compact();
     }
 }
