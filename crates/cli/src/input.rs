@@ -35,6 +35,19 @@ impl Solving {
     }
 }
 
+#[derive(clap::Args)]
+pub struct Threads {
+    /// How many threads to work on [default: all cores]
+    #[arg(long, value_name = "N", env = "GRIDWISE_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+}
+
+impl Threads {
+    pub fn count(&self) -> usize {
+        self.threads.map_or_else(|| std::thread::available_parallelism().map_or(1, Into::into), Into::into)
+    }
+}
+
 pub struct Input {
     pub name: String,
     pub bytes: Vec<u8>,
@@ -64,8 +77,4 @@ fn share(text: &str) -> Result<f64, &'static str> {
     let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
     let share = number.parse().ok().map(|number: f64| number / whole);
     share.filter(|share| (0.0..=1.0).contains(share)).ok_or("expected a share, such as 0.01 or 1%")
-}
-
-pub fn all_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, Into::into)
 }

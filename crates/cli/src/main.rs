@@ -5,6 +5,8 @@ mod commands;
 mod exit;
 mod flags;
 mod input;
+mod logging;
+mod output;
 mod plan_files;
 mod progress;
 mod remote;

@@ -1,5 +1,6 @@
 //! A plan as files for QGIS and for spreadsheets.
 
+use crate::show;
 use anyhow::{Context, Result, ensure};
 use api::Answer;
 use maps::Atlas;
@@ -21,8 +22,12 @@ pub struct PlanFiles {
 }
 
 impl PlanFiles {
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.geojson.iter().chain(&self.csv)
+    }
+
     pub fn are_wanted(&self) -> bool {
-        self.geojson.is_some() || self.csv.is_some()
+        self.paths().next().is_some()
     }
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
@@ -35,13 +40,17 @@ impl PlanFiles {
             self.geojson.is_none() || atlas.has_coordinates(),
             "--geojson needs an instance with coordinates"
         );
-        for folder in [&self.geojson, &self.csv].into_iter().flatten().filter_map(|path| path.parent()) {
-            ensure!(folder == Path::new("") || folder.is_dir(), "{} is not a folder", folder.display());
-        }
         Ok(Some(atlas))
     }
 
-    pub fn write(&self, atlas: Option<&Atlas>, answer: &Answer) -> Result<()> {
+    /// Writes the files and prints the answer. A file that cannot be written does not cost the answer.
+    pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
+        let written = self.write(atlas, answer);
+        if as_json { show::json(answer) } else { show::answer(answer) }?;
+        written
+    }
+
+    fn write(&self, atlas: Option<&Atlas>, answer: &Answer) -> Result<()> {
         let Some(atlas) = atlas else { return Ok(()) };
         write(self.geojson.as_deref(), |out| atlas.write_geojson(answer, out))?;
         write(self.csv.as_deref(), |out| atlas.write_csv(answer, out))?;

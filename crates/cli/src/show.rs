@@ -6,8 +6,13 @@ use std::io::{Result, Write, stdout};
 /// Enough of a job's id to name it.
 const SHORT_ID: usize = 12;
 
+/// Unlike `println!`, it does not panic when the reader has gone.
+pub fn line(text: impl std::fmt::Display) -> Result<()> {
+    writeln!(stdout(), "{text}")
+}
+
 pub fn json(value: &impl serde::Serialize) -> Result<()> {
-    writeln!(stdout(), "{}", serde_json::to_string(value)?)
+    line(serde_json::to_string(value)?)
 }
 
 /// The tree comes first, so that the summary is what stays on the screen.
@@ -95,7 +100,7 @@ fn table<const COLUMNS: usize>(
         let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| {
             if numeric.contains(&column) { format!("{cell:>width$}") } else { format!("{cell:width$}") }
         });
-        writeln!(stdout(), "{}", cells.collect::<Vec<_>>().join("  ").trim_end())?;
+        line(cells.collect::<Vec<_>>().join("  ").trim_end())?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
-use crate::certificate;
 use crate::exit::Exit;
-use crate::input::{Input, all_cores};
+use crate::input::{Input, Threads};
+use crate::{certificate, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Decimal, Edge, Status};
 use peer::loader::Loaded;
@@ -24,9 +24,8 @@ pub struct Args {
     #[arg(long, value_name = "PROOF")]
     certificate: Option<PathBuf>,
 
-    /// [default: all cores]
-    #[arg(long, value_name = "N", env = "GRIDWISE_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
-    threads: Option<u16>,
+    #[command(flatten)]
+    threads: Threads,
 }
 
 /// The part of an answer that can be checked. Another solver's answer may have no more.
@@ -51,7 +50,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let verdict = judge(&instance, &claim).and_then(|finding| {
         let Some(proof) = proof else { return Ok(finding) };
         let tree = claim.cost.as_ref().zip(claim.edges.as_deref());
-        certificate::check(&bytes, tree, proof, args.threads.map_or_else(all_cores, usize::from))?;
+        certificate::check(&bytes, tree, proof, args.threads.count())?;
         Ok(format!(
             "{finding}, and the certificate proves {}",
             if tree.is_some() { "it optimal" } else { "it" }
@@ -59,7 +58,7 @@ pub fn run(args: Args) -> Result<Exit> {
     });
     match verdict {
         Ok(finding) => {
-            println!("valid: {finding}");
+            show::line(format!("valid: {finding}"))?;
             Ok(Exit::Done)
         }
         Err(fault) => {

@@ -5,7 +5,6 @@ use anyhow::{Context, Result};
 use peer::loader::JobSettings;
 use search::estimate::{Mean, Options, estimate};
 use serde_json::json;
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -57,12 +56,10 @@ pub fn run(args: Args) -> Result<Exit> {
         }))?;
     } else {
         let (nodes, time) = (found.nodes, core_time(found.seconds));
-        writeln!(
-            stdout(),
+        show::line(format!(
             "{name}: about {:.1e} nodes and {time}, from {} probes. Best cost seen {cost}, lower bound {lower_bound}",
-            nodes.value,
-            found.probes,
-        )?;
+            nodes.value, found.probes,
+        ))?;
     }
     Ok(Exit::Done)
 }

@@ -20,7 +20,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             if args.remote.json {
                 show::json(&answer)?;
             } else {
-                println!("{}: {}", answer.job, answer.status);
+                show::line(format!("{}: {}", answer.job, answer.status))?;
             }
         }
         Ok(Exit::Done)

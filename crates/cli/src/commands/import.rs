@@ -1,4 +1,5 @@
 use crate::exit::Exit;
+use crate::output;
 use anyhow::{Context, Result};
 use maps::import::{Import, Routes, Source};
 use std::path::{Path, PathBuf};
@@ -31,6 +32,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
+    output::ensure_usable(&args.output, [&*args.towns].into_iter().chain(args.routes.as_deref()))?;
     let towns = read(&args.towns)?;
     let routes = args.routes.as_deref().map(read).transpose()?;
     let import = Import {

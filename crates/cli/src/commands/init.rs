@@ -1,4 +1,5 @@
 use crate::exit::Exit;
+use crate::show;
 use anyhow::{Result, ensure};
 use peer::FleetFile;
 use std::path::PathBuf;
@@ -27,8 +28,11 @@ pub fn run(args: Args) -> Result<Exit> {
         FleetFile::generate(args.sites)?
     };
     fleet.write_to(&args.directory)?;
-    println!("{}: for every peer, and nobody else", path.display());
-    println!("{}: for planners", args.directory.join("client.toml").display());
-    println!("{}: for curl and browsers; not secret", args.directory.join("authority.pem").display());
+    show::line(format!("{}: for every peer, and nobody else", path.display()))?;
+    show::line(format!("{}: for planners", args.directory.join("client.toml").display()))?;
+    show::line(format!(
+        "{}: for curl and browsers; not secret",
+        args.directory.join("authority.pem").display()
+    ))?;
     Ok(Exit::Done)
 }

@@ -1,9 +1,8 @@
-use crate::certificate;
 use crate::exit::Exit;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
-use crate::show;
+use crate::{certificate, output};
 use anyhow::Context;
 use api::Edges;
 use indicatif::MultiProgress;
@@ -32,6 +31,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
+    args.plan_files.paths().chain(&args.certificate).try_for_each(|path| output::ensure_usable(path, []))?;
     let (answer, atlas) = args.remote.session(async |session| {
         let job = session.find(&args.job).await?;
         let mut atlas = None;
@@ -45,8 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let line = Line::new(&MultiProgress::new(), &args.job);
         Ok((session.wait(&job, None, &line).await?, atlas))
     })?;
-    args.plan_files.write(atlas.as_ref(), &answer)?;
-    if args.remote.json { show::json(&answer) } else { show::answer(&answer) }?;
+    args.plan_files.deliver(atlas.as_ref(), &answer, args.remote.json)?;
     if let Some(path) = &args.certificate {
         if !answer.status.is_proved() {
             eprintln!("no certificate: the job's status is {}", answer.status);

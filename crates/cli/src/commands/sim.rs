@@ -1,7 +1,7 @@
 //! `gridwise sim`: the real protocol and solver under a virtual network, clock and disk.
 
 use crate::exit::Exit;
-use crate::input::all_cores;
+use crate::input::Threads;
 use anyhow::Result;
 use sim::{Scenario, Tally};
 use std::io::{BufWriter, stderr};
@@ -20,7 +20,7 @@ pub struct Args {
     seed: u64,
 
     /// How many seeds to play
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     runs: u64,
 
     /// Play and measure this file's fleets instead of random ones
@@ -35,9 +35,8 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["runs", "scenario"])]
     transcript: bool,
 
-    /// How many runs to play at once [default: every core]
-    #[arg(long)]
-    threads: Option<usize>,
+    #[command(flatten)]
+    threads: Threads,
 
     /// Print each report as one line of JSON
     #[arg(long)]
@@ -57,10 +56,6 @@ impl Args {
         self.seed..self.seed.saturating_add(self.runs)
     }
 
-    fn threads(&self) -> usize {
-        self.threads.unwrap_or_else(all_cores)
-    }
-
     fn check(&self) -> Result<bool> {
         let start = Instant::now();
         let show_progress = |Tally { runs, promises_broken, .. }: &Tally| {
@@ -73,7 +68,7 @@ impl Args {
         let tally = if self.transcript {
             sim::play(self.seed, Some(&mut BufWriter::new(stderr())))
         } else {
-            sim::campaign(self.seeds(), self.threads(), &show_progress)
+            sim::campaign(self.seeds(), self.threads.count(), &show_progress)
         };
         if self.json {
             let mut report = serde_json::to_value(&tally)?;
@@ -90,7 +85,7 @@ impl Args {
         let (scenario, mut all_held) = (Scenario::read(path)?, true);
         for seed in self.seeds() {
             let reports = scenario
-                .play(seed, self.threads(), &|line| eprintln!("{line}"), &|report| self.print(report));
+                .play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| self.print(report));
             if !self.json {
                 reports.iter().flat_map(|report| &report.promises_broken).for_each(|how| println!("{how}"));
             }

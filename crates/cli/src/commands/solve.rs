@@ -1,9 +1,9 @@
 use crate::certificate::{Draft, Limit};
 use crate::exit::Exit;
-use crate::input::{Input, Solving, all_cores};
+use crate::input::{Input, Solving, Threads};
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
-use crate::show;
+use crate::{logging, output, show};
 use anyhow::Result;
 use api::{Answer, Assurance, Status};
 use indicatif::MultiProgress;
@@ -24,9 +24,8 @@ pub struct Args {
     /// A SteinLib .stp or PACE .gr file
     file: PathBuf,
 
-    /// [default: all cores]
-    #[arg(long, value_name = "N", env = "GRIDWISE_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
-    threads: Option<u16>,
+    #[command(flatten)]
+    threads: Threads,
 
     #[command(flatten)]
     solving: Solving,
@@ -53,6 +52,10 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Exit> {
     let started = Instant::now();
     let interrupted = catch_interrupts()?;
+    logging::show_remarks();
+    for path in args.plan_files.paths().chain(&args.certificate) {
+        output::ensure_usable(path, [&*args.file])?;
+    }
     let mut settings = args.solving.settings();
     let draft = args.certificate.as_ref().map(|path| Draft::new(path, args.limit.proof_limit)).transpose()?;
     if draft.is_some() {
@@ -60,48 +63,14 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     let input = Input::read(&args.file, settings.solver()?)?;
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
-    let mut run = Run {
-        id: blake3::hash(&input.bytes).to_hex()[..32].to_owned(),
-        input,
-        started,
-        assurance: settings.assurance,
-    };
-    let options = Options {
-        threads: args.threads.map_or_else(all_cores, usize::from),
-        seed: args.seed,
-        time_limit: args.solving.time_limit.map(|limit| limit.saturating_sub(started.elapsed())),
-    };
 
-    let line = Line::new(&MultiProgress::new(), &run.input.name);
-    let mut last = Progress::default();
-    let watch = |progress| {
-        last = progress;
-        let answer = run.answer(Status::Running, progress);
-        line.update(show::summary(&answer));
-        let is_close =
-            args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
-        !is_close && !interrupted.load(Ordering::Relaxed)
-    };
-    let instance = run.input.loaded.instance();
-    let outcome = match &draft {
-        Some(draft) => search::local::certify(&*instance, &options, &draft.archive, watch),
-        None => search::local::solve(&*instance, &options, watch).map(|outcome| (outcome, None)),
-    };
-    drop(line);
-    let outcome = outcome.map(|(outcome, preamble)| {
-        if let Some(Err(error)) = draft.map(|draft| draft.finish(preamble)) {
-            eprintln!("no certificate: {error:#}");
-            run.assurance = Assurance::Verify;
-        }
-        outcome
+    let id = blake3::hash(&input.bytes).to_hex()[..32].to_owned();
+    let mut run = Run { id, input, started, assurance: settings.assurance };
+    let answer = run.solve(&args, draft, &interrupted).unwrap_or_else(|Failure(failure)| Answer {
+        failure: Some(failure),
+        ..run.answer(Status::Failed, Progress::default())
     });
-
-    let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
-    let answer = outcome.and_then(|outcome| run.conclude(outcome, stopped, last)).unwrap_or_else(|failure| {
-        Answer { failure: Some(failure.0), ..run.answer(Status::Failed, Progress::default()) }
-    });
-    args.plan_files.write(atlas.as_ref(), &answer)?;
-    if args.json { show::json(&answer) } else { show::answer(&answer) }?;
+    args.plan_files.deliver(atlas.as_ref(), &answer, args.json)?;
     Ok(Exit::after(answer.status))
 }
 
@@ -121,6 +90,41 @@ struct Run {
 }
 
 impl Run {
+    fn solve(
+        &mut self,
+        args: &Args,
+        draft: Option<Draft>,
+        interrupted: &AtomicBool,
+    ) -> Result<Answer, Failure> {
+        let options = Options {
+            threads: args.threads.count(),
+            seed: args.seed,
+            time_limit: args.solving.time_limit.map(|limit| limit.saturating_sub(self.started.elapsed())),
+        };
+        let line = Line::new(&MultiProgress::new(), &self.input.name);
+        let mut last = Progress::default();
+        let watch = |progress| {
+            last = progress;
+            let answer = self.answer(Status::Running, progress);
+            line.update(show::summary(&answer));
+            let is_close =
+                args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
+            !is_close && !interrupted.load(Ordering::Relaxed)
+        };
+        let instance = self.input.loaded.instance();
+        let (outcome, preamble) = match &draft {
+            Some(draft) => search::local::certify(&*instance, &options, &draft.archive, watch)?,
+            None => (search::local::solve(&*instance, &options, watch)?, None),
+        };
+        drop(line);
+        if let Some(Err(error)) = draft.map(|draft| draft.finish(preamble)) {
+            eprintln!("no certificate: {error:#}");
+            self.assurance = Assurance::Verify;
+        }
+        let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
+        self.conclude(outcome, stopped, last)
+    }
+
     fn conclude(&self, outcome: Outcome, stopped: Status, last: Progress) -> Result<Answer, Failure> {
         match outcome {
             Outcome::Optimal { best, nodes } => {

@@ -55,7 +55,7 @@ async fn all_jobs(session: &Session, json: bool) -> Result<Exit> {
         }
     }
     if !answers.is_empty() {
-        println!();
+        show::line("")?;
         show::jobs(&answers)?;
     }
     Ok(exit)

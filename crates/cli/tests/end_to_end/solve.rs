@@ -71,6 +71,20 @@ fn bad_input_names_the_file_and_the_line() {
     desk.run("solve bad.gr --time-limit soon").exits(2);
 }
 
+#[test]
+fn an_output_costs_neither_an_input_nor_the_answer() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    desk.run("solve path.gr --certificate ./path.gr").complains(2, "is an input");
+    desk.run("import --towns other.csv --routes path.gr -o path.gr").complains(2, "is an input");
+    assert_eq!(desk.read("path.gr"), PATH_OF_THREE);
+    assert_eq!(desk.run("solve path.gr --csv .").complains(2, "is a folder").stdout, "");
+    assert_eq!(
+        desk.run("solve path.gr --json --csv /dev/full").complains(2, "/dev/full").answer()["cost"],
+        0.3
+    );
+}
+
 fn assert_stopped(ran: Ran, status: &str) {
     let answer = ran.exits(3).answer();
     assert_eq!(answer["status"], status);
