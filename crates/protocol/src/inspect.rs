@@ -1,7 +1,7 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
 use crate::job::JobRecord;
-use crate::message::Envelope;
+use crate::message::{Body, Envelope};
 use crate::record::unseal;
 use crate::{BlobId, Status, codec};
 use search::Cost;
@@ -23,4 +23,19 @@ pub fn job_record(bytes: &[u8]) -> Option<Stored> {
 /// A message as one line of text.
 pub fn message(bytes: &[u8]) -> String {
     codec::decode(bytes).map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
+}
+
+/// What a message is for, in a word.
+pub fn purpose(bytes: &[u8]) -> &'static str {
+    match codec::decode(bytes).map(|Envelope { body, .. }| body) {
+        Some(Body::Forward { message, .. }) => purpose(&message),
+        Some(Body::Beat(_)) => "membership",
+        Some(Body::Summaries(_)) => "catalog",
+        Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",
+        Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
+        Some(Body::Gossip(_)) => "ledgers",
+        Some(Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_)) => "register",
+        Some(_) => "stealing",
+        None => "nothing",
+    }
 }

@@ -35,7 +35,7 @@ impl fmt::Debug for PeerId {
     }
 }
 
-pub(crate) use search::synthetic::mix;
+pub(crate) use search::mix;
 
 /// The first 128 bits of a BLAKE3 hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

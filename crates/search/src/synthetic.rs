@@ -3,7 +3,7 @@
 //! Its file is one line, such as `SYNTHETIC nodes=1000001 seed=7 pace_us=3000`.
 
 use crate::{
-    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution, mix,
 };
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -132,14 +132,6 @@ impl Subtree {
             Self { first_leaf: self.first_leaf + left, leaves: self.leaves - left, key }
         }
     }
-}
-
-/// SplitMix64's finaliser.
-pub fn mix(value: u64) -> u64 {
-    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
 }
 
 fn noise(seed: u64, length: u64) -> impl Iterator<Item = u8> {

@@ -7,7 +7,7 @@ use crate::run::{Onlooker, Run};
 use crate::setup::Setup;
 use crate::world::{Sighting, World};
 use protocol::Note;
-use search::synthetic::mix;
+use search::mix;
 use serde::Serialize;
 use std::io::Write;
 use std::ops::Range;
@@ -28,6 +28,8 @@ pub struct Tally {
     pub jobs: u64,
     /// Jobs whose every stored copy was destroyed, at two sites or more.
     pub jobs_destroyed: u64,
+    /// Jobs that were cancelled instead of proved, because their search had no bound and grew too large.
+    pub jobs_given_up: u64,
     /// Pairs of answers that went back in one of the ways that `docs/promises.md` states.
     pub reads_back_without_quorum: u64,
     pub reads_back_after_lost_disks: u64,
@@ -48,6 +50,7 @@ impl Tally {
         self.replies += other.replies;
         self.jobs += other.jobs;
         self.jobs_destroyed += other.jobs_destroyed;
+        self.jobs_given_up += other.jobs_given_up;
         self.reads_back_without_quorum += other.reads_back_without_quorum;
         self.reads_back_after_lost_disks += other.reads_back_after_lost_disks;
         self.fingerprint ^= other.fingerprint;
@@ -103,6 +106,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             faults: run.nemesis.struck as u64,
             jobs: run.clients.jobs.len() as u64,
             jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
+            jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up).count() as u64,
             reads_back_without_quorum: run.checks.reads.back_without_quorum,
             reads_back_after_lost_disks: run.checks.reads.back_after_lost_disks,
             ..Tally::default()

@@ -20,6 +20,8 @@ pub(crate) struct Errand {
     pub forget: bool,
     /// It is too large to finish. It shows whether throughput recovers, and whether other jobs get past it.
     pub endless: bool,
+    /// It is only there to have been held. Once one peer has said that it ended, nobody asks again.
+    pub is_backdrop: bool,
 }
 
 /// How far an errand has come. All clients share it, as colleagues would.
@@ -38,6 +40,8 @@ pub(crate) struct Job {
     pub unsettled: Option<BTreeSet<usize>>,
     /// It has been lost with all its disks, so nothing is owed for it.
     pub lost: bool,
+    /// Its search has no bound and grew too large, so the clients cancel it.
+    pub given_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -235,6 +239,7 @@ impl Clients {
                 job.nodes = job.nodes.max(view.nodes);
                 if !self.site_is_alone && world.library.subjects[call.job].is_hopeless(job.nodes) {
                     job.errand.cancel_at = Some(world.now());
+                    job.given_up = true;
                 }
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
@@ -257,6 +262,7 @@ impl Job {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.lost || self.unsettled.as_ref().is_some_and(BTreeSet::is_empty)
+        let is_past = self.errand.is_backdrop && self.latest.is_some_and(has_ended);
+        self.lost || is_past || self.unsettled.as_ref().is_some_and(BTreeSet::is_empty)
     }
 }

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::synthetic::mix;
+use search::mix;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 

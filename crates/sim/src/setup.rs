@@ -131,6 +131,6 @@ fn errand(subject: usize, calm_at: Time, dice: &mut Dice) -> Errand {
         submit_at,
         cancel_at: dice.percent(12).then(|| dice.up_to(calm_at)),
         forget: dice.percent(5),
-        endless: false,
+        ..Errand::default()
     }
 }

@@ -103,6 +103,7 @@ impl Args {
         let line = |(key, value): (&str, &str)| match value.trim_end_matches(',') {
             "[]" => format!("{key:30} none\n"),
             "[" => format!("{key:30} SOME\n"),
+            "{" => format!("{key:30} see --json\n"),
             "null" => format!("{key:30} not measured\n"),
             value => format!("{key:30} {value}\n"),
         };

@@ -4,7 +4,7 @@
 
 use super::held::Held;
 use super::{Estimate, Mean};
-use crate::synthetic::mix;
+use crate::mix;
 use crate::{Context, Cost, Cursor, Expansion, Failure, Problem};
 use std::sync::Arc;
 use std::time::Instant;

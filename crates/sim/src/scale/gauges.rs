@@ -8,7 +8,7 @@ use crate::world::{Sighting, World};
 use protocol::{Note, Reply, Status, Time};
 use search::Cost;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The link's peak is taken over this many beats.
@@ -39,6 +39,13 @@ pub struct Report {
     pub link_mbit_peak: Option<f64>,
     /// What the busiest link would carry if the beat were one second.
     pub link_mbit_per_beat: Option<f64>,
+    /// The messages on all slow links together, without their headers, in Mbit a beat.
+    pub links_carry: BTreeMap<&'static str, f64>,
+    /// What the busiest link carried in its busiest beat, and in all before the job was submitted.
+    pub link_mbit_worst_beat: Option<f64>,
+    pub link_mbit_before_job: Option<f64>,
+    /// Each would cost a real fleet a handshake, which is not simulated.
+    pub connections_across_sites: usize,
     pub recovery_seconds_max: Option<f64>,
     pub tail_seconds: Option<f64>,
     pub disk_bytes_max: usize,
@@ -74,6 +81,9 @@ pub(super) struct Gauges<'a> {
     /// Solutions on their way: when each was found, and how many more peers must hear of it.
     spreading: BTreeMap<Cost, (Time, usize)>,
     spreads: Vec<Duration>,
+    bytes_across_sites: BTreeMap<&'static str, usize>,
+    connections: BTreeSet<[usize; 2]>,
+    /// Until the machine searches again. From then on, a rescue that names it is of a claim of the new boot.
     died: BTreeMap<usize, Time>,
     restarted: BTreeMap<usize, Time>,
     recovery: Option<Duration>,
@@ -86,27 +96,31 @@ impl Onlooker for Gauges<'_> {
             _ if self.answered.is_some() => {}
             Sighting::Searched { time, .. } if !time.is_zero() => {
                 self.searching += *time;
-                self.recovery = self.recovery.max(self.restarted.remove(&machine).map(|boot| now - boot));
+                if let Some(boot) = self.restarted.remove(&machine) {
+                    self.recovery = self.recovery.max(Some(now - boot));
+                    self.died.remove(&machine);
+                }
             }
+            Sighting::Sent { to, message } => self.count([machine, *to], message, world),
             Sighting::Stopped => {
                 self.report.deaths += 1;
                 self.died.insert(machine, now);
+                self.connections.retain(|ends| !ends.contains(&machine));
             }
             Sighting::Booted if self.died.contains_key(&machine) => _ = self.restarted.insert(machine, now),
             Sighting::Noted(Note::Rescued { holders, .. }) => {
                 let deaths =
                     holders.iter().filter_map(|holder| self.died.get(&world.machine_at(holder.address)?));
-                // A rescue long after a death is of some other orphan.
-                let waits =
-                    deaths.map(|death| now - *death).filter(|&wait| wait < world.physics.timing.beat * 60);
-                self.recovery = self.recovery.max(waits.max());
+                self.recovery = self.recovery.max(deaths.map(|death| now - *death).max());
             }
             Sighting::Noted(Note::Stole { across_sites, .. }) => {
                 self.steals += 1;
                 self.steals_across_sites += usize::from(*across_sites);
             }
             &Sighting::Noted(Note::Solution { cost, found, .. }) => self.hear(machine, cost, found, world),
-            Sighting::Replied(_, Reply::Job(view)) if view.status == Status::Optimal => {
+            Sighting::Replied(_, Reply::Job(view))
+                if view.status == Status::Optimal && now > self.submitted =>
+            {
                 self.answered = Some(now)
             }
             _ => {}
@@ -166,6 +180,17 @@ impl<'a> Gauges<'a> {
         }
     }
 
+    fn count(&mut self, mut ends: [usize; 2], message: &[u8], world: &World) {
+        if world.machines[ends[0]].id.site == world.machines[ends[1]].id.site {
+            return;
+        }
+        ends.sort();
+        self.report.connections_across_sites += usize::from(self.connections.insert(ends));
+        if world.now() >= self.submitted {
+            *self.bytes_across_sites.entry(protocol::inspect::purpose(message)).or_default() += message.len();
+        }
+    }
+
     fn hear(&mut self, machine: usize, cost: Cost, found: bool, world: &World) {
         if found && self.held.iter().all(|&held| held > cost) {
             self.spreading.insert(cost, (world.now(), (world.live().count() * 99).div_ceil(100)));
@@ -189,6 +214,8 @@ impl<'a> Gauges<'a> {
             samples.first().zip(samples.last()).and_then(|(first, last)| link_mbit(first, last));
         let peaks =
             samples.windows(PEAK_BEATS + 1).filter_map(|window| link_mbit(&window[0], &window[PEAK_BEATS]));
+        let beats = samples.windows(2).filter_map(|pair| link_mbit(&pair[0], &pair[1]));
+        let per_beat = |(purpose, bytes)| (purpose, bytes as f64 * 8e-6 / samples.len().max(1) as f64);
         // A solution that never reached 99% of the peers counts as taking until the end.
         let stragglers = self.spreading.values().filter(|(_, missing)| *missing > 0);
         self.spreads.extend(stragglers.map(|(found_at, _)| self.answered.unwrap_or(world.now()) - *found_at));
@@ -212,6 +239,12 @@ impl<'a> Gauges<'a> {
             link_mbit_mean,
             link_mbit_peak: peaks.reduce(f64::max).or(link_mbit_mean),
             link_mbit_per_beat: link_mbit_mean.map(|mbit| mbit * beat),
+            links_carry: self.bytes_across_sites.into_iter().map(per_beat).collect(),
+            link_mbit_worst_beat: beats.reduce(f64::max).map(|mbit| mbit * beat),
+            link_mbit_before_job: samples
+                .first()
+                .and_then(|first| first.links.iter().max())
+                .map(|&bytes| bytes as f64 * 8e-6),
             recovery_seconds_max: self.recovery.map(|wait| wait.as_secs_f64()),
             tail_seconds: seconds.zip(last_busy).map(|(end, sample)| end - sample.time.as_secs_f64()),
             ..self.report

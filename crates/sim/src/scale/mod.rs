@@ -19,7 +19,7 @@ use crate::workload::Subject;
 use crate::world::{Damage, Physics};
 use anyhow::{Context, Result, ensure};
 use gauges::Gauges;
-use protocol::Timing;
+use protocol::{Time, Timing};
 use search::synthetic::Synthetic;
 use serde::Deserialize;
 use std::path::Path;
@@ -27,6 +27,11 @@ use std::time::Duration;
 
 /// A step skips through at most this share of a beat, so that workers still report and share on time.
 const STEPS_PER_BEAT: u32 = 4;
+
+/// Every peer boots at the same instant, this long before the job.
+const BOOT_BEATS: u32 = 5;
+const WAVE_PERCENT: u32 = 8;
+const EARLIER_JOBS_PER_BEAT: u32 = 20;
 
 type Progress<'a> = &'a (dyn Fn(&str) + Sync);
 
@@ -42,6 +47,12 @@ pub struct Scenario {
     file_bytes: usize,
     /// Spread over the run. Every other one restarts.
     deaths: u32,
+    /// Spread over the run. In each, a twelfth of the peers lose power together, and restart together.
+    #[serde(default)]
+    waves: u32,
+    /// Jobs of one node that have ended before the measured one is submitted.
+    #[serde(default)]
+    earlier_jobs: usize,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -66,7 +77,7 @@ impl Scenario {
 
     pub fn parse(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
-        let Self { fleets, nodes, node_micros, improvements, solution_bytes, file_bytes, deaths } = &scenario;
+        let Self { fleets, nodes, node_micros, improvements, solution_bytes, file_bytes, .. } = &scenario;
         for Fleet { sites, peers_per_site, threads, most_beats, .. } in fleets {
             ensure!((1..=8).contains(sites), "a fleet has 1 to 8 sites");
             ensure!((1..=5000).contains(peers_per_site), "a site has 1 to 5,000 peers");
@@ -80,7 +91,8 @@ impl Scenario {
         );
         ensure!(*improvements <= 100_000, "there are at most 100,000 improvements");
         ensure!(*solution_bytes <= 1 << 20 && *file_bytes <= 64 << 20, "a solution or the file is too large");
-        ensure!(*deaths <= 10_000, "there are at most 10,000 deaths");
+        let most = scenario.earlier_jobs.max(scenario.deaths.max(scenario.waves) as usize);
+        ensure!(most <= 10_000, "there are at most 10,000 deaths, waves and earlier jobs");
         Ok(scenario)
     }
 
@@ -134,15 +146,19 @@ impl Scenario {
         let grain = (timing.beat / STEPS_PER_BEAT).div_duration_f64(node_time) as u64;
         let grain = grain.min(nodes / (4 * improvements + 1)).max(1);
 
-        let submit_at = timing.beat * 5;
-        let death = |index: u32| Fault {
-            trigger: Trigger::At(
-                submit_at + shortest / self.deaths * index + dice.up_to(shortest / self.deaths),
-            ),
-            victims: Victims::Target,
-            harm: if index.is_multiple_of(2) { Harm::Death } else { Harm::Crash(Damage::None) },
-            lasts: dice.up_to(timing.beat * 30),
-        };
+        let submit_at = timing.beat * (BOOT_BEATS + self.earlier_jobs as u32 / EARLIER_JOBS_PER_BEAT * 2);
+        let mut subjects = vec![Subject::synthetic(tree, grain, self.file_bytes)];
+        let mut errands = vec![Errand { options: options(0), submit_at, ..Errand::default() }];
+        for index in 1..=self.earlier_jobs {
+            let submit_at = timing.beat * BOOT_BEATS / 2 + timing.beat * index as u32 / EARLIER_JOBS_PER_BEAT;
+            subjects.push(Subject::synthetic(Synthetic::new(1, index as u64), 1, 0));
+            errands.push(Errand {
+                options: options(index),
+                submit_at,
+                is_backdrop: true,
+                ..Errand::default()
+            });
+        }
         Setup {
             physics: Physics {
                 sites: fleet.sites,
@@ -152,13 +168,30 @@ impl Scenario {
                 disk_time: Duration::from_millis(8),
                 deaf_leaves: fleet.deaf_leaves,
             },
-            faults: (0..self.deaths).map(death).collect(),
+            faults: self.faults(submit_at, shortest, timing.beat, dice),
             machines,
-            subjects: vec![Subject::synthetic(tree, grain, self.file_bytes)],
-            errands: vec![Errand { options: options(0), submit_at, ..Errand::default() }],
-            clients: 2,
+            subjects,
+            errands,
+            clients: 2 + self.earlier_jobs.min(20 * EARLIER_JOBS_PER_BEAT as usize) / 4,
             rest: timing.beat,
             calm_at: submit_at + shortest,
         }
+    }
+
+    fn faults(&self, start: Time, length: Duration, beat: Duration, dice: &mut Dice) -> Vec<Fault> {
+        let mut fault = |index: u32, count: u32, victims, harm| Fault {
+            trigger: Trigger::At(start + length / count * index + dice.up_to(length / count)),
+            victims,
+            harm,
+            lasts: dice.up_to(beat * 30),
+        };
+        let mut faults = Vec::new();
+        for index in 0..self.deaths {
+            let harm = if index.is_multiple_of(2) { Harm::Death } else { Harm::Crash(Damage::None) };
+            faults.push(fault(index, self.deaths, Victims::Target, harm));
+        }
+        let wave = |index| fault(index, self.waves, Victims::Share(WAVE_PERCENT), Harm::Crash(Damage::None));
+        faults.extend((0..self.waves).map(wave));
+        faults
     }
 }

@@ -5,7 +5,7 @@
 //! optimum, because the first optimum lies elsewhere (rule 3).
 
 use search::flaws::{Flaw, is_planted};
-use search::synthetic::mix;
+use search::mix;
 use search::{
     Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
 };
