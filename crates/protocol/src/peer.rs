@@ -226,7 +226,10 @@ impl Peer {
             Body::Beat(_) if self.has_left => {}
             Body::Beat(beat) => {
                 let is_new_link = overlay.on_beat(from, &beat, jobs.catalog(), out);
-                jobs.repair(from, beat.catalog, is_new_link, out);
+                // A stranger learns of the jobs from the parents that it is about to find.
+                if overlay.is_linked(from) {
+                    jobs.repair(from, beat.catalog, is_new_link, out);
+                }
             }
             Body::Forward { to, message } => {
                 if let Some(Envelope { from, body }) = out.on_forward(from, to, message) {

@@ -1,6 +1,8 @@
 //! Who is alive, and who talks to whom. All of it is hints.
 
+mod extent;
 mod overlay;
+mod probing;
 mod roster;
 mod routing;
 

@@ -5,21 +5,20 @@
 //! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
 //! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
 
-use super::{Roster, RosterEntry, Routes};
+use super::extent::{Extent, FRONT_ABROAD};
+use super::roster::Teller;
+use super::{Roster, Routes};
 use crate::job::Catalog;
 use crate::message::{Beat, Body};
 use crate::names::mix;
 use crate::outbox::Outbox;
 use crate::{PeerId, Site, Time};
-use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-const GATEWAYS: usize = 2;
+pub(super) const GATEWAYS: usize = 2;
 /// A site of up to this many peers needs no relays.
-const FLAT_SITE: usize = 16;
-/// This many of another site's first members are kept fresh everywhere, to serve as keepers and gateways.
-const FRONT: usize = 8;
+pub(super) const FLAT_SITE: usize = 16;
 const WHOLE_ROSTER_EVERY_BEATS: u64 = 10;
 /// A fleet of up to this many peers spreads the news of an arrival at once.
 const SMALL_FLEET: usize = 100;
@@ -30,7 +29,7 @@ const MOST_ATTACHED: usize = 4096;
 pub enum Attachment {
     /// Nothing: this is an answer.
     None,
-    /// One answer, with the whole roster.
+    /// One answer, with enough of the roster to find its parents.
     Probe,
     /// The sender is shutting down.
     Leaving,
@@ -69,6 +68,8 @@ pub struct Overlay {
     silent: BTreeMap<PeerId, Time>,
     place: usize,
     gateway_since: Option<Time>,
+    /// When a leaf's first relay last told it of the roster.
+    relay_heard: Option<Time>,
     beats: u64,
     last_greeting: Time,
 }
@@ -113,7 +114,7 @@ impl Overlay {
 
     /// Whether this peer is below the relays, and so does without whole ledgers.
     pub fn wants_excerpts(&self, out: &Outbox) -> bool {
-        self.is_leaf() && self.place >= GATEWAYS + relay_count(self.usable(out.me().site).len())
+        self.is_leaf() && self.has_leafs_place(out.me())
     }
 
     /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
@@ -163,9 +164,23 @@ impl Overlay {
         }
     }
 
+    pub fn is_linked(&self, peer: PeerId) -> bool {
+        self.chosen.contains_key(&peer) || self.attached.contains_key(&peer)
+    }
+
     /// Returns whether the sender is new here.
     pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) -> bool {
-        self.roster.merge(&beat.members, out);
+        let teller = match self.is_parent(from, out) {
+            true if self.has_leafs_place(out.me()) => Teller::Relay,
+            true => Teller::Gateway,
+            false => Teller::Other,
+        };
+        self.roster.merge(&beat.members, teller, out);
+        if teller == Teller::Relay
+            && (self.relay_heard.is_none() || self.attachment_to(from) == Attachment::Primary)
+        {
+            self.relay_heard = Some(out.now);
+        }
         self.silent.remove(&from);
         let answer = match beat.attachment {
             Attachment::None => {
@@ -182,11 +197,16 @@ impl Overlay {
             attachment => {
                 let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
                 let link = Link { attachment, wants_excerpts: beat.wants_excerpts, heard: out.now };
-                room && self.attached.insert(from, link).is_none()
+                room && self.attached.insert(from, link).is_none_or(|before| before.attachment < attachment)
             }
         };
         if answer {
-            self.send_beat([from], self.attachment_to(from), Extent::Fleet, catalog, out);
+            let extent = match beat.attachment {
+                Attachment::Primary if out.is_abroad(from) => Extent::SiteAndFronts,
+                Attachment::Primary => Extent::Fleet,
+                _ => Extent::Fronts,
+            };
+            self.send_beat([from], self.attachment_to(from), extent, catalog, out);
         }
         answer
     }
@@ -211,10 +231,20 @@ impl Overlay {
         let unanswered: Vec<PeerId> =
             self.chosen.iter().filter(|(_, link)| quiet(link, out)).map(|(&peer, _)| peer).collect();
         unanswered.into_iter().for_each(|peer| self.pass_over(peer, out));
+        if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.silence() * 2).is_some() {
+            self.roster.forget_vouches();
+        }
+        if !self.attached.is_empty() {
+            self.roster.look_for_news(out);
+        }
         self.choose(catalog, out);
         let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
         self.beat_links(whole, catalog, out);
-        self.probe(catalog, out);
+        let addresses = self.addresses_to_probe(self.beats, out);
+        out.send_to_addresses(
+            addresses.into_iter(),
+            self.beat_body(Attachment::Probe, Extent::Me, catalog, out),
+        );
         self.beats += 1;
     }
 
@@ -229,13 +259,13 @@ impl Overlay {
 
     fn choose(&mut self, catalog: Catalog, out: &mut Outbox) {
         self.roster.refresh_me(out);
+        let me = out.me();
         let usable = |site| {
-            let fresh =
-                self.roster.site(site).filter(|member| member.is_fresh(out)).map(|member| member.peer);
-            fresh.filter(|peer| !self.silent.contains_key(peer)).collect()
+            let present = self.roster.present(site, out).map(|member| member.peer);
+            let most = if site != me.site && self.relay_heard.is_some() { FRONT_ABROAD } else { usize::MAX };
+            present.filter(|peer| !self.silent.contains_key(peer)).take(most).collect()
         };
         self.usable = (0..out.config.sites).map(usable).collect();
-        let me = out.me();
         self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
         self.gateway_since = (self.place < GATEWAYS).then(|| self.gateway_since.unwrap_or(out.now));
 
@@ -249,18 +279,22 @@ impl Overlay {
             let heard = known.map_or(out.now, |link| link.heard);
             self.chosen.insert(peer, Link { attachment, wants_excerpts: false, heard });
             if known.is_none_or(|link| link.attachment != attachment) {
-                self.send_beat([peer], attachment, Extent::Fleet, catalog, out);
+                let extent = if out.is_abroad(peer) { Extent::SiteAndFronts } else { Extent::Fronts };
+                self.send_beat([peer], attachment, extent, catalog, out);
             }
         }
     }
 
+    fn has_leafs_place(&self, me: PeerId) -> bool {
+        self.place >= GATEWAYS + relay_count(self.usable(me.site).len())
+    }
+
     fn wanted_links(&self, me: PeerId) -> Vec<(PeerId, Attachment)> {
         let home = self.usable(me.site);
-        let relays = relay_count(home.len());
-        let parents = if self.place < GATEWAYS + relays {
+        let parents = if !self.has_leafs_place(me) {
             home[..self.place.min(GATEWAYS)].to_vec()
         } else {
-            let mut relays = home[GATEWAYS..GATEWAYS + relays].to_vec();
+            let mut relays = home[GATEWAYS..GATEWAYS + relay_count(home.len())].to_vec();
             relays.sort_by_key(|relay| mix(relay.rank() ^ me.rank()));
             relays
         };
@@ -283,7 +317,10 @@ impl Overlay {
             let mine = self.attachment_to(peer);
             let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
             let primary = mine.max(theirs) == Attachment::Primary;
+            let is_below_gateways = self.gateway_since.is_none() && self.has_relays(out);
             let extent = match (primary, out.is_abroad(peer)) {
+                (_, false) if is_below_gateways && theirs == Attachment::Primary => Extent::Turn(self.beats),
+                (_, false) if is_below_gateways && mine != Attachment::None => Extent::Family,
                 (true, _) if whole => Extent::Fleet,
                 (true, true) => Extent::Site,
                 (false, true) => Extent::Me,
@@ -298,26 +335,6 @@ impl Overlay {
         }
     }
 
-    /// Looks for the rest of the fleet: after a boot, a partition, or the death of every neighbour.
-    fn probe(&self, catalog: Catalog, out: &mut Outbox) {
-        let mut addresses = Vec::new();
-        if self.place == 0 {
-            let stale: Vec<_> = self.roster.all().filter(|member| !member.is_fresh(out)).collect();
-            let some = stale.choose_multiple(&mut out.rng, 2 + stale.len() / 32);
-            addresses.extend(some.map(|member| member.peer.address));
-        }
-        // A seed that stays dead must not be dialled by 900 peers at every beat.
-        if self.place == 0 || self.beats.is_power_of_two() || self.beats.is_multiple_of(256) {
-            let is_new = |seed: &&_| self.roster.all().all(|member| member.peer.address != **seed);
-            let seeds: Vec<_> = out.config.join.iter().filter(is_new).copied().collect();
-            addresses.extend(seeds.choose_multiple(&mut out.rng, 8));
-        }
-        if !addresses.is_empty() {
-            let beat = self.new_beat(Attachment::Probe, Extent::Me, catalog, out);
-            out.send_to_addresses(addresses.into_iter(), Body::Beat(beat));
-        }
-    }
-
     fn send_beat(
         &self,
         to: impl IntoIterator<Item = PeerId>,
@@ -326,51 +343,16 @@ impl Overlay {
         catalog: Catalog,
         out: &mut Outbox,
     ) {
-        out.multicast(to, Body::Beat(self.new_beat(attachment, extent, catalog, out)));
+        out.multicast(to, self.beat_body(attachment, extent, catalog, out));
     }
 
-    fn new_beat(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Beat {
-        Beat {
-            attachment,
-            wants_excerpts: self.wants_excerpts(out),
-            members: self.entries(extent, out),
-            catalog,
-        }
-    }
-
-    fn entries(&self, extent: Extent, out: &Outbox) -> Vec<RosterEntry> {
-        let mut entries = Vec::new();
-        for site in 0..out.config.sites {
-            let members = self.roster.site(site);
-            let entry = |member: &super::roster::Member| member.entry(out);
-            match (extent, site == out.me().site) {
-                (Extent::Fleet, _) => {
-                    entries.extend(members.filter(|member| !member.is_lost(out)).map(entry))
-                }
-                (Extent::Me, true) => {
-                    entries.extend(members.filter(|member| member.peer == out.me()).map(entry))
-                }
-                (_, true) => entries.extend(members.filter(|member| member.is_fresh(out)).map(entry)),
-                (Extent::SiteAndFronts, false) => {
-                    entries.extend(members.filter(|member| member.is_fresh(out)).take(FRONT).map(entry));
-                }
-                _ => {}
-            }
-        }
-        entries
+    fn beat_body(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Body {
+        let members = self.roster.entries(extent, self.attached.keys().copied(), out);
+        Body::Beat(Beat { attachment, wants_excerpts: self.wants_excerpts(out), members, catalog })
     }
 }
 
 /// In a small site every peer attaches to the gateways, as relays do.
 fn relay_count(site_size: usize) -> usize {
     if site_size <= FLAT_SITE { site_size } else { site_size.isqrt() }
-}
-
-/// How much of the roster a beat carries.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Extent {
-    Me,
-    Site,
-    SiteAndFronts,
-    Fleet,
 }

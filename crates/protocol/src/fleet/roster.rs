@@ -1,24 +1,37 @@
 //! Every peer that this one has heard of, and how long ago anyone last heard from it.
+//!
+//! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
+//! then, and between times takes its relay's word: the relay says at once when it changes its mind.
 
 use crate::outbox::{EPOCH, Outbox};
 use crate::work::Holder;
 use crate::{Incarnation, MemberView, PeerId, Site, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 const MOST_MEMBERS: usize = 20_000;
 
 /// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
 const LOST_AFTER_BEATS: u32 = 25;
+/// A leaf hears of about this many members a beat, each in its turn.
+const MEMBERS_PER_TURN: usize = 64;
+const FEWEST_TURNS: usize = 10;
+/// An arrival or a death is told in this many beats running, since one may be lost.
+const TELLINGS: u8 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Member {
     pub peer: PeerId,
     pub incarnation: Incarnation,
+    rank: u64,
     heard: Time,
     threads: u16,
     busy: u16,
+    /// A leaf's relay last called it alive.
+    is_vouched_for: bool,
+    /// What this peer last told its own children, and how often it will yet repeat that.
+    was_alive: bool,
+    tellings_left: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,18 +45,23 @@ pub struct RosterEntry {
     busy: u16,
 }
 
+/// Whom some entries came from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Teller {
+    /// A parent of this peer, which is a leaf.
+    Relay,
+    /// A parent of this peer, which is no leaf.
+    Gateway,
+    Other,
+}
+
 #[derive(Default)]
 pub struct Roster {
     /// By site, then by rank.
-    members: BTreeMap<(Site, u64), Member>,
-    holders: BTreeMap<Holder, PeerId>,
+    members: Vec<Member>,
     /// When a peer last joined, restarted or came back.
     pub last_arrival: Time,
     pub unsaved: bool,
-}
-
-fn place_of(peer: PeerId) -> (Site, u64) {
-    (peer.site, peer.rank())
 }
 
 impl Roster {
@@ -52,98 +70,136 @@ impl Roster {
     }
 
     pub fn addresses(&self) -> Vec<PeerId> {
-        self.members.values().map(|member| member.peer).collect()
+        self.members.iter().map(|member| member.peer).collect()
     }
 
     /// Adds addresses from the disk, as long silent.
     pub fn remember(&mut self, peers: Vec<PeerId>, out: &Outbox) {
-        for peer in peers.into_iter().filter(|peer| peer.site < out.config.sites).take(MOST_MEMBERS) {
-            let member = Member { peer, incarnation: 0, heard: Time::ZERO, threads: 0, busy: 0 };
-            self.members.entry(place_of(peer)).or_insert(member);
-        }
+        let entry = |peer| RosterEntry { peer, incarnation: 0, age: 0, threads: 0, busy: 0 };
+        let peers = peers.into_iter().filter(|peer| peer.site < out.config.sites);
+        self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
     }
 
     pub fn refresh_me(&mut self, out: &Outbox) {
         let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
         let (threads, busy) = (count(out.config.threads), count(out.stats.busy));
-        self.update(
-            Member { peer: out.me(), incarnation: out.config.incarnation, heard: out.now, threads, busy },
-            out,
-        );
+        let entry =
+            RosterEntry { peer: out.me(), incarnation: out.config.incarnation, age: 0, threads, busy };
+        self.update([Member::new(entry, out.now)].into_iter(), Teller::Other, out);
     }
 
-    /// Entries come in the roster's own order and seldom hold more than a new age, so most need no search.
-    pub fn merge(&mut self, entries: &[RosterEntry], out: &Outbox) {
-        let Some(first) = entries.first() else { return };
-        let mut known = self.members.range_mut(place_of(first.peer)..).peekable();
-        let (toll, mut others) = (out.timing.toll(), Vec::new());
-        for &RosterEntry { peer, incarnation, age, threads, busy } in entries {
-            if peer == out.me() || peer.site >= out.config.sites {
+    pub fn merge(&mut self, entries: &[RosterEntry], teller: Teller, out: &Outbox) {
+        let toll = out.timing.toll();
+        let heard = |entry: &RosterEntry| out.now - (toll * (u32::from(entry.age) + 1)).min(EPOCH);
+        let others =
+            entries.iter().filter(|entry| entry.peer != out.me() && entry.peer.site < out.config.sites);
+        self.update(others.map(|entry| Member::new(*entry, heard(entry))), teller, out);
+    }
+
+    fn update(&mut self, told: impl Iterator<Item = Member>, teller: Teller, out: &Outbox) {
+        let (mut newcomers, mut next) = (Vec::new(), 0);
+        for mut member in told {
+            member.is_vouched_for = teller == Teller::Relay && member.is_alive_by_age(out);
+            // Entries mostly come in the roster's own order, and then need no search.
+            let is_next = self.members.get(next).is_some_and(|known| known.place() == member.place());
+            let Some(index) = is_next.then_some(next).or_else(|| self.index_of(member.place())) else {
+                newcomers.push(Member { tellings_left: TELLINGS, ..member });
                 continue;
+            };
+            let known = &mut self.members[index];
+            if known.hear(&member, out) {
+                self.last_arrival = out.now;
             }
-            let heard = out.now - (toll * (u32::from(age) + 1)).min(EPOCH);
-            let (member, place) = (Member { peer, incarnation, heard, threads, busy }, place_of(peer));
-            while known.next_if(|(other, _)| **other < place).is_some() {}
-            match known.next_if(|(other, _)| **other == place) {
-                Some((_, known)) if known.heard > heard => {}
-                Some((_, known)) if known.incarnation == incarnation && !known.is_lost(out) => {
-                    *known = member
-                }
-                _ => others.push(member),
+            if teller != Teller::Other {
+                known.is_vouched_for = member.is_vouched_for;
             }
+            next = index + 1;
         }
-        others.into_iter().for_each(|member| self.update(member, out));
+        if !newcomers.is_empty() {
+            (self.last_arrival, self.unsaved) = (out.now, true);
+            self.admit(newcomers);
+        }
     }
 
-    fn update(&mut self, member: Member, out: &Outbox) {
-        let key = place_of(member.peer);
-        let known = self.members.get(&key).copied();
-        match known {
-            Some(known) if known.heard > member.heard => return,
-            Some(_) => {}
-            None if self.members.len() >= MOST_MEMBERS => self.forget_oldest(),
-            None => self.unsaved = true,
+    fn admit(&mut self, newcomers: Vec<Member>) {
+        self.members.reserve_exact(newcomers.len());
+        self.members.extend(newcomers);
+        if self.members.len() > MOST_MEMBERS {
+            self.members.sort_by_key(|member| std::cmp::Reverse(member.heard));
+            self.members.truncate(MOST_MEMBERS);
         }
-        if known.is_none_or(|known| known.incarnation != member.incarnation) {
-            if let Some(known) = known {
-                self.holders.remove(&known.holder());
-            }
-            self.holders.insert(member.holder(), member.peer);
-            self.last_arrival = out.now;
-        } else if known.is_some_and(|known| known.is_lost(out)) && !member.is_lost(out) {
-            self.last_arrival = out.now;
-        }
-        self.members.insert(key, member);
+        self.members.sort_by_key(Member::place);
+        self.members.dedup_by_key(|member| member.place());
     }
 
-    fn forget_oldest(&mut self) {
-        if let Some((&key, &oldest)) = self.members.iter().min_by_key(|(_, member)| member.heard) {
-            self.members.remove(&key);
-            self.holders.remove(&oldest.holder());
+    /// The word of a relay that has fallen silent counts for nothing.
+    pub fn forget_vouches(&mut self) {
+        self.members.iter_mut().for_each(|member| member.is_vouched_for = false);
+    }
+
+    /// Once a beat, finds the members that this peer's children must hear of out of their turn.
+    pub fn look_for_news(&mut self, out: &Outbox) {
+        for member in &mut self.members {
+            let is_alive = member.is_alive_by_age(out);
+            let has_changed = std::mem::replace(&mut member.was_alive, is_alive) != is_alive;
+            member.tellings_left =
+                if has_changed { TELLINGS } else { member.tellings_left.saturating_sub(1) };
         }
+    }
+
+    /// After this many beats a leaf has heard of every member.
+    pub fn turns(&self) -> u32 {
+        (self.len() / MEMBERS_PER_TURN).max(FEWEST_TURNS) as u32
+    }
+
+    fn index_of(&self, place: (Site, u64)) -> Option<usize> {
+        self.members.binary_search_by_key(&place, Member::place).ok()
+    }
+
+    pub fn get(&self, peer: PeerId) -> Option<&Member> {
+        Some(&self.members[self.index_of((peer.site, peer.rank()))?])
     }
 
     /// In order of rank.
-    pub fn site(&self, site: Site) -> impl Iterator<Item = &Member> {
-        self.members.range((site, 0)..=(site, u64::MAX)).map(|(_, member)| member)
+    pub fn site(&self, site: Site) -> std::slice::Iter<'_, Member> {
+        let start = self.members.partition_point(|member| member.peer.site < site);
+        self.members[start..self.members.partition_point(|member| member.peer.site <= site)].iter()
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Member> {
-        self.members.values()
+        self.members.iter()
+    }
+
+    /// The members of a site that may hold a role, in order of rank.
+    pub fn present(&self, site: Site, out: &Outbox) -> impl Iterator<Item = &Member> {
+        let is_vouched_for = self.vouching(out);
+        let is_home = site == out.me().site;
+        self.site(site).filter(move |member| (is_home && is_vouched_for(member)) || member.is_fresh(out))
+    }
+
+    /// A vouch runs out in the end, in case the news of a death was missed.
+    fn vouching(&self, out: &Outbox) -> impl Fn(&Member) -> bool + use<> {
+        let oldest = out.now.saturating_sub(out.timing.beat * (LOST_AFTER_BEATS + 2 * self.turns()));
+        move |member| member.is_vouched_for && member.heard > oldest
+    }
+
+    fn holding(&self, holder: Holder) -> Option<&Member> {
+        self.site(holder.site).find(|member| Holder::new(holder.site, member.incarnation) == holder)
     }
 
     /// When anyone last heard from this boot of a peer.
     pub fn last_heard(&self, holder: Holder) -> Option<Time> {
-        Some(self.members.get(&place_of(self.peer_of(holder)?))?.heard)
+        self.holding(holder).map(|member| member.heard)
     }
 
     pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
-        self.holders.get(&holder).copied()
+        self.holding(holder).map(|member| member.peer)
     }
 
     pub fn view(&self, out: &Outbox) -> Vec<MemberView> {
+        let is_vouched_for = self.vouching(out);
         let view = |member: &Member| {
-            let alive = if out.is_abroad(member.peer) { !member.is_lost(out) } else { member.is_fresh(out) };
+            let alive = member.is_alive_by_age(out) || is_vouched_for(member);
             MemberView { peer: member.peer, alive, threads: member.threads, busy: member.busy }
         };
         self.all().map(view).collect()
@@ -151,25 +207,103 @@ impl Roster {
 }
 
 impl Member {
+    fn new(RosterEntry { peer, incarnation, threads, busy, .. }: RosterEntry, heard: Time) -> Self {
+        let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), false, false, 0);
+        Self { peer, incarnation, rank, heard, threads, busy, is_vouched_for, was_alive, tellings_left }
+    }
+
+    pub fn place(&self) -> (Site, u64) {
+        (self.peer.site, self.rank)
+    }
+
+    /// Returns whether it has restarted or come back.
+    fn hear(&mut self, told: &Self, out: &Outbox) -> bool {
+        if self.heard > told.heard {
+            return false;
+        }
+        let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
+        let has_arrived = is_back || self.incarnation != told.incarnation;
+        if has_arrived {
+            self.tellings_left = TELLINGS;
+        }
+        (self.incarnation, self.heard, self.threads, self.busy) =
+            (told.incarnation, told.heard, told.threads, told.busy);
+        has_arrived
+    }
+
     pub fn is_fresh(&self, out: &Outbox) -> bool {
-        self.peer == out.me() || self.age(out) < out.timing.fresh()
+        self.age(out) < out.timing.fresh() || self.peer == out.me()
     }
 
     pub fn is_lost(&self, out: &Outbox) -> bool {
         self.age(out) > out.timing.beat * LOST_AFTER_BEATS
     }
 
-    fn age(&self, out: &Outbox) -> Duration {
-        out.since(self.heard)
+    fn is_alive_by_age(&self, out: &Outbox) -> bool {
+        if out.is_abroad(self.peer) { !self.is_lost(out) } else { self.is_fresh(out) }
     }
 
-    fn holder(&self) -> Holder {
-        Holder::new(self.peer.site, self.incarnation)
+    /// Whether it has lately arrived or died.
+    pub fn is_news(&self) -> bool {
+        self.tellings_left > 0
+    }
+
+    pub fn has_turn(&self, beat: u64, turns: u32) -> bool {
+        self.rank as u32 % turns == beat as u32 % turns
+    }
+
+    fn age(&self, out: &Outbox) -> Duration {
+        out.since(self.heard)
     }
 
     pub fn entry(&self, out: &Outbox) -> RosterEntry {
         let Self { peer, incarnation, threads, busy, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
         RosterEntry { peer, incarnation, age, threads, busy }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OTHER: u16 = 7;
+
+    fn tell(roster: &mut Roster, age: u16, teller: Teller, out: &Outbox) {
+        let entry =
+            RosterEntry { peer: PeerId::for_test(0, OTHER), incarnation: 1, age, threads: 1, busy: 0 };
+        roster.merge(&[entry], teller, out);
+    }
+
+    /// Whether a peer that heard of another in this way still counts on it 20 beats later.
+    fn is_present_later(teller: Teller, meanwhile: impl Fn(&mut Roster, &mut Outbox)) -> bool {
+        let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
+        tell(&mut roster, 0, teller, &out);
+        out.now += out.timing.beat * 20;
+        meanwhile(&mut roster, &mut out);
+        roster.present(0, &out).count() == 1
+    }
+
+    #[test]
+    fn only_a_relays_word_outlasts_an_age_and_not_for_ever() {
+        assert!(is_present_later(Teller::Relay, |_, _| {}));
+        assert!(is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Other, out)));
+        assert!(!is_present_later(Teller::Gateway, |_, _| {}));
+        assert!(!is_present_later(Teller::Other, |_, _| {}));
+        assert!(!is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Relay, out)));
+        assert!(!is_present_later(Teller::Relay, |roster, _| roster.forget_vouches()));
+        assert!(!is_present_later(Teller::Relay, |_, out| out.now += out.timing.beat * 30));
+    }
+
+    #[test]
+    fn an_arrival_and_a_death_are_each_news_for_three_beats() {
+        let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
+        tell(&mut roster, 0, Teller::Other, &out);
+        let is_news = |_: &u32| {
+            roster.look_for_news(&out);
+            out.now += out.timing.beat;
+            roster.all().any(Member::is_news)
+        };
+        assert_eq!((0..40).filter(is_news).collect::<Vec<_>>(), [0, 1, 2, 7, 8, 9]);
     }
 }
