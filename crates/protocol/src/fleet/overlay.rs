@@ -64,6 +64,8 @@ pub struct Overlay {
     usable: Vec<Vec<PeerId>>,
     chosen: BTreeMap<PeerId, Link>,
     attached: BTreeMap<PeerId, Link>,
+    /// When this peer last answered each parent's beat with its own.
+    echoed: BTreeMap<PeerId, Time>,
     /// Peers that did not answer, and until when they are passed over.
     silent: BTreeMap<PeerId, Time>,
     place: usize,
@@ -207,8 +209,23 @@ impl Overlay {
                 _ => Extent::Fronts,
             };
             self.send_beat([from], self.attachment_to(from), extent, catalog, out);
+        } else if self.is_parent(from, out) && self.is_below_gateways(out) {
+            self.echo(from, catalog, out);
         }
         answer
+    }
+
+    /// Waking is most of what an idle relay costs. If its children beat when it does, it wakes for all at once.
+    fn echo(&mut self, parent: PeerId, catalog: Catalog, out: &mut Outbox) {
+        if self.echoed.get(&parent).is_none_or(|&last| out.since(last) > out.timing.beat / 2) {
+            self.echoed.insert(parent, out.now);
+            self.roster.refresh_me(out);
+            self.send_beat([parent], self.attachment_to(parent), Extent::Family, catalog, out);
+        }
+    }
+
+    fn is_below_gateways(&self, out: &Outbox) -> bool {
+        self.gateway_since.is_none() && self.has_relays(out)
     }
 
     /// Acts on arrivals without waiting for the next beat.
@@ -228,6 +245,7 @@ impl Overlay {
         let quiet = |link: &Link, out: &Outbox| out.since(link.heard) > out.timing.silence();
         self.attached.retain(|_, link| !quiet(link, out));
         self.silent.retain(|_, until| *until > out.now);
+        self.echoed.retain(|_, last| out.since(*last) < out.timing.beat * 9 / 8);
         let unanswered: Vec<PeerId> =
             self.chosen.iter().filter(|(_, link)| quiet(link, out)).map(|(&peer, _)| peer).collect();
         unanswered.into_iter().for_each(|peer| self.pass_over(peer, out));
@@ -313,11 +331,12 @@ impl Overlay {
 
     fn beat_links(&self, whole: bool, catalog: Catalog, out: &mut Outbox) {
         let mut groups = BTreeMap::<(Attachment, Extent), Vec<PeerId>>::new();
-        for peer in self.links() {
+        let is_below_gateways = self.is_below_gateways(out);
+        let owes_a_beat = |peer: &PeerId| !self.echoed.contains_key(peer) || self.attached.contains_key(peer);
+        for peer in self.links().filter(owes_a_beat) {
             let mine = self.attachment_to(peer);
             let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
             let primary = mine.max(theirs) == Attachment::Primary;
-            let is_below_gateways = self.gateway_since.is_none() && self.has_relays(out);
             let extent = match (primary, out.is_abroad(peer)) {
                 (_, false) if is_below_gateways && theirs == Attachment::Primary => Extent::Turn(self.beats),
                 (_, false) if is_below_gateways && mine != Attachment::None => Extent::Family,
