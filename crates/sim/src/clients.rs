@@ -214,7 +214,8 @@ impl Clients {
     pub fn end_call(&mut self, id: RequestId, world: &mut World) -> Option<Call> {
         let call = self.calls.remove(&id)?;
         if self.clients[call.client].waiting_for == Some(id) {
-            let rest = if self.dice.percent(30) { self.rest / 100 } else { self.rest };
+            let hurries = self.dice.percent(30) || self.jobs[call.job].errand.is_backdrop;
+            let rest = if hurries { self.rest / 100 } else { self.rest };
             let rest = self.dice.up_to(rest);
             self.rest(call.client, None, rest, world);
         }

@@ -31,7 +31,7 @@ const STEPS_PER_BEAT: u32 = 4;
 /// Every peer boots at the same instant, this long before the job.
 const BOOT_BEATS: u32 = 5;
 const WAVE_PERCENT: u32 = 8;
-const EARLIER_JOBS_PER_BEAT: u32 = 20;
+const EARLIER_JOBS_PER_BEAT: u32 = 2;
 
 type Progress<'a> = &'a (dyn Fn(&str) + Sync);
 
@@ -146,7 +146,7 @@ impl Scenario {
         let grain = (timing.beat / STEPS_PER_BEAT).div_duration_f64(node_time) as u64;
         let grain = grain.min(nodes / (4 * improvements + 1)).max(1);
 
-        let submit_at = timing.beat * (BOOT_BEATS + self.earlier_jobs as u32 / EARLIER_JOBS_PER_BEAT * 2);
+        let submit_at = timing.beat * (BOOT_BEATS + self.earlier_jobs as u32 * 5 / 4 / EARLIER_JOBS_PER_BEAT);
         let mut subjects = vec![Subject::synthetic(tree, grain, self.file_bytes)];
         let mut errands = vec![Errand { options: options(0), submit_at, ..Errand::default() }];
         for index in 1..=self.earlier_jobs {
@@ -172,7 +172,7 @@ impl Scenario {
             machines,
             subjects,
             errands,
-            clients: 2 + self.earlier_jobs.min(20 * EARLIER_JOBS_PER_BEAT as usize) / 4,
+            clients: 2,
             rest: timing.beat,
             calm_at: submit_at + shortest,
         }
