@@ -145,11 +145,6 @@ impl Peer {
         self.jobs.get(job).is_some_and(Job::is_caught_up)
     }
 
-    /// Whether this peer passes nothing on for others.
-    pub fn is_leaf(&self) -> bool {
-        self.overlay.is_leaf()
-    }
-
     fn set_time(&mut self, now: Time) {
         let now = self.out.now.max(now + EPOCH);
         self.out.stats.busy_micros += self.busy_micros_until(now);

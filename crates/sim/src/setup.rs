@@ -61,14 +61,7 @@ impl Setup {
         }
         let disk_time = dice.millis(1.0, 256.0);
         Self {
-            physics: Physics {
-                sites,
-                timing: Timing::default(),
-                node_time,
-                erratic: !endless,
-                disk_time,
-                deaf_leaves: false,
-            },
+            physics: Physics { sites, timing: Timing::default(), node_time, erratic: !endless, disk_time },
             machines,
             subjects,
             errands,
@@ -84,13 +77,14 @@ impl Setup {
     }
 }
 
-/// Mostly small, since seeds must be cheap. Now and then sites are large enough to have relays.
+/// Mostly small, since seeds must be cheap. One time in 25, sites are large enough to have relays.
 fn fleet(sites: u8, dice: &mut Dice) -> Vec<(Site, usize)> {
     let (most_peers, most_threads) = (dice.pick(&[1, 2, 2, 3, 3, 5]), dice.pick(&[1, 1, 2, 3]));
     let mut sizes: Vec<usize> = (0..sites).map(|_| dice.within(most_peers / 2..=most_peers).max(1)).collect();
     match dice.below(300) {
-        0 => sizes[0] = dice.within(30..=45),
-        1 => sizes.fill_with(|| dice.within(15..=22)),
+        0 | 2..=6 => sizes[0] = dice.within(30..=45),
+        1 | 7..=10 => sizes.fill_with(|| dice.within(15..=22)),
+        11 => sizes.fill_with(|| dice.within(28..=40)),
         _ => {}
     }
     let homes = (0..sites).zip(sizes).flat_map(|(site, size)| std::iter::repeat_n(site, size));

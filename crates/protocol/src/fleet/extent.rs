@@ -19,7 +19,7 @@ pub enum Extent {
     Me,
     /// This peer and those that are attached to it.
     Family,
-    /// Those and the fronts. It is all that a stranger needs.
+    /// This peer and the fronts, which is all that a stranger needs.
     Fronts,
     /// The fronts, the news, and the members whose turn it is at this beat.
     Turn(u64),
@@ -43,7 +43,7 @@ impl Roster {
         let mut members: Vec<&Member> = match extent {
             Extent::Me => self.get(me).into_iter().collect(),
             Extent::Family => family.collect(),
-            Extent::Fronts => fronts.chain(family).collect(),
+            Extent::Fronts => fronts.chain(self.get(me)).collect(),
             Extent::Turn(beat) => {
                 let is_due = |member: &&Member| {
                     member.is_news() || (member.has_turn(beat, turns) && !member.is_lost(out))

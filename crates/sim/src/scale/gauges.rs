@@ -24,8 +24,6 @@ pub struct Report {
     pub tree_nodes: u64,
     /// A real fleet's is 1. Recovery and the tail grow in step with it, and traffic falls.
     pub beat_seconds: f64,
-    /// Whether ledgers were kept from the overlay's leaves, to save the simulator's memory.
-    pub deaf_leaves: bool,
     pub seconds: Option<f64>,
     pub nodes: u64,
     pub deaths: usize,
@@ -83,8 +81,8 @@ pub(super) struct Gauges<'a> {
     spreads: Vec<Duration>,
     bytes_across_sites: BTreeMap<&'static str, usize>,
     connections: BTreeSet<[usize; 2]>,
-    /// Until the machine searches again. From then on, a rescue that names it is of a claim of the new boot.
-    died: BTreeMap<usize, Time>,
+    /// By boot, since a rescue may also be of a restarted machine's later claims.
+    died: BTreeMap<u32, Time>,
     restarted: BTreeMap<usize, Time>,
     recovery: Option<Duration>,
 }
@@ -94,23 +92,20 @@ impl Onlooker for Gauges<'_> {
         let now = world.now();
         match sighting {
             _ if self.answered.is_some() => {}
+            Sighting::Sent { to, message } => self.count([machine, *to], message, world),
+            _ if now < self.submitted => {}
             Sighting::Searched { time, .. } if !time.is_zero() => {
                 self.searching += *time;
-                if let Some(boot) = self.restarted.remove(&machine) {
-                    self.recovery = self.recovery.max(Some(now - boot));
-                    self.died.remove(&machine);
-                }
+                self.recovery = self.recovery.max(self.restarted.remove(&machine).map(|boot| now - boot));
             }
-            Sighting::Sent { to, message } => self.count([machine, *to], message, world),
             Sighting::Stopped => {
                 self.report.deaths += 1;
-                self.died.insert(machine, now);
+                self.died.insert(world.machines[machine].boot, now);
                 self.connections.retain(|ends| !ends.contains(&machine));
             }
-            Sighting::Booted if self.died.contains_key(&machine) => _ = self.restarted.insert(machine, now),
-            Sighting::Noted(Note::Rescued { holders, .. }) => {
-                let deaths =
-                    holders.iter().filter_map(|holder| self.died.get(&world.machine_at(holder.address)?));
+            Sighting::Booted => _ = self.restarted.insert(machine, now),
+            Sighting::Noted(Note::Rescued { boots, .. }) => {
+                let deaths = boots.iter().filter_map(|boot| self.died.get(boot));
                 self.recovery = self.recovery.max(deaths.map(|death| now - *death).max());
             }
             Sighting::Noted(Note::Stole { across_sites, .. }) => {
@@ -118,9 +113,7 @@ impl Onlooker for Gauges<'_> {
                 self.steals_across_sites += usize::from(*across_sites);
             }
             &Sighting::Noted(Note::Solution { cost, found, .. }) => self.hear(machine, cost, found, world),
-            Sighting::Replied(_, Reply::Job(view))
-                if view.status == Status::Optimal && now > self.submitted =>
-            {
+            Sighting::Replied(_, Reply::Job(view)) if view.status == Status::Optimal => {
                 self.answered = Some(now)
             }
             _ => {}
@@ -168,7 +161,6 @@ impl<'a> Gauges<'a> {
             threads: setup.machines[0].1,
             tree_nodes: setup.subjects[0].nodes,
             beat_seconds: setup.physics.timing.beat.as_secs_f64(),
-            deaf_leaves: setup.physics.deaf_leaves,
             ..Report::default()
         };
         Self {

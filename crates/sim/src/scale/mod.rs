@@ -63,10 +63,6 @@ struct Fleet {
     threads: usize,
     /// A run that would take more beats than this has its beat stretched to fit.
     most_beats: u32,
-    /// Loses every ledger on its way down to a leaf of the overlay. Each peer holds a ledger that grows with the
-    /// fleet, and beyond a few thousand workers all those copies do not fit in one machine.
-    #[serde(default)]
-    deaf_leaves: bool,
 }
 
 impl Scenario {
@@ -78,7 +74,7 @@ impl Scenario {
     pub fn parse(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
         let Self { fleets, nodes, node_micros, improvements, solution_bytes, file_bytes, .. } = &scenario;
-        for Fleet { sites, peers_per_site, threads, most_beats, .. } in fleets {
+        for Fleet { sites, peers_per_site, threads, most_beats } in fleets {
             ensure!((1..=8).contains(sites), "a fleet has 1 to 8 sites");
             ensure!((1..=5000).contains(peers_per_site), "a site has 1 to 5,000 peers");
             ensure!((1..=64).contains(threads), "a peer has 1 to 64 threads");
@@ -166,7 +162,6 @@ impl Scenario {
                 node_time,
                 erratic: false,
                 disk_time: Duration::from_millis(8),
-                deaf_leaves: fleet.deaf_leaves,
             },
             faults: self.faults(submit_at, shortest, timing.beat, dice),
             machines,

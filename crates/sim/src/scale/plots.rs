@@ -48,8 +48,7 @@ fn against_size(reports: &[Report], dir: &Path) -> Result<()> {
     let draw = |name: &str, title: &str, value: fn(&Report) -> Option<f64>| {
         let line = |fleet: &[Report]| -> Line {
             let points = fleet.iter().filter_map(|run| Some(((run.tree_nodes as f64).log10(), value(run)?)));
-            let deaf = if fleet[0].deaf_leaves { ", deaf leaves" } else { "" };
-            (format!("{} peers x {} workers{deaf}", fleet[0].peers, fleet[0].threads), points.collect())
+            (format!("{} peers x {} workers", fleet[0].peers, fleet[0].threads), points.collect())
         };
         let fleets = reports.chunk_by(|one, other| (one.peers, one.threads) == (other.peers, other.threads));
         let (title, lines): (_, Vec<Line>) = (format!("{title} (simulated)"), fleets.map(line).collect());

@@ -29,6 +29,7 @@ impl World {
             join: machine.join.iter().copied().map(address_of).collect(),
             timing: self.physics.timing,
         };
+        machine.boot = config.boot();
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
         machine.clock = Clock::new(now, uptime);
         let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();
@@ -170,9 +171,7 @@ impl World {
         }
         let (now, Some(to)) = (self.now(), self.machine_at(address)) else { return };
         self.sightings.push((from, Sighting::Sent { to, message: message.clone() }));
-        let is_deaf =
-            self.physics.deaf_leaves && lane == Lane::Gossip && self.peer(to).is_some_and(Peer::is_leaf);
-        if is_deaf || !self.network.connects(from, to, now) {
+        if !self.network.connects(from, to, now) {
             return;
         }
         let (sender, receiver) = (&self.machines[from], &self.machines[to]);

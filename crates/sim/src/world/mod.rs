@@ -37,8 +37,6 @@ pub(crate) struct Physics {
     pub erratic: bool,
     /// The longest that a synced write takes.
     pub disk_time: Duration,
-    /// Every ledger that is sent to a leaf of the overlay is lost.
-    pub deaf_leaves: bool,
 }
 
 pub(crate) struct Machine {
@@ -49,6 +47,8 @@ pub(crate) struct Machine {
     /// Everything that the machine does takes this many times as long.
     pub slowdown: u32,
     pub join: Vec<usize>,
+    /// What rescues call its latest life.
+    pub boot: u32,
     clock: Clock,
     /// Counts crashes, so that what was scheduled for an earlier process is dropped.
     life: u32,
@@ -139,7 +139,17 @@ impl World {
         let id = PeerId { site, address: address_of(self.machines.len()) };
         let clock = Clock::new(self.now(), Time::ZERO);
         let disk = Disk::default();
-        self.machines.push(Machine { id, threads, disk, process: None, slowdown: 1, join, clock, life: 0 });
+        self.machines.push(Machine {
+            id,
+            threads,
+            disk,
+            process: None,
+            slowdown: 1,
+            join,
+            boot: 0,
+            clock,
+            life: 0,
+        });
         self.machines.len() - 1
     }
 
