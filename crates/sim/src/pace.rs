@@ -45,7 +45,6 @@ fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<(Moment, u64)>) -
             node_time: Duration::from_millis(node_millis),
             erratic: false,
             disk_time: Duration::from_millis(1),
-            deaf_leaves: false,
         },
         machines: (0..9).map(|machine| (machine % 3, 1)).collect(),
         subjects: vec![Subject::synthetic(Synthetic::new(nodes, seed), 1, 0)],
