@@ -6,7 +6,7 @@ files. A tenth is the time of only about five such passes, and reading, renumber
 
 **Decision.** `reduce/first_tree.rs` works on the instance as given, beside the reductions, and reports every round.
 The aim is now met for 37 to 40 files, and the mean time of the proof fell from 0.70 to 0.64 s. All figures are from
-a loaded machine, with the two builds run back to back on one thread.
+a loaded machine, with the two builds run back to back on one thread. `steiner/examples/first_tree.rs` times a file.
 
 | Change, each on top of the last | Files in time |
 |---|---|

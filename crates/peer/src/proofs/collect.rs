@@ -27,10 +27,22 @@ pub struct Order {
     pub peers: Vec<PeerId>,
 }
 
+/// How far a collection has got, in bytes.
 #[derive(Default)]
 pub struct Tally {
-    pub listed: AtomicU64,
-    pub fetched: AtomicU64,
+    listed: AtomicU64,
+    fetched: AtomicU64,
+    has_fetched_all: AtomicBool,
+}
+
+impl Tally {
+    pub fn stage(&self) -> api::Collection {
+        if self.has_fetched_all.load(Ordering::Relaxed) {
+            return api::Collection::Searching;
+        }
+        let [listed, fetched] = [&self.listed, &self.fetched].map(|bytes| bytes.load(Ordering::Relaxed));
+        api::Collection::Fetching { fetched, listed }
+    }
 }
 
 pub struct Collector<'a> {
@@ -56,10 +68,11 @@ impl Collector<'_> {
         let (instance, mut holdings) = (&*self.order.instance, self.list());
         let Some((id, plan)) = self.choose_plan(&holdings) else {
             // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
+            self.tally.has_fetched_all.store(true, Ordering::Relaxed);
             let options = local::Options { threads: self.threads, ..local::Options::default() };
             return Ok(local::certify(instance, &options, self.archive, |_| true)?.1);
         };
-        holdings.retain(|holding| holding.name.plan == id && holding.name.boot != 0);
+        holdings.retain(|holding| holding.name.plan == id && holding.name.is_log());
         self.tally.listed.store(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
         let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
         let (near, far) = holdings.split_at(holdings.partition_point(|log| log.peer.site == self.me.site));
@@ -74,7 +87,8 @@ impl Collector<'_> {
             let sites: Vec<_> = far.chunk_by(|a, b| a.peer.site == b.peer.site).filter_map(spawn).collect();
             self.search_while(&*plan, &ledgers, &|| !sites.iter().all(|site| site.is_finished()))
         })?;
-        let fetched = self.tally.fetched.swap(u64::MAX, Ordering::Relaxed);
+        self.tally.has_fetched_all.store(true, Ordering::Relaxed);
+        let fetched = self.tally.fetched.load(Ordering::Relaxed);
         let ledgers = std::mem::take(&mut *lock(&ledgers));
         let gaps: usize = (0..ledgers.len()).map(|part| self.archive.covered(part).frontier(&[]).len()).sum();
         tracing::info!(job = %self.order.job, logs = holdings.len(), fetched, gaps, "collected the proof");
@@ -131,10 +145,10 @@ impl Collector<'_> {
     /// A job may have been presolved twice. The plan with the most fragments is the nearest to a proof.
     fn choose_plan(&self, holdings: &[Holding]) -> Option<(Digest, Arc<dyn Plan>)> {
         let mut weights: BTreeMap<Digest, u64> = BTreeMap::new();
-        for log in holdings.iter().filter(|holding| holding.name.boot != 0) {
+        for log in holdings.iter().filter(|holding| holding.name.is_log()) {
             *weights.entry(log.name.plan).or_default() += log.length;
         }
-        let mut copies: Vec<_> = holdings.iter().filter(|holding| holding.name.boot == 0).collect();
+        let mut copies: Vec<_> = holdings.iter().filter(|holding| !holding.name.is_log()).collect();
         copies.sort_by_key(|copy| std::cmp::Reverse(weights.get(&copy.name.plan)));
         copies.into_iter().find_map(|&copy| {
             let mut bytes = Vec::new();

@@ -12,7 +12,6 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -49,11 +48,8 @@ impl Desk {
     /// How the job's certificate stands, if it was asked for. A failure is told once, and can then be retried.
     pub fn progress(&self, job: JobId) -> Option<Result<api::Collection, Failure>> {
         let commission = self.commission(job)?;
-        let [listed, fetched] =
-            [&commission.tally.listed, &commission.tally.fetched].map(|bytes| bytes.load(Ordering::Relaxed));
         Some(match commission.outcome.get() {
-            None if fetched == u64::MAX => Ok(api::Collection::Searching),
-            None => Ok(api::Collection::Fetching { fetched, listed }),
+            None => Ok(commission.tally.stage()),
             Some(Ok(certificate)) => Ok(api::Collection::Ready { bytes: certificate.length }),
             Some(Err(failure)) => {
                 lock(&self.commissions).remove(&job);
@@ -74,20 +70,24 @@ impl Desk {
         }
         let (desk, commission) = (self.clone(), Arc::new(Commission::default()));
         let shared = commission.clone();
-        std::thread::Builder::new().name("certify".into()).stack_size(WORKER_STACK_BYTES).spawn(
-            move || {
-                crate::workers::be_nice();
-                shared.outcome.get_or_init(|| catching(|| desk.make(&order, &shared.tally))?.map(Arc::new));
-                drop((order, shared));
-                while lock(&desk.commissions).contains_key(&job) {
-                    std::thread::sleep(KEEP_FOR / 10);
-                    lock(&desk.commissions)
-                        .retain(|_, (kept, used)| kept.outcome.get().is_none() || used.elapsed() < KEEP_FOR);
-                }
-            },
-        )?;
+        let thread = std::thread::Builder::new().name("certify".into()).stack_size(WORKER_STACK_BYTES);
+        thread.spawn(move || {
+            crate::workers::be_nice();
+            shared.outcome.get_or_init(|| catching(|| desk.make(&order, &shared.tally))?.map(Arc::new));
+            drop((order, shared));
+            desk.expire(job);
+        })?;
         commissions.insert(job, (commission, Instant::now()));
         Ok(())
+    }
+
+    /// Returns once the job's certificate has gone.
+    fn expire(&self, job: JobId) {
+        while lock(&self.commissions).contains_key(&job) {
+            std::thread::sleep(KEEP_FOR / 10);
+            lock(&self.commissions)
+                .retain(|_, (kept, used)| kept.outcome.get().is_none() || used.elapsed() < KEEP_FOR);
+        }
     }
 
     fn commission(&self, job: JobId) -> Option<Arc<Commission>> {

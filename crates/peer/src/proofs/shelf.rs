@@ -35,8 +35,18 @@ struct Stock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Name {
     pub plan: Digest,
-    /// 0 for the plan itself.
-    pub boot: u64,
+    /// The boot that wrote this log, or 0 for the plan itself.
+    boot: u64,
+}
+
+impl Name {
+    fn of_plan(plan: Digest) -> Self {
+        Self { plan, boot: 0 }
+    }
+
+    pub fn is_log(self) -> bool {
+        self != Self::of_plan(self.plan)
+    }
 }
 
 /// What one peer may ask of another's shelf.
@@ -72,7 +82,7 @@ impl Shelf {
             return;
         }
         let mut write = || {
-            let plan_file = self.file(job, Name { plan, boot: 0 });
+            let plan_file = self.file(job, Name::of_plan(plan));
             if length(&plan_file) != plan_bytes.len() as u64 {
                 fs::create_dir_all(self.directory.join(job.to_string()))?;
                 self.write(&mut stock, File::create(plan_file)?, &plan_bytes)?;

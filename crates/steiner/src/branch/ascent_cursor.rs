@@ -102,7 +102,8 @@ impl Cursor for AscentCursor {
             self.part.offer(&Tree::default().vertices(&self.part.graph), context);
             return Ok(Expansion::Closed);
         }
-        if self.nodes == (self.nodes / FIRST_GAP).isqrt().pow(2) * FIRST_GAP {
+        let heuristics_are_due = self.nodes == (self.nodes / FIRST_GAP).isqrt().pow(2) * FIRST_GAP;
+        if heuristics_are_due {
             search::Problem::improve(&*self.part, self.random.random(), context);
         }
         self.nodes += 1;

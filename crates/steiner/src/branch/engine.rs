@@ -35,8 +35,8 @@ impl Engine {
             Self::Ascent
         };
         let stars_fit = settings.uses(Technique::StarBound) && terminals > 1 && Stars::suit(graph);
-        let is_only_lp = matches!(other, Self::Ascent);
-        if stars_fit && (is_only_lp || flow_fits && stars_are_nearly_as_strong(part)) {
+        let no_other_lp_fits = matches!(other, Self::Ascent);
+        if stars_fit && (no_other_lp_fits || flow_fits && stars_are_nearly_as_strong(part)) {
             Self::Stars
         } else {
             other

@@ -1,10 +1,13 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 //!
 //! `engine` chooses a bound for the part. `relaxed_cursor` searches with an LP relaxation, which `relaxed` steers,
-//! while `scout` runs the heuristics that follow it. `ascent_cursor` searches parts that are too large for those.
+//! while `scout` runs the heuristics that follow it. `cut_cursor` searches sparse parts with the cut LP, and
+//! `ascent_cursor` those that suit neither.
+//!
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
 
 mod ascent_cursor;
+mod cut_cursor;
 mod elite;
 mod engine;
 mod explorer;
@@ -19,11 +22,11 @@ use crate::bound::dual_ascent::dual_ascent;
 use crate::bound::{flow::Flow, star::Stars};
 use crate::effort::Effort;
 use crate::evidence::{Auditor, Notes};
-use crate::exact;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
 use crate::settings::{Settings, Technique};
 use ascent_cursor::AscentCursor;
+use cut_cursor::CutCursor;
 use engine::Engine;
 use explorer::Explorer;
 use relaxed_cursor::RelaxedCursor;
@@ -67,7 +70,7 @@ impl Part {
         match self.engine() {
             Engine::Stars => Box::new(RelaxedCursor::<Stars>::new(self, notes)),
             Engine::Flow => Box::new(RelaxedCursor::<Flow>::new(self, notes)),
-            Engine::Cuts => Box::new(exact::LpCursor::new(self.clone(), self.settings, notes)),
+            Engine::Cuts => Box::new(CutCursor::new(self, notes)),
             Engine::Ascent => Box::new(AscentCursor::new(self, notes)),
         }
     }

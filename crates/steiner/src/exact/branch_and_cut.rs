@@ -3,16 +3,16 @@
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
 //! cutoff or has a needless leaf, so no optimum is lost to a tie (design rule 3).
 
+use super::convergence::Convergence;
 use super::probing::{self, Candidate, Prober};
-use super::progress::Progress;
 use super::rounding::Rounding;
 use super::{Incumbent, best_dual};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::lp::Relaxation;
-use crate::lp::network::Network;
+use crate::lp::CutLp;
+use crate::lp::digraph::Digraph;
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 
@@ -20,10 +20,10 @@ use search::{Cost, Decision, Expansion};
 const WARM_ROUNDS: u32 = 40;
 
 struct Node {
-    relaxation: Relaxation,
+    relaxation: CutLp,
     bound: Cost,
     /// The vertex that it was split on, and where probing left each side.
-    probed: Option<(Vertex, [Option<Relaxation>; 2])>,
+    probed: Option<(Vertex, [Option<CutLp>; 2])>,
 }
 
 pub(crate) struct BranchAndCut {
@@ -36,7 +36,7 @@ pub(crate) struct BranchAndCut {
     prober: Prober,
     rounding: Rounding,
     /// The root's LP with nothing ruled out, so it is only a hint, and holds under any cutoff (design rule 4).
-    warm_start: Option<Relaxation>,
+    warm_start: Option<CutLp>,
 }
 
 impl BranchAndCut {
@@ -77,8 +77,8 @@ impl BranchAndCut {
     }
 
     /// What is left of the graph at a node that has been expanded.
-    pub fn network(&self) -> &Network {
-        &self.path[self.path.len() - 1].relaxation.network
+    pub fn digraph(&self) -> &Digraph {
+        &self.path[self.path.len() - 1].relaxation.digraph
     }
 
     pub fn expand(&mut self, graph: &Graph, held: &mut dyn Incumbent, effort: &mut Effort) -> Expansion {
@@ -112,9 +112,8 @@ impl BranchAndCut {
 
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
-            let network = Network::new(graph, best_dual(graph, effort).root);
-            let mut relaxation =
-                Relaxation::new(graph, network, self.settings.uses(Technique::FeedRows), effort);
+            let digraph = Digraph::new(graph, best_dual(graph, effort).root);
+            let mut relaxation = CutLp::new(graph, digraph, self.settings.uses(Technique::FeedRows), effort);
             relaxation.start_from(graph, &held.tree());
             relaxation
         });
@@ -140,7 +139,7 @@ impl BranchAndCut {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> Expansion {
-        let mut progress = Progress::default();
+        let mut convergence = Convergence::default();
         while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor)
             && let Some(dual) = node.relaxation.evaluate(graph, dearest, &self.notes, effort)
         {
@@ -153,15 +152,15 @@ impl BranchAndCut {
                 return Expansion::Interrupted;
             }
             let Some(&first) = probing::candidates(graph, relaxation).first() else {
-                self.close_by_spanning_tree(graph, &relaxation.network, held);
+                self.close_by_spanning_tree(graph, &relaxation.digraph, held);
                 break;
             };
             // The first steps lose some of the ascent's bound, which is no sign of being stuck.
             if relaxation.rounds > 0 {
-                progress.record(dual.estimate(), relaxation.saddle_value);
+                convergence.record(dual.estimate(), relaxation.saddle_value);
             }
-            if first.is_fractional() && relaxation.has_its_cuts() && progress.settled(dearest)
-                || progress.stuck(dearest)
+            if first.is_fractional() && relaxation.has_its_cuts() && convergence.settled(dearest)
+                || convergence.stuck(dearest)
             {
                 return Expansion::Split(self.split(graph, node, first, held.cutoff(), effort));
             }
@@ -173,10 +172,10 @@ impl BranchAndCut {
     }
 
     /// Only the required vertices are left, so their spanning tree is the best one here.
-    fn close_by_spanning_tree(&self, graph: &Graph, network: &Network, held: &mut dyn Incumbent) {
-        Tree::spanning(graph, &network.required).into_iter().for_each(|tree| held.offer(tree));
-        let is_alive = |edge| network.edge_alive(edge as usize);
-        self.notes.spanning_tree(graph, is_alive, &network.required, network.root);
+    fn close_by_spanning_tree(&self, graph: &Graph, digraph: &Digraph, held: &mut dyn Incumbent) {
+        Tree::spanning(graph, &digraph.required).into_iter().for_each(|tree| held.offer(tree));
+        let is_alive = |edge| digraph.edge_alive(edge as usize);
+        self.notes.spanning_tree(graph, is_alive, &digraph.required, digraph.root);
     }
 
     fn split(

@@ -4,22 +4,20 @@
 
 mod all_subsets;
 mod branch_and_cut;
-mod cursor;
+mod convergence;
 mod probing;
-mod progress;
 mod rounding;
 mod subsets;
 mod treewidth;
 
-use branch_and_cut::BranchAndCut;
-pub(crate) use cursor::LpCursor;
+pub(crate) use branch_and_cut::BranchAndCut;
 
 use crate::bound::dual_ascent::{Dual, dual_ascent};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree};
-use crate::lp::network::Network;
+use crate::lp::digraph::Digraph;
 use crate::{Settings, Technique};
 use search::{Cost, Expansion};
 
@@ -127,7 +125,9 @@ pub(crate) fn try_subsets(graph: &Graph, tree: &mut Tree, settings: Settings, ef
         let is_cheap = all_subsets::work(graph) < ((EARLY_WORK * edges) as u64).min(MOST_EARLY_WORK_IF_DENSE);
         let optimum =
             (is_cheap && settings.uses(Technique::AllSubsets)).then(|| all_subsets::solve(graph, effort));
-        return optimum.flatten().map(|optimum| *tree = optimum).is_some();
+        let Some(optimum) = optimum.flatten() else { return false };
+        *tree = optimum;
+        return true;
     }
     if !settings.uses(Technique::Subsets) {
         return false;
@@ -142,9 +142,9 @@ pub(crate) fn try_subsets(graph: &Graph, tree: &mut Tree, settings: Settings, ef
         }
     }
     let budget = EARLY_WORK * edges * (edges / graph.terminals().len()).clamp(1, WIDEST_SPACING);
-    let network = Network::new(graph, dual.root);
+    let digraph = Digraph::new(graph, dual.root);
     dual.bound == tree.cost
-        || effort.within(budget as u64, |effort| subsets::solve(graph, &network, tree, effort))
+        || effort.within(budget as u64, |effort| subsets::solve(graph, &digraph, tree, effort))
 }
 
 /// Improves `tree`, and tries to prove it optimal with work in proportion to that of one bound.
@@ -194,7 +194,7 @@ fn branch_and_cut(
     let before = effort.spent();
     let expansion = search.expand(graph, held, effort);
     let lp_work = effort.spent() - before;
-    let useful = (0..graph.edges().len()).map(|edge| search.network().edge_alive(edge)).collect();
+    let useful = (0..graph.edges().len()).map(|edge| search.digraph().edge_alive(edge)).collect();
     let verdict = Verdict { bound: search.bound(), useful };
     let closed = match expansion {
         Expansion::Closed => true,

@@ -6,7 +6,7 @@
 
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
-use crate::lp::Relaxation;
+use crate::lp::CutLp;
 use search::Cost;
 
 /// An inflow this close to 0 or 1 is not worth a branch.
@@ -27,7 +27,7 @@ pub struct Candidate {
 pub struct Probe {
     pub candidate: Candidate,
     /// Without the vertex and with it. Nothing has been ruled out in them, so they are the children's start.
-    pub sides: [Relaxation; 2],
+    pub sides: [CutLp; 2],
     score: f64,
 }
 
@@ -43,10 +43,10 @@ impl Candidate {
 }
 
 /// The undecided vertices that still have edges, with the most at stake first.
-pub fn candidates(graph: &Graph, relaxation: &Relaxation) -> Vec<Candidate> {
-    let network = &relaxation.network;
+pub fn candidates(graph: &Graph, relaxation: &CutLp) -> Vec<Candidate> {
+    let digraph = &relaxation.digraph;
     let undecided =
-        |&vertex: &Vertex| !network.required[vertex as usize] && !network.links(vertex).is_empty();
+        |&vertex: &Vertex| !digraph.required[vertex as usize] && !digraph.links(vertex).is_empty();
     let cost = |arc: usize| {
         (relaxation.values[arc] + relaxation.values[arc ^ 1]) * graph.edges()[arc / 2].cost as f64
     };
@@ -56,10 +56,10 @@ pub fn candidates(graph: &Graph, relaxation: &Relaxation) -> Vec<Candidate> {
         Candidate {
             vertex,
             inflow,
-            stake: doubt * network.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
+            stake: doubt * digraph.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
         }
     };
-    let mut candidates: Vec<_> = network.vertices().filter(undecided).map(candidate).collect();
+    let mut candidates: Vec<_> = digraph.vertices().filter(undecided).map(candidate).collect();
     candidates.sort_unstable_by(|a, b| b.stake.total_cmp(&a.stake));
     candidates
 }
@@ -73,7 +73,7 @@ impl Prober {
     pub fn choose(
         &mut self,
         graph: &Graph,
-        relaxation: &Relaxation,
+        relaxation: &CutLp,
         cutoff: Cost,
         effort: &mut Effort,
     ) -> Option<Probe> {
@@ -108,7 +108,7 @@ impl Prober {
 
 fn try_both_sides(
     graph: &Graph,
-    relaxation: &Relaxation,
+    relaxation: &CutLp,
     candidate: Candidate,
     bound: f64,
     cutoff: Cost,

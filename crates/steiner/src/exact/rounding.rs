@@ -8,7 +8,7 @@ use super::Incumbent;
 use crate::effort::Effort;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
-use crate::lp::Relaxation;
+use crate::lp::CutLp;
 use crate::{Assurance, Settings, Technique, bitmap, reduce};
 use search::{Context, Cost, Solution};
 use std::sync::Arc;
@@ -38,7 +38,7 @@ impl Rounding {
     pub fn run(
         &mut self,
         graph: &Graph,
-        relaxation: &Relaxation,
+        relaxation: &CutLp,
         work: u64,
         held: &mut dyn Incumbent,
         effort: &mut Effort,

@@ -1,6 +1,6 @@
 //! The first rows and duals: a dual ascent (Wong 1984) that remembers its cuts.
 
-use super::network::{Arc, Network};
+use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
@@ -12,7 +12,7 @@ use std::collections::BinaryHeap;
 const MOST_ENTRIES: usize = 16 << 20;
 
 struct Ascent<'a> {
-    network: &'a Network,
+    digraph: &'a Digraph,
     unpaid: Vec<Cost>,
     /// The sinks that are still growing, and the root.
     active: Vec<bool>,
@@ -23,12 +23,12 @@ struct Ascent<'a> {
     work: u64,
 }
 
-pub fn first_cuts(graph: &Graph, network: &Network, effort: &mut Effort) -> Vec<Row> {
+pub fn first_cuts(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
     let unpaid = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
-    let (active, visited) = (network.required.clone(), vec![0; network.vertex_count()]);
+    let (active, visited) = (digraph.required.clone(), vec![0; digraph.vertex_count()]);
     let mut ascent =
-        Ascent { network, unpaid, active, visited, visit: 0, frontier: vec![], cut: vec![], work: 0 };
-    let mut queue: BinaryHeap<_> = network.sinks.iter().map(|&sink| Reverse((0, sink))).collect();
+        Ascent { digraph, unpaid, active, visited, visit: 0, frontier: vec![], cut: vec![], work: 0 };
+    let mut queue: BinaryHeap<_> = digraph.sinks.iter().map(|&sink| Reverse((0, sink))).collect();
     let (mut rows, mut entries) = (vec![], 0);
     while let Some(Reverse((_, sink))) = queue.pop() {
         let turn = queue.peek().map_or(usize::MAX, |Reverse((size, _))| size + size / 4);
@@ -62,7 +62,7 @@ impl Ascent<'_> {
                 self.active[sink as usize] = false;
                 return false;
             }
-            for (tail, arc) in self.network.incoming(vertex) {
+            for (tail, arc) in self.digraph.incoming(vertex) {
                 self.work += 6;
                 if self.unpaid[arc as usize] == 0 {
                     self.frontier.push(tail)

@@ -1,6 +1,6 @@
 //! The bound, recomputed in integers from the LP's suggestion (design rule 6), and what it rules out.
 
-use super::network::{Arc, Direction, Network};
+use super::digraph::{Arc, Digraph, Direction};
 use super::row::{Kind, Row};
 use crate::graph::{Graph, Vertex};
 use search::Cost;
@@ -21,7 +21,7 @@ pub struct ExactDual {
 impl ExactDual {
     /// Any multipliers give a valid bound: a tree enters each sink once and each other vertex at most
     /// once, so it pays at least for the cheapest way in, even if that is now negative.
-    pub fn new(graph: &Graph, network: &Network, rows: &[Row], cutoff: Cost) -> Self {
+    pub fn new(graph: &Graph, digraph: &Digraph, rows: &[Row], cutoff: Cost) -> Self {
         let shift = cutoff.leading_zeros().saturating_sub(4).min(24);
         let multiplier = |row: &Row| match row.kind {
             Kind::Single(_) => 0,
@@ -39,10 +39,10 @@ impl ExactDual {
         }
         let mut reduced = vec![u64::MAX; left.len()];
         let mut entries = Vec::new();
-        for vertex in network.vertices() {
-            let arcs = || network.incoming(vertex).map(|link| link.1 as usize);
+        for vertex in digraph.vertices() {
+            let arcs = || digraph.incoming(vertex).map(|link| link.1 as usize);
             let cheapest = arcs().map(|arc| left[arc]).min().unwrap_or(0);
-            let entry = if network.required[vertex as usize] { cheapest } else { cheapest.min(0) };
+            let entry = if digraph.required[vertex as usize] { cheapest } else { cheapest.min(0) };
             scaled_bound += entry;
             entries
                 .extend((entry != 0).then(|| (vertex, entry.clamp(i64::MIN.into(), i64::MAX.into()) as i64)));
@@ -67,12 +67,12 @@ impl ExactDual {
     }
 
     /// The live arcs that lie on no path from the root to a sink with a reduced cost within `room`.
-    pub fn dear_arcs(&self, network: &Network, room: u64) -> Vec<Arc> {
-        let from_root = network.distances(&[network.root], Direction::Along, &self.reduced, room);
-        let to_sink = network.distances(&network.sinks, Direction::Against, &self.reduced, room);
+    pub fn dear_arcs(&self, digraph: &Digraph, room: u64) -> Vec<Arc> {
+        let from_root = digraph.distances(&[digraph.root], Direction::Along, &self.reduced, room);
+        let to_sink = digraph.distances(&digraph.sinks, Direction::Against, &self.reduced, room);
         let mut dear = vec![];
-        for head in network.vertices() {
-            for (tail, arc) in network.incoming(head) {
+        for head in digraph.vertices() {
+            for (tail, arc) in digraph.incoming(head) {
                 let ends = from_root[tail as usize].saturating_add(to_sink[head as usize]);
                 if ends.saturating_add(self.reduced[arc as usize]) > room {
                     dear.push(arc);

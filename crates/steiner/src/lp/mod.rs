@@ -1,17 +1,17 @@
 //! The directed-cut LP (Wong 1984; Koch and Martin 1998), solved by a first-order method.
 //!
-//! A [`Relaxation`] starts from the cuts of a dual ascent. Each round takes some gradient steps, recomputes
+//! A [`CutLp`] starts from the cuts of a dual ascent. Each round takes some gradient steps, recomputes
 //! the bound in integers, rules out dear arcs and adds violated rows. No round solves the LP to the end.
 
 mod ascent;
+mod cut_lp;
+pub mod digraph;
 pub mod exact_dual;
 mod gradient;
 mod matrix;
-pub mod network;
-mod relaxation;
 pub mod row;
 mod separate;
 mod witness;
 
 pub use ascent::first_cuts;
-pub use relaxation::Relaxation;
+pub use cut_lp::CutLp;

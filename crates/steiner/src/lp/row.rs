@@ -1,7 +1,7 @@
 //! The rows of the LP. Each holds for every tree that points away from the root and whose leaves are
 //! terminals of the graph or were branched in.
 
-use super::network::{Arc, Network};
+use super::digraph::{Arc, Digraph};
 use crate::graph::Vertex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,17 +87,17 @@ fn scramble(arc: Arc) -> u64 {
 }
 
 /// The rows about single vertices that `values` violates by more than `margin`.
-pub(super) fn violated_at_vertices(network: &Network, values: &[f64], feeds: bool, margin: f64) -> Vec<Row> {
+pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: bool, margin: f64) -> Vec<Row> {
     let mut rows = vec![];
-    for vertex in network.vertices().filter(|&vertex| vertex != network.root) {
-        let entering = || network.incoming(vertex).map(|link| link.1);
-        let leaving = || network.outgoing(vertex).map(|link| link.1);
+    for vertex in digraph.vertices().filter(|&vertex| vertex != digraph.root) {
+        let entering = || digraph.incoming(vertex).map(|link| link.1);
+        let leaving = || digraph.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
         let (inflow, outflow): (f64, f64) = (entering().map(value).sum(), leaving().map(value).sum());
         if inflow > 1.0 + margin {
             rows.push(Row::new(Kind::Single(vertex), [], entering()));
         }
-        if inflow > outflow + margin && !network.required[vertex as usize] {
+        if inflow > outflow + margin && !digraph.required[vertex as usize] {
             rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
         }
         for arc in leaving().filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + margin) {

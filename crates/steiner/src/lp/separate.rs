@@ -4,7 +4,7 @@
 //! The LP's values are spread thin over many arcs, where augmenting paths crawl. So flow moves in waves:
 //! a search outwards from the sink orders the vertices, and one sweep pushes all excess back along that order.
 
-use super::network::{Arc, Network};
+use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::Vertex;
@@ -28,7 +28,7 @@ struct State {
 
 #[repr(align(128))] // Threads that write to one cache line would slow each other.
 struct Flow<'a> {
-    network: &'a Network,
+    digraph: &'a Digraph,
     capacity: &'a [i32],
     residual: Vec<i32>,
     states: Vec<State>,
@@ -43,7 +43,7 @@ struct Flow<'a> {
 
 /// The cuts that are violated even with `creep` added to every arc, which favours cuts of few arcs.
 pub fn violated_cuts(
-    network: &Network,
+    digraph: &Digraph,
     values: &[f64],
     sinks: &[Vertex],
     creep: f64,
@@ -51,9 +51,9 @@ pub fn violated_cuts(
 ) -> Vec<Row> {
     let units = |share: f64| (share * f64::from(WHOLE)) as i32;
     let capacity = |(value, &alive): (&f64, &bool)| if alive { units(value + creep) } else { 0 };
-    let capacity: Vec<i32> = values.iter().zip(&network.alive).map(capacity).collect();
-    let workers = workers_for(network.vertex_count());
-    let mut flows: Vec<_> = (0..workers).map(|_| Flow::new(network, &capacity)).collect();
+    let capacity: Vec<i32> = values.iter().zip(&digraph.alive).map(capacity).collect();
+    let workers = workers_for(digraph.vertex_count());
+    let mut flows: Vec<_> = (0..workers).map(|_| Flow::new(digraph, &capacity)).collect();
     let enough = units(1.0 - creep.max(1e-5));
     let batch = if workers == 1 { 1 } else { SINKS_PER_WORKER * workers };
     let mut rows = vec![];
@@ -69,12 +69,12 @@ pub fn violated_cuts(
 }
 
 impl<'a> Flow<'a> {
-    fn new(network: &'a Network, capacity: &'a [i32]) -> Self {
-        let mut states = vec![State::default(); network.vertex_count()];
-        states[network.root as usize].is_source = true;
+    fn new(digraph: &'a Digraph, capacity: &'a [i32]) -> Self {
+        let mut states = vec![State::default(); digraph.vertex_count()];
+        states[digraph.root as usize].is_source = true;
         let (residual, reached, touched) = (capacity.to_vec(), vec![], vec![]);
         Self {
-            network,
+            digraph,
             capacity,
             residual,
             states,
@@ -105,7 +105,7 @@ impl<'a> Flow<'a> {
                 self.sweep();
                 continue;
             }
-            let links = self.reached.iter().flat_map(|&vertex| self.network.incoming(vertex));
+            let links = self.reached.iter().flat_map(|&vertex| self.digraph.incoming(vertex));
             let outside = links.filter(|link| self.states[link.0 as usize].place < self.first_place);
             let cut = Row::new(Kind::Cut(sink), outside.map(|link| link.1), []);
             cut.arcs().iter().for_each(|&arc| self.residual[arc as usize] += WHOLE);
@@ -123,7 +123,7 @@ impl<'a> Flow<'a> {
         while scanned < self.reached.len() && found < wanted {
             let head = self.reached[scanned];
             scanned += 1;
-            let links = self.network.links(head);
+            let links = self.digraph.links(head);
             self.work += 10 + 5 * links.len() as u64;
             for &(tail, arc) in links {
                 let (state, residual) = (self.states[tail as usize], self.residual[arc as usize]);
@@ -156,7 +156,7 @@ impl<'a> Flow<'a> {
             if excess == 0 {
                 continue;
             }
-            for &(head, reverse) in self.network.links(tail) {
+            for &(head, reverse) in self.digraph.links(tail) {
                 if (self.first_place..place).contains(&self.states[head as usize].place) {
                     let amount = excess.min(self.residual[reverse as usize ^ 1]);
                     self.push(reverse ^ 1, head, amount);
@@ -179,7 +179,7 @@ impl<'a> Flow<'a> {
         self.first_place = 1;
         for vertex in self.touched.drain(..) {
             self.states[vertex as usize] = State::default();
-            for &(_, arc) in self.network.links(vertex) {
+            for &(_, arc) in self.digraph.links(vertex) {
                 for arc in [arc as usize, arc as usize ^ 1] {
                     self.residual[arc] = self.capacity[arc];
                 }

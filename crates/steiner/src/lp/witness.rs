@@ -3,16 +3,16 @@
 //! Let each arc weigh as much as the cuts of one sink that it crosses. Every way from the root to that sink then
 //! weighs at least their total, so that total less the distance to the sink is a potential that does as well.
 
+use super::digraph::{Arc, Digraph};
 use super::exact_dual::ExactDual;
-use super::network::{Arc, Network};
 use super::row::{Kind, Row};
 use crate::graph::{Graph, Vertex};
 use proof::format::{Dual, Ends, Layer};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-pub(super) fn witness(graph: &Graph, network: &Network, rows: &[Row], exact: &ExactDual) -> Dual {
-    let mut dual = Dual { root: network.root, scale: 1 << exact.shift, ..Dual::default() };
+pub(super) fn witness(graph: &Graph, digraph: &Digraph, rows: &[Row], exact: &ExactDual) -> Dual {
+    let mut dual = Dual { root: digraph.root, scale: 1 << exact.shift, ..Dual::default() };
     let mut cuts = Vec::new();
     for (row, &price) in rows.iter().zip(&exact.multipliers).filter(|&(_, &price)| price > 0) {
         match row.kind {
@@ -23,7 +23,7 @@ pub(super) fn witness(graph: &Graph, network: &Network, rows: &[Row], exact: &Ex
         }
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);
-    let mut descent = Descent::new(network);
+    let mut descent = Descent::new(digraph);
     dual.layers = cuts.chunk_by(|a, b| a.0 == b.0).map(|cuts| descent.layer(cuts)).collect();
     dual.tolls = exact.entries.clone();
     dual
@@ -39,7 +39,7 @@ fn ends_of(graph: &Graph, arc: Arc) -> Ends {
 
 /// Dijkstra's algorithm from a sink, against the arcs, until the potential is used up.
 struct Descent<'a> {
-    network: &'a Network,
+    digraph: &'a Digraph,
     weights: Vec<u64>,
     /// The last sink that each vertex was listed for.
     listed_for: Vec<Vertex>,
@@ -47,9 +47,9 @@ struct Descent<'a> {
 }
 
 impl<'a> Descent<'a> {
-    fn new(network: &'a Network) -> Self {
-        let listed_for = vec![network.root; network.vertex_count()];
-        Self { network, weights: vec![0; network.alive.len()], listed_for, queue: BinaryHeap::new() }
+    fn new(digraph: &'a Digraph) -> Self {
+        let listed_for = vec![digraph.root; digraph.vertex_count()];
+        Self { digraph, weights: vec![0; digraph.alive.len()], listed_for, queue: BinaryHeap::new() }
     }
 
     fn layer(&mut self, cuts: &[(Vertex, u64, &[Arc])]) -> Layer {
@@ -79,7 +79,7 @@ impl<'a> Descent<'a> {
         layer.vertices.extend(is_new(start).then_some(start));
         let mut next = first;
         while let Some(&head) = layer.vertices.get(next) {
-            for (tail, arc) in self.network.incoming(head) {
+            for (tail, arc) in self.digraph.incoming(head) {
                 match self.weights[arc as usize] {
                     0 => layer.vertices.extend(is_new(tail).then_some(tail)),
                     weight if weight < total - distance => {

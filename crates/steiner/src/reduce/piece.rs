@@ -13,7 +13,7 @@ use search::Cost;
 use std::sync::Arc;
 
 /// The best solution seen, fixed edges included. Later reductions may cut it out of the network.
-pub(super) struct Record {
+pub(super) struct BestTree {
     pub cost: Cost,
     pub origins: Vec<Origin>,
 }
@@ -22,7 +22,7 @@ pub(super) struct Piece {
     /// Given by [`super::progress::Progress`].
     pub name: u32,
     pub network: Network,
-    pub best: Option<Arc<Record>>,
+    pub best: Option<Arc<BestTree>>,
     /// On the fixed cost plus the network's optimum.
     bound: Cost,
     pub random: Pcg64Mcg,
@@ -66,8 +66,10 @@ impl Piece {
     /// The network as a graph with the same numbers, and a good tree in it. `None` if the piece is solved.
     pub fn snapshot(&mut self) -> Option<(Graph, Tree)> {
         if self.is_solved() {
-            self.best =
-                Some(Arc::new(Record { cost: self.network.fixed_cost, origins: self.network.fixed.clone() }));
+            self.best = Some(Arc::new(BestTree {
+                cost: self.network.fixed_cost,
+                origins: self.network.fixed.clone(),
+            }));
             return None;
         }
         let graph = self.network.snapshot();
@@ -82,7 +84,7 @@ impl Piece {
         if tree.cost < self.upper_bound() {
             let origins = tree.edges.iter().filter_map(|&edge| Some(self.network.edge(edge)?.origin));
             let origins = origins.chain(self.network.fixed.iter().copied()).collect();
-            self.best = Some(Arc::new(Record { cost: self.network.fixed_cost + tree.cost, origins }));
+            self.best = Some(Arc::new(BestTree { cost: self.network.fixed_cost + tree.cost, origins }));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Adds up the pieces' trees and bounds into the whole instance's, and collects the pieces that are finished.
 
 use super::history::History;
-use super::piece::{Piece, Record};
+use super::piece::{BestTree, Piece};
 use crate::bitmap;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
@@ -29,7 +29,7 @@ pub(super) struct Progress<'a> {
 #[derive(Default)]
 struct Tally {
     /// Each piece's best tree and bound, by its name.
-    standings: BTreeMap<u32, (Option<Arc<Record>>, Cost)>,
+    standings: BTreeMap<u32, (Option<Arc<BestTree>>, Cost)>,
     names_given: u32,
     bound: Cost,
     offered: Option<Cost>,
@@ -74,9 +74,9 @@ impl<'a> Progress<'a> {
         tally.work += work;
         if tally.all_finished() || tally.work >= self.graph.edges().len() / CHEAPER_THAN_A_STEP {
             tally.work = 0;
-            let (bound, records) = (tally.bound, tally.better_records());
+            let (bound, trees) = (tally.bound, tally.better_trees());
             drop(tally);
-            if let Some(tree) = records.and_then(|records| self.whole_tree(&records)) {
+            if let Some(tree) = trees.and_then(|trees| self.whole_tree(&trees)) {
                 self.offer(&tree);
             }
             self.tell(News::Bound(bound));
@@ -102,8 +102,8 @@ impl<'a> Progress<'a> {
         self.tally.into_inner().unwrap_or_else(PoisonError::into_inner).finished
     }
 
-    fn whole_tree(&self, records: &[Arc<Record>]) -> Option<Tree> {
-        let edges = self.history.expand(records.iter().flat_map(|record| record.origins.iter().copied()));
+    fn whole_tree(&self, trees: &[Arc<BestTree>]) -> Option<Tree> {
+        let edges = self.history.expand(trees.iter().flat_map(|best| best.origins.iter().copied()));
         Tree::spanning(self.graph, &bitmap::reached(self.graph, &edges))
     }
 }
@@ -123,13 +123,12 @@ impl Tally {
     }
 
     /// A tree for every piece, if they all have one and together beat what was offered before.
-    fn better_records(&mut self) -> Option<Vec<Arc<Record>>> {
-        let records: Vec<_> =
-            self.standings.values().map(|(record, _)| record.clone()).collect::<Option<_>>()?;
-        let cost = records.iter().map(|record| record.cost).sum();
+    fn better_trees(&mut self) -> Option<Vec<Arc<BestTree>>> {
+        let trees: Vec<_> = self.standings.values().map(|(best, _)| best.clone()).collect::<Option<_>>()?;
+        let cost = trees.iter().map(|best| best.cost).sum();
         self.offered.is_none_or(|offered| cost < offered).then(|| {
             self.offered = Some(cost);
-            records
+            trees
         })
     }
 }

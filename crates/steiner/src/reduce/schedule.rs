@@ -30,6 +30,18 @@ const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4
 const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
 const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
 
+/// A stage is repeated for as long as it removes this share of the edges.
+const CHEAP_PAYS: f64 = 0.5;
+const LIGHT_PAYS: f64 = 0.3;
+const SHALLOW_PAYS: f64 = 0.12;
+const DEEP_PAYS: f64 = 0.02;
+/// The exact methods get a turn once a deep step removes less than this share, and the piece has shrunk to
+/// `EXACT_AGAIN_AT` of its size at their last turn.
+const DEEP_BEATS_EXACT: f64 = 0.2;
+const EXACT_AGAIN_AT: f64 = 0.8;
+/// After a step that removes this share, the deep tests have something new to work on.
+const REVIVES_DEEP: f64 = 0.15;
+
 /// Where a piece is in the order of stages.
 #[derive(Clone, Copy)]
 pub(super) struct Course {
@@ -52,19 +64,19 @@ impl Course {
     fn advance(&mut self, before: usize, after: usize) {
         let removed = 1.0 - after as f64 / before as f64;
         match self.stage {
-            Stage::Deep => self.deep_still_pays = removed >= 0.02,
+            Stage::Deep => self.deep_still_pays = removed >= DEEP_PAYS,
             Stage::Exact => self.edges_at_exact = before,
             _ => {}
         }
-        let exact_is_due = (after as f64) < 0.8 * self.edges_at_exact as f64;
+        let exact_is_due = (after as f64) < EXACT_AGAIN_AT * self.edges_at_exact as f64;
         self.stage = match self.stage {
-            Stage::Cheap if removed < 0.5 => Stage::FewTerminals,
+            Stage::Cheap if removed < CHEAP_PAYS => Stage::FewTerminals,
             Stage::FewTerminals => Stage::Light,
-            Stage::Light if removed < 0.3 => Stage::Shallow,
-            Stage::Shallow if removed < 0.12 => Stage::Deep,
-            Stage::Deep if removed < 0.2 && exact_is_due => Stage::Exact,
+            Stage::Light if removed < LIGHT_PAYS => Stage::Shallow,
+            Stage::Shallow if removed < SHALLOW_PAYS => Stage::Deep,
+            Stage::Deep if removed < DEEP_BEATS_EXACT && exact_is_due => Stage::Exact,
             // The search may take exponential time, so small gains are worth having before it.
-            Stage::Deep | Stage::Exact if self.deep_still_pays || removed >= 0.15 => Stage::Deep,
+            Stage::Deep | Stage::Exact if self.deep_still_pays || removed >= REVIVES_DEEP => Stage::Deep,
             Stage::Deep | Stage::Exact => Stage::Done,
             same => same,
         };

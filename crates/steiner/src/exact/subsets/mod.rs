@@ -11,7 +11,7 @@ mod remainder;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::lp::network::Network;
+use crate::lp::digraph::Digraph;
 use catalogue::{Catalogue, Ceiling, Entry};
 use remainder::{Outlook, Remainder};
 use rustc_hash::FxHashMap;
@@ -45,7 +45,7 @@ struct Seeds {
 
 struct Table<'a> {
     graph: &'a Graph,
-    network: &'a Network,
+    digraph: &'a Digraph,
     remainder: Remainder,
     outlook: Outlook,
     dearest: Cost,
@@ -72,13 +72,13 @@ fn members(mut set: Set) -> impl Iterator<Item = usize> {
 }
 
 /// Makes `tree` optimal, or returns false if the effort or the memory runs out first.
-pub fn solve(graph: &Graph, network: &Network, tree: &mut Tree, effort: &mut Effort) -> bool {
-    let count = network.sinks.len();
+pub fn solve(graph: &Graph, digraph: &Digraph, tree: &mut Tree, effort: &mut Effort) -> bool {
+    let count = digraph.sinks.len();
     if count > Set::BITS as usize || count * graph.vertex_count() > MOST_LABELS {
         return false;
     }
-    let Some(remainder) = Remainder::new(graph, network, effort) else { return false };
-    let mut table = Table::new(graph, network, remainder, tree.cost - 1);
+    let Some(remainder) = Remainder::new(graph, digraph, effort) else { return false };
+    let mut table = Table::new(graph, digraph, remainder, tree.cost - 1);
     for size in 1..=count {
         let before = effort.spent();
         for (sinks, seeds) in std::mem::take(&mut table.waiting[size]) {
@@ -101,41 +101,41 @@ pub fn solve(graph: &Graph, network: &Network, tree: &mut Tree, effort: &mut Eff
 }
 
 /// For each vertex, the sink that is the fewest edges away.
-fn regions(network: &Network) -> Vec<u8> {
-    let mut regions = vec![None; network.vertex_count()];
-    let mut queue: VecDeque<(Vertex, u8)> = network.sinks.iter().copied().zip(0..).collect();
+fn regions(digraph: &Digraph) -> Vec<u8> {
+    let mut regions = vec![None; digraph.vertex_count()];
+    let mut queue: VecDeque<(Vertex, u8)> = digraph.sinks.iter().copied().zip(0..).collect();
     while let Some((vertex, region)) = queue.pop_front() {
         if regions[vertex as usize].is_none() {
             regions[vertex as usize] = Some(region);
-            queue.extend(network.links(vertex).iter().map(|link| (link.0, region)));
+            queue.extend(digraph.links(vertex).iter().map(|link| (link.0, region)));
         }
     }
     regions.into_iter().map(Option::unwrap_or_default).collect()
 }
 
 impl<'a> Table<'a> {
-    fn new(graph: &'a Graph, network: &'a Network, remainder: Remainder, dearest: Cost) -> Self {
-        let count = network.sinks.len();
+    fn new(graph: &'a Graph, digraph: &'a Digraph, remainder: Remainder, dearest: Cost) -> Self {
+        let count = digraph.sinks.len();
         let mut waiting: Vec<_> = (0..=count).map(|_| FxHashMap::default()).collect();
         let mut bits = vec![0; graph.vertex_count()];
-        for (bit, &vertex) in network.sinks.iter().enumerate() {
+        for (bit, &vertex) in digraph.sinks.iter().enumerate() {
             bits[vertex as usize] = 1 << bit;
             let labels = vec![Label { cost: 0, vertex, parts: [NO_LABEL; 2] }];
             waiting[1].insert(1 << bit, Seeds { labels, ceiling: Ceiling::NONE });
         }
         Self {
             graph,
-            network,
+            digraph,
             remainder,
             outlook: Outlook::default(),
             dearest,
             bits,
-            regions: regions(network),
+            regions: regions(digraph),
             labels: vec![],
             catalogue: Catalogue::new(count),
             waiting,
             waiting_labels: count * (1 + LABELS_PER_SET),
-            best: network
+            best: digraph
                 .vertices()
                 .map(|vertex| Label { cost: Cost::MAX, vertex, parts: [NO_LABEL; 2] })
                 .collect(),
@@ -148,7 +148,7 @@ impl<'a> Table<'a> {
         self.waiting_labels -= seeds.labels.len() + LABELS_PER_SET;
         let first = self.labels.len();
         let mut ceiling = self.spread(sinks, seeds);
-        if SEPARATOR_SHARE * (self.labels.len() - first) > self.network.vertex_count() {
+        if SEPARATOR_SHARE * (self.labels.len() - first) > self.digraph.vertex_count() {
             ceiling.lower_to(self.separator_ceiling(sinks));
         }
         self.labels
@@ -197,10 +197,10 @@ impl<'a> Table<'a> {
             self.labels.push(self.best[vertex as usize]);
             self.work += 50;
             let anchors = self.bits[vertex as usize] & !sinks;
-            if anchors != 0 || vertex == self.network.root {
+            if anchors != 0 || vertex == self.digraph.root {
                 ceiling.lower_to(Ceiling { cost, anchors });
             }
-            for (tail, arc) in self.network.incoming(vertex) {
+            for (tail, arc) in self.digraph.incoming(vertex) {
                 let label =
                     Label { cost: cost + self.graph.edges()[arc as usize / 2].cost, vertex: tail, parts };
                 self.work += 6;
@@ -214,18 +214,18 @@ impl<'a> Table<'a> {
 
     /// The least cost at which the labels cut a sink off from the root. The rest of a tree meets one of them.
     fn separator_ceiling(&mut self, sinks: Set) -> Ceiling {
-        self.work += 10 * self.network.edge_count() as u64;
-        let all: Set = Set::MAX >> (Set::BITS as usize - self.network.sinks.len());
+        self.work += 10 * self.digraph.edge_count() as u64;
+        let all: Set = Set::MAX >> (Set::BITS as usize - self.digraph.sinks.len());
         let (mut missing, mut ceiling) = (all & !sinks, Ceiling::NONE);
-        let mut seen = vec![false; self.network.vertex_count()];
-        let mut blocked = BinaryHeap::from([(self.best[self.network.root as usize].cost, self.network.root)]);
+        let mut seen = vec![false; self.digraph.vertex_count()];
+        let mut blocked = BinaryHeap::from([(self.best[self.digraph.root as usize].cost, self.digraph.root)]);
         while let Some((cost, start)) = blocked.pop().filter(|_| missing != 0) {
             ceiling = Ceiling { cost, anchors: missing & missing.wrapping_neg() };
             let mut stack = vec![start];
             while let Some(vertex) = stack.pop() {
                 missing &= !self.bits[vertex as usize];
                 for (head, _) in self
-                    .network
+                    .digraph
                     .outgoing(vertex)
                     .filter(|link| !std::mem::replace(&mut seen[link.0 as usize], true))
                 {
@@ -288,9 +288,9 @@ impl<'a> Table<'a> {
             .catalogue
             .entries
             .last()
-            .filter(|entry| entry.sinks.count_ones() as usize == self.network.sinks.len())?;
+            .filter(|entry| entry.sinks.count_ones() as usize == self.digraph.sinks.len())?;
         let mut stack = vec![
-            entry.labels.clone().find(|&index| self.labels[index as usize].vertex == self.network.root)?,
+            entry.labels.clone().find(|&index| self.labels[index as usize].vertex == self.digraph.root)?,
         ];
         let mut chosen = vec![false; self.graph.vertex_count()];
         while let Some(index) = stack.pop() {

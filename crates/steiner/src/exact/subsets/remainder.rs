@@ -6,8 +6,8 @@
 use super::{Set, members};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
+use crate::lp::digraph::{Digraph, Direction};
 use crate::lp::first_cuts;
-use crate::lp::network::{Direction, Network};
 use crate::lp::row::Kind;
 use search::Cost;
 use std::cmp::Reverse;
@@ -32,12 +32,12 @@ pub struct Outlook {
 
 impl Remainder {
     /// `None` if the effort runs out.
-    pub fn new(graph: &Graph, network: &Network, effort: &mut Effort) -> Option<Self> {
-        let (cuts, count) = (first_cuts(graph, network, effort), network.sinks.len());
+    pub fn new(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -> Option<Self> {
+        let (cuts, count) = (first_cuts(graph, digraph, effort), digraph.sinks.len());
         let mut leftovers: Vec<Cost> = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
-        let mut depths = vec![0; count * network.vertex_count()];
+        let mut depths = vec![0; count * digraph.vertex_count()];
         let mut deepest = vec![];
-        for (share, &sink) in network.sinks.iter().enumerate() {
+        for (share, &sink) in digraph.sinks.iter().enumerate() {
             let mut lengths = vec![0; leftovers.len()];
             for cut in cuts.iter().filter(|cut| cut.kind == Kind::Cut(sink)) {
                 for &arc in cut.arcs() {
@@ -47,15 +47,15 @@ impl Remainder {
                 }
             }
             effort.spend(50 * graph.edges().len() as u64).then_some(())?;
-            let distances = network.distances(&[network.root], Direction::Along, &lengths, Cost::MAX);
+            let distances = digraph.distances(&[digraph.root], Direction::Along, &lengths, Cost::MAX);
             let depth = |vertex: usize| distances[vertex].min(distances[sink as usize]);
             (0..distances.len()).for_each(|vertex| depths[vertex * count + share] = depth(vertex));
             let mut sinks: Vec<_> =
-                (0..).zip(&network.sinks).map(|(bit, &other)| (1 << bit, depth(other as usize))).collect();
+                (0..).zip(&digraph.sinks).map(|(bit, &other)| (1 << bit, depth(other as usize))).collect();
             sinks.sort_by_key(|sink| Reverse(sink.1));
             deepest.push(sinks);
         }
-        let leftover_depths = network.distances(&[network.root], Direction::Along, &leftovers, Cost::MAX);
+        let leftover_depths = digraph.distances(&[digraph.root], Direction::Along, &leftovers, Cost::MAX);
         let total = deepest.iter().map(|sinks: &Vec<(Set, Cost)>| sinks[0].1).sum();
         Some(Self { depths, leftover_depths, deepest, total })
     }

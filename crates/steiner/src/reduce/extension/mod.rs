@@ -7,9 +7,9 @@
 //! Every test here is strict and so keeps all optima, which lets threads test side by side.
 
 mod dual;
-mod lanes;
 mod prober;
 mod rejoin;
+mod stretches;
 mod subtree;
 
 pub(super) use dual::ReducedCosts;
@@ -20,8 +20,8 @@ use super::network::Network;
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::share::workers_for;
-use lanes::{Lanes, Tester};
-use prober::{Evidence, Prober};
+use prober::{Facts, Prober};
+use stretches::{Stretches, Tester};
 
 const MAX_REPLACED_DEGREE: usize = 8;
 const FEWEST_SHARED: usize = 128;
@@ -45,7 +45,7 @@ enum Verdict {
     Replace(Vertex, Vec<[Neighbour; 2]>),
 }
 
-type Test = fn(&mut Prober, &Evidence, u32) -> Option<Verdict>;
+type Test = fn(&mut Prober, &Facts, u32) -> Option<Verdict>;
 
 pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
@@ -78,7 +78,7 @@ impl Pass<'_> {
         }
         let (mut tester, mut next) = (Tester::new(), 0);
         while next < items.len() && !self.run.stopped() {
-            let verdict = test(&mut tester.prober, &self.evidence(), items[next]);
+            let verdict = test(&mut tester.prober, &self.facts(), items[next]);
             next += tester.stride(verdict.as_ref());
             self.apply(verdict);
         }
@@ -86,17 +86,17 @@ impl Pass<'_> {
 
     /// Returns the items to test again.
     fn sweep_together(&mut self, workers: usize, items: &[u32], test: Test) -> Vec<u32> {
-        let (lanes, mut outdated) = (Lanes::new(items.len()), Vec::new());
-        while !lanes.is_done() && !self.run.stopped() {
-            let evidence = self.evidence();
-            let verdicts = lanes.round(workers, |prober, index| test(prober, &evidence, items[index]));
+        let (stretches, mut outdated) = (Stretches::new(items.len()), Vec::new());
+        while !stretches.is_done() && !self.run.stopped() {
+            let facts = self.facts();
+            let verdicts = stretches.round(workers, |prober, index| test(prober, &facts, items[index]));
             outdated.extend(self.apply(verdicts));
         }
         outdated
     }
 
-    fn evidence(&self) -> Evidence<'_> {
-        Evidence {
+    fn facts(&self) -> Facts<'_> {
+        Facts {
             network: self.network,
             distances: &self.distances,
             dual: self.dual.as_ref(),
@@ -131,22 +131,22 @@ impl Pass<'_> {
     }
 }
 
-fn test_edge(prober: &mut Prober, evidence: &Evidence, edge: EdgeId) -> Option<Verdict> {
-    let wire = evidence.network.edge(edge)?;
+fn test_edge(prober: &mut Prober, facts: &Facts, edge: EdgeId) -> Option<Verdict> {
+    let wire = facts.network.edge(edge)?;
     let link = Neighbour { vertex: wire.ends[1], edge, cost: wire.cost };
-    prober.rules_out(evidence, wire.ends[0], &[link]).then_some(Verdict::Delete(edge))
+    prober.rules_out(facts, wire.ends[0], &[link]).then_some(Verdict::Delete(edge))
 }
 
-fn test_vertex(prober: &mut Prober, evidence: &Evidence, vertex: Vertex) -> Option<Verdict> {
-    let links = evidence.network.links(vertex);
-    if evidence.network.is_terminal(vertex) || !(1..=MAX_REPLACED_DEGREE).contains(&links.len()) {
+fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Verdict> {
+    let links = facts.network.links(vertex);
+    if facts.network.is_terminal(vertex) || !(1..=MAX_REPLACED_DEGREE).contains(&links.len()) {
         return None;
     }
     let mut star = Vec::with_capacity(links.len());
     for choice in (0..1u32 << links.len()).filter(|choice| choice.count_ones() >= 3) {
         star.clear();
         star.extend((0..links.len()).filter(|index| choice >> index & 1 == 1).map(|index| links[index]));
-        if !prober.rules_out(evidence, vertex, &star) {
+        if !prober.rules_out(facts, vertex, &star) {
             return None;
         }
     }
@@ -155,6 +155,6 @@ fn test_vertex(prober: &mut Prober, evidence: &Evidence, vertex: Vertex) -> Opti
     // More edges than before would only move the difficulty to the neighbours.
     let allowed = links.len();
     let pairs: Vec<_> =
-        pairs.filter(|pair| !prober.rules_out(evidence, vertex, pair)).take(allowed + 1).collect();
+        pairs.filter(|pair| !prober.rules_out(facts, vertex, pair)).take(allowed + 1).collect();
     (pairs.len() <= allowed).then_some(Verdict::Replace(vertex, pairs))
 }

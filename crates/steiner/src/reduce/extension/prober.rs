@@ -15,7 +15,7 @@ const MEMO_BITS: u32 = 12;
 
 /// What is known about the network. It is shared by all threads.
 #[derive(Clone, Copy)]
-pub(super) struct Evidence<'a> {
+pub(super) struct Facts<'a> {
     pub network: &'a Network,
     pub distances: &'a Distances,
     pub dual: Option<&'a ReducedCosts>,
@@ -49,14 +49,14 @@ impl Prober {
     }
 
     /// Whether no optimum has these edges at `centre`. If there are several, it may have no others there.
-    pub fn rules_out(&mut self, evidence: &Evidence, centre: Vertex, links: &[Neighbour]) -> bool {
+    pub fn rules_out(&mut self, facts: &Facts, centre: Vertex, links: &[Neighbour]) -> bool {
         self.tree.restart(centre);
         self.steps_left = MAX_STEPS;
         let mut distances = Table::<Distance>::default();
         for link in links {
             for (index, distance) in distances[..self.tree.members.len()].iter_mut().enumerate() {
                 let member = self.tree.members[index];
-                *distance = self.distance(evidence, link.vertex, member.vertex);
+                *distance = self.distance(facts, link.vertex, member.vertex);
                 let stretch =
                     if links.len() == 2 { link.cost + member.cost } else { link.cost.max(member.cost) };
                 if distance.implied < stretch {
@@ -65,51 +65,51 @@ impl Prober {
             }
             self.tree.push(0, link, &distances);
         }
-        self.is_beaten(evidence) || self.some_leaf_is_stuck(evidence, 0, 0)
+        self.is_beaten(facts) || self.some_leaf_is_stuck(facts, 0, 0)
     }
 
-    fn distance(&mut self, evidence: &Evidence, a: Vertex, b: Vertex) -> Distance {
+    fn distance(&mut self, facts: &Facts, a: Vertex, b: Vertex) -> Distance {
         let ends = [a.min(b), a.max(b)];
         let hash = (u64::from(ends[0]) << 32 | u64::from(ends[1])).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let slot = &mut self.memo[(hash >> (64 - MEMO_BITS)) as usize];
         if slot.0 != ends {
-            *slot = (ends, evidence.distances.between(a, b));
+            *slot = (ends, facts.distances.between(a, b));
         }
         slot.1
     }
 
     /// The tests of the whole subtree.
-    fn is_beaten(&self, evidence: &Evidence) -> bool {
-        evidence.dual.is_some_and(|dual| dual.rule_out(&self.tree)) || rejoin::joins_for_less(&self.tree)
+    fn is_beaten(&self, facts: &Facts) -> bool {
+        facts.dual.is_some_and(|dual| dual.rule_out(&self.tree)) || rejoin::joins_for_less(&self.tree)
     }
 
     /// Tries the leaves from `newest` on, and near the start of the search the older ones too.
-    fn some_leaf_is_stuck(&mut self, evidence: &Evidence, newest: usize, depth: u32) -> bool {
-        let first = if depth < evidence.reach.all_leaves_depth { 0 } else { newest };
-        depth < evidence.reach.depth
-            && (first..self.tree.members.len()).rev().any(|leaf| self.is_stuck(evidence, leaf, depth))
+    fn some_leaf_is_stuck(&mut self, facts: &Facts, newest: usize, depth: u32) -> bool {
+        let first = if depth < facts.reach.all_leaves_depth { 0 } else { newest };
+        depth < facts.reach.depth
+            && (first..self.tree.members.len()).rev().any(|leaf| self.is_stuck(facts, leaf, depth))
     }
 
-    fn is_stuck(&mut self, evidence: &Evidence, leaf: usize, depth: u32) -> bool {
+    fn is_stuck(&mut self, facts: &Facts, leaf: usize, depth: u32) -> bool {
         let Member { vertex, degree, .. } = self.tree.members[leaf];
-        let links = evidence.network.links(vertex);
-        if degree != 1 || evidence.network.is_terminal(vertex) || links.len() > MAX_DEGREE {
+        let links = facts.network.links(vertex);
+        if degree != 1 || facts.network.is_terminal(vertex) || links.len() > MAX_DEGREE {
             return false;
         }
         let (base, ways) = (self.listed, self.tree.ways_from(leaf));
         for link in links {
-            self.list_if_possible(evidence, link, &ways);
-            if self.listed > base + evidence.reach.ways_on {
+            self.list_if_possible(facts, link, &ways);
+            if self.listed > base + facts.reach.ways_on {
                 break;
             }
         }
-        let is_stuck = self.all_choices_fail(evidence, leaf, base, depth);
+        let is_stuck = self.all_choices_fail(facts, leaf, base, depth);
         self.listed = base;
         is_stuck
     }
 
     /// An edge is impossible if it closes a cycle, or leads to a vertex with a shortcut to the subtree.
-    fn list_if_possible(&mut self, evidence: &Evidence, link: &Neighbour, ways: &Table<Way>) {
+    fn list_if_possible(&mut self, facts: &Facts, link: &Neighbour, ways: &Table<Way>) {
         if self.tree.members.iter().any(|member| member.vertex == link.vertex) {
             return;
         }
@@ -118,7 +118,7 @@ impl Prober {
         }
         let mut may_go_alone = true;
         for (index, way) in ways[..self.tree.members.len()].iter().enumerate() {
-            let distance = self.distance(evidence, link.vertex, self.tree.members[index].vertex);
+            let distance = self.distance(facts, link.vertex, self.tree.members[index].vertex);
             if distance.implied < link.cost.max(way.first_stretch).max(way.longest_later_stretch) {
                 return;
             }
@@ -132,9 +132,9 @@ impl Prober {
 
     /// Whether every choice of the edges listed from `base` on is ruled out. Single edges are the likeliest
     /// to survive, so they go first.
-    fn all_choices_fail(&mut self, evidence: &Evidence, leaf: usize, base: usize, depth: u32) -> bool {
+    fn all_choices_fail(&mut self, facts: &Facts, leaf: usize, base: usize, depth: u32) -> bool {
         let (size, count) = (self.tree.members.len(), self.listed - base);
-        if count > evidence.reach.ways_on || size + count > MAX_SIZE {
+        if count > facts.reach.ways_on || size + count > MAX_SIZE {
             return false;
         }
         let singles = (0..count).map(|index| 1u32 << index);
@@ -145,20 +145,20 @@ impl Prober {
             let Some(steps_left) = self.steps_left.checked_sub(1) else { return false };
             self.steps_left = steps_left;
             let mut chosen = (0..count).filter(|index| choice >> index & 1 == 1);
-            let fails = !chosen.all(|index| self.go_on(evidence, leaf, size, base + index))
-                || self.is_beaten(evidence)
-                || self.some_leaf_is_stuck(evidence, size, depth + 1);
+            let fails = !chosen.all(|index| self.go_on(facts, leaf, size, base + index))
+                || self.is_beaten(facts)
+                || self.some_leaf_is_stuck(facts, size, depth + 1);
             self.tree.truncate(size);
             fails
         })
     }
 
     /// Adds a listed edge, unless it clashes with its siblings, which are the members from `size` on.
-    fn go_on(&mut self, evidence: &Evidence, leaf: usize, size: usize, listed: usize) -> bool {
+    fn go_on(&mut self, facts: &Facts, leaf: usize, size: usize, listed: usize) -> bool {
         let link = self.onward[listed].link;
         for index in size..self.tree.members.len() {
             let sibling = self.tree.members[index];
-            let distance = self.distance(evidence, link.vertex, sibling.vertex);
+            let distance = self.distance(facts, link.vertex, sibling.vertex);
             if distance.implied < link.cost.max(sibling.cost) {
                 return false;
             }

@@ -1,48 +1,53 @@
 //! [`BranchAndCut`] as the search of a part.
 
-use super::{BranchAndCut, Incumbent};
-use crate::Settings;
-use crate::branch::Part;
+use super::Part;
 use crate::effort::Effort;
 use crate::evidence::Notes;
+use crate::exact::{BranchAndCut, Incumbent};
 use crate::heuristic::Tree;
 use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Problem};
 use std::cell::RefCell;
 use std::sync::Arc;
 
-pub(crate) struct LpCursor {
+pub struct CutCursor {
     part: Arc<Part>,
     search: BranchAndCut,
 }
 
 /// The context is shared with the poll for interruptions.
-struct Held<'a, 'b>(&'a Part, &'a RefCell<&'b mut dyn Context>);
+struct Held<'a, 'b> {
+    part: &'a Part,
+    context: &'a RefCell<&'b mut dyn Context>,
+}
 
 impl Incumbent for Held<'_, '_> {
     fn cutoff(&self) -> Cost {
-        self.1.borrow().cutoff()
+        self.context.borrow().cutoff()
     }
 
     fn tree(&self) -> Tree {
-        let bytes =
-            self.1.borrow().best().map_or_else(|| self.0.first_solution().bytes, |best| best.bytes.clone());
-        Tree::new(self.0.graph(), self.0.edges_of(&bytes))
+        let bytes = self
+            .context
+            .borrow()
+            .best()
+            .map_or_else(|| self.part.first_solution().bytes, |best| best.bytes.clone());
+        Tree::new(self.part.graph(), self.part.edges_of(&bytes))
     }
 
     fn offer(&mut self, tree: Tree) {
         if tree.cost < self.cutoff() {
-            self.0.offer(&tree.vertices(self.0.graph()), *self.1.borrow_mut());
+            self.part.offer(&tree.vertices(self.part.graph()), *self.context.borrow_mut());
         }
     }
 }
 
-impl LpCursor {
-    pub fn new(part: Arc<Part>, settings: Settings, notes: Notes) -> Self {
-        Self { search: BranchAndCut::new(part.graph(), settings, notes), part }
+impl CutCursor {
+    pub fn new(part: Arc<Part>, notes: Notes) -> Self {
+        Self { search: BranchAndCut::new(part.graph(), part.settings, notes), part }
     }
 }
 
-impl Cursor for LpCursor {
+impl Cursor for CutCursor {
     fn jump(&mut self, code: &[Decision]) {
         self.search.jump(code);
     }
@@ -51,7 +56,8 @@ impl Cursor for LpCursor {
         let context = RefCell::new(context);
         let interrupted = || context.borrow().interrupted();
         let effort = &mut Effort::new(u64::MAX, &interrupted);
-        let expansion = self.search.expand(self.part.graph(), &mut Held(&self.part, &context), effort);
+        let expansion =
+            self.search.expand(self.part.graph(), &mut Held { part: &self.part, context: &context }, effort);
         context.borrow_mut().raise_bound(self.search.bound());
         Ok(expansion)
     }

@@ -15,7 +15,7 @@ pub enum Direction {
 }
 
 #[derive(Clone)]
-pub struct Network {
+pub struct Digraph {
     pub root: Vertex,
     /// The vertices that must be reached, without the root.
     pub sinks: Vec<Vertex>,
@@ -27,7 +27,7 @@ pub struct Network {
     links: Vec<(Vertex, Arc)>,
 }
 
-impl Network {
+impl Digraph {
     /// The root is one of the graph's terminals.
     pub fn new(graph: &Graph, root: Vertex) -> Self {
         let vertices = 0..graph.vertex_count() as Vertex;

@@ -1,6 +1,6 @@
 //! Times one file: what presolve left of it, when a tree within 0.1% of the last one came, and the proof.
 //!
-//! Usage: solve FILE [THREADS [SECONDS [TECHNIQUE_TO_SWITCH_OFF...]]]
+//! Usage: cargo run --release --example first_tree -- FILE [THREADS [SECONDS [TECHNIQUE_TO_SWITCH_OFF...]]]
 
 use gridwise_steiner::{Instance, Settings};
 use search::local::{self, Options, Outcome};
@@ -49,7 +49,7 @@ impl search::Instance for Watched {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let path = arguments.first().ok_or("usage: solve FILE [THREADS [SECONDS [TECHNIQUE...]]]")?;
+    let path = arguments.first().ok_or("usage: first_tree FILE [THREADS [SECONDS [TECHNIQUE...]]]")?;
     let threads = arguments.get(1).map_or(Ok(1), |text| text.parse())?;
     let time_limit = arguments.get(2).map(|text| text.parse().map(Duration::from_secs)).transpose()?;
     let settings = Settings::default().without_named(arguments.get(3..).unwrap_or_default())?;

@@ -33,23 +33,20 @@ impl Tester {
 }
 
 /// One tester and one stretch for each thread of the pool. Only those that turn up get any items.
-pub(super) struct Lanes {
+pub(super) struct Stretches {
     testers: Vec<Mutex<Option<Tester>>>,
-    stretches: Mutex<Vec<Range<usize>>>,
+    left: Mutex<Vec<Range<usize>>>,
 }
 
-impl Lanes {
+impl Stretches {
     pub fn new(items: usize) -> Self {
         let mut stretches = vec![0..0; rayon::current_num_threads()];
         stretches[this_thread()] = 0..items;
-        Self {
-            testers: stretches.iter().map(|_| Mutex::default()).collect(),
-            stretches: Mutex::new(stretches),
-        }
+        Self { testers: stretches.iter().map(|_| Mutex::default()).collect(), left: Mutex::new(stretches) }
     }
 
     pub fn is_done(&self) -> bool {
-        lock(&self.stretches).iter().all(Range::is_empty)
+        lock(&self.left).iter().all(Range::is_empty)
     }
 
     /// All stop when the first does, so that none waits for a slow one.
@@ -71,7 +68,7 @@ impl Lanes {
                     is_over.store(true, Ordering::Relaxed);
                 }
             }
-            lock(&self.stretches)[this_thread()].start = lease.start;
+            lock(&self.left)[this_thread()].start = lease.start;
             verdicts
         };
         (0..workers).into_par_iter().with_max_len(1).flat_map_iter(work).collect()
@@ -79,7 +76,7 @@ impl Lanes {
 
     /// The next items of this thread's stretch. If that is used up, it takes half of the longest.
     fn lease(&self) -> Range<usize> {
-        let (mut stretches, own) = (lock(&self.stretches), this_thread());
+        let (mut stretches, own) = (lock(&self.left), this_thread());
         if stretches[own].is_empty()
             && let Some(longest) = stretches.iter_mut().max_by_key(|stretch| stretch.len())
         {

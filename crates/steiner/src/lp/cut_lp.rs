@@ -1,8 +1,8 @@
 //! The LP of one node, and the rounds that tighten it.
 
+use super::digraph::{Digraph, Direction};
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
-use super::network::{Direction, Network};
 use super::row::{Kind, Row, violated_at_vertices};
 use super::witness::witness;
 use super::{ascent, separate};
@@ -33,8 +33,8 @@ const SMALL_CREEP: f64 = 1e-3;
 
 /// It holds every tree that obeys the decisions, beats the cutoffs that it was shown, and has no needless leaf.
 #[derive(Clone)]
-pub struct Relaxation {
-    pub network: Network,
+pub struct CutLp {
+    pub digraph: Digraph,
     pub rows: Vec<Row>,
     /// One for each arc.
     pub values: Vec<f64>,
@@ -50,17 +50,17 @@ pub struct Relaxation {
     random: Pcg64Mcg,
 }
 
-impl Relaxation {
+impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
-    pub fn new(graph: &Graph, network: Network, feeds: bool, effort: &mut Effort) -> Self {
-        let rows = ascent::first_cuts(graph, &network, effort);
-        let (values, steps) = (vec![0.0; network.alive.len()], Steps::new(&rows));
+    pub fn new(graph: &Graph, digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
+        let rows = ascent::first_cuts(graph, &digraph, effort);
+        let (values, steps) = (vec![0.0; digraph.alive.len()], Steps::new(&rows));
         let mean_length =
             rows.iter().map(|row| row.arcs().len()).sum::<usize>() as f64 / rows.len().max(1) as f64;
         let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
-        let random = Pcg64Mcg::seed_from_u64(network.root.into());
+        let random = Pcg64Mcg::seed_from_u64(digraph.root.into());
         Self {
-            network,
+            digraph,
             rows,
             values,
             rounds: 0,
@@ -76,16 +76,16 @@ impl Relaxation {
     /// Takes a good tree as the first guess at the values.
     pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
         let gap = tree.cost as f64 - self.rows.iter().map(|row| row.dual).sum::<f64>();
-        self.steps.expect_gap(gap / self.network.sinks.len() as f64);
+        self.steps.expect_gap(gap / self.digraph.sinks.len() as f64);
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
-        let mut stack = vec![self.network.root];
+        let mut stack = vec![self.digraph.root];
         while let Some(tail) = stack.pop() {
             for next in
                 graph.neighbours(tail).iter().filter(|next| std::mem::take(&mut unseen[next.edge as usize]))
             {
                 let arc = arc(next.edge, tail, next.vertex);
-                self.values[arc] = f64::from(self.network.alive[arc]);
+                self.values[arc] = f64::from(self.digraph.alive[arc]);
                 stack.push(next.vertex);
             }
         }
@@ -94,10 +94,10 @@ impl Relaxation {
     /// Keeps only the trees with, or without, a vertex.
     pub fn decide(&mut self, vertex: Vertex, included: bool) {
         if !included {
-            self.kill(self.network.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect());
-        } else if !std::mem::replace(&mut self.network.required[vertex as usize], true) {
-            self.network.sinks.push(vertex);
-            self.rows.push(Row::new(Kind::Cut(vertex), self.network.incoming(vertex).map(|link| link.1), []));
+            self.kill(self.digraph.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect());
+        } else if !std::mem::replace(&mut self.digraph.required[vertex as usize], true) {
+            self.digraph.sinks.push(vertex);
+            self.rows.push(Row::new(Kind::Cut(vertex), self.digraph.incoming(vertex).map(|link| link.1), []));
         }
         self.steps.loosen();
     }
@@ -107,10 +107,10 @@ impl Relaxation {
             return;
         }
         for arc in arcs {
-            (self.network.alive[arc as usize], self.values[arc as usize]) = (false, 0.0);
+            (self.digraph.alive[arc as usize], self.values[arc as usize]) = (false, 0.0);
         }
-        self.network.compact();
-        self.rows.iter_mut().for_each(|row| row.drop_dead_arcs(&self.network.alive));
+        self.digraph.compact();
+        self.rows.iter_mut().for_each(|row| row.drop_dead_arcs(&self.digraph.alive));
     }
 
     /// Computes the exact bound, and rules out the arcs that no tree of at most `dearest` can use.
@@ -122,16 +122,16 @@ impl Relaxation {
         notes: &Notes,
         effort: &mut Effort,
     ) -> Option<ExactDual> {
-        effort.spend(4 * self.size() as u64 + 150 * self.network.edge_count() as u64);
-        let dual = ExactDual::new(graph, &self.network, &self.rows, dearest);
-        let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.network, room));
+        effort.spend(4 * self.size() as u64 + 150 * self.digraph.edge_count() as u64);
+        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
+        let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room));
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
-            notes.dual(|| witness(graph, &self.network, &self.rows, &dual));
+            notes.dual(|| witness(graph, &self.digraph, &self.rows, &dual));
         }
         self.kill(dear?);
-        let network = &self.network;
-        if network.sinks.iter().any(|&sink| network.incoming(sink).next().is_none()) {
-            notes.cut_off(network.root);
+        let digraph = &self.digraph;
+        if digraph.sinks.iter().any(|&sink| digraph.incoming(sink).next().is_none()) {
+            notes.cut_off(digraph.root);
             return None;
         }
         Some(dual)
@@ -141,18 +141,18 @@ impl Relaxation {
     pub fn improve(&mut self, graph: &Graph, effort: &mut Effort) {
         self.rounds += 1;
         let (sinks, before) = (self.sinks_from_the_top(), effort.spent());
-        let cuts = separate::violated_cuts(&self.network, &self.values, &sinks, self.creep, effort);
+        let cuts = separate::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort);
         self.shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks.len() as f64;
         if self.rounds > 1 && self.shortfall < CREEP_MARGIN * self.creep {
             self.creep = (self.creep / 2.0).max(1e-6);
         }
         self.rows.extend(cuts);
-        self.rows.extend(violated_at_vertices(&self.network, &self.values, self.feeds, self.creep / 8.0));
+        self.rows.extend(violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0));
         self.purge();
-        let iteration_work = self.size() + 3 * self.network.edge_count() + self.rows.len();
+        let iteration_work = self.size() + 3 * self.digraph.edge_count() + self.rows.len();
         let balanced = BALANCE * (effort.spent() - before) as f64 / iteration_work as f64;
         let count = balanced.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as u32;
-        self.steps.run(graph, &self.network.alive, &mut self.rows, &mut self.values, count, effort);
+        self.steps.run(graph, &self.digraph.alive, &mut self.rows, &mut self.values, count, effort);
         self.saddle_value = self.lagrangian(graph);
     }
 
@@ -160,8 +160,8 @@ impl Relaxation {
     fn sinks_from_the_top(&mut self) -> Vec<Vertex> {
         let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
         let lengths: Vec<u64> = self.values.iter().map(length).collect();
-        let depth = self.network.distances(&[self.network.root], Direction::Along, &lengths, u64::MAX);
-        let mut sinks = self.network.sinks.clone();
+        let depth = self.digraph.distances(&[self.digraph.root], Direction::Along, &lengths, u64::MAX);
+        let mut sinks = self.digraph.sinks.clone();
         sinks.sort_by_key(|&sink| depth[sink as usize]);
         sinks
     }
@@ -209,6 +209,6 @@ impl Relaxation {
 
     /// How much of a tree enters the vertex.
     pub fn inflow(&self, vertex: Vertex) -> f64 {
-        self.network.incoming(vertex).map(|link| self.values[link.1 as usize]).sum()
+        self.digraph.incoming(vertex).map(|link| self.values[link.1 as usize]).sum()
     }
 }

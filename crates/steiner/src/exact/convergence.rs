@@ -13,12 +13,12 @@ const PATIENT_SHARE: f64 = 0.1;
 
 /// One entry for each round.
 #[derive(Default)]
-pub struct Progress {
+pub struct Convergence {
     best_bounds: Vec<f64>,
     saddle_values: Vec<f64>,
 }
 
-impl Progress {
+impl Convergence {
     pub fn record(&mut self, bound: f64, saddle_value: f64) {
         self.best_bounds.push(self.best_bounds.last().map_or(bound, |best| best.max(bound)));
         self.saddle_values.push(saddle_value);
