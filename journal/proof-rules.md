@@ -78,4 +78,10 @@ a test of its own. The last was a condition that soundness does not need, and it
 | Reduced costs in presolve | 0 | 0 | 0 | 7 |
 | An extended test (three instances printed no result, and are left out) | 0 | 6 | 0 | 0 |
 
-The last row is the price of refusing: such a bug does no harm, but is not reported.
+**The three without a result** were c09, e03 and e19. We planted a coarser bug in the same kind of test (an eighth too generous), and all 48 were
+right under `--verify`. But nine plain solves, those three among them, ran until their time limit: the bug had cut a terminal off, and
+presolve went on for ever with a piece that it could not finish. It now counts the terminals whenever it renumbers a piece, and fails the job at once.
+That showed a second bug: a panic in the solver ended `solve` with no answer, where it should say `failed`.
+
+**Refusals are counted**, and presolve logs the count. It cannot be a failure, since the correct solver has from none to 80% of its extended
+reductions refused, depending on the file. But a bug shows as a jump on one file: from none to 392 of 683 on c09, and from under 1% to 20% on e19.

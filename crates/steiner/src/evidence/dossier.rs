@@ -71,7 +71,7 @@ impl Dossier {
         let [attempts, refusals] =
             [&self.attempts, &self.refusals].map(|count| count.load(Ordering::Relaxed));
         if refusals > 0 {
-            // The search for witnesses is weaker than the solver's, so a few are normal. A bug would show as many.
+            // The search for witnesses is weaker than the solver's, so some are normal. A bug shows as a jump on one file.
             tracing::info!(
                 "presolve left {refusals} of {attempts} extended reductions undone, for want of a witness"
             );
