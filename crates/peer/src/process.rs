@@ -11,7 +11,7 @@ use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
 use crate::{FleetFile, contacts, http};
 use anyhow::{Context, Result, anyhow};
-use protocol::{Config, Event, Peer, PeerId, Timing};
+use protocol::{Config, Event, Peer, PeerId, Site, Timing};
 use search::local::WORKER_STACK_BYTES;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
@@ -46,28 +46,15 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let site = options.fleet.site_named(&options.site)?;
     let (store, records) = Store::open(&options.data, &options.fleet.id)?;
-    let socket = UdpSocket::bind(resolve(&options.listen)?);
-    let socket = socket.with_context(|| format!("cannot listen on {}", options.listen))?;
-    let me = PeerId {
-        site,
-        address: advertised(options.advertise.as_deref(), &options.join, socket.local_addr()?)?,
-    };
+    let (socket, me) = listen(&options, site)?;
 
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
     let (questions, question_queue) = mpsc::channel(QUEUE_LENGTH);
     let (endings, _) = broadcast::channel(64);
     let library = Arc::new(Library::default());
     let (api_runtime, host_runtime) = (runtime()?, runtime()?);
-    let network = {
-        let _inside = host_runtime.enter();
-        for name in options.join.iter().filter(|name| name.parse::<SocketAddr>().is_err()) {
-            tokio::spawn(contacts::follow(name.clone(), me.address, events.clone()));
-        }
-        Network::open(&options.fleet, protocol::VERSION, socket, me.address, events.clone())?
-    };
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
-    let shared_shelf = shelf.clone();
-    network.answer_with(Arc::new(move |question| shared_shelf.answer(question)));
+    let network = join_network(&options, socket, me, &events, shelf.clone(), &host_runtime)?;
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
     let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone(), desk);
     api_runtime.spawn(http::keep_timelines(state.clone()));
@@ -79,9 +66,9 @@ pub fn run(options: Options) -> Result<()> {
     let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf.clone())
         .context("cannot start threads")?;
     let trace = options.trace.as_deref().map(Trace::open).transpose()?;
-    trace.iter().for_each(|trace| {
-        trace.record(Mark::Boot { peer: me, boot: config.boot(), threads: options.threads })
-    });
+    if let Some(trace) = &trace {
+        trace.record(Mark::Boot { peer: me, boot: config.boot(), threads: options.threads });
+    }
 
     let (left, has_left) = oneshot::channel();
     let leave = events.clone();
@@ -114,6 +101,31 @@ pub fn run(options: Options) -> Result<()> {
             left = has_left => left.map_err(|_| anyhow!("the protocol's thread panicked")),
         }
     })
+}
+
+fn listen(options: &Options, site: Site) -> Result<(UdpSocket, PeerId)> {
+    let socket = UdpSocket::bind(resolve(&options.listen)?);
+    let socket = socket.with_context(|| format!("cannot listen on {}", options.listen))?;
+    let address = advertised(options.advertise.as_deref(), &options.join, socket.local_addr()?)?;
+    Ok((socket, PeerId { site, address }))
+}
+
+/// Nothing is sent or received until the runtime runs.
+fn join_network(
+    options: &Options,
+    socket: UdpSocket,
+    me: PeerId,
+    events: &mpsc::Sender<Event>,
+    shelf: Arc<Shelf>,
+    runtime: &Runtime,
+) -> Result<Arc<Network>> {
+    let _inside = runtime.enter();
+    for name in options.join.iter().filter(|name| name.parse::<SocketAddr>().is_err()) {
+        tokio::spawn(contacts::follow(name.clone(), me.address, events.clone()));
+    }
+    let network = Network::open(&options.fleet, protocol::VERSION, socket, me.address, events.clone())?;
+    network.answer_with(Arc::new(move |question| shelf.answer(question)));
+    Ok(network)
 }
 
 fn runtime() -> std::io::Result<Runtime> {
