@@ -19,4 +19,7 @@ pub use credential::{Credential, CredentialError, SERVER_NAME, parse_secret_toml
 pub use decimal::Decimal;
 pub use error::{Error, ErrorKind};
 pub use fleet::{Fleet, Member, Site};
-pub use request::{Assurance, Edges, MAX_FILE_BYTES, ReadParameters, SubmitParameters, Ticket, Upload};
+pub use request::{
+    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, SubmitParameters, Ticket, Upload,
+    job_name,
+};

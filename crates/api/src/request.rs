@@ -8,6 +8,14 @@ use utoipa::{IntoParams, ToSchema};
 /// The largest instance file, before or after compression.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
 
+pub const MAX_NAME_BYTES: usize = 200;
+
+/// As much of the text as a job's name may hold.
+pub fn job_name(text: &str) -> String {
+    let name = text.replace(char::is_control, " ");
+    name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned()
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Ticket {
     pub ticket: String,

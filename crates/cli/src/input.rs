@@ -61,7 +61,7 @@ impl Input {
             let mut bytes = Vec::new();
             std::fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
             ensure!(bytes.len() <= MAX_FILE_BYTES, Upload::too_large());
-            let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+            let name = api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy());
             Ok(Self { name, loaded: Loaded::parse(&bytes, settings)?, bytes })
         };
         read().with_context(|| path.display().to_string())

@@ -49,6 +49,23 @@ fn a_fleet_of_one_site_says_so() {
 }
 
 #[test]
+fn a_long_file_name_is_cut_to_fit() {
+    let (fleet, file) = (Fleet::of("a"), format!("x{}.gr", "ä".repeat(120)));
+    fleet.desk.write(&file, PATH_OF_THREE);
+    assert_eq!(fleet.ask(&format!("submit {file}")).exits(0).answer()["name"], file[..199]);
+}
+
+#[test]
+fn a_job_is_running_from_its_first_tree_on_though_presolve_goes_on() {
+    let fleet = Fleet::of("a");
+    fleet.desk.run("generate --towns 20000 -o map.stp").exits(0);
+    let submitted = fleet.ask("submit map.stp").exits(0).answer();
+    let job = submitted["job"].as_str().unwrap();
+    let first = fleet.await_job(job, "it has a tree", |answer| !answer["cost"].is_null());
+    assert_ne!(first["status"], "queued");
+}
+
+#[test]
 fn a_peer_joins_by_name_past_one_that_does_not_resolve() {
     let mut fleet = Fleet::stopped("ab");
     let free = std::net::UdpSocket::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();

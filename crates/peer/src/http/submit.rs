@@ -2,7 +2,7 @@
 
 use super::{Outcome, Parameters, Shared, State, answer, bad_input, ticket};
 use crate::loader::JobSettings;
-use api::{Answer, Edges, ErrorKind, MAX_FILE_BYTES, SubmitParameters, Upload};
+use api::{Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, SubmitParameters, Upload, job_name};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_ENCODING};
@@ -15,7 +15,6 @@ use tokio::time::{Instant, timeout_at};
 /// An upload may stall for this long, and must keep up this rate on average.
 const STALL: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: f64 = 10_000.0;
-const MOST_NAME_BYTES: usize = 200;
 const MOST_PRIORITY: i8 = 8;
 
 /// Submit an instance file. The reply comes once the job is acknowledged
@@ -52,7 +51,7 @@ pub async fn submit(
         let loaded = library.open(&file, &settings)?;
         options.settings = JobSettings { units: loaded.units(), ..settings }.encode();
         if options.name.is_empty() {
-            options.name = loaded.name().unwrap_or("unnamed").chars().take(MOST_NAME_BYTES / 4).collect();
+            options.name = job_name(loaded.name().unwrap_or("unnamed"));
         }
         Ok((options, file))
     };
@@ -70,10 +69,8 @@ pub async fn submit(
 /// All but the settings, which depend on the file.
 fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
     let name = parameters.name.clone().unwrap_or_default();
-    if name.len() > MOST_NAME_BYTES || name.contains(char::is_control) {
-        return Err(bad_input(format!(
-            "a name is up to {MOST_NAME_BYTES} bytes, with no control characters"
-        )));
+    if name != job_name(&name) {
+        return Err(bad_input(format!("a name is up to {MAX_NAME_BYTES} bytes, with no control characters")));
     }
     let priority = parameters.priority.unwrap_or(0);
     if !(-MOST_PRIORITY..=MOST_PRIORITY).contains(&priority) {
