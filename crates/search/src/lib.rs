@@ -8,7 +8,6 @@ mod code;
 pub mod estimate;
 mod excerpt;
 pub mod flaws;
-mod hash;
 mod ledger;
 pub mod local;
 mod mix;
@@ -20,7 +19,6 @@ mod walk;
 
 pub use archive::{Archive, ArchiveError, Fragment};
 pub use code::{Code, Decision, MAX_DEPTH};
-pub use hash::mix;
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
 pub use problem::{Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution};
