@@ -1,13 +1,12 @@
 //! Collecting a job's certificate, and downloading it.
 
 use super::answer::{packed_file, settings, view};
-use super::{Outcome, Parameters, Shared, State, bad_input};
+use super::{JobPath, Outcome, Parameters, Shared, State};
 use crate::proofs::{Certificate, Order};
 use api::{Assurance, ByteRange, Collection, ErrorKind};
 use axum::Json;
 use axum::body::Body;
-use axum::extract::Path;
-use protocol::{JobId, Reply, Request, Status};
+use protocol::{JobId, Request, Status};
 use std::io;
 use std::sync::Arc;
 
@@ -18,8 +17,7 @@ const CHUNK_BYTES: u64 = 1 << 20;
     post, path = "/v1/jobs/{job}/certificate", params(("job" = String, Path)),
     responses((status = 200, body = Collection), (status = "default", body = api::Error)),
 )]
-pub async fn collect(state: Shared, Path(job): Path<String>) -> Outcome<Json<Collection>> {
-    let job = job.parse().map_err(bad_input)?;
+pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Collection>> {
     if let Some(progress) = state.desk.progress(job) {
         return Ok(Json(progress.map_err(|failure| ErrorKind::Refused.because(failure))?));
     }
@@ -42,10 +40,7 @@ async fn order(state: &State, job: JobId) -> Outcome<Order> {
     }
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
     let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
-    let members = match state.ask(Request::Fleet).await? {
-        Reply::Fleet(members) => members.into_iter().filter(|member| member.alive),
-        other => return Err(other.into()),
-    };
+    let members = state.members().await?.into_iter().filter(|member| member.alive);
     let others = members.map(|member| member.peer).filter(|&peer| peer != state.me);
     Ok(Order { job, instance, peers: others.chain([state.me]).collect() })
 }
@@ -60,10 +55,10 @@ async fn order(state: &State, job: JobId) -> Outcome<Order> {
 )]
 pub async fn download(
     state: Shared,
-    Path(job): Path<String>,
+    JobPath(job): JobPath,
     Parameters(range): Parameters<ByteRange>,
 ) -> Outcome<Body> {
-    let certificate = state.desk.certificate(job.parse().map_err(bad_input)?);
+    let certificate = state.desk.certificate(job);
     let certificate =
         certificate.ok_or_else(|| ErrorKind::Unavailable.because("this peer has not collected it"))?;
     let start = range.offset.unwrap_or(0);

@@ -1,11 +1,10 @@
 //! Reading, waiting for, cancelling and forgetting jobs.
 
 use super::answer::{describe, packed_file, settings, view};
-use super::{Outcome, Parameters, Shared, State, bad_input};
+use super::{JobPath, Outcome, Parameters, Shared, State, bad_input};
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters, Upload};
 use axum::Json;
-use axum::extract::Path;
-use protocol::{JobId, JobView, Reply, Request, Status};
+use protocol::{JobId, JobView, Request, Status};
 use std::time::Duration;
 use tokio::sync::broadcast::Receiver;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -18,10 +17,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// List the jobs that this peer has heard of
 #[utoipa::path(get, path = "/v1/jobs", responses((status = 200, body = JobList), (status = "default", body = api::Error)))]
 pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
-    let jobs = match state.ask(Request::List).await? {
-        Reply::List(jobs) => jobs.into_iter(),
-        other => return Err(other.into()),
-    };
+    let jobs = state.jobs().await?.into_iter();
     let jobs = jobs.map(|(job, options)| JobEntry {
         job: job.to_string(),
         name: options.name,
@@ -37,10 +33,9 @@ pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
 )]
 pub async fn read(
     state: Shared,
-    Path(job): Path<String>,
+    JobPath(job): JobPath,
     Parameters(parameters): Parameters<ReadParameters>,
 ) -> Outcome<Json<Answer>> {
-    let job = job.parse().map_err(bad_input)?;
     let wait = parameters.wait.unwrap_or(0.0);
     if !(0.0..=LONGEST_WAIT_SECONDS).contains(&wait) {
         return Err(bad_input(format!("a wait is from 0 to {LONGEST_WAIT_SECONDS} seconds")));
@@ -99,10 +94,10 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
 )]
 pub async fn cancel(
     state: Shared,
-    Path(job): Path<String>,
+    JobPath(job): JobPath,
     Parameters(parameters): Parameters<ReadParameters>,
 ) -> Outcome<Json<Answer>> {
-    let view = view(&state, Request::Cancel { job: job.parse().map_err(bad_input)? }).await?;
+    let view = view(&state, Request::Cancel { job }).await?;
     reply(&state, view, &parameters).await
 }
 
@@ -111,8 +106,8 @@ pub async fn cancel(
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
     responses((status = 200, body = Answer), (status = "default", body = api::Error)),
 )]
-pub async fn forget(state: Shared, Path(job): Path<String>) -> Outcome<Json<Answer>> {
-    let view = view(&state, Request::Forget { job: job.parse().map_err(bad_input)? }).await?;
+pub async fn forget(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Answer>> {
+    let view = view(&state, Request::Forget { job }).await?;
     describe(&state, &view, Edges::Never).await
 }
 
@@ -124,7 +119,7 @@ pub async fn forget(state: Shared, Path(job): Path<String>) -> Outcome<Json<Answ
         (status = "default", body = api::Error),
     ),
 )]
-pub async fn file(state: Shared, Path(job): Path<String>) -> Outcome<Vec<u8>> {
-    let packed = packed_file(&state, job.parse().map_err(bad_input)?).await?;
+pub async fn file(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
+    let packed = packed_file(&state, job).await?;
     state.offload(move || Upload::unpack(&packed)).await
 }

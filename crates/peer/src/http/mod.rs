@@ -21,12 +21,12 @@ use crate::host::{Health, Question};
 use crate::loader::Library;
 use crate::proofs::Desk;
 use api::ErrorKind;
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use protocol::{PeerId, Reply, Request};
+use protocol::{JobId, JobOptions, MemberView, PeerId, Reply, Request};
 use std::sync::Arc;
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 use utoipa::OpenApi;
@@ -83,6 +83,21 @@ impl State {
 
     async fn ask(&self, request: Request) -> Outcome<Reply> {
         self.question(|caller| Question::Request(request, caller)).await
+    }
+
+    /// Oldest first.
+    async fn jobs(&self) -> Outcome<Vec<(JobId, JobOptions)>> {
+        match self.ask(Request::List).await? {
+            Reply::List(jobs) => Ok(jobs),
+            other => Err(other.into()),
+        }
+    }
+
+    async fn members(&self) -> Outcome<Vec<MemberView>> {
+        match self.ask(Request::Fleet).await? {
+            Reply::Fleet(members) => Ok(members),
+            other => Err(other.into()),
+        }
     }
 
     async fn health(&self) -> Outcome<Health> {
@@ -176,5 +191,17 @@ impl<T: serde::de::DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Outcome<Self> {
         let query = axum::extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|error| bad_input(error.body_text()))
+    }
+}
+
+/// The `{job}` of a route.
+struct JobPath(JobId);
+
+impl<S: Send + Sync> FromRequestParts<S> for JobPath {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Outcome<Self> {
+        let path = Path::<String>::from_request_parts(parts, state).await;
+        path.map_err(|error| bad_input(error.body_text()))?.parse().map(Self).map_err(bad_input)
     }
 }

@@ -8,15 +8,11 @@ use axum::response::IntoResponse;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::{counter::ConstCounter, family::Family};
 use prometheus_client::registry::Registry;
-use protocol::{Reply, Request};
 
 /// This peer's view of the fleet, some seconds old
 #[utoipa::path(get, path = "/v1/fleet", responses((status = 200, body = Fleet), (status = "default", body = api::Error)))]
 pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
-    let members = match state.ask(Request::Fleet).await? {
-        Reply::Fleet(members) => members,
-        other => return Err(other.into()),
-    };
+    let members = state.members().await?;
     let mut sites: Vec<_> =
         state.sites.iter().map(|name| Site { name: name.clone(), peers: Vec::new() }).collect();
     for member in members {

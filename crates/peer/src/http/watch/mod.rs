@@ -9,13 +9,12 @@ mod timeline;
 pub use timeline::keep_timelines;
 
 use super::answer::{describe, settings};
-use super::{Outcome, Shared, bad_input, operations};
+use super::{JobPath, Outcome, Shared, operations};
 use crate::lock;
 use api::{Answer, Decimal, Edges, Fleet};
 use axum::Json;
-use axum::extract::Path;
 use forecast::TimeLeft;
-use protocol::{JobId, JobOptions, JobView, Reply, Request};
+use protocol::{JobId, JobOptions, JobView};
 use serde::Serialize;
 use std::sync::Mutex;
 use utoipa::ToSchema;
@@ -59,10 +58,7 @@ pub struct Moment {
 /// The fleet and every job, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
 #[utoipa::path(get, path = "/v1/watch", responses((status = 200, body = Overview), (status = "default", body = api::Error)))]
 pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
-    let listed = match state.ask(Request::List).await? {
-        Reply::List(jobs) => jobs,
-        other => return Err(other.into()),
-    };
+    let listed = state.jobs().await?;
     readings::refresh(&state, listed.iter().map(|&(job, _)| job).collect()).await;
     let mut jobs = Vec::new();
     for (job, options) in listed {
@@ -88,8 +84,8 @@ async fn watched(state: &Shared, job: JobId, options: JobOptions) -> Outcome<Wat
     get, path = "/v1/watch/{job}/timeline", params(("job" = String, Path)),
     responses((status = 200, body = Vec<Moment>), (status = "default", body = api::Error)),
 )]
-pub async fn history(state: Shared, Path(job): Path<String>) -> Outcome<Json<Vec<Moment>>> {
-    let view = readings::require(&state, job.parse().map_err(bad_input)?)?;
+pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<Moment>>> {
+    let view = readings::require(&state, job)?;
     let units = settings(&view.options)?.units;
     let moments = timeline::up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
     let moments = moments.map(|glance| Moment {

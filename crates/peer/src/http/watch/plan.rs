@@ -2,9 +2,8 @@
 
 use super::readings;
 use crate::http::answer::{describe, packed_file, settings};
-use crate::http::{Outcome, Parameters, Shared, State, bad_input};
+use crate::http::{JobPath, Outcome, Parameters, Shared, State};
 use api::{Edges, ErrorKind, Upload};
-use axum::extract::Path;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
@@ -44,10 +43,9 @@ pub struct PlanParameters {
 )]
 pub async fn plan(
     state: Shared,
-    Path(job): Path<String>,
+    JobPath(job): JobPath,
     Parameters(PlanParameters { format }): Parameters<PlanParameters>,
 ) -> Outcome<impl IntoResponse> {
-    let job = job.parse().map_err(bad_input)?;
     let kind = [(
         CONTENT_TYPE,
         if format == Format::Csv { "text/csv; charset=utf-8" } else { "application/geo+json" },
