@@ -122,14 +122,9 @@ fn describe(fleet: &Fleet, links: &[Measured], dir: &Path) -> String {
         contacts.join(","),
         dir.display(),
         contacts[0],
-        token(fleet).unwrap_or_default()
+        fleet.token().unwrap_or_default()
     ));
     lines.join("\n")
-}
-
-fn token(fleet: &Fleet) -> Option<String> {
-    let credential: toml::Table = fs::read_to_string(fleet.client_file()).ok()?.parse().ok()?;
-    Some(credential.get("token")?.as_str()?.to_owned())
 }
 
 fn describe_as_json(fleet: &Fleet, links: &[Measured], dir: &Path) -> String {

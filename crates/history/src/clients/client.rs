@@ -38,7 +38,9 @@ impl Client {
     pub fn submit(&mut self, tracked: &Tracked, mut first_peer: Option<PeerIndex>) {
         let (job, mut ticket) = (&tracked.job, None);
         while !self.shared.is_stopped() {
-            if let Some(peer) = first_peer.take().or_else(|| self.any_peer()) {
+            if let Some(peer) =
+                first_peer.take().filter(|&peer| self.shared.may_call(peer)).or_else(|| self.any_peer())
+            {
                 ticket = ticket.or_else(|| self.take_ticket(peer, job));
                 if let Some(ticket) = ticket.clone()
                     && let Some(answer) = self.ask(peer, job, Request::Submit { ticket: ticket.clone() })
@@ -101,10 +103,11 @@ impl Client {
 
     /// Mostly a running peer, so that calls that hang on a paused site do not blind the history.
     fn any_peer(&mut self) -> Option<PeerIndex> {
-        let random = &mut self.random;
-        self.shared.recorder.with_fleet(|fleet| {
-            let running = fleet.running().map(|(peer, _)| peer).choose(random);
-            let any = fleet.machines.keys().copied().choose(random);
+        let (shared, random) = (&self.shared, &mut self.random);
+        let allowed = |&peer: &PeerIndex| shared.may_call(peer);
+        shared.recorder.with_fleet(|fleet| {
+            let running = fleet.running().map(|(peer, _)| peer).filter(allowed).choose(random);
+            let any = fleet.machines.keys().copied().filter(allowed).choose(random);
             if random.random_ratio(1, 20) { any } else { running.or(any) }
         })
     }

@@ -8,6 +8,7 @@ mod load;
 use crate::{Event, Job, Moment, PeerIndex, Recorder};
 use client::Client;
 use http::Http;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -53,6 +54,8 @@ struct Shared {
     workload: Workload,
     jobs: Mutex<Vec<Arc<Tracked>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
+    /// The only peers that clients call. With none, they call any.
+    confined_to: Mutex<BTreeSet<PeerIndex>>,
     clients_made: AtomicUsize,
     load_stopped: AtomicBool,
     stopped: AtomicBool,
@@ -79,6 +82,7 @@ impl Clients {
             workload,
             jobs: Mutex::default(),
             threads: Mutex::default(),
+            confined_to: Mutex::default(),
             clients_made: AtomicUsize::new(0),
             load_stopped: AtomicBool::new(false),
             stopped: AtomicBool::new(false),
@@ -104,6 +108,11 @@ impl Clients {
         let tracked = tracked.ok_or_else(|| anyhow::anyhow!("no job named `{name}` was submitted"))?;
         self.0.spawn(move |mut client| client.cancel(&tracked));
         Ok(())
+    }
+
+    /// From now on clients call only these peers, but for the closing reads.
+    pub fn confine(&self, peers: BTreeSet<PeerIndex>) {
+        *lock(&self.0.confined_to) = peers;
     }
 
     /// Call it once the faults are over. It stops the load, waits for every job to end, reads each again at
@@ -152,6 +161,11 @@ impl Shared {
 
     fn has_ended(&self, tracked: &Tracked) -> bool {
         self.recorder.wait_for(&tracked.job.name, Moment::Ended, Duration::ZERO).is_some()
+    }
+
+    fn may_call(&self, peer: PeerIndex) -> bool {
+        let peers = lock(&self.confined_to);
+        peers.is_empty() || peers.contains(&peer)
     }
 
     fn is_stopped(&self) -> bool {

@@ -2,8 +2,10 @@
 
 mod machine;
 mod ports;
+mod roles;
 
 pub use machine::Machine;
+pub use roles::Role;
 
 use crate::network::{Network, Shape, site_name};
 use crate::process::{self, Binary};
@@ -102,6 +104,11 @@ impl Fleet {
         self.dir.join("client.toml")
     }
 
+    pub fn token(&self) -> Option<String> {
+        let credential: toml::Table = fs::read_to_string(self.client_file()).ok()?.parse().ok()?;
+        Some(credential.get("token")?.as_str()?.to_owned())
+    }
+
     /// Every peer's API, as `--peer` takes them.
     pub fn apis(&self) -> String {
         let apis = self.machines[..self.layout.peers()].iter().map(|machine| machine.api.to_string());
@@ -170,8 +177,7 @@ impl Fleet {
 
     fn await_route(&self, peer: usize, route: &str, deadline: Instant) -> Result<()> {
         let machine = &self.machines[peer];
-        let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(5)));
-        let agent = agent.build().new_agent();
+        let agent = agent();
         while let Err(error) = agent.get(format!("http://{}/{route}", machine.api)).call() {
             if let Some(status) = machine.reap() {
                 bail!("peer {peer} did not start ({status}): {}", machine.last_words());
@@ -185,6 +191,10 @@ impl Fleet {
         }
         Ok(())
     }
+}
+
+fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(5))).build().new_agent()
 }
 
 impl Drop for Fleet {

@@ -110,6 +110,7 @@ impl<'a> Script<'a> {
             Step::Add(choice) => self.picked = &self.choose(*choice)? | &self.picked,
             Step::Except(choice) => self.picked = &self.picked.clone() - &self.choose_among(*choice, true)?,
             Step::Act(action) => self.act(*action)?,
+            Step::ConfineClients => play.clients.confine(self.picked.clone()),
             Step::Cut(links) => {
                 self.set_cut(links, true)?;
                 self.stage.record(Event::Cut { links: self.names(links) });
@@ -150,6 +151,10 @@ impl<'a> Script<'a> {
             Group::All => all.filter(|&peer| !spare(peer)).collect(),
             Group::Site(site) => all.filter(|&peer| !spare(peer) && machines[peer].site == site).collect(),
             Group::Spares(site) => all.filter(|&peer| spare(peer) && machines[peer].site == site).collect(),
+            Group::Role(role, site) => {
+                let sites = site.map_or(0..layout.sites, |site| site..site + 1);
+                sites.map(|site| self.stage.fleet.in_role(role, site)).collect::<Result<Vec<_>>>()?.concat()
+            }
             Group::Peer(peer) => vec![peer],
             Group::Witness => vec![witness()?],
             Group::WitnessSite => self.members(Group::Site(machines[witness()?].site))?,

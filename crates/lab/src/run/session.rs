@@ -74,7 +74,7 @@ impl Session {
 }
 
 pub struct Play {
-    clients: Clients,
+    pub clients: Clients,
     pub began: Instant,
     held: Instant,
     pub deadline: Instant,

@@ -1,6 +1,6 @@
 //! The steps of a fault script, each a short sentence such as `pick 2 of site b` or `until ended`.
 
-use crate::fleet::Layout;
+use crate::fleet::{Layout, Role};
 use crate::network::site_name;
 use anyhow::{Context, Result, bail, ensure};
 use history::{Moment, Status};
@@ -24,6 +24,8 @@ pub enum Step {
     Except(Choice),
     /// Acts on the picked peers.
     Act(Action),
+    /// From now on the clients call only the picked peers.
+    ConfineClients,
     /// One-way links, by their sites.
     Cut(Vec<(usize, usize)>),
     /// Mends the links that this script has cut.
@@ -56,6 +58,8 @@ pub enum Group {
     Site(usize),
     Peer(usize),
     Spares(usize),
+    /// In one site, or in all.
+    Role(Role, Option<usize>),
     /// The peer whose answer ended the last `until`.
     Witness,
     WitnessSite,
@@ -90,6 +94,7 @@ impl Step {
             ["restore"] => Self::Act(Action::Restore),
             ["cut", from, "to", to] => Self::Cut(vec![(site(from)?, site(to)?)]),
             ["cut", one, other] => Self::Cut(vec![(site(one)?, site(other)?), (site(other)?, site(one)?)]),
+            ["confine", "clients"] => Self::ConfineClients,
             ["heal"] => Self::Heal,
             _ => bail!("not a step (docs/lab.md lists them)"),
         })
@@ -107,15 +112,15 @@ impl Step {
                 ensure!(jobs.contains(&name), "there is no job {name}");
             }
             Self::Pick(choice) | Self::Add(choice) | Self::Except(choice) => match choice.group {
-                Group::Site(site) | Group::Spares(site) => has_site(site)?,
+                Group::Site(site) | Group::Spares(site) | Group::Role(_, Some(site)) => has_site(site)?,
                 Group::Peer(peer) => ensure!(peer < layout.machines(), "there is no peer {peer}"),
-                Group::All | Group::Witness | Group::WitnessSite => {}
+                Group::All | Group::Role(_, None) | Group::Witness | Group::WitnessSite => {}
             },
             Self::Cut(links) => links.iter().try_for_each(|&(from, to)| {
                 ensure!(from != to, "a link joins two different sites");
                 has_site(from.max(to))
             })?,
-            Self::Wait(_) | Self::Act(_) | Self::Heal => {}
+            Self::Wait(_) | Self::Act(_) | Self::ConfineClients | Self::Heal => {}
         }
         Ok(())
     }
@@ -142,9 +147,20 @@ fn choice(words: &[&str]) -> Result<Choice> {
         ["spares", "in", name] => Group::Spares(site(name)?),
         ["witness"] => Group::Witness,
         ["witness's", "site"] => Group::WitnessSite,
+        [name] => Group::Role(role(name)?, None),
+        [name, "in", place] => Group::Role(role(name)?, Some(site(place)?)),
         _ => bail!("not a group of peers"),
     };
     Ok(Choice { count, group })
+}
+
+fn role(name: &str) -> Result<Role> {
+    Ok(match name {
+        "gateways" => Role::Gateway,
+        "relays" => Role::Relay,
+        "leaves" => Role::Leaf,
+        _ => bail!("not a group of peers"),
+    })
 }
 
 fn site(name: &str) -> Result<usize> {

@@ -1,0 +1,63 @@
+//! Which peers carry a site's traffic, so that a fault can aim at them. `GET /v1/fleet` lists each site in the
+//! overlay's order, and ARCHITECTURE.md says how that order gives the roles.
+
+use super::{Fleet, Machine, agent};
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+const GATEWAYS: usize = 2;
+/// A site of up to this many peers has no relays.
+const FLAT_SITE: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Gateway,
+    Relay,
+    Leaf,
+}
+
+impl Role {
+    fn at(place: usize, peers: usize) -> Self {
+        match place.checked_sub(GATEWAYS) {
+            None => Self::Gateway,
+            Some(place) if peers > FLAT_SITE && place < peers.isqrt() => Self::Relay,
+            Some(_) => Self::Leaf,
+        }
+    }
+}
+
+impl Fleet {
+    /// The running peers of a site that have this role, or will have it once the dead are passed over.
+    pub fn in_role(&self, role: Role, site: usize) -> Result<Vec<usize>> {
+        let runs_here = |&peer: &usize| self.machines[peer].site == site && self.machines[peer].is_running();
+        let running: Vec<_> = (0..self.machines.len()).filter(runs_here).collect();
+        if running.is_empty() {
+            return Ok(running);
+        }
+        let peer_at = |address: &Value| {
+            running.iter().copied().find(|&peer| *address == self.machines[peer].listen.to_string())
+        };
+        // A peer that has only just started may know few of the others.
+        let order = running
+            .iter()
+            .filter_map(|&peer| self.view_of(&self.machines[peer]).ok())
+            .filter_map(|view| {
+                let listed = view["sites"][site]["peers"].as_array()?.iter();
+                Some(listed.filter_map(|member| peer_at(&member["address"])).collect::<Vec<_>>())
+            })
+            .find(|order| order.len() == running.len())
+            .context("no peer lists all the running peers of its site")?;
+        let places = order.into_iter().enumerate();
+        Ok(places
+            .filter(|&(place, _)| Role::at(place, running.len()) == role)
+            .map(|(_, peer)| peer)
+            .collect())
+    }
+
+    fn view_of(&self, machine: &Machine) -> Result<Value> {
+        let token = self.token().context("client.toml has no token")?;
+        let call = agent().get(format!("http://{}/v1/fleet", machine.api));
+        let mut reply = call.header("Authorization", format!("Bearer {token}")).call()?;
+        Ok(serde_json::from_str(&reply.body_mut().read_to_string()?)?)
+    }
+}

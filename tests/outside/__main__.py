@@ -1,0 +1,177 @@
+"""The whole outside check of docs/promises.md, with fresh seeds. `scripts/check-promises` runs it."""
+
+import argparse
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import tomllib
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import alone
+import instances
+import on_fleets
+from harness import Bench
+
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+# Those beside scenarios/promises that the ordinary tests do not play, or that matter most.
+ALSO = ["large-sites", "wiped-while-catching-up", "old-disk", "lone-survivor"]
+COMMAND_LINE_PEERS = 30
+
+
+class Check:
+    def __init__(self, options):
+        self.options, self.out = options, options.out.resolve()
+        self.out.mkdir(parents=True, exist_ok=True)
+        # A copy, so that a rebuild meanwhile does not change what is checked.
+        self.binary = shutil.copy(options.binary, self.out)
+        self.seeds = random.Random(options.seed)
+        table = options.published
+        self.pieces = instances.Pieces.published(table) if table else instances.Pieces.generated()
+        self.totals, self.excused, self.failed = Counter(), Counter(), []
+        self.turn = threading.Condition()
+        self.peers = 0
+
+    def note(self, name, failures, summary):
+        with self.turn:
+            self.failed += [name] if failures else []
+            print("FAILED" if failures else "held  ", f"{name}: {summary}", *failures, sep=" ", flush=True)
+
+    def report(self, name, *arguments):
+        with open(self.out / f"{name}.log", "w") as log:
+            command = [self.binary, *map(str, arguments), "--json"]
+            done = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True)
+        (self.out / f"{name}.json").write_text(done.stdout)
+        report = json.loads(done.stdout.splitlines()[-1]) if done.stdout else {}
+        failures = [f"\n    {broken}" for broken in report.get("promises_broken", ["there is no report"])]
+        return report, failures + (
+            [f"\n    exit code {done.returncode}: see {log.name}"] if done.returncode else []
+        )
+
+    def play(self, scenario, seed):
+        name = scenario.stem
+        report, failures = self.report(name, "lab", "run", scenario, "--seed", seed, "--out", self.out / name)
+        failures += [
+            f"\n    {job['name']} is not proved"
+            for job in report.get("jobs", [])
+            if job["status"] != "optimal"
+        ]
+        counts = {key: report.get(key, 0) for key in ("peers", "deaths", "load_jobs")}
+        counts["cases"] = sum(report.get("checked", {}).values())
+        with self.turn:
+            self.totals.update(counts)
+            self.excused.update(report.get("excused", {}))
+        seconds = [round(report.get(key) or 0) for key in ("seconds", "throughput_recovery_seconds_max")]
+        summary = (
+            f"seed {seed}, {counts}, excused {report.get('excused')}, {seconds[0]} s, recovery {seconds[1]} s"
+        )
+        self.note(name, failures, summary)
+
+    def simulate(self, seed):
+        _, failures = self.report("sim", "sim", "--seed", seed, "--runs", self.options.runs)
+        self.note("sim", failures, f"{self.options.runs} seeds from {seed}")
+
+    def drive_the_command_line(self):
+        bench = Bench(self.binary, self.out / "command-line")
+
+        def tell(story):
+            try:
+                story(bench, self.pieces)
+            except Exception:
+                bench.expect(False, story.__name__, traceback.format_exc())
+
+        try:
+            for story in alone.STORIES:
+                tell(story)
+            with ThreadPoolExecutor(len(on_fleets.STORIES)) as pool:
+                pool.map(tell, on_fleets.STORIES)
+        finally:
+            bench.close()
+        self.note(
+            "command-line", [f"\n    {failure}" for failure in bench.failed], f"{len(bench.held)} checks held"
+        )
+
+    def with_real_instances(self, template):
+        """Writes the instances that a template names beside a copy of it, which has their optima."""
+        text = template.read_text()
+        for name, pieces in (("hard", self.pieces.hard * 2), ("tied", self.pieces.tied)):
+            instance = instances.glued(pieces)
+            (self.out / f"{template.stem}-{name}.stp").write_text(instance.text())
+            text = text.replace(f'"@{name}"', f'"{template.stem}-{name}.stp"\noptimum = {instance.optimum}')
+        (self.out / template.name).write_text(text)
+        return self.out / template.name
+
+    def tasks(self):
+        """Each with its name and its number of peers."""
+        for path in sorted(SCENARIOS.glob("promises/*.toml")) + [SCENARIOS / f"{name}.toml" for name in ALSO]:
+            scenario = self.with_real_instances(path) if '"@' in path.read_text() else path
+            fleet = tomllib.loads(scenario.read_text()).get("fleet", {})
+            peers = fleet.get("sites", 3) * fleet.get("peers_per_site", 3)
+            yield path.stem, peers, self.play, (scenario, self.seeds.randrange(1 << 31))
+        yield "command-line", COMMAND_LINE_PEERS, self.drive_the_command_line, ()
+
+    def run(self):
+        """Starts the largest task that fits, whenever one does. The simulator goes last, since it takes every core."""
+        wanted = self.options.only
+        waiting = [task for task in self.tasks() if not wanted or task[0] in wanted]
+        waiting.sort(key=lambda task: -task[1])
+        started = []
+        with ThreadPoolExecutor(len(waiting) + 1) as pool, self.turn:
+            while waiting or self.peers:
+                fits = (
+                    task for task in waiting if not self.peers or self.peers + task[1] <= self.options.peers
+                )
+                if task := next(fits, None):
+                    waiting.remove(task)
+                    self.peers += task[1]
+                    started.append(pool.submit(self.perform, *task[1:]))
+                else:
+                    self.turn.wait()
+        for task in started:
+            task.result()
+        if not wanted or "sim" in wanted:
+            self.simulate(self.seeds.randrange(1 << 31))
+        Path(self.binary).unlink()
+
+    def perform(self, peers, action, arguments):
+        try:
+            action(*arguments)
+        finally:
+            with self.turn:
+                self.peers -= peers
+                self.turn.notify()
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
+    add = parser.add_argument
+    add("only", nargs="*", help="scenarios by name, `command-line` or `sim` (default: all)")
+    add("--binary", type=Path, required=True)
+    add("--out", type=Path, help="an empty folder for the records (default: a new temporary one)")
+    add("--seed", type=int, default=random.randrange(1 << 31), help="default: a fresh one")
+    add("--peers", type=int, default=150, help="how many may run at once (default: 150)")
+    add("--runs", type=int, default=100_000, help="of the simulator (default: 100000)")
+    add(
+        "--published",
+        type=Path,
+        metavar="TABLE.csv",
+        help="take the real instances from SteinLib, by this table",
+    )
+    options = parser.parse_args()
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="gridwise-promises-"))
+    print(f"seed {options.seed}, recording in {options.out}", flush=True)
+    random.seed(options.seed)
+    check, began = Check(options), time.monotonic()
+    check.run()
+    print(f"{dict(check.totals)}, excused {dict(check.excused)}, in {time.monotonic() - began:.0f} s")
+    sys.exit(f"FAILED: {', '.join(check.failed)}" if check.failed else 0)
+
+
+main()
