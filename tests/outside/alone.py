@@ -89,6 +89,22 @@ def only_a_whole_proof_passes(bench, pieces):
     bench.expect_code([1], "a broken tree", "check", file, bench.put("broken.json", json.dumps(broken)))
 
 
+def a_million_edges_load(bench, _):
+    """Cheap edges join the terminals in a row, and no other edge is worth taking."""
+    vertices = range(1, 40_001)
+    row = [(vertex, vertex + 1, 1) for vertex in range(1, 6000)]
+    dear = [(*random.sample(vertices, 2), random.randint(2, 999)) for _ in range(1_000_000 - len(row))]
+    instance = Instance(len(vertices), row + dear, list(range(1, 6001)), len(row))
+    solved = bench.run("solve", bench.put("million.stp", instance.text()), "--json", "--threads", 2)
+    bench.expect(solved.proves(instance), "a million edges", solved)
+
+
+def the_same_flags_generate_the_same_map(bench, _):
+    flags = ["--seed", random.randrange(1 << 31), "--towns", 300, "--cores", 1]
+    first, second = (bench.run("generate", *flags) for _ in range(2))
+    bench.expect(first.code == 0 and first.stdout == second.stdout, "generate repeats itself", second)
+
+
 def a_report_has_its_keys(bench, _):
     report = bench.run("sim", "--seed", random.randrange(1 << 31), "--runs", 20, "--json")
     bench.expect(report.code == 0 and report.answer.get("promises_broken") == [], "sim", report)
@@ -100,5 +116,7 @@ STORIES = [
     bad_input_is_refused,
     a_time_limit_leaves_valid_bounds,
     only_a_whole_proof_passes,
+    a_million_edges_load,
+    the_same_flags_generate_the_same_map,
     a_report_has_its_keys,
 ]

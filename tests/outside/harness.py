@@ -11,6 +11,9 @@ import time
 from dataclasses import dataclass, field
 from decimal import Decimal
 
+# The exit code of a command that ran out of time.
+KILLED = -9
+
 
 @dataclass
 class Outcome:
@@ -75,7 +78,7 @@ class Bench:
                 command, capture_output=True, text=True, timeout=timeout, env=environment, cwd=self.folder
             )
         except subprocess.TimeoutExpired:
-            return Outcome(-1, "", "it timed out", timeout)
+            return Outcome(KILLED, "", "it timed out", timeout)
         outcome = Outcome(done.returncode, done.stdout, done.stderr, time.monotonic() - began)
         self.expect("panicked" not in done.stderr, f"{arguments} does not panic", outcome)
         if "--json" in arguments:

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import instances
 from alone import bad_files
-from harness import Peer, is_right, kill
+from harness import KILLED, Peer, is_right, kill
 
 
 def has_status(status):
@@ -21,8 +21,8 @@ def submit(bench, peers, name, instance):
 
 
 def expect_proof(bench, peers, job, instance, what, *flags, within=90):
-    outcome = bench.ask(peers, "result", job, "--wait", *flags)
-    bench.expect(outcome.proves(instance) and outcome.seconds < within, what, outcome)
+    outcome = bench.ask(peers, "result", job, "--wait", *flags, timeout=within)
+    bench.expect(outcome.proves(instance), what, outcome)
     return outcome
 
 
@@ -186,6 +186,16 @@ def a_new_token_one_peer_at_a_time(bench, _):
     kill(peers)
 
 
+def a_job_outlives_its_client_and_the_join_list(bench, pieces):
+    peers, instance = bench.fleet("orphan", "a,b,c", 1), instances.glued(pieces.hard * 2)
+    waited = bench.ask(peers, "submit", bench.put("orphan.stp", instance.text()), "--wait", timeout=5)
+    bench.expect(waited.code == KILLED, "the client is killed in mid-search", waited)
+    kill(peers)
+    restarted = [peer.start(contacts=[]) for peer in peers]
+    expect_proof(bench, restarted, "orphan", instance, "peers find each other from their disks", within=150)
+    kill(peers)
+
+
 def one_site(bench, pieces):
     peers, instance = bench.fleet("laptop", "home", 1), instances.glued(pieces.hard[:2])
     job = submit(bench, peers, "laptop", instance)
@@ -198,4 +208,11 @@ def one_site(bench, pieces):
     kill(peers)
 
 
-STORIES = [everyday_use, a_lone_survivor, wipes_and_a_blackout, a_new_token_one_peer_at_a_time, one_site]
+STORIES = [
+    everyday_use,
+    a_lone_survivor,
+    wipes_and_a_blackout,
+    a_new_token_one_peer_at_a_time,
+    a_job_outlives_its_client_and_the_join_list,
+    one_site,
+]
