@@ -1,7 +1,7 @@
 //! The history can be judged, and every reply is one that `docs/api.md` allows for a valid request.
 
 use super::{Evidence, Findings, require};
-use crate::{Call, Event, Reply};
+use crate::{Call, Event, Reply, Status};
 
 /// Busy, cut off, or tired of a stalled upload.
 const ALLOWED_ERRORS: [u16; 2] = [503, 408];
@@ -42,8 +42,11 @@ fn is_allowed(evidence: &Evidence, call: &Call) -> Result<(), String> {
         call.reply.success().is_some() || ALLOWED_ERRORS.contains(code),
         "peer {peer} replied {code}: {body}"
     );
-    call.answer()
-        .transpose()
-        .map(drop)
-        .map_err(|fault| format!("peer {peer} sent an unreadable answer: {fault}"))
+    let Some(answer) = call.answer() else { return Ok(()) };
+    let answer = answer.map_err(|fault| format!("peer {peer} sent an unreadable answer: {fault}"))?;
+    match (answer.status, answer.cost()) {
+        (Status::Queued, Some(_)) => Err(format!("peer {peer} showed a solution of a queued job")),
+        (Status::Running, None) => Err(format!("peer {peer} called a job running that has no solution")),
+        _ => Ok(()),
+    }
 }

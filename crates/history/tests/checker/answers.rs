@@ -24,7 +24,9 @@ fn a_history_that_shows_nothing_does_not_pass() {
 fn replies_outside_the_api_are_reported() {
     Script::star().unavailable(3).ends(optimal()).holds();
     Script::star().call(3, reading(None), 404, json!({})).ends(optimal()).breaks(&["well_formed"]);
-    Script::star().read(3, says("solved", None)).ends(optimal()).breaks(&["well_formed"]);
+    for answer in [says("solved", None), says("running", None), says("queued", Some(10))] {
+        Script::star().read(3, answer).ends(optimal()).breaks(&["well_formed"]);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ const ISOLATE_B: &str = "ab ba bc cb";
 fn a_later_client_is_never_told_less() {
     let told = Script::star().read(3, says("running", Some(9)));
     told.clone().read(6, says("running", Some(10))).ends(optimal()).breaks(&["never_worse"]);
-    told.clone().read(6, says("running", None)).ends(optimal()).breaks(&["never_worse"]);
+    told.clone().read(6, says("queued", None)).ends(optimal()).breaks(&["never_worse"]);
     told.submit().ends(optimal()).breaks(&["never_worse"]);
 }
 
@@ -64,7 +64,7 @@ fn only_most_keepers_losing_their_disks_together_is_a_gap() {
 fn an_old_disk_does_not_revive_a_job() {
     let cancelled = Script::star().cancel(0, says("cancelled", None)).kill([3]);
     let returned = cancelled.then(Event::RolledBack { peers: vec![3], to: 0.05 }).start([3]);
-    returned.read(3, says("running", None)).ends(says("cancelled", None)).breaks(&["stays_ended"]);
+    returned.read(3, says("queued", None)).ends(says("cancelled", None)).breaks(&["stays_ended"]);
 }
 
 #[test]

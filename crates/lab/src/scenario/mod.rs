@@ -126,7 +126,9 @@ mod tests {
 
     #[test]
     fn every_scenario_in_the_repository_reads() {
-        for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
+        let list =
+            |folder| std::fs::read_dir(format!("{}/../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        for entry in list("scenarios").chain(list("scenarios/promises")) {
             let path = entry.unwrap().path();
             // The simulator keeps its scenarios here too, and one needs an instance from elsewhere.
             let text = std::fs::read_to_string(&path).unwrap_or_default();
