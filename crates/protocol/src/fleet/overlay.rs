@@ -203,11 +203,8 @@ impl Overlay {
             }
         };
         if answer {
-            let extent = match beat.attachment {
-                Attachment::Primary if out.is_abroad(from) => Extent::SiteAndFronts,
-                Attachment::Primary => Extent::Fleet,
-                _ => Extent::Fronts,
-            };
+            let is_child = beat.attachment == Attachment::Primary && !out.is_abroad(from);
+            let extent = if is_child { Extent::Fleet } else { Extent::Fronts };
             self.send_beat([from], self.attachment_to(from), extent, catalog, out);
         } else if self.is_parent(from, out) && self.is_below_gateways(out) {
             self.echo(from, catalog, out);
@@ -297,8 +294,7 @@ impl Overlay {
             let heard = known.map_or(out.now, |link| link.heard);
             self.chosen.insert(peer, Link { attachment, wants_excerpts: false, heard });
             if known.is_none_or(|link| link.attachment != attachment) {
-                let extent = if out.is_abroad(peer) { Extent::SiteAndFronts } else { Extent::Fronts };
-                self.send_beat([peer], attachment, extent, catalog, out);
+                self.send_beat([peer], attachment, Extent::Fronts, catalog, out);
             }
         }
     }
