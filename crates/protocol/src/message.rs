@@ -89,6 +89,8 @@ impl Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Beat {
     pub attachment: Attachment,
+    /// The sender has only just chosen this link, though the receiver may remember it from before.
+    pub is_greeting: bool,
     /// The sender has no use for whole ledgers.
     pub wants_excerpts: bool,
     pub members: Vec<RosterEntry>,

@@ -11,6 +11,8 @@ mod faults;
 #[cfg(test)]
 mod fuzz;
 #[cfg(test)]
+mod membership;
+#[cfg(test)]
 mod pace;
 mod parallel;
 mod run;

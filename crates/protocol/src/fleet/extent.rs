@@ -59,7 +59,8 @@ impl Roster {
         };
         members.sort_by_key(|member| member.place());
         members.dedup_by_key(|member| member.place());
-        members.into_iter().map(|member| member.entry(out)).collect()
+        let is_alive = self.judge(out);
+        members.into_iter().map(|member| member.entry(is_alive(member), out)).collect()
     }
 
     /// A small site is all front, and even its doubtful members are worth a probe.

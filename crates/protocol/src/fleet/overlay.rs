@@ -172,17 +172,7 @@ impl Overlay {
 
     /// Returns whether the sender is new here.
     pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) -> bool {
-        let teller = match self.is_parent(from, out) {
-            true if self.has_leafs_place(out.me()) => Teller::Relay,
-            true => Teller::Gateway,
-            false => Teller::Other,
-        };
-        self.roster.merge(&beat.members, teller, out);
-        if teller == Teller::Relay
-            && (self.relay_heard.is_none() || self.attachment_to(from) == Attachment::Primary)
-        {
-            self.relay_heard = Some(out.now);
-        }
+        self.merge_members(from, beat, out);
         self.silent.remove(&from);
         let answer = match beat.attachment {
             Attachment::None => {
@@ -197,9 +187,12 @@ impl Overlay {
                 false
             }
             attachment => {
+                if self.attached.is_empty() {
+                    self.roster.look_for_news(out);
+                }
                 let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
                 let link = Link { attachment, wants_excerpts: beat.wants_excerpts, heard: out.now };
-                room && self.attached.insert(from, link).is_none_or(|before| before.attachment < attachment)
+                room && (self.attached.insert(from, link).is_none() || beat.is_greeting)
             }
         };
         if answer {
@@ -210,6 +203,20 @@ impl Overlay {
             self.echo(from, catalog, out);
         }
         answer
+    }
+
+    fn merge_members(&mut self, from: PeerId, beat: &Beat, out: &Outbox) {
+        let teller = match self.is_parent(from, out) {
+            true if self.has_leafs_place(out.me()) => Teller::Relay,
+            true => Teller::Gateway,
+            false => Teller::Other,
+        };
+        self.roster.merge(&beat.members, teller, out);
+        if teller == Teller::Relay
+            && (self.relay_heard.is_none() || self.attachment_to(from) == Attachment::Primary)
+        {
+            self.relay_heard = Some(out.now);
+        }
     }
 
     /// Waking is most of what an idle relay costs. If its children beat when it does, it wakes for all at once.
@@ -256,10 +263,8 @@ impl Overlay {
         let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
         self.beat_links(whole, catalog, out);
         let addresses = self.addresses_to_probe(self.beats, out);
-        out.send_to_addresses(
-            addresses.into_iter(),
-            self.beat_body(Attachment::Probe, Extent::Me, catalog, out),
-        );
+        let probe = self.new_beat(Attachment::Probe, Extent::Me, catalog, out);
+        out.send_to_addresses(addresses.into_iter(), Body::Beat(probe));
         self.beats += 1;
     }
 
@@ -275,6 +280,7 @@ impl Overlay {
     fn choose(&mut self, catalog: Catalog, out: &mut Outbox) {
         self.roster.refresh_me(out);
         let me = out.me();
+        let had_leafs_place = self.has_leafs_place(me);
         let usable = |site| {
             let present = self.roster.present(site, out).map(|member| member.peer);
             let most = if site != me.site && self.relay_heard.is_some() { FRONT_ABROAD } else { usize::MAX };
@@ -289,12 +295,15 @@ impl Overlay {
 
         let wanted = self.wanted_links(me);
         let before = std::mem::take(&mut self.chosen);
+        // A new leaf needs its parent's word on every member, even if the parent is the same.
+        let is_new_leaf = self.has_leafs_place(me) && !had_leafs_place;
         for (peer, attachment) in wanted {
             let known = before.get(&peer);
             let heard = known.map_or(out.now, |link| link.heard);
             self.chosen.insert(peer, Link { attachment, wants_excerpts: false, heard });
-            if known.is_none_or(|link| link.attachment != attachment) {
-                self.send_beat([peer], attachment, Extent::Fronts, catalog, out);
+            if is_new_leaf || known.is_none_or(|link| link.attachment != attachment) {
+                let beat = self.new_beat(attachment, Extent::Fronts, catalog, out);
+                out.multicast([peer], Body::Beat(Beat { is_greeting: true, ..beat }));
             }
         }
     }
@@ -358,12 +367,12 @@ impl Overlay {
         catalog: Catalog,
         out: &mut Outbox,
     ) {
-        out.multicast(to, self.beat_body(attachment, extent, catalog, out));
+        out.multicast(to, Body::Beat(self.new_beat(attachment, extent, catalog, out)));
     }
 
-    fn beat_body(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Body {
+    fn new_beat(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Beat {
         let members = self.roster.entries(extent, self.attached.keys().copied(), out);
-        Body::Beat(Beat { attachment, wants_excerpts: self.wants_excerpts(out), members, catalog })
+        Beat { attachment, is_greeting: false, wants_excerpts: self.wants_excerpts(out), members, catalog }
     }
 }
 

@@ -41,6 +41,8 @@ pub struct RosterEntry {
     incarnation: Incarnation,
     /// In tolls.
     age: u16,
+    /// By the sender's own lights. One that was a leaf a moment ago has old ages, but knows better.
+    is_alive: bool,
     threads: u16,
     busy: u16,
 }
@@ -75,7 +77,7 @@ impl Roster {
 
     /// Adds addresses from the disk, as long silent.
     pub fn remember(&mut self, peers: Vec<PeerId>, out: &Outbox) {
-        let entry = |peer| RosterEntry { peer, incarnation: 0, age: 0, threads: 0, busy: 0 };
+        let entry = |peer| RosterEntry { peer, incarnation: 0, age: 0, is_alive: false, threads: 0, busy: 0 };
         let peers = peers.into_iter().filter(|peer| peer.site < out.config.sites);
         self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
     }
@@ -83,8 +85,14 @@ impl Roster {
     pub fn refresh_me(&mut self, out: &Outbox) {
         let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
         let (threads, busy) = (count(out.config.threads), count(out.stats.busy));
-        let entry =
-            RosterEntry { peer: out.me(), incarnation: out.config.incarnation, age: 0, threads, busy };
+        let entry = RosterEntry {
+            peer: out.me(),
+            incarnation: out.config.incarnation,
+            age: 0,
+            is_alive: true,
+            threads,
+            busy,
+        };
         self.update([Member::new(entry, out.now)].into_iter(), Teller::Other, out);
     }
 
@@ -99,7 +107,7 @@ impl Roster {
     fn update(&mut self, told: impl Iterator<Item = Member>, teller: Teller, out: &Outbox) {
         let (mut newcomers, mut next) = (Vec::new(), 0);
         for mut member in told {
-            member.is_vouched_for = teller == Teller::Relay && member.is_alive_by_age(out);
+            member.is_vouched_for &= teller == Teller::Relay;
             // Entries mostly come in the roster's own order, and then need no search.
             let is_next = self.members.get(next).is_some_and(|known| known.place() == member.place());
             let Some(index) = is_next.then_some(next).or_else(|| self.index_of(member.place())) else {
@@ -139,8 +147,9 @@ impl Roster {
 
     /// Once a beat, finds the members that this peer's children must hear of out of their turn.
     pub fn look_for_news(&mut self, out: &Outbox) {
+        let is_alive = self.judge(out);
         for member in &mut self.members {
-            let is_alive = member.is_alive_by_age(out);
+            let is_alive = is_alive(member);
             let has_changed = std::mem::replace(&mut member.was_alive, is_alive) != is_alive;
             member.tellings_left =
                 if has_changed { TELLINGS } else { member.tellings_left.saturating_sub(1) };
@@ -183,6 +192,12 @@ impl Roster {
         move |member| member.is_vouched_for && member.heard > oldest
     }
 
+    /// Says whether a member is alive.
+    pub fn judge<'a>(&self, out: &'a Outbox) -> impl Fn(&Member) -> bool + use<'a> {
+        let is_vouched_for = self.vouching(out);
+        move |member| is_vouched_for(member) || member.is_alive_by_age(out)
+    }
+
     fn holding(&self, holder: Holder) -> Option<&Member> {
         self.site(holder.site).find(|member| Holder::new(holder.site, member.incarnation) == holder)
     }
@@ -197,9 +212,9 @@ impl Roster {
     }
 
     pub fn view(&self, out: &Outbox) -> Vec<MemberView> {
-        let is_vouched_for = self.vouching(out);
+        let is_alive = self.judge(out);
         let view = |member: &Member| {
-            let alive = member.is_alive_by_age(out) || is_vouched_for(member);
+            let alive = is_alive(member);
             MemberView { peer: member.peer, alive, threads: member.threads, busy: member.busy }
         };
         self.all().map(view).collect()
@@ -207,8 +222,8 @@ impl Roster {
 }
 
 impl Member {
-    fn new(RosterEntry { peer, incarnation, threads, busy, .. }: RosterEntry, heard: Time) -> Self {
-        let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), false, false, 0);
+    fn new(RosterEntry { peer, incarnation, is_alive, threads, busy, .. }: RosterEntry, heard: Time) -> Self {
+        let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), is_alive, false, 0);
         Self { peer, incarnation, rank, heard, threads, busy, is_vouched_for, was_alive, tellings_left }
     }
 
@@ -256,10 +271,10 @@ impl Member {
         out.since(self.heard)
     }
 
-    pub fn entry(&self, out: &Outbox) -> RosterEntry {
+    pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
         let Self { peer, incarnation, threads, busy, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
-        RosterEntry { peer, incarnation, age, threads, busy }
+        RosterEntry { peer, incarnation, age, is_alive, threads, busy }
     }
 }
 
@@ -270,8 +285,14 @@ mod tests {
     const OTHER: u16 = 7;
 
     fn tell(roster: &mut Roster, age: u16, teller: Teller, out: &Outbox) {
-        let entry =
-            RosterEntry { peer: PeerId::for_test(0, OTHER), incarnation: 1, age, threads: 1, busy: 0 };
+        let entry = RosterEntry {
+            peer: PeerId::for_test(0, OTHER),
+            incarnation: 1,
+            age,
+            is_alive: age < 70,
+            threads: 1,
+            busy: 0,
+        };
         roster.merge(&[entry], teller, out);
     }
 

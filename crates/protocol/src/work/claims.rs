@@ -10,7 +10,7 @@ use rand::Rng;
 use search::{Code, Decision, MAX_DEPTH, Trie};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 const MOST_LEASES: usize = 100_000;
@@ -65,6 +65,8 @@ pub struct WireLease {
 #[derive(Default)]
 pub struct Claims {
     leases: BTreeMap<Code, Lease>,
+    /// Where to look for news. A relay sends some many times a beat, and holds the whole fleet's leases.
+    news: BTreeSet<Code>,
 }
 
 impl Claims {
@@ -75,12 +77,15 @@ impl Claims {
 
     fn add(&mut self, code: &[Decision], lease: Lease, out: &Outbox) {
         let room = self.leases.len() < MOST_LEASES;
-        match self.leases.get_mut(code) {
+        let before = match self.leases.get_mut(code) {
             Some(known) if known.expires <= out.now || lease.precedence() > known.precedence() => {
-                *known = lease
+                Some(std::mem::replace(known, lease))
             }
-            None if room => _ = self.leases.insert(code.to_vec(), lease),
-            _ => {}
+            None if room => self.leases.insert(code.to_vec(), lease),
+            _ => return,
+        };
+        if lease.is_news && !before.is_some_and(|before| before.is_news) {
+            self.news.insert(code.to_vec());
         }
     }
 
@@ -119,9 +124,14 @@ impl Claims {
     }
 
     pub fn take_news(&mut self, out: &Outbox) -> Vec<WireLease> {
-        let news = to_wire(self.live(out).filter(|(_, lease)| lease.is_news), out.now, out.timing);
-        self.leases.values_mut().for_each(|lease| lease.is_news = false);
-        news
+        let codes = std::mem::take(&mut self.news);
+        let take = |code: &Code| {
+            let lease = self.leases.get_mut(code)?;
+            (std::mem::take(&mut lease.is_news) && lease.expires > out.now).then_some(*lease)
+        };
+        let leases: Vec<Option<Lease>> = codes.iter().map(take).collect();
+        let news = codes.iter().zip(&leases).filter_map(|(code, lease)| Some((code, lease.as_ref()?)));
+        to_wire(news, out.now, out.timing)
     }
 
     pub fn live(&self, out: &Outbox) -> impl Iterator<Item = (&Code, &Lease)> + use<'_> {
@@ -154,6 +164,7 @@ impl Claims {
 
     pub fn drop_expired_before(&mut self, moment: Time) {
         self.leases.retain(|_, lease| lease.expires > moment);
+        self.news.retain(|code| self.leases.contains_key(code));
     }
 
     pub fn drop_unwanted(&mut self, trie: &Trie) {

@@ -1,0 +1,89 @@
+//! Tests of what every peer of a large idle fleet believes about the others, and of what that costs.
+
+use crate::dice::Dice;
+use crate::workload::Library;
+use crate::world::{Damage, Physics, Sighting, World};
+use protocol::{Event, Reply, Request, Timing};
+use std::time::Duration;
+
+const PEERS: usize = 240;
+
+/// Three sites that booted at once, all through the last machine.
+fn fleet(seed: u64) -> World {
+    let (timing, time) = (Timing::default(), Duration::from_millis(1));
+    let physics = Physics { sites: 3, timing, node_time: time, erratic: false, disk_time: time };
+    let mut world = World::new(physics, Library::new(Vec::new()), Dice::new(seed));
+    (0..PEERS).for_each(|machine| _ = world.add_machine(machine as u8 % 3, 1, vec![PEERS - 1]));
+    (0..PEERS).for_each(|machine| world.boot(machine));
+    wait(&mut world, 8);
+    world
+}
+
+/// Returns the bytes that crossed between sites meanwhile.
+fn wait(world: &mut World, beats: u32) -> u64 {
+    let crossed = |world: &World| world.network.links.iter().map(|link| link.bytes).sum::<u64>();
+    let before = crossed(world);
+    world.set_alarm(world.now() + world.physics.timing.beat * beats);
+    while !world.advance() {
+        world.sightings.clear();
+    }
+    crossed(world) - before
+}
+
+/// How often a live peer is wrong about a machine of its own site, and about one of another.
+fn mistakes(world: &mut World) -> [usize; 2] {
+    let mut mistakes = [0; 2];
+    for machine in world.live().collect::<Vec<_>>() {
+        world.sightings.clear();
+        world.tell(machine, Event::Request(0, Request::Fleet));
+        let mut believed = [false; PEERS];
+        for (_, sighting) in &world.sightings {
+            if let Sighting::Replied(_, Reply::Fleet(members)) = sighting {
+                for member in members {
+                    believed[world.machine_at(member.peer.address).unwrap()] = member.alive;
+                }
+            }
+        }
+        for other in (0..PEERS).filter(|&other| believed[other] != world.peer(other).is_some()) {
+            mistakes[usize::from(other % 3 != machine % 3)] += 1;
+        }
+    }
+    mistakes
+}
+
+#[test]
+fn a_calm_fleet_never_doubts_a_live_peer() {
+    let mut world = fleet(1);
+    for beat in 0..70 {
+        assert_eq!(mistakes(&mut world), [0, 0], "beat {beat}");
+        wait(&mut world, 1);
+    }
+}
+
+#[test]
+fn every_peer_hears_of_deaths_and_restarts_however_many_they_are() {
+    for (seed, percent, beats_at_home) in [(1, 2, 10), (2, 8, 10), (3, 50, 15), (4, 90, 15)] {
+        let (mut world, mut dice) = (fleet(seed), Dice::new(seed));
+        let victims: Vec<usize> = (0..PEERS).filter(|_| dice.percent(percent)).collect();
+        victims.iter().for_each(|&victim| world.crash(victim, Damage::None));
+        wait(&mut world, beats_at_home);
+        assert_eq!(mistakes(&mut world)[0], 0, "{percent}% died");
+        wait(&mut world, 45 - beats_at_home);
+        assert_eq!(mistakes(&mut world), [0, 0], "{percent}% died");
+        victims.iter().for_each(|&victim| world.boot(victim));
+        wait(&mut world, 10);
+        assert_eq!(mistakes(&mut world), [0, 0], "{percent}% restarted");
+    }
+}
+
+#[test]
+fn a_wave_of_restarts_does_not_double_the_traffic_between_sites() {
+    let mut world = fleet(1);
+    let calm = wait(&mut world, 10);
+    let victims = (0..PEERS).step_by(13);
+    victims.clone().for_each(|victim| world.crash(victim, Damage::None));
+    wait(&mut world, 10);
+    victims.for_each(|victim| world.boot(victim));
+    let wave = wait(&mut world, 10);
+    assert!(wave < 2 * calm, "{wave} bytes against {calm}");
+}
