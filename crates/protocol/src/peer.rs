@@ -6,7 +6,7 @@ use crate::message::{Body, Envelope};
 use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
 use crate::requests::Requests;
-use crate::work::{Crew, Giver, RollCall, Thief, rescue};
+use crate::work::{Crew, Giver, RollCall, Thief, rescue, share_fleet};
 use crate::{
     BlobId, Bytes, Config, Effect, Event, Glance, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec,
 };
@@ -161,7 +161,7 @@ impl Peer {
         crew.renew_claims(jobs, out);
         rescue(crew, jobs, overlay, out);
         crew.even_out(jobs, out);
-        Thief::rebalance(crew, jobs, overlay, out);
+        share_fleet(crew, jobs, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }

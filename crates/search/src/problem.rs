@@ -142,7 +142,7 @@ pub enum Expansion {
     /// Different machines close different nodes and their results are merged, so every reduction must keep
     /// all optima, or cut only what cannot beat the cutoff, or break ties by one order shared by all.
     Closed,
-    /// Search this decision first, and then its complement.
+    /// Search this decision first, and then its complement. A fleet takes the complement for the larger.
     Split(Decision),
     /// The context asked for a stop. The node stays open, and the next call is a `jump`.
     Interrupted,

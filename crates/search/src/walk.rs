@@ -4,6 +4,8 @@ use crate::flaws::{Flaw, is_planted};
 use crate::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Solution, Trie};
 use std::sync::Arc;
 
+const SPINE_NODES: u64 = 64;
+
 pub struct Walk {
     /// The current node. The first `code.len() - frames.len()` decisions are the task's own code.
     code: Code,
@@ -15,6 +17,8 @@ pub struct Walk {
     /// Whether the cursor is at the current node.
     positioned: bool,
     expanded: u64,
+    /// For so many nodes, the second child is searched first.
+    reversed: u64,
 }
 
 /// An ancestor of the current node.
@@ -43,7 +47,26 @@ pub enum Step {
 
 impl Walk {
     pub fn new(code: Code) -> Self {
-        Self { code, frames: Vec::new(), bound: 0, finished: None, positioned: false, expanded: 0 }
+        Self {
+            code,
+            frames: Vec::new(),
+            bound: 0,
+            finished: None,
+            positioned: false,
+            expanded: 0,
+            reversed: 0,
+        }
+    }
+
+    /// A walk that begins by going down the second children, to have work for thieves.
+    ///
+    /// A second child is often several times the size of the first, all the way down. In the usual order that
+    /// spine would pass from thief to thief, one level and one jump at a time, while most of a fleet stood idle.
+    /// This way it is walked once, and what lies along it is left open, the largest on top.
+    pub fn spine_first(code: Code) -> Self {
+        // The first children of the root are where good solutions are expected.
+        let reversed = if code.is_empty() { 0 } else { SPINE_NODES };
+        Self { reversed, ..Self::new(code) }
     }
 
     /// Expands one node. `context.raise_bound` hears only of bounds on the whole problem.
@@ -63,6 +86,7 @@ impl Walk {
                 Ok(Step::Interrupted)
             }
             Expansion::Split(decision) => {
+                let decision = if after < self.reversed { decision.complement() } else { decision };
                 self.frames.push(Frame { bound: self.bound, other_child: Sibling::Open, after });
                 self.code.push(decision);
                 cursor.descend(decision);

@@ -7,8 +7,9 @@ use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
 use crate::world::{Physics, Sighting, World};
-use protocol::{Note, Time, Timing};
+use protocol::{JobId, JobOptions, Note, Time, Timing};
 use search::synthetic::Synthetic;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SUBMITTED: Time = Duration::from_secs(5);
@@ -18,6 +19,8 @@ const SEEDS: std::ops::Range<u64> = 0..12;
 struct Stopwatch {
     ended: Option<Time>,
     rescues: usize,
+    /// The most that any ledger has held of each job.
+    nodes: BTreeMap<JobId, u64>,
 }
 
 impl Onlooker for Stopwatch {
@@ -28,9 +31,19 @@ impl Onlooker for Stopwatch {
             _ => {}
         }
     }
+
+    fn audit(&mut self, world: &World) {
+        for peer in world.live().filter_map(|machine| world.peer(machine)) {
+            for (job, _) in peer.glances(&[]) {
+                let held = peer.ledgers(job).map_or(0, |(_, ledgers)| ledgers[0].trie().nodes());
+                let most = self.nodes.entry(job).or_default();
+                *most = held.max(*most);
+            }
+        }
+    }
 }
 
-/// One job on three sites of three. Presolve takes as long as a node. Returns the seconds and the rescues.
+/// Returns the seconds to the end, and the rescues. The death comes so many milliseconds after its moment.
 fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<(Moment, u64)>) -> (f64, usize) {
     let death = death.map(|(moment, millis)| Fault {
         trigger: Trigger::On { moment, skip: 0, delay: Duration::from_millis(millis) },
@@ -38,7 +51,14 @@ fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<(Moment, u64)>) -
         harm: Harm::Death,
         lasts: Duration::ZERO,
     });
-    let setup = Setup {
+    let setup = Setup { faults: Vec::from_iter(death), ..setup(seed, nodes, node_millis) };
+    let (stopwatch, _) = watch(setup, seed);
+    ((stopwatch.ended.unwrap() - SUBMITTED).as_secs_f64(), stopwatch.rescues)
+}
+
+/// One job on three sites of three. Presolve takes as long as a node.
+fn setup(seed: u64, nodes: u64, node_millis: u64) -> Setup {
+    Setup {
         physics: Physics {
             sites: 3,
             timing: Timing::default(),
@@ -46,19 +66,56 @@ fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<(Moment, u64)>) -
             erratic: false,
             disk_time: Duration::from_millis(1),
         },
-        machines: (0..9).map(|machine| (machine % 3, 1)).collect(),
+        machines: (0..3).cycle().take(9).map(|site| (site, 1)).collect(),
         subjects: vec![Subject::synthetic(Synthetic::new(nodes, seed), 1, 0)],
         errands: vec![Errand { options: options(0), submit_at: SUBMITTED, ..Errand::default() }],
         clients: 1,
-        rest: Duration::from_millis(20),
-        faults: Vec::from_iter(death),
+        rest: Duration::from_millis(50),
+        faults: Vec::new(),
         calm_at: SUBMITTED * 3,
-    };
+    }
+}
+
+fn watch(setup: Setup, seed: u64) -> (Stopwatch, Vec<JobId>) {
     let mut stopwatch = Stopwatch::default();
     let mut run = Run::new(setup, &mut stopwatch, &mut Dice::new(seed));
     run.clients.loss_percent = 0;
+    run.checks.coverage.is_off = true;
     run.play().unwrap();
-    ((stopwatch.ended.unwrap() - SUBMITTED).as_secs_f64(), stopwatch.rescues)
+    let jobs = run.clients.jobs.iter().filter_map(|job| job.id).collect();
+    (stopwatch, jobs)
+}
+
+/// The shares of the nodes that three long jobs of priorities 0, 1 and 2 get in a minute.
+fn shares(seed: u64) -> [f64; 3] {
+    let end = SUBMITTED + Duration::from_secs(60);
+    let errand = |index: usize| Errand {
+        options: JobOptions { priority: index as i8, ..options(index) },
+        submit_at: SUBMITTED + Duration::from_secs((index as u64 + seed) % 3),
+        cancel_at: Some(end),
+        ..Errand::default()
+    };
+    let setup = Setup {
+        subjects: (0..3)
+            .map(|index| Subject::synthetic(Synthetic::new(900_000, 3 * seed + index), 1, 0))
+            .collect(),
+        errands: (0..3).map(errand).collect(),
+        calm_at: end,
+        ..setup(seed, 1, 50)
+    };
+    let (stopwatch, jobs) = watch(setup, seed);
+    let all: u64 = stopwatch.nodes.values().sum();
+    std::array::from_fn(|index| stopwatch.nodes[&jobs[index]] as f64 / all as f64)
+}
+
+#[test]
+fn jobs_share_the_fleet_by_their_weights() {
+    for seed in 0..3 {
+        let shares = shares(seed);
+        let is_fair =
+            shares.iter().zip([1.0, 2.0, 4.0]).all(|(share, weight)| (share - weight / 7.0).abs() < 0.08);
+        assert!(is_fair, "seed {seed}: {shares:?}");
+    }
 }
 
 #[test]

@@ -92,7 +92,7 @@ impl Giver {
 }
 
 /// The gift stays under this peer's last claim until that runs out, and is not finished by being given (rule 5).
-fn give(thief: PeerId, job: &mut Job, count: usize, crew: &mut Crew, out: &mut Outbox) -> bool {
+pub(super) fn give(thief: PeerId, job: &mut Job, count: usize, crew: &mut Crew, out: &mut Outbox) -> bool {
     let popped = std::iter::from_fn(|| crew.queue.pop(job, End::Shallowest, out)).take(count);
     let subtrees: Vec<_> =
         popped.map(|(subtree, generation)| (subtree, generation.saturating_add(1))).collect();

@@ -6,6 +6,7 @@ mod giving;
 mod queue;
 mod rescue;
 mod roll_call;
+mod sharing;
 mod stealing;
 pub mod worker;
 
@@ -15,4 +16,5 @@ pub use giving::Giver;
 pub use queue::Subtree;
 pub use rescue::rescue;
 pub use roll_call::RollCall;
+pub use sharing::share_fleet;
 pub use stealing::Thief;

@@ -4,9 +4,6 @@
 //! (Saraswat et al. 2011) and goes quiet. Now and then it also asks abroad, but only for a subtree that looks
 //! much larger than those it has lately found at home. So work flows to a site that is getting poor, before it
 //! starves, and hardly moves between sites that are alike.
-//!
-//! A busy peer steals too, when it sees a job with too small a share of the fleet. That is how jobs share it
-//! without a scheduler.
 
 use super::{Crew, Holder};
 use crate::fleet::Overlay;
@@ -19,13 +16,13 @@ use rand::seq::IndexedRandom;
 use search::MAX_DEPTH;
 use std::time::Duration;
 
-const RANDOM_TRIES: u32 = 3;
+const RANDOM_TRIES: u32 = 2;
 /// The chance that a peer that has just run out of work asks abroad as well.
 const ABROAD_CHANCE: f64 = 0.2;
 /// It asks for a subtree this many times as old as its recent meals were long.
 const ABROAD_GREED: u32 = 8;
 /// Of a starving site's peers, about this many ask abroad at a time.
-const SCOUTS: usize = 8;
+const SCOUTS: usize = 32;
 /// Of this many claims drawn at random, the shallowest names the victim.
 const CLAIMS_SAMPLED: usize = 8;
 
@@ -127,23 +124,6 @@ impl Thief {
             hunger.try_abroad(jobs, overlay, out);
         }
     }
-
-    /// Once a beat: with some chance, asks for work on a job that has under half the share of one held here.
-    pub fn rebalance(crew: &Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !crew.holds(job.id)).collect();
-        let Some(&job) = lacking.choose(&mut out.rng).filter(|_| crew.free_threads(out) == 0) else { return };
-        let holders = |job: &Job| job.holders(out) as f64;
-        let held = jobs.running().filter(|job| crew.holds(job.id)).map(|job| holders(job) / job.weight());
-        // Only the smallest share held here counts, or every peer would come to hold every job.
-        let mine = held.fold(f64::INFINITY, f64::min);
-        let theirs = holders(job) / job.weight();
-        if theirs > 0.0 && 2.0 * theirs + 1.0 / job.weight() <= mine && out.rng.random_bool(theirs / mine) {
-            let at_home = claimant(std::iter::once(job), false, overlay, out);
-            if let Some(victim) = at_home.or_else(|| claimant(std::iter::once(job), true, overlay, out)) {
-                ask(victim, vec![(job.id, job.plan())], Duration::ZERO, false, out);
-            }
-        }
-    }
 }
 
 impl Hunger {
@@ -211,15 +191,21 @@ fn ask_abroad(
     }
 }
 
-fn ask(victim: PeerId, ready: Vec<(JobId, Option<Digest>)>, age: Duration, lifeline: bool, out: &mut Outbox) {
+pub(super) fn ask(
+    victim: PeerId,
+    ready: Vec<(JobId, Option<Digest>)>,
+    age: Duration,
+    lifeline: bool,
+    out: &mut Outbox,
+) {
     // A younger subtree is likely too small to repay the move.
-    let worth_moving = out.timing.beat / if out.is_abroad(victim) { 5 } else { 40 };
+    let worth_moving = out.timing.beat / if out.is_abroad(victim) { 10 } else { 100 };
     out.stats.steal_requests += 1;
     out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), lifeline }));
 }
 
 /// A peer, at home or abroad, that lately claimed a large subtree of one of the jobs.
-fn claimant<'a>(
+pub(super) fn claimant<'a>(
     jobs: impl Iterator<Item = &'a Job>,
     abroad: bool,
     overlay: &Overlay,

@@ -136,7 +136,7 @@ impl Worker {
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
                 task.started.get_or_insert_with(|| line.now());
-                let walk = task.walk.get_or_insert_with(|| Walk::new(code.clone()));
+                let walk = task.walk.get_or_insert_with(|| Walk::spine_first(code.clone()));
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
                 match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, &mut **cursor, line))
