@@ -85,6 +85,10 @@ pub(super) fn rescue_job(
     }
     if subtrees > 0 {
         job.hurry();
+        // News comes down slowly, and the site's other gateway is next in turn.
+        let others: Vec<_> =
+            overlay.gateways().filter(|&peer| !out.is_abroad(peer) && peer != out.me()).collect();
+        others.into_iter().for_each(|gateway| job.tell_all(gateway, overlay, out));
         out.stats.rescued += subtrees as u64;
         let boots = holders.iter().map(|holder| holder.boot()).collect();
         let holders = holders.into_iter().filter_map(|holder| overlay.roster.peer_of(holder)).collect();

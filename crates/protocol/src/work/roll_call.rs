@@ -97,7 +97,7 @@ impl RollCall {
         let parts = about.iter().flat_map(|job| &job.search).flat_map(|search| &search.parts);
         let holders: BTreeSet<Holder> =
             parts.flat_map(|part| part.claims.holders(part.ledger.trie())).collect();
-        if holders.is_empty() || holders.len() > MOST_HOLDERS {
+        if about.is_empty() || holders.len() > MOST_HOLDERS {
             return None;
         }
         let about: Vec<JobId> = about.iter().map(|job| job.id).collect();
@@ -123,11 +123,14 @@ impl RollCall {
         let stands = |lease: &Lease| lease.expires >= if_renewed || !call.holders.contains(&lease.holder);
         // If this peer itself stood still, the answers may be waiting to be read.
         let is_timely = out.since(call.closes) < out.timing.moment();
+        let first_claim = out.timing.beat * if overlay.has_relays(out) { 7 } else { 3 } / 2;
         let mut any = false;
         jobs.for_each_running(|job| {
+            // By now a live holder's first claim would have reached a gateway.
+            let unclaimed_too = out.since(job.watched_since) > first_claim;
             if is_timely
                 && call.jobs.contains(&job.id)
-                && rescue_job(job, &stands, |last, _| last.is_some(), crew, overlay, out)
+                && rescue_job(job, &stands, |last, _| last.is_some() || unclaimed_too, crew, overlay, out)
             {
                 self.rescued_at.extend(nodes(job).map(|nodes| (job.id, nodes)));
                 any = true;

@@ -149,9 +149,9 @@ impl Hunger {
             (self.asked, self.next_try) = (Some(victim), out.timer(out.timing.steal()));
             return;
         }
-        // Steps of 1, 3, 9... round the site reach everyone in a few hops.
-        let steps =
-            std::iter::successors(Some(1), |step| Some(step * 3)).take_while(|&step| step < home.len());
+        // Steps of 1, 2, 6, 18... round the site reach everyone in a few hops, and get past a dead neighbour.
+        let steps = [1].into_iter().chain(std::iter::successors(Some(2), |step| Some(step * 3)));
+        let steps = steps.take_while(|&step| step < home.len());
         self.lifelines = steps.map(|step| home[(overlay.place() + step) % home.len()]).collect();
         for &lifeline in &self.lifelines {
             ask(lifeline, self.ready.clone(), Duration::ZERO, true, out);

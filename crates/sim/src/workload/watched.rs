@@ -86,7 +86,7 @@ impl Instance for WatchedInstance {
 
     /// Always on one thread, since real threads would not replay.
     fn presolve(&self, _threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        self.inner.presolve(1, seed, context)
+        self.inner.presolve(1, seed, &mut PolledOnce { interrupted: context.interrupted(), context })
     }
 
     fn open(&self, bytes: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
@@ -100,6 +100,34 @@ impl Instance for WatchedInstance {
         let plan = Arc::new(WatchedPlan { inner, watched, parts });
         plans.push((bytes.to_vec(), plan.clone()));
         Ok(plan)
+    }
+}
+
+/// Presolve polls by the real clock, so an abort that it heard of halfway would not replay.
+struct PolledOnce<'a> {
+    interrupted: bool,
+    context: &'a mut dyn Context,
+}
+
+impl Context for PolledOnce<'_> {
+    fn cutoff(&self) -> Cost {
+        self.context.cutoff()
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.context.best()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.context.offer(solution);
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.context.raise_bound(bound);
+    }
+
+    fn interrupted(&self) -> bool {
+        self.interrupted
     }
 }
 
