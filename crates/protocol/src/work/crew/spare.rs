@@ -32,18 +32,19 @@ impl Crew {
     }
 
     /// Presolve dies with its peer, so once it has taken a while one idle peer of each site runs it too.
-    /// The delay keeps the plans from arriving together, which would waste the search of all but one.
+    /// The sites begin in turn, since plans that arrive together waste the search of all but one.
     pub fn back_up_presolve(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let (home, delay) = (overlay.usable(out.me().site), out.timing.beat / 4);
+        let (home, gap) = (overlay.usable(out.me().site), out.timing.beat / 4);
         jobs.for_each_running(|job| {
             let draw = usize::from(u16::from_le_bytes([job.id.0[2], job.id.0[3]]));
+            let turn = (u32::from(job.id.0[4]) + u32::from(out.me().site)) % u32::from(out.config.sites);
             if !self.leaving
                 && self.slots.len() < out.config.threads
                 && job.search.is_none()
                 && job.is_up_to_date()
                 && draw.checked_rem(home.len()).is_some_and(|place| home[place] == out.me())
                 && self.slots.values().all(|slot| slot.job != job.id)
-                && out.is_due(job.watched_since.max(self.last_backup) + delay)
+                && out.is_due((job.watched_since + gap * (1 + turn)).max(self.last_backup) + gap)
             {
                 self.last_backup = out.now;
                 self.start(job, Subtree::default(), 0, true, out);
