@@ -82,6 +82,11 @@ impl Timing {
         self.beat / 20
     }
 
+    /// How long a leaf's second parent holds a solution back.
+    pub(crate) fn second_copy(&self) -> Duration {
+        self.beat / 50
+    }
+
     /// How long a thief and its victim wait for a worker to share.
     pub(crate) fn steal(&self) -> Duration {
         self.beat / 10

@@ -135,9 +135,11 @@ impl Overlay {
         !out.is_abroad(peer) && self.chosen.contains_key(&peer)
     }
 
-    /// Whether the peer has another parent that comes first.
-    pub fn is_backup(&self, peer: PeerId) -> bool {
-        self.attached.get(&peer).is_some_and(|link| link.attachment == Attachment::Backup)
+    /// Whether the peer is a leaf, and has another parent that comes first.
+    pub fn is_backup_of_leaf(&self, peer: PeerId) -> bool {
+        self.attached
+            .get(&peer)
+            .is_some_and(|link| link.attachment == Attachment::Backup && link.wants_excerpts)
     }
 
     pub fn audience(&self, audience: Audience, out: &Outbox) -> Vec<PeerId> {

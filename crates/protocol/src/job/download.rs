@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, VecDeque};
 const CHUNK_BYTES: usize = 32 << 10;
 const IN_FLIGHT_ABROAD: usize = 8;
 const IN_FLIGHT_AT_HOME: usize = 16;
-/// A busy leaf has no use for a large file yet, so past this many chunks it fetches in the background.
+/// A blob of more chunks than this is large.
 const PROMPT_CHUNKS: u32 = 32;
-const GENTLE_CHUNKS_PER_BEAT: u32 = 8;
+/// Busy leaves take turns at a large blob, so that a relay serves about this many chunks a beat for each of them.
+const CHUNKS_PER_LEAF_AND_BEAT: f64 = 8.0;
 const MOST_SOURCES: usize = 8;
 
 #[derive(Default)]
@@ -105,11 +106,13 @@ impl Downloads {
         let mut queue: Vec<_> = self.active.iter_mut().collect();
         queue.sort_by_key(|((_, blob), download)| (download.need == Need::Copy, blob.length));
         for (&(job, blob), download) in queue {
+            if may_dawdle && download.need != Need::Awaited && !out.is_due(download.turn(blob, out)) {
+                continue;
+            }
             let Some(source) = download.source(blob, overlay, out) else { continue };
             let abroad = out.is_abroad(source);
             let count = &mut in_flight[usize::from(abroad)];
             while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
-                && (!may_dawdle || download.need == Need::Awaited || download.is_behind_gentle_pace(out))
                 && let Some(index) = download.next_chunk(blob)
             {
                 *count += 1;
@@ -147,11 +150,12 @@ impl Download {
             .copied()
     }
 
-    /// The pace differs from peer to peer, so that a site does not finish, check and store a file all at once.
-    fn is_behind_gentle_pace(&self, out: &mut Outbox) -> bool {
-        let per_beat = GENTLE_CHUNKS_PER_BEAT + (out.me().rank() >> 8) as u32 % GENTLE_CHUNKS_PER_BEAT;
-        let beats = self.next.saturating_sub(PROMPT_CHUNKS) / per_beat;
-        !self.lost.is_empty() || out.is_due(self.since + out.timing.beat * beats)
+    /// One after another, the first leaves are searching long before all could have finished side by side, and
+    /// those whose turn comes after the job's end are spared the file.
+    fn turn(&self, blob: BlobId, out: &Outbox) -> Time {
+        let beats = f64::from(chunk_count(blob).saturating_sub(PROMPT_CHUNKS)) / CHUNKS_PER_LEAF_AND_BEAT;
+        let place = search::mix(out.me().rank() ^ u64::from(blob.length)) as f64 / u64::MAX as f64;
+        self.since + out.timing.beat.mul_f64(if self.next > 0 { 0.0 } else { beats * place })
     }
 
     fn next_chunk(&mut self, blob: BlobId) -> Option<u32> {

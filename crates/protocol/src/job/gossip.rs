@@ -104,10 +104,10 @@ impl Job {
     }
 
     /// Sends one peer the ledgers and claims, out of turn.
-    pub fn tell_all(&mut self, to: PeerId, overlay: &Overlay, out: &mut Outbox) {
+    pub fn tell_all(&self, to: PeerId, overlay: &Overlay, out: &mut Outbox) {
         let mut gossip =
             self.blank_gossip(if overlay.wants_excerpts(out) { Scope::Paths } else { Scope::Whole });
-        gossip.parts = self.search.as_mut().map(|search| search.whole(out)).unwrap_or_default();
+        gossip.parts = self.search.as_ref().map(|search| search.whole(out)).unwrap_or_default();
         out.send(to, Body::Gossip(vec![gossip]));
     }
 
@@ -126,6 +126,9 @@ impl Job {
     }
 
     fn gossip(&mut self, audience: Audience, hurry: bool, overlay: &Overlay, out: &mut Outbox) -> JobGossip {
+        if audience != Audience::Parents {
+            self.search.iter_mut().for_each(Search::drop_unwanted_claims);
+        }
         let scope = match audience {
             Audience::Parents if overlay.wants_excerpts(out) => Scope::Paths,
             Audience::Parents => Scope::News,
@@ -208,12 +211,15 @@ impl Part {
 }
 
 impl Search {
-    fn whole(&mut self, out: &Outbox) -> Vec<PartGossip> {
-        let whole = |(index, part): (u32, &mut Part)| {
-            part.claims.drop_unwanted(part.ledger.trie());
+    fn drop_unwanted_claims(&mut self) {
+        self.parts.iter_mut().for_each(|part| part.claims.drop_unwanted(part.ledger.trie()));
+    }
+
+    fn whole(&self, out: &Outbox) -> Vec<PartGossip> {
+        let whole = |(index, part): (u32, &Part)| {
             part.gossip(index, part.ledger.trie(), part.claims.all_for_sending(out))
         };
-        (0..).zip(&mut self.parts).map(whole).collect()
+        (0..).zip(&self.parts).map(whole).collect()
     }
 
     fn take_news(&mut self, scope: Scope, out: &Outbox) -> Vec<PartGossip> {

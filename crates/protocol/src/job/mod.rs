@@ -154,6 +154,7 @@ impl Job {
     /// Does whatever is due. Returns whether there is more to wait for.
     pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) -> bool {
         self.conclude_if_proved(out);
+        self.send_second_copies(overlay, out);
         self.steer_download(overlay, downloads, out);
         let loading = self.advance_file(downloads, out);
         self.advance_plan(downloads, out);

@@ -14,6 +14,7 @@ use serde_bytes::ByteBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// A leaf checkpoints this many times less often, and takes up to this many beats to write what nobody waits for.
 const LEAF_LAZINESS: u32 = 20;
 
 #[derive(Serialize, Deserialize)]
@@ -80,14 +81,19 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     }
 }
 
+/// The verdict, whether it is settled, and whether the keeper has its votes.
+type RecordVersion = (Mark, Option<Acknowledged>, bool);
+
 #[derive(Default)]
 pub struct Disk {
     pub file: Slot<()>,
-    record: Slot<(Mark, Option<Acknowledged>, bool)>,
+    record: Slot<RecordVersion>,
     plan: Slot<BlobId>,
     ledgers: Slot<u64>,
     checkpoints: u64,
     next_checkpoint: Time,
+    /// When a leaf will write what it has put off.
+    put_off_until: Option<Time>,
     /// The verdict for which leftovers were last deleted.
     tidied: Option<Mark>,
 }
@@ -167,6 +173,9 @@ impl Job {
     pub(super) fn save(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
         let (id, mark, settled) = (self.id, self.verdict.mark(), self.settled());
         let has_its_votes = self.keeper.has_its_votes();
+        if is_leaf && self.may_put_off((mark, settled, has_its_votes), out) {
+            return true;
+        }
         let record = || {
             seal(&JobRecord {
                 spec: self.spec.clone(),
@@ -188,6 +197,21 @@ impl Job {
             out.effects.extend(mark.is_forgotten().then_some(Effect::Delete(Key::File(id))));
         }
         unsaved
+    }
+
+    /// Hundreds of leaves would otherwise all sync a new batch at once, and then each short job's end.
+    fn may_put_off(&mut self, record: RecordVersion, out: &mut Outbox) -> bool {
+        let has_new_file = self.file.bytes.is_some() && self.file.on_disk == OnDisk::No;
+        if self.disk.record.stored == Some(record) && !has_new_file {
+            self.disk.put_off_until = None;
+            return false;
+        }
+        let until = *self
+            .disk
+            .put_off_until
+            .get_or_insert_with(|| out.now + (out.timing.beat * LEAF_LAZINESS).mul_f64(out.rng.random()));
+        // It is looked at again with every beat, so it needs no timer.
+        out.now < until && !self.is_asked_for()
     }
 
     /// Jobs that end within a beat never write their plans. A leaf's copy is one of hundreds, so it can be older.

@@ -1,10 +1,11 @@
 //! The search of one plan: a ledger and a table of claims for each part.
 
 use super::{Outlook, PlanOffer};
-use crate::Bytes;
 use crate::outbox::Outbox;
 use crate::work::Claims;
+use crate::{Bytes, Time};
 use search::{Cost, Decision, Failure, Instance, Ledger, NeedsSolution, Plan, Solution, Standing, Trie};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub struct Search {
@@ -17,6 +18,8 @@ pub struct Search {
     pub unsaved: bool,
     /// Until the parents have heard its cutoffs, which makes them send the solutions that came before the plan.
     pub is_new: bool,
+    /// For each part, when its best solution is due at the leaves whose second parent this peer is.
+    pub second_copies: BTreeMap<u32, Time>,
     /// Rounds of heuristics that idle threads have run.
     pub heuristic_rounds: usize,
     /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
@@ -44,6 +47,7 @@ impl Search {
             improved: true,
             unsaved: true,
             is_new: true,
+            second_copies: BTreeMap::new(),
             heuristic_rounds: 0,
             outlook: Outlook::default(),
             plan,
