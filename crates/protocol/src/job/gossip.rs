@@ -47,6 +47,9 @@ impl Audience {
 
 impl Jobs {
     pub fn gossip(&mut self, on_beat: bool, last_chance: bool, overlay: &Overlay, out: &mut Outbox) {
+        if !(on_beat || last_chance || self.running().any(|job| job.cadence.hurry.contains(&true))) {
+            return;
+        }
         let running = self.running().count();
         for audience in AUDIENCES {
             let (index, mut batch, mut peers) = (audience as usize, Vec::new(), None);
