@@ -40,6 +40,13 @@ fn a_certificate_proves_its_answer_and_no_other() {
 }
 
 #[test]
+fn reductions_without_a_witness_are_counted_aloud() {
+    let desk = Desk::new();
+    desk.run("generate --towns 20 --junctions 3000 -o map.stp").exits(0);
+    desk.run("solve map.stp --verify --threads 1").complains(0, "for want of a witness");
+}
+
+#[test]
 fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
     let desk = Desk::new();
     desk.write("job.stp", hypercube());

@@ -6,5 +6,6 @@ mod crashes;
 mod harness;
 mod http;
 mod jobs;
+mod planning;
 mod refusals;
 mod solve;

@@ -1,0 +1,48 @@
+//! What a planner does: from a spreadsheet to a map, and asking how long a proof would take.
+
+use crate::harness::{Desk, Fleet};
+use serde_json::Value;
+
+const TOWNS: &str = "id,name,lat,lon,serve\nks,Kassel,51.317,9.5,1\nfd,Fulda,50.552,9.675,1\nhef,Bad Hersfeld,50.872,9.709,0\n";
+const ROUTES: &str = "from,to,cost\nks,hef,41200.50\nfd,hef,38000\nks,fd,90000\n";
+
+#[test]
+fn a_spreadsheet_becomes_the_same_plan_on_one_machine_and_on_a_fleet() {
+    let fleet = Fleet::of("ab");
+    let desk = &fleet.desk;
+    desk.write("towns.csv", TOWNS);
+    desk.write("routes.csv", ROUTES);
+    desk.run("import --towns towns.csv --routes routes.csv -o q3.stp").exits(0);
+    desk.run("solve q3.stp --geojson local.geojson --csv local.csv").exits(0);
+    fleet.ask("submit q3.stp").exits(0);
+    fleet.ask("result q3 --wait --geojson fleet.geojson --csv fleet.csv").exits(0);
+
+    let plan: Value = serde_json::from_str(&desk.read("local.geojson")).unwrap();
+    assert_eq!((&plan["status"], &plan["cost"]), (&"optimal".into(), &79200.5.into()));
+    assert!(desk.read("local.csv").contains("ks,hef,41200.5,Kassel,Bad Hersfeld,"));
+    for kind in ["geojson", "csv"] {
+        assert_eq!(desk.read(&format!("fleet.{kind}")), desk.read(&format!("local.{kind}")));
+    }
+}
+
+#[test]
+fn a_gap_stops_a_solve_unproved() {
+    let desk = Desk::new();
+    desk.run("generate --towns 50 --cores 1 --hardness 20 -o map.stp").exits(0);
+    let answer = desk.run("solve map.stp --json --threads 1 --gap 20%").exits(3).answer();
+    assert_eq!(answer["status"], "time_limit");
+    assert!(answer["gap"].as_f64().is_some_and(|gap| 0.0 < gap && gap <= 0.2), "{}", answer["gap"]);
+}
+
+#[test]
+fn an_estimate_brackets_the_optimum() {
+    let desk = Desk::new();
+    desk.run("generate --towns 50 --cores 1 --hardness 3 -o map.stp").exits(0);
+    let optimum = desk.run("solve map.stp --json --threads 1").exits(0).answer()["cost"].as_f64();
+    let estimate = desk.run("estimate map.stp --json --seconds 0.2").exits(0).answer();
+    assert!(
+        estimate["lower_bound"].as_f64() <= optimum && optimum <= estimate["cost"].as_f64(),
+        "{estimate}"
+    );
+    assert!(estimate["nodes"]["value"].as_f64() >= Some(1.0), "{estimate}");
+}
