@@ -1,6 +1,7 @@
 //! The Steiner tree problem in graphs. This crate knows nothing of peers.
 
 mod bitmap;
+mod bottlenecks;
 pub mod bound;
 pub mod branch;
 pub mod effort;

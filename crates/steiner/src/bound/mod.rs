@@ -18,3 +18,18 @@ use crate::graph::{EdgeId, Vertex};
 pub fn arc(edge: EdgeId, tail: Vertex, head: Vertex) -> usize {
     2 * edge as usize + usize::from(tail > head)
 }
+
+/// Which way a search for shortest paths follows the arcs.
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Along = 0,
+    Against = 1,
+}
+
+impl Direction {
+    /// The arc whose length counts when the search moves along `step`.
+    #[inline]
+    pub fn of(self, step: usize) -> usize {
+        step ^ self as usize
+    }
+}

@@ -3,8 +3,8 @@
 //! A tree whose leaves are terminals reaches each of its arcs from the root, and goes on from there to a
 //! terminal. The reduced costs of both paths add to the bound.
 
-use super::arc;
 use super::dual_ascent::Dual;
+use super::{Direction, arc};
 use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Graph, Vertex};
 use search::Cost;
@@ -22,8 +22,8 @@ impl<'a> Detours<'a> {
     pub fn new(graph: &'a Graph, dual: &'a Dual, cutoff: Cost) -> Self {
         let gap = cutoff.saturating_sub(dual.bound);
         let leaves = graph.terminals().iter().copied().filter(|&terminal| terminal != dual.root);
-        let from_root = distances(graph, dual, [dual.root].into_iter(), gap, 0);
-        let to_terminal = distances(graph, dual, leaves, gap, 1);
+        let from_root = distances(graph, dual, [dual.root].into_iter(), gap, Direction::Along);
+        let to_terminal = distances(graph, dual, leaves, gap, Direction::Against);
         Self { graph, dual, from_root, to_terminal }
     }
 
@@ -42,13 +42,13 @@ impl<'a> Detours<'a> {
     }
 }
 
-/// Dijkstra's algorithm along the arcs, or against them if `flip` is 1. No path passes through the root.
+/// Dijkstra's algorithm on the reduced costs. No path passes through the root.
 fn distances(
     graph: &Graph,
     dual: &Dual,
     sources: impl Iterator<Item = Vertex>,
     cap: Cost,
-    flip: usize,
+    direction: Direction,
 ) -> Vec<Cost> {
     let mut distance = vec![cap; graph.vertex_count()];
     let mut queue = Frontier::new([]);
@@ -61,7 +61,7 @@ fn distances(
             continue;
         }
         for next in graph.neighbours(vertex) {
-            let through = reached + dual.reduced[arc(next.edge, vertex, next.vertex) ^ flip];
+            let through = reached + dual.reduced[direction.of(arc(next.edge, vertex, next.vertex))];
             if through < distance[next.vertex as usize] && next.vertex != dual.root {
                 distance[next.vertex as usize] = through;
                 queue.push(through, next.vertex);

@@ -77,8 +77,7 @@ impl Rounding {
     ) -> Option<Tree> {
         let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
         best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
-        let edges = graph.edges().iter().zip(kept).filter_map(|(&edge, kept)| kept.then_some(edge));
-        let support = Graph::new(graph.vertex_count(), edges.collect(), graph.terminals().to_vec());
+        let support = graph.with_edges((0..).zip(kept).filter_map(|(edge, kept)| kept.then_some(edge)));
         effort.spend(PRESOLVE_WORK * support.edges().len() as u64).then_some(())?;
         let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
         let plan =

@@ -1,12 +1,12 @@
 //! The LP of one node, and the rounds that tighten it.
 
-use super::digraph::{Digraph, Direction};
+use super::digraph::Digraph;
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::row::{Kind, Row, violated_at_vertices};
 use super::witness::witness;
 use super::{ascent, separate};
-use crate::bound::arc;
+use crate::bound::{Direction, arc};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};

@@ -1,18 +1,12 @@
 //! A graph seen as arcs that point away from a root, some of which have been ruled out.
 
-use crate::bound::arc;
+use crate::bound::{Direction, arc};
 use crate::graph::{Graph, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// An arc's number is that of [`crate::bound::arc`], so `arc ^ 1` is its reverse.
 pub type Arc = u32;
-
-#[derive(Clone, Copy)]
-pub enum Direction {
-    Against = 0,
-    Along = 1,
-}
 
 #[derive(Clone)]
 pub struct Digraph {
@@ -114,7 +108,8 @@ impl Digraph {
                 continue;
             }
             for &(next, arc) in self.links(vertex) {
-                let arc = arc as usize ^ direction as usize;
+                // A link's arc leads from the neighbour.
+                let arc = direction.of(arc as usize ^ 1);
                 let through = reached.saturating_add(lengths[arc]).min(u64::MAX - 1);
                 if self.alive[arc] && through <= farthest && through < distance[next as usize] {
                     distance[next as usize] = through;

@@ -1,7 +1,8 @@
 //! The bound, recomputed in integers from the LP's suggestion (design rule 6), and what it rules out.
 
-use super::digraph::{Arc, Digraph, Direction};
+use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
+use crate::bound::Direction;
 use crate::graph::{Graph, Vertex};
 use search::Cost;
 

@@ -128,7 +128,9 @@ impl<'a> Flow<'a> {
             for &(tail, arc) in links {
                 let (state, residual) = (self.states[tail as usize], self.residual[arc as usize]);
                 if residual == 0 || state.place >= self.first_place {
-                } else if state.is_source {
+                    continue;
+                }
+                if state.is_source {
                     self.push(arc, head, residual.min(WHOLE));
                     found += i64::from(residual);
                 } else {

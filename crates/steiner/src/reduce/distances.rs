@@ -53,12 +53,8 @@ impl Distances {
     pub fn new(network: &Network, width: usize, run: Run) -> Self {
         let find_rows = || {
             let uses_profits = run.settings.uses(Technique::Profits);
-            rows(
-                network,
-                &if uses_profits { Profits::new(network) } else { Profits::none(network) },
-                width,
-                run,
-            )
+            let profits = if uses_profits { Profits::new(network) } else { Profits::none(network) };
+            rows(network, &profits, width, run)
         };
         let ((near, distances), terminals) = rayon::join(find_rows, || TerminalDistances::new(network));
         let entries = near.par_iter().zip(&distances).enumerate();
@@ -137,6 +133,11 @@ struct Search<'a> {
     queue: BinaryHeap<Reverse<u64>>,
 }
 
+/// The bits of a float that is not negative sort as the float does.
+fn queue_entry(distance: Cost, vertex: Vertex) -> Reverse<u64> {
+    Reverse(u64::from((distance as i64 as f32).to_bits()) << 32 | u64::from(vertex))
+}
+
 impl Search<'_> {
     /// Walks only ever lead to vertices that are settled later, so none earns a profit twice.
     fn fill_row(&mut self, source: Vertex, near: &mut [Vertex], distances: &mut [Distance]) {
@@ -184,9 +185,7 @@ impl Search<'_> {
             }
             if from.plain + link.cost < to.plain {
                 to.plain = from.plain + link.cost;
-                self.queue.push(Reverse(
-                    u64::from((to.plain as i64 as f32).to_bits()) << 32 | u64::from(link.vertex),
-                ));
+                self.queue.push(queue_entry(to.plain, link.vertex));
             }
         }
         self.network.links(vertex).len()

@@ -2,8 +2,9 @@
 //! bottleneck Steiner distance of any two vertices in constant time (Polzin and Vahdati Daneshmand 2001).
 
 use super::network::Network;
+use crate::bottlenecks::Bottlenecks;
 use crate::frontier::Frontier;
-use crate::graph::{EdgeId, Vertex};
+use crate::graph::{Edge, EdgeId, Vertex};
 use crate::heuristic::tree::DisjointSets;
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
@@ -68,7 +69,9 @@ impl TerminalDistances {
         joins.par_sort_unstable_by_key(|join| join.length);
         let mut sets = DisjointSets::new(network.vertex_limit());
         joins.retain(|join| sets.join(join.terminals));
-        Self { nearest, bottlenecks: Bottlenecks::new(network, &joins), joins }
+        let tree = joins.iter().map(|join| Edge { ends: join.terminals, cost: join.length });
+        let bottlenecks = Bottlenecks::new(network.vertex_limit(), network.terminals(), tree);
+        Self { nearest, bottlenecks, joins }
     }
 
     /// The least bottleneck of the known walks from `a` through terminals to `b`, if that is below `limit`,
@@ -99,7 +102,7 @@ impl TerminalDistances {
                     && !std::mem::replace(&mut used[edge as usize], true)
                     && let Some([a, b]) = ends_of(edge)
                 {
-                    vertex ^= a ^ b;
+                    vertex = if vertex == a { b } else { a };
                 }
             }
         }
@@ -160,53 +163,5 @@ fn note(known: &mut [Nearby; NEAREST], new: Nearby) {
             slot -= 1;
         }
         known[slot] = new;
-    }
-}
-
-/// The longest edge on the path between two terminals of a spanning tree.
-///
-/// Kruskal's algorithm lines the terminals up so that each component is a run. The answer is then the largest
-/// join between the two in the line, which a table of maxima over runs of 2^k gives at once.
-struct Bottlenecks {
-    position: Vec<u32>,
-    maxima: Vec<Vec<Cost>>,
-}
-
-impl Bottlenecks {
-    /// The tree's edges come shortest first.
-    fn new(network: &Network, tree: &[Join]) -> Self {
-        let mut sets = DisjointSets::new(network.vertex_limit());
-        let mut last: Vec<Vertex> = network.vertices().collect();
-        let mut next = vec![(NONE, FAR); network.vertex_limit()];
-        for &Join { length, terminals, .. } in tree {
-            let [a, b] = terminals.map(|end| sets.find(end));
-            sets.join([a, b]);
-            next[last[a as usize] as usize] = (b, length);
-            last[a as usize] = last[b as usize];
-        }
-        let mut position = vec![0; network.vertex_limit()];
-        let mut joins = Vec::new();
-        for mut terminal in network.terminals().filter(|&terminal| sets.find(terminal) == terminal) {
-            while terminal != NONE {
-                position[terminal as usize] = joins.len() as u32;
-                joins.push(next[terminal as usize].1);
-                terminal = next[terminal as usize].0;
-            }
-        }
-        let mut maxima = vec![joins];
-        while let run = 1 << (maxima.len() - 1)
-            && let shorter = &maxima[maxima.len() - 1]
-            && shorter.len() > run
-        {
-            maxima.push(shorter.iter().zip(&shorter[run..]).map(|(&a, &b)| a.max(b)).collect());
-        }
-        Self { position, maxima }
-    }
-
-    fn between(&self, a: Vertex, b: Vertex) -> Cost {
-        let (a, b) = (self.position[a as usize] as usize, self.position[b as usize] as usize);
-        let Some(level) = a.abs_diff(b).checked_ilog2() else { return 0 };
-        let maxima = &self.maxima[level as usize];
-        maxima[a.min(b)].max(maxima[a.max(b) - (1 << level)])
     }
 }

@@ -4,9 +4,10 @@
 //! has a path from the root to each vertex that it must reach, so in every share it pays for the farthest.
 
 use super::{Set, members};
+use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
-use crate::lp::digraph::{Digraph, Direction};
+use crate::lp::digraph::Digraph;
 use crate::lp::first_cuts;
 use crate::lp::row::Kind;
 use search::Cost;

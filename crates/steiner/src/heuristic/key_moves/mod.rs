@@ -29,8 +29,15 @@ pub fn improve(graph: &Graph, tree: &Tree, stop: &dyn Fn() -> bool) -> Option<Tr
     combine(graph, &rooted, tree.cost, pass.moves)
 }
 
-/// The length of the path between two bases through an edge, and that edge's ends, the nearer first.
-type Link = (Cost, Vertex, Vertex);
+/// The path between two bases through the edge from `near` to `far`. The shortest sorts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Link {
+    length: Cost,
+    near: Vertex,
+    far: Vertex,
+}
+
+const NO_LINK: Link = Link { length: Cost::MAX, near: NONE, far: NONE };
 
 struct Pass<'a> {
     graph: &'a Graph,
@@ -52,7 +59,7 @@ impl<'a> Pass<'a> {
         let voronoi = Voronoi::new(graph, &rooted.order);
         let (mut heaps, mut links_of) = (Heaps::new(), vec![EMPTY; vertices]);
         // Of the many links between two regions only the shortest can matter.
-        let mut shortest = vec![(Cost::MAX, NONE, NONE); vertices];
+        let mut shortest = vec![NO_LINK; vertices];
         let mut others = Vec::new();
         for &base in &rooted.order {
             for near in voronoi.region(base) {
@@ -61,14 +68,14 @@ impl<'a> Pass<'a> {
                     let far = voronoi.labels[next.vertex as usize];
                     let (length, known) =
                         (reached + next.cost + far.distance, &mut shortest[far.base as usize]);
-                    if length < known.0 && far.base != base {
-                        others.extend((known.1 == NONE).then_some(far.base));
-                        *known = (length, near, next.vertex);
+                    if length < known.length && far.base != base {
+                        others.extend((known.near == NONE).then_some(far.base));
+                        *known = Link { length, near, far: next.vertex };
                     }
                 }
             }
             for other in others.drain(..) {
-                let link = std::mem::replace(&mut shortest[other as usize], (Cost::MAX, NONE, NONE));
+                let link = std::mem::replace(&mut shortest[other as usize], NO_LINK);
                 links_of[base as usize] = heaps.push(links_of[base as usize], link);
             }
         }
@@ -146,8 +153,9 @@ impl<'a> Pass<'a> {
             let holder =
                 if self.pieces.len() == 1 { piece } else { rooted.top_of_key_path(self.graph, piece) };
             let heap = &mut self.links_of[holder as usize];
-            while let Some(link) = self.heaps.peek(*heap).filter(|link| link.0 < budget) {
-                let [near, far] = [link.1, link.2].map(|end| self.voronoi.labels[end as usize].base as usize);
+            while let Some(link) = self.heaps.peek(*heap).filter(|link| link.length < budget) {
+                let [near, far] =
+                    [link.near, link.far].map(|end| self.voronoi.labels[end as usize].base as usize);
                 let within =
                     |&piece: &Vertex, base: usize| rooted.subtree(piece).contains(&rooted.position[base]);
                 let leaves = !rooted.subtree(top).contains(&rooted.position[far]);
@@ -172,7 +180,7 @@ impl<'a> Pass<'a> {
                 let length = (labels[near as usize].distance + next.cost)
                     .saturating_add(labels[next.vertex as usize].distance);
                 if length < budget && self.piece_of(top, next.vertex) != Some(piece) {
-                    links.push((length, near, next.vertex));
+                    links.push(Link { length, near, far: next.vertex });
                 }
             }
         }
@@ -197,17 +205,17 @@ impl<'a> Pass<'a> {
         let mut links = std::mem::take(&mut self.links);
         links.sort_unstable();
         let mut sets = DisjointSets::new(self.pieces.len() + 1);
-        links.retain(|&(length, near, far)| {
+        links.retain(|&Link { length, near, far }| {
             let ends = self.piece_of(top, near).zip(self.piece_of(top, far));
             length < budget && ends.is_some_and(|ends| sets.join(ends.into()))
         });
         self.links = links;
         self.links.len() == self.pieces.len()
-            && self.links.iter().fold(0, |sum: Cost, link| sum.saturating_add(link.0)) < budget
+            && self.links.iter().fold(0, |sum: Cost, link| sum.saturating_add(link.length)) < budget
     }
 
     fn record(&mut self, top: Vertex, length: Cost) {
-        let path = |&(length, near, far): &Link| {
+        let path = |&Link { length, near, far }: &Link| {
             let mut path: Vec<_> = self.voronoi.path(near).collect();
             path.reverse();
             path.extend(self.voronoi.path(far));
@@ -215,7 +223,7 @@ impl<'a> Pass<'a> {
         };
         self.moves.push(Move {
             length,
-            gain: length - self.links.iter().map(|link| link.0).sum::<Cost>(),
+            gain: length - self.links.iter().map(|link| link.length).sum::<Cost>(),
             removed: self.removed.clone(),
             pieces: self.pieces.clone(),
             anchor: self.rooted.parent[top as usize],

@@ -1,0 +1,91 @@
+//! The dearest edge on the path between two vertices of a forest, in constant time.
+//!
+//! Kruskal's algorithm lines the vertices up so that each component is a run. The answer is then the dearest
+//! join between the two in the line, which a table of maxima over runs of 2^k gives at once.
+
+use crate::graph::{Edge, Vertex};
+use crate::heuristic::tree::DisjointSets;
+use search::Cost;
+
+const END: Vertex = Vertex::MAX;
+
+pub(crate) struct Bottlenecks {
+    places: Vec<u32>,
+    /// `maxima[level][place]` is the bottleneck between `place` and `place + 2^level`.
+    maxima: Vec<Vec<Cost>>,
+}
+
+impl Bottlenecks {
+    /// The forest's edges come cheapest first, and its `members` are all below `vertex_limit`.
+    pub fn new(
+        vertex_limit: usize,
+        members: impl Iterator<Item = Vertex>,
+        edges: impl Iterator<Item = Edge>,
+    ) -> Self {
+        // Each set is a list that starts at its representative.
+        let mut sets = DisjointSets::new(vertex_limit);
+        let mut last: Vec<Vertex> = (0..vertex_limit as Vertex).collect();
+        let mut next = vec![(END, Cost::MAX); vertex_limit];
+        for Edge { ends, cost } in edges {
+            let [a, b] = ends.map(|end| sets.find(end));
+            sets.join([a, b]);
+            next[last[a as usize] as usize] = (b, cost);
+            last[a as usize] = last[b as usize];
+        }
+        let mut places = vec![0; vertex_limit];
+        let mut joins = Vec::new();
+        for mut vertex in members.filter(|&member| sets.find(member) == member) {
+            while vertex != END {
+                places[vertex as usize] = joins.len() as u32;
+                joins.push(next[vertex as usize].1);
+                vertex = next[vertex as usize].0;
+            }
+        }
+        let mut maxima = vec![joins];
+        while let run = 1 << (maxima.len() - 1)
+            && let shorter = &maxima[maxima.len() - 1]
+            && shorter.len() > run
+        {
+            maxima.push(shorter.iter().zip(&shorter[run..]).map(|(&a, &b)| a.max(b)).collect());
+        }
+        Self { places, maxima }
+    }
+
+    /// Where a member is in the line.
+    #[inline]
+    pub fn place(&self, member: Vertex) -> u32 {
+        self.places[member as usize]
+    }
+
+    /// `Cost::MAX` if the members are in different components.
+    #[inline]
+    pub fn between(&self, a: Vertex, b: Vertex) -> Cost {
+        self.between_places(self.place(a), self.place(b))
+    }
+
+    #[inline]
+    pub fn between_places(&self, a: u32, b: u32) -> Cost {
+        let Some(level) = a.abs_diff(b).checked_ilog2() else { return 0 };
+        let maxima = &self.maxima[level as usize];
+        maxima[a.min(b) as usize].max(maxima[(a.max(b) - (1 << level)) as usize])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_path_it_is_the_dearest_edge_between_the_two() {
+        let costs = [3, 1, 4, 1, 5, 9, 2, 6];
+        let mut edges: Vec<_> =
+            (0..).zip(costs).map(|(end, cost)| Edge { ends: [end, end + 1], cost }).collect();
+        edges.sort_by_key(|edge| edge.cost);
+        let bottlenecks = Bottlenecks::new(10, 0..10, edges.into_iter());
+        for (from, to) in (0..9).flat_map(|to| (0..=to).map(move |from| (from, to))) {
+            let dearest = costs[from as usize..to as usize].iter().copied().max().unwrap_or(0);
+            assert_eq!([bottlenecks.between(from, to), bottlenecks.between(to, from)], [dearest; 2]);
+            assert_eq!(bottlenecks.between(from, 9), Cost::MAX);
+        }
+    }
+}
