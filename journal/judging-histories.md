@@ -112,3 +112,20 @@ A third reviewer checked this last change, f810d47.
   still bound the search. With `flow-bound` alone, this instance takes one node. A bug that blew up only such a tree used to hang the
   campaign, and would now pass as `cancelled`, which no report counts. The condition was then narrowed (9760f3b) to all four node
   bounds being off, which an outside review confirmed. The 100,000 seeds from 761593089 pass on it. These cancels are still not counted.
+
+## Aiming at the overlay
+
+Once leaves held only excerpts of the ledger, random victims were not enough: they seldom take every peer that holds the whole.
+So a scenario can now pick gateways, relays or leaves, and confine its clients to them. The lab learns the roles from the
+order of `GET /v1/fleet`, and so still knows nothing of the peer's insides. `scripts/check-promises` plays these scenarios.
+
+**What excerpts cost when every whole ledger is lost** (paced, one run each, on a loaded machine). With all gateways and relays of
+3x36 peers wiped at once, 1.4% of nodes were repeated, against 0.6% with whole ledgers everywhere. After a blackout from which
+only the leaves of two sites kept their disks, 16% against 6%. No promise was broken.
+
+**A run that measured its host.** At 7ff2202, with a load of 120 on 32 cores, two scenarios on real graphs failed `throughput`
+(seeds 756236340 and 2059198459), and two one-thread peers of the command-line check, which ran under `nice`, missed their deadlines.
+In `real-large` every worker stayed busy, and nodes for each CPU second stayed between 790 and 890, while the fleet's share of the
+machine fell from 15 cores to 5. One of the late peers, restarted from its disk, had under a CPU second of work left.
+We could have excused real graphs from `throughput`, or judged them by busy time, but both are weaker. The checker, workloads and
+deadlines are unchanged. The script now runs one search that needs cores at a time, and without `nice`.

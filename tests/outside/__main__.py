@@ -13,6 +13,8 @@ import tomllib
 import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import alone
@@ -24,6 +26,16 @@ SCENARIOS = Path(__file__).parents[2] / "scenarios"
 # Those beside scenarios/promises that the ordinary tests do not play, or that matter most.
 ALSO = ["large-sites", "wiped-while-catching-up", "old-disk", "lone-survivor"]
 COMMAND_LINE_PEERS = 30
+# The history checker sees to it that a job stops at a limit only if it has one.
+ENDS = ("optimal", "time_limit")
+
+
+@dataclass
+class Task:
+    name: str
+    peers: int
+    needs_cores: bool
+    action: object
 
 
 class Check:
@@ -37,7 +49,7 @@ class Check:
         self.pieces = instances.Pieces.published(table) if table else instances.Pieces.generated()
         self.totals, self.excused, self.failed = Counter(), Counter(), []
         self.turn = threading.Condition()
-        self.peers = 0
+        self.running = []
 
     def note(self, name, failures, summary):
         with self.turn:
@@ -59,9 +71,9 @@ class Check:
         name = scenario.stem
         report, failures = self.report(name, "lab", "run", scenario, "--seed", seed, "--out", self.out / name)
         failures += [
-            f"\n    {job['name']} is not proved"
+            f"\n    {job['name']} has not ended"
             for job in report.get("jobs", [])
-            if job["status"] != "optimal"
+            if job["status"] not in ENDS
         ]
         counts = {key: report.get(key, 0) for key in ("peers", "deaths", "load_jobs")}
         counts["cases"] = sum(report.get("checked", {}).values())
@@ -109,43 +121,48 @@ class Check:
         return self.out / template.name
 
     def tasks(self):
-        """Each with its name and its number of peers."""
         for path in sorted(SCENARIOS.glob("promises/*.toml")) + [SCENARIOS / f"{name}.toml" for name in ALSO]:
-            scenario = self.with_real_instances(path) if '"@' in path.read_text() else path
+            is_real = '"@' in path.read_text()
+            scenario = self.with_real_instances(path) if is_real else path
             fleet = tomllib.loads(scenario.read_text()).get("fleet", {})
             peers = fleet.get("sites", 3) * fleet.get("peers_per_site", 3)
-            yield path.stem, peers, self.play, (scenario, self.seeds.randrange(1 << 31))
-        yield "command-line", COMMAND_LINE_PEERS, self.drive_the_command_line, ()
+            yield Task(path.stem, peers, is_real, partial(self.play, scenario, self.seeds.randrange(1 << 31)))
+        yield Task("command-line", COMMAND_LINE_PEERS, True, self.drive_the_command_line)
+        yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))
+
+    def fits(self, task):
+        """The pace of a real search shows the fleet's health only if nothing else competes for the cores."""
+        peers = sum(other.peers for other in [task, *self.running])
+        competes = task.needs_cores and any(other.needs_cores for other in self.running)
+        return not self.running or (peers <= self.options.peers and not competes)
 
     def run(self):
-        """Starts the largest task that fits, whenever one does. The simulator goes last, since it takes every core."""
-        wanted = self.options.only
-        waiting = [task for task in self.tasks() if not wanted or task[0] in wanted]
-        waiting.sort(key=lambda task: -task[1])
+        only, skip = self.options.only, self.options.skip
+        waiting = [
+            task for task in self.tasks() if task.name in (only or [task.name]) and task.name not in skip
+        ]
+        if not waiting:
+            sys.exit("there is nothing of that name to check")
+        waiting.sort(key=lambda task: (not task.needs_cores, -task.peers))
         started = []
-        with ThreadPoolExecutor(len(waiting) + 1) as pool, self.turn:
-            while waiting or self.peers:
-                fits = (
-                    task for task in waiting if not self.peers or self.peers + task[1] <= self.options.peers
-                )
-                if task := next(fits, None):
+        with ThreadPoolExecutor(len(waiting)) as pool, self.turn:
+            while waiting or self.running:
+                if task := next(filter(self.fits, waiting), None):
                     waiting.remove(task)
-                    self.peers += task[1]
-                    started.append(pool.submit(self.perform, *task[1:]))
+                    self.running.append(task)
+                    started.append(pool.submit(self.perform, task))
                 else:
                     self.turn.wait()
-        for task in started:
-            task.result()
-        if not wanted or "sim" in wanted:
-            self.simulate(self.seeds.randrange(1 << 31))
         Path(self.binary).unlink()
+        for future in started:
+            future.result()
 
-    def perform(self, peers, action, arguments):
+    def perform(self, task):
         try:
-            action(*arguments)
+            task.action()
         finally:
             with self.turn:
-                self.peers -= peers
+                self.running.remove(task)
                 self.turn.notify()
 
 
@@ -153,6 +170,7 @@ def main():
     parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
     add = parser.add_argument
     add("only", nargs="*", help="scenarios by name, `command-line` or `sim` (default: all)")
+    add("--skip", action="append", default=[], metavar="NAME", help="leave one of them out")
     add("--binary", type=Path, required=True)
     add("--out", type=Path, help="an empty folder for the records (default: a new temporary one)")
     add("--seed", type=int, default=random.randrange(1 << 31), help="default: a fresh one")

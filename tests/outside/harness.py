@@ -51,7 +51,7 @@ class Bench:
         self.binary, self.folder = binary, folder
         self.host = f"127.{random.randint(2, 250)}.{random.randint(2, 250)}.1"
         self.nobody = f"{self.host}:9"
-        self.ports = itertools.count(15000)
+        self.ports = itertools.count(15000, 2)
         self.peers, self.held, self.failed = [], [], []
 
     def expect(self, holds, what, evidence=""):
@@ -121,7 +121,7 @@ class Peer:
     def __init__(self, bench, keys, site, data=None):
         self.bench, self.keys, self.site, self.process = bench, keys, site, None
         port = next(bench.ports)
-        self.listen = self.api = f"{bench.host}:{port}"
+        self.listen, self.api = f"{bench.host}:{port}", f"{bench.host}:{port + 1}"
         self.data = data or bench.folder / f"data-{port}"
         bench.peers.append(self)
 
@@ -133,7 +133,7 @@ class Peer:
         bench = self.bench
         join = ["--join", ",".join([bench.nobody, *(peer.listen for peer in contacts)])] if contacts else []
         with open(f"{self.data}.log", "a") as log:
-            command = ["nice", bench.binary, *self.command(), *join]
+            command = [bench.binary, *self.command(), *join]
             self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=bench.folder)
         return self
 

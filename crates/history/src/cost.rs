@@ -16,6 +16,11 @@ impl Cost {
     pub fn checked_add(self, other: Self) -> Option<Self> {
         self.0.checked_add(other.0).map(Self)
     }
+
+    /// By what share of itself this exceeds a bound.
+    pub fn gap_to(self, bound: Self) -> f64 {
+        self.0.saturating_sub(bound.0) as f64 / self.0.max(1) as f64
+    }
 }
 
 impl From<u64> for Cost {

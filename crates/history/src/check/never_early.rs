@@ -43,11 +43,19 @@ fn was_asked_for(story: &Story, told: &Told) -> Result<(), String> {
     let mut cancels = story.calls.iter().filter(|call| matches!(call.request, Request::Cancel { .. }));
     let asked = match told.answer.status {
         Status::Cancelled => cancels.any(|call| call.invoked <= told.returned),
-        Status::TimeLimit => {
-            story.job.parameters.iter().any(|(name, _)| name == "time_limit" || name == "gap")
-        }
+        Status::TimeLimit => has_met_a_limit(story, told),
         _ => false,
     };
-    require!(asked, "no client asked for it to stop");
+    require!(asked, "no client asked for it to stop, or not yet");
     Ok(())
+}
+
+fn has_met_a_limit(story: &Story, told: &Told) -> bool {
+    let limit = |wanted: &str| {
+        let (_, value) = story.job.parameters.iter().find(|(name, _)| name == wanted)?;
+        value.parse::<f64>().ok()
+    };
+    let gap = told.answer.cost().zip(told.answer.lower_bound()).map(|(cost, bound)| cost.gap_to(bound));
+    limit("time_limit").is_some_and(|seconds| story.first_submitted() + seconds <= told.returned)
+        || limit("gap").zip(gap).is_some_and(|(limit, gap)| gap <= limit)
 }

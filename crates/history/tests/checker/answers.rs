@@ -108,6 +108,15 @@ fn a_job_stops_unproved_only_when_asked() {
 }
 
 #[test]
+fn a_limit_stops_a_job_only_once_it_is_met() {
+    let stopped = |bound| with(says("time_limit", Some(10)), "lower_bound", json!(bound));
+    Script::star_with("time_limit", "30").wait(30.0).ends(stopped(0)).holds();
+    Script::star_with("time_limit", "30").wait(20.0).ends(stopped(0)).breaks(&["never_early"]);
+    Script::star_with("gap", "0.25").ends(stopped(8)).holds();
+    Script::star_with("gap", "0.25").ends(stopped(7)).breaks(&["never_early"]);
+}
+
+#[test]
 fn a_retried_submission_is_one_job() {
     let retry = |id| Script::star().call(3, submission(), 200, with(says("queued", None), "job", json!(id)));
     retry("id").ends(optimal()).holds();

@@ -62,12 +62,19 @@ impl Script {
         Self::unsubmitted(&format!("SYNTHETIC nodes={nodes} seed=1"), Optimum::Unknown).submit()
     }
 
+    pub fn star_with(parameter: &str, value: &str) -> Self {
+        let mut job = Job::new("job", STAR, Optimum::Cost(9.into()));
+        job.parameters.push((parameter.into(), value.into()));
+        Self::declaring(job).submit()
+    }
+
     pub fn unsubmitted(file: &str, optimum: Optimum) -> Self {
+        Self::declaring(Job::new("job", file, optimum))
+    }
+
+    fn declaring(job: Job) -> Self {
         let fleet = Event::Fleet { sites: SITES.map(String::from).into() };
-        Self { records: vec![], now: 0.0 }
-            .then(fleet)
-            .start(0..9)
-            .then(Event::Job(Job::new("job", file, optimum)))
+        Self { records: vec![], now: 0.0 }.then(fleet).start(0..9).then(Event::Job(job))
     }
 
     pub fn then(mut self, event: Event) -> Self {

@@ -23,6 +23,9 @@ pub struct Jobs {
     priority: i8,
     /// Techniques to switch off, with commas.
     without: Option<String>,
+    /// In seconds.
+    time_limit: Option<f64>,
+    gap: Option<f64>,
     /// Its certificate is collected and checked once the faults are over.
     #[serde(default)]
     certify: bool,
@@ -72,6 +75,8 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
             let mut job = Job::new(name, file, group.optimum());
             job.parameters.push(("priority".into(), group.priority.to_string()));
             job.parameters.extend(group.without.clone().map(|names| ("without".into(), names)));
+            job.parameters.extend(group.time_limit.map(|limit| ("time_limit".into(), limit.to_string())));
+            job.parameters.extend(group.gap.map(|gap| ("gap".into(), gap.to_string())));
             job.parameters.extend(group.certify.then(|| ("assurance".into(), "certify".into())));
             submissions.push(Submission { at: group.at.0, via: group.via, job, is_certified: group.certify });
         }
