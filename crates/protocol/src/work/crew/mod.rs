@@ -20,7 +20,8 @@ pub struct Crew {
     pub queue: Queue,
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
-    last_backup: Time,
+    /// The presolve that this peer will back up if it stays idle, and when.
+    backup_due: Option<(JobId, Time)>,
     pub leaving: bool,
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Crew, State};
 use crate::fleet::Overlay;
-use crate::job::Jobs;
+use crate::job::{Job, Jobs};
 use crate::outbox::Outbox;
 use crate::work::queue::{End, Subtree};
 use rand::Rng;
@@ -31,25 +31,32 @@ impl Crew {
         });
     }
 
-    /// Presolve dies with its peer, so once it has taken a while one idle peer of each site runs it too.
+    /// Presolve dies with its peer, so one peer of each site runs it too, once it has waited idle for a while.
     /// The sites begin in turn, since plans that arrive together waste the search of all but one.
     pub fn back_up_presolve(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let (home, gap) = (overlay.usable(out.me().site), out.timing.beat / 4);
-        jobs.for_each_running(|job| {
+        let waiting = self.backup_due.take();
+        if self.leaving || self.slots.len() >= out.config.threads {
+            return;
+        }
+        let (me, sites) = (out.me(), u32::from(out.config.sites));
+        let home = overlay.usable(me.site);
+        let is_mine = |job: &&Job| {
             let draw = usize::from(u16::from_le_bytes([job.id.0[2], job.id.0[3]]));
-            let turn = (u32::from(job.id.0[4]) + u32::from(out.me().site)) % u32::from(out.config.sites);
-            if !self.leaving
-                && self.slots.len() < out.config.threads
-                && job.search.is_none()
+            job.search.is_none()
                 && job.is_up_to_date()
-                && draw.checked_rem(home.len()).is_some_and(|place| home[place] == out.me())
+                && draw.checked_rem(home.len()).is_some_and(|place| home[place] == me)
                 && self.slots.values().all(|slot| slot.job != job.id)
-                && out.is_due((job.watched_since + gap * (1 + turn)).max(self.last_backup) + gap)
-            {
-                self.last_backup = out.now;
-                self.start(job, Subtree::default(), 0, true, out);
-            }
-        });
+        };
+        let Some(id) = jobs.running().find(is_mine).map(|job| job.id) else { return };
+        let turn = 1 + (u32::from(id.0[4]) + u32::from(me.site)) % sites;
+        let due = waiting
+            .filter(|&(job, _)| job == id)
+            .map_or(out.now + out.timing.beat / 4 * turn, |(_, due)| due);
+        if !out.is_due(due) {
+            self.backup_due = Some((id, due));
+        } else if let Some(job) = jobs.wake(id) {
+            self.start(job, Subtree::default(), 0, true, out);
+        }
     }
 
     /// A peer that is given a presolve which it is backing up carries on, and does not begin again.
