@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -87,7 +88,8 @@ class Check:
         self.note(name, failures, summary)
 
     def simulate(self, seed):
-        _, failures = self.report("sim", "sim", "--seed", seed, "--runs", self.options.runs)
+        flags = ["--seed", seed, "--runs", self.options.runs, "--threads", self.options.threads]
+        _, failures = self.report("sim", "sim", *flags)
         self.note("sim", failures, f"{self.options.runs} seeds from {seed}")
 
     def drive_the_command_line(self):
@@ -176,6 +178,7 @@ def main():
     add("--seed", type=int, default=random.randrange(1 << 31), help="default: a fresh one")
     add("--peers", type=int, default=150, help="how many may run at once (default: 150)")
     add("--runs", type=int, default=100_000, help="of the simulator (default: 100000)")
+    add("--threads", type=int, default=os.cpu_count(), help="for the simulator (default: every core)")
     add(
         "--published",
         type=Path,
