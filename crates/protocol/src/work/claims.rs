@@ -13,7 +13,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-const MOST_LEASES: usize = 100_000;
+/// A gateway keeps expired leases for a while. With 14,400 workers it holds over 100,000 as a job spreads.
+const MOST_LEASES: usize = 400_000;
 
 /// Names one boot of one peer, briefly. A boot restores no claims (rule 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,13 +77,15 @@ impl Claims {
     }
 
     fn add(&mut self, code: &[Decision], lease: Lease, out: &Outbox) {
-        let room = self.leases.len() < MOST_LEASES;
+        if self.leases.len() >= MOST_LEASES {
+            self.drop_oldest_quarter();
+        }
         let before = match self.leases.get_mut(code) {
             Some(known) if known.expires <= out.now || lease.precedence() > known.precedence() => {
                 Some(std::mem::replace(known, lease))
             }
-            None if room => self.leases.insert(code.to_vec(), lease),
-            _ => return,
+            Some(_) => return,
+            None => self.leases.insert(code.to_vec(), lease),
         };
         if lease.is_news && !before.is_some_and(|before| before.is_news) {
             self.news.insert(code.to_vec());
@@ -167,6 +170,12 @@ impl Claims {
         self.news.retain(|code| self.leases.contains_key(code));
     }
 
+    /// To refuse new leases instead would make live work look orphaned.
+    fn drop_oldest_quarter(&mut self) {
+        let mut ends: Vec<Time> = self.leases.values().map(|lease| lease.expires).collect();
+        self.drop_expired_before(*ends.select_nth_unstable(MOST_LEASES / 4).1);
+    }
+
     pub fn drop_unwanted(&mut self, trie: &Trie) {
         self.leases.retain(|code, _| trie.wanted(code).is_some());
     }
@@ -223,6 +232,18 @@ mod tests {
             assert_ne!(yields[0], yields[1]);
             assert!((0..2).all(|peer| !yields[peer] || generations[peer] <= generations[1 - peer]));
         }
+    }
+
+    #[test]
+    fn a_full_table_makes_room_for_a_new_claim() {
+        let (mut claims, mut out) = (Claims::default(), Outbox::for_test(0, 1));
+        for variable in 0..MOST_LEASES as u32 {
+            out.now += out.timing.beat / 1000;
+            claims.claim(&[Decision::new(variable, false)], 0, &out);
+        }
+        claims.claim(&code(), 0, &out);
+        assert_eq!(claims.under(&code()).count(), 1);
+        assert_eq!(claims.leases.len(), MOST_LEASES / 4 * 3);
     }
 
     #[test]
