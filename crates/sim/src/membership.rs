@@ -13,7 +13,7 @@ fn fleet(seed: u64) -> World {
     let (timing, time) = (Timing::default(), Duration::from_millis(1));
     let physics = Physics { sites: 3, timing, node_time: time, erratic: false, disk_time: time };
     let mut world = World::new(physics, Library::new(Vec::new()), Dice::new(seed));
-    (0..PEERS).for_each(|machine| _ = world.add_machine(machine as u8 % 3, 1, vec![PEERS - 1]));
+    (0..PEERS).for_each(|machine| _ = world.add_machine((machine % 3) as u8, 1, vec![PEERS - 1]));
     (0..PEERS).for_each(|machine| world.boot(machine));
     wait(&mut world, 8);
     world

@@ -347,6 +347,8 @@ impl Overlay {
             let extent = match (primary, out.is_abroad(peer)) {
                 (_, false) if is_below_gateways && theirs == Attachment::Primary => Extent::Turn(self.beats),
                 (_, false) if is_below_gateways && mine != Attachment::None => Extent::Family,
+                // A peer abroad takes this one for a gateway, and need only learn better.
+                (true, true) if is_below_gateways => Extent::Fronts,
                 (true, _) if whole => Extent::Fleet,
                 (true, true) => Extent::Site,
                 (false, true) => Extent::Me,

@@ -1,6 +1,7 @@
 //! Measures a run from outside the peers, for the report's keys.
 
 use super::Progress;
+use super::series::SERIES;
 use crate::checks::Verdict;
 use crate::run::Onlooker;
 use crate::setup::Setup;
@@ -47,6 +48,8 @@ pub struct Report {
     pub recovery_seconds_max: Option<f64>,
     pub tail_seconds: Option<f64>,
     pub disk_bytes_max: usize,
+    /// Means over each fifth of the run, which show whether anything grows with time.
+    pub by_fifth: BTreeMap<&'static str, Vec<f64>>,
     #[serde(skip)]
     pub(super) samples: Vec<Sample>,
 }
@@ -61,7 +64,7 @@ pub(super) struct Sample {
     pub disk_bytes: usize,
     /// Each slow link's bytes so far.
     pub links: Vec<u64>,
-    /// The whole simulator's, where the system tells it.
+    /// The whole simulator's less these samples, where the system tells it.
     pub resident_bytes: Option<usize>,
 }
 
@@ -128,6 +131,7 @@ impl Onlooker for Gauges<'_> {
             .live()
             .filter_map(|machine| Some(world.peer(machine)?.stats(world.time_at(machine))))
             .collect();
+        let sampled = self.report.samples.len() * (size_of::<Sample>() + 8 * world.network.links.len());
         let sample = Sample {
             time: world.now() - self.submitted,
             live_workers: stats.iter().map(|stats| stats.threads).sum(),
@@ -135,7 +139,7 @@ impl Onlooker for Gauges<'_> {
             ledger_bytes: stats.iter().map(|stats| stats.ledger_bytes).max().unwrap_or(0),
             disk_bytes: world.machines.iter().map(|machine| machine.disk.bytes()).max().unwrap_or(0),
             links: world.network.links.iter().map(|link| link.bytes).collect(),
-            resident_bytes: resident_bytes(),
+            resident_bytes: resident_bytes().map(|bytes| bytes.saturating_sub(sampled)),
         };
         let report = &mut self.report;
         report.ledger_bytes_max =
@@ -231,6 +235,11 @@ impl<'a> Gauges<'a> {
             link_mbit_mean,
             link_mbit_peak: peaks.reduce(f64::max).or(link_mbit_mean),
             link_mbit_per_beat: link_mbit_mean.map(|mbit| mbit * beat),
+            by_fifth: SERIES
+                .map(|series| {
+                    (series.name, series.means(&self.report, 5).iter().map(|point| point.1).collect())
+                })
+                .into(),
             links_carry: self.bytes_across_sites.into_iter().map(per_beat).collect(),
             link_mbit_worst_beat: beats.reduce(f64::max).map(|mbit| mbit * beat),
             link_mbit_before_job: samples

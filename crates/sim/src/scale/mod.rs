@@ -5,6 +5,7 @@
 
 mod gauges;
 mod plots;
+mod series;
 
 pub use gauges::Report;
 pub use plots::plot;

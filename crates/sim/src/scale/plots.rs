@@ -1,10 +1,12 @@
 //! One run's costs over time, or several runs' costs against the size of the tree.
 
 use super::Report;
-use super::gauges::{Sample, link_mbit};
+use super::series::SERIES;
 use anyhow::Result;
 use plot::{Chart, Line};
 use std::path::Path;
+
+const MOST_POINTS: usize = 500;
 
 /// Writes SVG files into the folder.
 pub fn plot(reports: &[Report], dir: &Path) -> Result<()> {
@@ -16,32 +18,14 @@ pub fn plot(reports: &[Report], dir: &Path) -> Result<()> {
 }
 
 fn over_time(report: &Report, dir: &Path) -> Result<()> {
-    let hours = |sample: &Sample| sample.time.as_secs_f64() / 3600.0;
-    let line = |label: &str, value: &dyn Fn(&Sample) -> Option<f64>| -> Line {
-        (
-            label.into(),
-            report.samples.iter().filter_map(|sample| Some((hours(sample), value(sample)?))).collect(),
-        )
-    };
-    let draw = |name: &str, title: &str, lines: &[Line]| {
-        let title =
-            format!("{title} (simulated: {} peers, a beat of {} s)", report.peers, report.beat_seconds);
-        Chart { title: &title, x_label: "hours since submission", lines, ..Chart::default() }.save(dir, name)
-    };
-    let kib = |bytes: usize| bytes as f64 / 1024.0;
-    let live = line("live", &|sample| Some(sample.live_workers as f64));
-    draw("busy", "Workers", &[live, line("busy", &|sample| Some(sample.busy_workers as f64))])?;
-    draw("ledger", "Ledger, KiB", &[line("largest on any peer", &|sample| Some(kib(sample.ledger_bytes)))])?;
-    draw("disk", "Disk, KiB", &[line("fullest of any peer", &|sample| Some(kib(sample.disk_bytes)))])?;
-    let share = |sample: &Sample| Some(kib(sample.resident_bytes?) / report.peers as f64);
-    draw("memory", "Memory, KiB", &[line("the simulator's, over its peers", &share)])?;
-    let per_beat =
-        |pair: &[Sample]| Some((hours(&pair[1]), link_mbit(&pair[0], &pair[1])? * report.beat_seconds));
-    draw(
-        "links",
-        "Mbit a beat",
-        &[("busiest slow link".into(), report.samples.windows(2).filter_map(per_beat).collect())],
-    )
+    SERIES.iter().try_for_each(|series| {
+        let Report { peers, beat_seconds, .. } = report;
+        let title = format!("{} (simulated: {peers} peers, a beat of {beat_seconds} s)", series.title);
+        let lines = [(series.label.into(), series.means(report, MOST_POINTS))];
+        let chart =
+            Chart { title: &title, x_label: "hours since submission", lines: &lines, ..Chart::default() };
+        chart.save(dir, series.name)
+    })
 }
 
 fn against_size(reports: &[Report], dir: &Path) -> Result<()> {
