@@ -38,6 +38,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [transport](transport.md) | A QUIC stream for each message |
 | [store](store.md) | One file a key, against an embedded database |
 | [maps](maps.md) | Where towns' names live, and which routes to propose |
+| [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
 | [time-left](time-left.md) | An honest range for the time left |
 
