@@ -71,13 +71,14 @@ pub enum Effect {
 }
 
 /// Where messages compete for a link, earlier lanes go first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     /// Solutions, steals, votes and heartbeats.
     Urgent,
     /// Ledgers. A newer one makes up for any that is lost.
     Gossip,
-    /// Pieces of files.
+    /// Pieces of files, and whole verdicts to and from keepers. Those multiply when solutions are late, so they
+    /// must not make solutions later.
     Bulk,
 }
 

@@ -22,13 +22,14 @@ pub fn job_record(bytes: &[u8]) -> Option<Stored> {
 
 /// A message as one line of text.
 pub fn message(bytes: &[u8]) -> String {
-    codec::decode(bytes).map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
+    codec::decode::<Envelope>(bytes)
+        .map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
 }
 
 /// What a message is for, in a word.
 pub fn purpose(bytes: &[u8]) -> &'static str {
     match codec::decode(bytes).map(|Envelope { body, .. }| body) {
-        Some(Body::Forward { message, .. }) => purpose(&message),
+        Some(Body::Forward(parcel)) => purpose(&parcel.message),
         Some(Body::Beat(_)) => "membership",
         Some(Body::Summaries(_)) => "catalog",
         Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",

@@ -12,20 +12,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Envelope {
+pub struct Envelope<B = Body> {
     pub from: PeerId,
-    pub body: Body,
+    pub body: B,
+}
+
+/// An [`Envelope`] on its way through the gateways, to some peers of one site.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    pub to: Vec<PeerId>,
+    pub lane: Lane,
+    pub message: ByteBuf,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
     // Who is alive, and which jobs exist.
     Beat(Beat),
-    /// An [`Envelope`] on its way through the gateways.
-    Forward {
-        to: PeerId,
-        message: ByteBuf,
-    },
+    Forward(Parcel),
     Summaries(Vec<Summary>),
     WantChunk {
         job: JobId,
@@ -79,7 +83,9 @@ impl Body {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Chunk { .. } => Lane::Bulk,
+            Self::Forward(parcel) => parcel.lane,
+            Self::Chunk { .. } | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
+            Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,
             _ => Lane::Urgent,
         }

@@ -5,6 +5,7 @@ use crate::message::{Body, Envelope};
 use crate::{Bytes, Config, Effect, Key, Note, PeerId, Stats, Time, Timing, WriteId, codec};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -76,15 +77,15 @@ impl Outbox {
     }
 
     /// Encodes once for all receivers, none of which may be this peer. Returns the message's size.
-    pub fn multicast(&mut self, to: impl IntoIterator<Item = PeerId>, body: Body) -> usize {
+    pub fn multicast(&mut self, to: impl IntoIterator<Item = PeerId>, body: impl Borrow<Body>) -> usize {
         let to: Vec<PeerId> = to.into_iter().collect();
         let abroad = to.iter().filter(|&&peer| self.is_abroad(peer)).count();
-        let size = self.send_to_addresses(to.iter().map(|peer| peer.address), body);
+        let size = self.send_to_addresses(to.iter().map(|peer| peer.address), body.borrow());
         self.stats.bytes_sent_across_sites += (size * abroad) as u64;
         size
     }
 
-    pub fn send_to_addresses(&mut self, to: impl ExactSizeIterator<Item = SocketAddr>, body: Body) -> usize {
+    pub fn send_to_addresses(&mut self, to: impl ExactSizeIterator<Item = SocketAddr>, body: &Body) -> usize {
         if to.len() == 0 {
             return 0;
         }

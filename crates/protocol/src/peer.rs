@@ -226,8 +226,8 @@ impl Peer {
                     jobs.repair(from, beat.catalog, is_new_link, out);
                 }
             }
-            Body::Forward { to, message } => {
-                if let Some(Envelope { from, body }) = out.on_forward(from, to, message) {
+            Body::Forward(parcel) => {
+                if let Some(Envelope { from, body }) = out.on_forward(from, parcel) {
                     self.receive(from, body);
                 }
             }

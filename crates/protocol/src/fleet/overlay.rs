@@ -266,7 +266,7 @@ impl Overlay {
         self.beat_links(whole, catalog, out);
         let addresses = self.addresses_to_probe(self.beats, out);
         let probe = self.new_beat(Attachment::Probe, Extent::Me, catalog, out);
-        out.send_to_addresses(addresses.into_iter(), Body::Beat(probe));
+        out.send_to_addresses(addresses.into_iter(), &Body::Beat(probe));
         self.beats += 1;
     }
 

@@ -4,11 +4,13 @@
 //! round trip more. The gateways' connections are always open. Each message takes either gateway, so a retry
 //! gets round a dead one.
 
-use crate::message::{Body, Envelope};
+use crate::message::{Body, Envelope, Parcel};
 use crate::outbox::Outbox;
 use crate::{PeerId, Site, codec};
 use rand::Rng;
-use serde_bytes::ByteBuf;
+
+/// More than a site has keepers and their stand-ins.
+const MOST_ADDRESSEES: usize = 16;
 
 /// Each site's gateways. Empty if this peer's site is small enough to keep connections to everyone.
 #[derive(Default)]
@@ -27,38 +29,58 @@ impl Routes {
 
 impl Outbox {
     pub fn send(&mut self, to: PeerId, body: Body) {
-        if to == self.me() {
-            self.to_self.push_back(body);
-        } else if !self.is_abroad(to) || !body.is_occasional() || self.routes.0.is_empty() {
-            self.multicast([to], body);
-        } else {
-            let (me, either) = (self.me(), self.rng.random_range(0..2));
-            let message = codec::encode(&Envelope { from: me, body }).into();
+        self.send_to_all(&[to], body);
+    }
+
+    /// What goes by the gateways crosses once for each site, however many it is for.
+    pub fn send_to_all(&mut self, to: &[PeerId], body: Body) {
+        let me = self.me();
+        let is_routed = body.is_occasional() && !self.routes.0.is_empty();
+        let (routed, direct): (Vec<PeerId>, Vec<PeerId>) =
+            to.iter().filter(|&&peer| peer != me).partition(|&&peer| is_routed && self.is_abroad(peer));
+        for site in 0..self.config.sites {
+            let to: Vec<PeerId> = routed.iter().copied().filter(|peer| peer.site == site).collect();
+            if to.is_empty() {
+                continue;
+            }
+            let message = codec::encode(&Envelope { from: me, body: &body }).into();
+            let (parcel, either) = (Parcel { to, lane: body.lane(), message }, self.rng.random_range(0..2));
             match self.routes.gateway(me.site, either).filter(|_| self.routes.place_of(me).is_none()) {
-                Some(gateway) => _ = self.multicast([gateway], Body::Forward { to, message }),
-                None => self.forward(to, message),
+                Some(gateway) => _ = self.multicast([gateway], Body::Forward(parcel)),
+                None => self.send_across(site, parcel),
             }
         }
+        self.multicast(direct, &body);
+        if to.contains(&me) {
+            self.to_self.push_back(body);
+        }
     }
 
-    /// Returns the message if it has arrived. It takes three hops at most: to a gateway, across, and home.
-    pub fn on_forward(&mut self, from: PeerId, to: PeerId, message: ByteBuf) -> Option<Envelope> {
-        if to == self.me() {
-            let is_sound = |Envelope { from, body }: &Envelope| {
-                body.is_occasional() && self.is_abroad(*from) && from.site < self.config.sites
-            };
-            return codec::decode(&message).filter(is_sound);
+    /// Returns the message if it is for this peer. It takes three hops at most: to a gateway, across, and home.
+    pub fn on_forward(&mut self, from: PeerId, mut parcel: Parcel) -> Option<Envelope> {
+        let (me, site) = (self.me(), parcel.to.first()?.site);
+        parcel.to.retain(|peer| peer.site == site && site < self.config.sites);
+        parcel.to.truncate(MOST_ADDRESSEES);
+        if site != me.site {
+            if !self.is_abroad(from) {
+                self.send_across(site, parcel);
+            }
+            return None;
         }
-        if self.is_abroad(from) != self.is_abroad(to) && to.site < self.config.sites {
-            self.forward(to, message);
+        let is_sound = |Envelope { from, body }: &Envelope| {
+            body.is_occasional() && self.is_abroad(*from) && from.site < self.config.sites
+        };
+        let mine = parcel.to.contains(&me).then(|| codec::decode(&parcel.message).filter(is_sound)).flatten();
+        if self.is_abroad(from) {
+            self.multicast(parcel.to.clone().into_iter().filter(|&peer| peer != me), Body::Forward(parcel));
         }
-        None
+        mine
     }
 
-    fn forward(&mut self, to: PeerId, message: ByteBuf) {
+    fn send_across(&mut self, site: Site, parcel: Parcel) {
         let place = self.routes.place_of(self.me()).unwrap_or(0);
-        let next = self.routes.gateway(to.site, place).filter(|_| self.is_abroad(to)).unwrap_or(to);
-        self.multicast([next], Body::Forward { to, message });
+        let next = self.routes.gateway(site, place).or(parcel.to.first().copied());
+        self.multicast(next, Body::Forward(parcel));
     }
 }
 
@@ -76,6 +98,25 @@ mod tests {
     }
 
     #[test]
+    fn a_message_for_many_crosses_once_and_reaches_them_all() {
+        let (origin, gateway) = (PeerId::for_test(0, 0), PeerId::for_test(2, 0));
+        let targets = [0, 7, 8].map(|number| PeerId::for_test(2, number));
+        let mut out = outbox(origin);
+        out.send_to_all(&targets, Body::NothingToGive);
+        let [Effect::Send { message, .. }] = &out.effects[..] else { panic!("not one message") };
+        let Some(Envelope { body: Body::Forward(parcel), .. }) = codec::decode(message) else {
+            panic!("sent directly")
+        };
+        let mut out = outbox(gateway);
+        assert!(out.on_forward(origin, parcel).is_some());
+        let onward = out.effects.iter().map(|effect| match effect {
+            Effect::Send { to, .. } => to.port(),
+            _ => 0,
+        });
+        assert_eq!(onward.collect::<Vec<_>>(), [7, 8]);
+    }
+
+    #[test]
     fn only_gateways_use_the_slow_link_and_three_hops_suffice() {
         for (from, to) in [(0, 0), (0, 1), (0, 9), (9, 0), (9, 1), (9, 9)] {
             let (origin, target) = (PeerId::for_test(0, from), PeerId::for_test(2, to));
@@ -85,14 +126,13 @@ mod tests {
                 let Some(Effect::Send { to: address, message, .. }) = out.effects.pop() else {
                     panic!("dropped")
                 };
-                let Some(Envelope { from, body: Body::Forward { to, message } }) = codec::decode(&message)
-                else {
+                let Some(Envelope { from, body: Body::Forward(parcel) }) = codec::decode(&message) else {
                     panic!("sent directly")
                 };
                 let site = if address.ip() == target.address.ip() { target.site } else { origin.site };
                 assert!(site == from.site || (address.port() < 2 && from.address.port() < 2));
                 out = outbox(PeerId { site, address });
-                out.on_forward(from, to, message)
+                out.on_forward(from, parcel)
             });
             assert_eq!((arrived.map(|envelope| envelope.from), out.me()), (Some(origin), target));
         }

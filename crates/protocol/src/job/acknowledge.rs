@@ -152,10 +152,13 @@ impl Job {
         );
     }
 
-    fn ask(&self, to: PeerId, round: u64, value: &Verdict, read: bool, write: bool, out: &mut Outbox) {
+    fn ask(&self, to: &[PeerId], round: u64, value: &Verdict, read: bool, write: bool, out: &mut Outbox) {
         let (spec, has_file, verdict) =
             (self.spec.clone(), self.file.is_held(), write.then(|| value.clone()));
-        out.send(to, Body::Keep(Box::new(Keep { spec, has_file, round, mark: value.mark(), read, verdict })));
+        out.send_to_all(
+            to,
+            Body::Keep(Box::new(Keep { spec, has_file, round, mark: value.mark(), read, verdict })),
+        );
     }
 
     /// Returns whether there is more to wait for.
@@ -184,9 +187,8 @@ impl Job {
         let is_settled = self.reading.acknowledged.is_some_and(|(known, _)| known.is_final());
         let catching_up = self.keeper.is_catching_up() && (!is_settled || !self.keeper.askers.is_empty());
         if catching_up {
-            for keeper in self.keeper.catch_up(&self.spec.ticket, out) {
-                self.ask(keeper, self.keeper.round, &self.verdict, true, false, out);
-            }
+            let keepers = self.keeper.catch_up(&self.spec.ticket, out);
+            self.ask(&keepers, self.keeper.round, &self.verdict, true, false, out);
         }
         for (peer, asker) in std::mem::take(&mut self.keeper.askers) {
             self.assemble_if_short_of(asker.mark, out);
@@ -258,10 +260,10 @@ impl Job {
         if must_send {
             poll.sent_value = Some((poll.value.mark(), out.now));
         }
-        for peer in peers {
-            let write = must_send && !poll.is_stored_at(peer);
-            self.ask(peer, poll.round(), &poll.value, poll.is_reading(), write, out);
-        }
+        let (lacking, others): (Vec<_>, Vec<_>) =
+            peers.into_iter().partition(|&peer| must_send && !poll.is_stored_at(peer));
+        self.ask(&lacking, poll.round(), &poll.value, poll.is_reading(), true, out);
+        self.ask(&others, poll.round(), &poll.value, poll.is_reading(), false, out);
     }
 
     /// Dead keepers must not bury an answer: after a long wait, two sites are enough (rule 9).

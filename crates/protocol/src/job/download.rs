@@ -13,11 +13,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 const CHUNK_BYTES: usize = 32 << 10;
 const IN_FLIGHT_ABROAD: usize = 8;
-const IN_FLIGHT_AT_HOME: usize = 16;
+const IN_FLIGHT_AT_HOME: usize = 8;
 /// A blob of more chunks than this is large.
 const PROMPT_CHUNKS: u32 = 32;
-/// Busy leaves take turns at a large blob, so that a relay serves about this many chunks a beat for each of them.
-const CHUNKS_PER_LEAF_AND_BEAT: f64 = 8.0;
+/// Busy peers of a large site take turns at a large blob. The turns are spread over a beat for this many chunks.
+const LEAVES_CHUNKS_PER_BEAT: f64 = 8.0;
+const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
 const MOST_SOURCES: usize = 8;
 
 #[derive(Default)]
@@ -93,7 +94,7 @@ impl Downloads {
     }
 
     pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
-        let may_dawdle = is_busy && overlay.is_one_of_many(out);
+        let takes_turns = is_busy && overlay.has_relays(out) && overlay.gateway_since().is_none();
         let mut in_flight = [0, 0];
         for download in self.active.values_mut() {
             download.give_up_on_slow_sources(out);
@@ -106,7 +107,8 @@ impl Downloads {
         let mut queue: Vec<_> = self.active.iter_mut().collect();
         queue.sort_by_key(|((_, blob), download)| (download.need == Need::Copy, blob.length));
         for (&(job, blob), download) in queue {
-            if may_dawdle && download.need != Need::Awaited && !out.is_due(download.turn(blob, out)) {
+            if takes_turns && download.need != Need::Awaited && !out.is_due(download.turn(blob, overlay, out))
+            {
                 continue;
             }
             let Some(source) = download.source(blob, overlay, out) else { continue };
@@ -150,10 +152,11 @@ impl Download {
             .copied()
     }
 
-    /// One after another, the first leaves are searching long before all could have finished side by side, and
-    /// those whose turn comes after the job's end are spared the file.
-    fn turn(&self, blob: BlobId, out: &Outbox) -> Time {
-        let beats = f64::from(chunk_count(blob).saturating_sub(PROMPT_CHUNKS)) / CHUNKS_PER_LEAF_AND_BEAT;
+    /// One after another, they never all stall at once, the first are searching long before all could have finished
+    /// side by side, and leaves whose turn comes after the job's end are spared the file.
+    fn turn(&self, blob: BlobId, overlay: &Overlay, out: &Outbox) -> Time {
+        let pace = if overlay.is_leaf() { LEAVES_CHUNKS_PER_BEAT } else { RELAYS_CHUNKS_PER_BEAT };
+        let beats = f64::from(chunk_count(blob).saturating_sub(PROMPT_CHUNKS)) / pace;
         let place = search::mix(out.me().rank() ^ u64::from(blob.length)) as f64 / u64::MAX as f64;
         self.since + out.timing.beat.mul_f64(if self.next > 0 { 0.0 } else { beats * place })
     }
