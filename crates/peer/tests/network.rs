@@ -144,6 +144,14 @@ fn messages_to_a_dead_peer_are_dropped_and_hold_up_nobody() {
 }
 
 #[test]
+fn a_backlog_for_a_live_peer_is_dropped_and_not_delivered_ever_later() {
+    let fleet = fleet();
+    let (sender, not_listening) = (Node::new(&fleet), Node::new(&fleet));
+    (0..2000).for_each(|_| sender.send(not_listening.address, Lane::Urgent, b"soon stale"));
+    eventually(|| sender.network.counters.messages_dropped.load(Ordering::Relaxed) >= 1000);
+}
+
+#[test]
 fn another_fleet_version_or_list_of_sites_is_refused() {
     let ours = fleet();
     let mut reordered = ours.clone();

@@ -12,15 +12,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 /// A connection that leaves a message unacknowledged and says nothing for this long is given up. QUIC would
 /// back off for ever longer, and be slow to notice that a partition has healed.
 const SILENCE: Duration = Duration::from_secs(3);
-/// A message that has found no connection by now is stale.
+/// A message that has found no connection, or no room in its lane, by now is stale.
 const SHELF_LIFE: Duration = Duration::from_secs(3);
 /// The least time from one dial to the next, for an address that refuses at once.
 const REDIAL: Duration = Duration::from_millis(500);
 
-/// Each lane may have this much unacknowledged, so that no lane can crowd out another.
-const LANE_BYTES: u32 = 32 << 20;
-/// A message counts as at least this large, which limits the lower lanes to half of a connection's streams.
-const LEAST_BYTES: [u32; 3] = [LANE_BYTES / 2048, LANE_BYTES / 128, LANE_BYTES / 128];
+/// Each lane may have this much unacknowledged, or one message of any size. It is about what a slow link holds.
+/// QUIC delivers whatever it is given, however late, so a longer queue would outlast the overload that made it.
+const LANE_BYTES: u32 = 384 << 10;
+/// A message counts as at least this large, which gives each lane its own share of a connection's streams.
+const LEAST_BYTES: [u32; 3] = [LANE_BYTES / 256, LANE_BYTES / 128, LANE_BYTES / 128];
 pub const MOST_STREAMS: u32 = 512;
 
 pub struct Link {
@@ -28,23 +29,25 @@ pub struct Link {
     newest: watch::Sender<Option<Connection>>,
     /// Held while dialling. It holds the earliest time for the next dial.
     dialling: Arc<Mutex<Instant>>,
-    lanes: [Arc<Semaphore>; 3],
+    lanes: [Semaphore; 3],
 }
 
 /// A message, and the room that it takes until it is acknowledged.
 pub struct Parcel {
     lane: Lane,
     message: bytes::Bytes,
-    _room: [OwnedSemaphorePermit; 2],
+    _room: OwnedSemaphorePermit,
 }
 
 impl Parcel {
-    pub fn admit(link: &Link, shared_room: &Arc<Semaphore>, lane: Lane, message: Bytes) -> Option<Self> {
+    pub fn admit(room: &Arc<Semaphore>, lane: Lane, message: Bytes) -> Option<Self> {
         let length = u32::try_from(message.len()).ok()?;
-        let in_lane = link.lanes[lane as usize].clone();
-        let in_lane = in_lane.try_acquire_many_owned(length.max(LEAST_BYTES[lane as usize])).ok()?;
-        let in_all = shared_room.clone().try_acquire_many_owned(length.max(1024)).ok()?;
-        Some(Self { lane, message: bytes::Bytes::from_owner(message), _room: [in_lane, in_all] })
+        let room = room.clone().try_acquire_many_owned(length.max(4096)).ok()?;
+        Some(Self { lane, message: bytes::Bytes::from_owner(message), _room: room })
+    }
+
+    fn bytes_in_lane(&self) -> u32 {
+        (self.message.len() as u32).clamp(LEAST_BYTES[self.lane as usize], LANE_BYTES)
     }
 
     /// Returns once the peer has acknowledged the whole message.
@@ -63,7 +66,7 @@ impl Link {
             address,
             newest: watch::Sender::new(None),
             dialling: Arc::new(Mutex::new(Instant::now())),
-            lanes: std::array::from_fn(|_| Arc::new(Semaphore::new(LANE_BYTES as usize))),
+            lanes: std::array::from_fn(|_| Semaphore::new(LANE_BYTES as usize)),
         }
     }
 
@@ -75,6 +78,8 @@ impl Link {
     /// restarted peer arrives.
     pub async fn deliver(self: &Arc<Self>, network: &Arc<Network>, parcel: Parcel) -> bool {
         let stale = Instant::now() + SHELF_LIFE;
+        let in_lane = self.lanes[parcel.lane as usize].acquire_many(parcel.bytes_in_lane());
+        let Ok(_in_lane) = tokio::time::timeout_at(stale, in_lane).await else { return false };
         while Instant::now() < stale {
             let Ok(connection) = tokio::time::timeout_at(stale, self.connection(network)).await else {
                 break;

@@ -76,10 +76,10 @@ impl Network {
         Ok(network)
     }
 
-    /// Never waits. The message is dropped if too much is in flight, or if the peer stays out of reach.
+    /// Never waits. The message is dropped if it finds no room or no connection within seconds.
     pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
         let (network, link) = (self.clone(), self.link(to));
-        let parcel = Parcel::admit(&link, &self.room, lane, message);
+        let parcel = Parcel::admit(&self.room, lane, message);
         tokio::spawn(async move {
             let delivered = match parcel {
                 Some(parcel) => link.deliver(&network, parcel).await,

@@ -7,8 +7,8 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::Instant;
 
-/// A solution of a 6,000-town tree, and whatever else is in flight.
-const FLOOR_BYTES: u64 = 16 << 10;
+/// A ledger and a few solutions of a 6,000-town tree. It is a sixth of what a slow link holds.
+const FLOOR_BYTES: u64 = 64 << 10;
 
 pub struct FlooredCubic;
 
@@ -17,7 +17,7 @@ struct Floored(Box<dyn Controller>);
 impl ControllerFactory for FlooredCubic {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut cubic = CubicConfig::default();
-        cubic.initial_window(4 * FLOOR_BYTES);
+        cubic.initial_window(FLOOR_BYTES);
         Box::new(Floored(Arc::new(cubic).build(now, mtu)))
     }
 }
@@ -61,11 +61,10 @@ mod tests {
     fn a_solution_fits_in_one_flight_after_any_losses() {
         let start = Instant::now();
         let mut controller = Arc::new(FlooredCubic).build(start, 1200);
-        let initial = controller.window();
         for second in 1..20 {
             let now = start + Duration::from_secs(second);
             controller.on_congestion_event(now, now, second % 5 == 0, 1200);
         }
-        assert!((8_000..initial).contains(&controller.window()));
+        assert_eq!(controller.window(), FLOOR_BYTES);
     }
 }
