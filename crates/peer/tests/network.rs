@@ -97,7 +97,7 @@ fn an_urgent_message_overtakes_a_file() {
         (0..16).for_each(|_| network.send(to, Lane::Bulk, copy.clone()));
         network.send(to, Lane::Urgent, b"solution"[..].into());
     });
-    assert_eq!(*receiver.receive(), *b"solution");
+    assert!(*receiver.receive() == *b"solution");
     (0..16).for_each(|_| assert!(*receiver.receive() == *piece));
 }
 

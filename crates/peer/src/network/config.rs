@@ -87,8 +87,6 @@ fn transport() -> Result<TransportConfig> {
         .datagram_receive_buffer_size(None)
         // Probing for larger packets would cost more than most connections ever carry.
         .mtu_discovery_config(None)
-        // A message is of no use until it is whole, so those of one lane go one after the other.
-        .send_fairness(false)
         // The lanes have their own limits. A shared one would let a file block a solution.
         .send_window(u64::MAX)
         .receive_window((128u32 << 20).into())

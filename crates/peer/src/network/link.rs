@@ -5,6 +5,7 @@ use protocol::{Bytes, Lane};
 use quinn::Connection;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -30,6 +31,7 @@ pub struct Link {
     /// Held while dialling. It holds the earliest time for the next dial.
     dialling: Arc<Mutex<Instant>>,
     lanes: [Semaphore; 3],
+    messages: AtomicU32,
 }
 
 /// A message, and the room that it takes until it is acknowledged.
@@ -51,9 +53,11 @@ impl Parcel {
     }
 
     /// Returns once the peer has acknowledged the whole message.
-    async fn write(&self, connection: &Connection) -> Option<()> {
+    async fn write(&self, connection: &Connection, number: u32) -> Option<()> {
         let mut stream = connection.open_uni().await.ok()?;
-        stream.set_priority(-(self.lane as i32)).ok()?;
+        // A message is of no use until it is whole, so those of one lane go one after the other. Switching quinn's
+        // fairness off would do that too, but then a solution could not interrupt a ledger that has begun.
+        stream.set_priority(-(((self.lane as u32) << 28 | number % (1 << 28)) as i32)).ok()?;
         stream.write_chunk(self.message.clone()).await.ok()?;
         stream.finish().ok()?;
         stream.stopped().await.ok().map(drop)
@@ -67,6 +71,7 @@ impl Link {
             newest: watch::Sender::new(None),
             dialling: Arc::new(Mutex::new(Instant::now())),
             lanes: std::array::from_fn(|_| Semaphore::new(LANE_BYTES as usize)),
+            messages: AtomicU32::new(0),
         }
     }
 
@@ -80,13 +85,14 @@ impl Link {
         let stale = Instant::now() + SHELF_LIFE;
         let in_lane = self.lanes[parcel.lane as usize].acquire_many(parcel.bytes_in_lane());
         let Ok(_in_lane) = tokio::time::timeout_at(stale, in_lane).await else { return false };
+        let number = self.messages.fetch_add(1, Ordering::Relaxed);
         while Instant::now() < stale {
             let Ok(connection) = tokio::time::timeout_at(stale, self.connection(network)).await else {
                 break;
             };
             tokio::select! {
                 biased;
-                written = parcel.write(&connection) => if written.is_some() { return true },
+                written = parcel.write(&connection, number) => if written.is_some() { return true },
                 () = silence(&connection) => {}
             }
             connection.close(0u32.into(), b"");

@@ -1,7 +1,6 @@
 //! Questions from one host to another, which the protocol never sees. They yield to all of its messages.
 
 use super::Network;
-use protocol::Lane;
 use quinn::{RecvStream, SendStream};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -44,7 +43,7 @@ impl Network {
 }
 
 async fn say(mut stream: SendStream, bytes: &[u8]) -> Option<()> {
-    stream.set_priority(-(Lane::Bulk as i32) - 1).ok()?;
+    stream.set_priority(i32::MIN).ok()?;
     stream.write_all(bytes).await.ok()?;
     stream.finish().ok()
 }
