@@ -23,6 +23,7 @@ const REDIAL: Duration = Duration::from_millis(500);
 const LANE_BYTES: u32 = 384 << 10;
 /// A message counts as at least this large, which gives each lane its own share of a connection's streams.
 const LEAST_BYTES: [u32; 3] = [LANE_BYTES / 256, LANE_BYTES / 128, LANE_BYTES / 128];
+const PRIORITIES_A_LANE: u32 = 1 << 28;
 pub const MOST_STREAMS: u32 = 512;
 
 pub struct Link {
@@ -57,7 +58,8 @@ impl Parcel {
         let mut stream = connection.open_uni().await.ok()?;
         // A message is of no use until it is whole, so those of one lane go one after the other. Switching quinn's
         // fairness off would do that too, but then a solution could not interrupt a ledger that has begun.
-        stream.set_priority(-(((self.lane as u32) << 28 | number % (1 << 28)) as i32)).ok()?;
+        let place = self.lane as u32 * PRIORITIES_A_LANE + number % PRIORITIES_A_LANE;
+        stream.set_priority(-(place as i32)).ok()?;
         stream.write_chunk(self.message.clone()).await.ok()?;
         stream.finish().ok()?;
         stream.stopped().await.ok().map(drop)
