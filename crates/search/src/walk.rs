@@ -62,11 +62,10 @@ impl Walk {
     ///
     /// A second child is often several times the size of the first, all the way down. In the usual order that
     /// spine would pass from thief to thief, one level and one jump at a time, while most of a fleet stood idle.
-    /// This way it is walked once, and what lies along it is left open, the largest on top.
+    /// This way it is walked once, and what lies along it is left open, the largest on top. The price is that good
+    /// solutions, which are expected among the first children, are found later.
     pub fn spine_first(code: Code) -> Self {
-        // The first children of the root are where good solutions are expected.
-        let reversed = if code.is_empty() { 0 } else { SPINE_NODES };
-        Self { reversed, ..Self::new(code) }
+        Self { reversed: SPINE_NODES, ..Self::new(code) }
     }
 
     /// Expands one node. `context.raise_bound` hears only of bounds on the whole problem.

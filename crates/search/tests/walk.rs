@@ -65,7 +65,7 @@ fn longest_chain_of_steals(begin: fn(Vec<Decision>) -> Walk) -> usize {
 }
 
 #[test]
-fn a_combs_spine_stays_with_its_first_thief() {
+fn a_combs_spine_stays_with_one_walk() {
     assert_eq!(longest_chain_of_steals(Walk::new), TEETH);
-    assert_eq!(longest_chain_of_steals(Walk::spine_first), 2);
+    assert_eq!(longest_chain_of_steals(Walk::spine_first), 1);
 }

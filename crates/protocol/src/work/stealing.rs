@@ -20,7 +20,7 @@ const RANDOM_TRIES: u32 = 2;
 /// The chance that a peer that has just run out of work asks abroad as well.
 const ABROAD_CHANCE: f64 = 0.2;
 /// It asks for a subtree this many times as old as its recent meals were long.
-const ABROAD_GREED: u32 = 8;
+const ABROAD_GREED: u32 = 5;
 /// Of a starving site's peers, about this many ask abroad at a time.
 const SCOUTS: usize = 32;
 /// Of this many claims drawn at random, the shallowest names the victim.

@@ -87,6 +87,8 @@ pub trait Line {
 pub struct Worker {
     task: Option<Running>,
     cursor: Option<(Arc<dyn Problem>, Box<dyn Cursor>)>,
+    /// Whether the cursor's last task took under a beat, which is a sign that the fleet is short of work.
+    is_underfed: bool,
 }
 
 struct Running {
@@ -133,16 +135,21 @@ impl Worker {
             }
             Work::Search { problem, code, .. } => {
                 let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
+                self.is_underfed &= kept.is_some();
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
-                task.started.get_or_insert_with(|| line.now());
-                let walk = task.walk.get_or_insert_with(|| Walk::spine_first(code.clone()));
+                let started = *task.started.get_or_insert_with(|| line.now());
+                let begin = if self.is_underfed { Walk::spine_first } else { Walk::new };
+                let walk = task.walk.get_or_insert_with(|| begin(code.clone()));
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
                 match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, &mut **cursor, line))
                 {
                     Ok(None) => return true,
-                    Ok(Some(progress)) => Ok(Ending::Searched(progress)),
+                    Ok(Some(progress)) => {
+                        self.is_underfed = line.now() < started + task.inbox.report_every;
+                        Ok(Ending::Searched(progress))
+                    }
                     Err(failure) => Err(failure),
                 }
             }
