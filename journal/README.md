@@ -11,6 +11,8 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [keepers](keepers.md) | Reads that never go back, without consensus |
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
+| [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
+| [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
 | [overload](overload.md) | The loops that a batch of 40 found at 900 peers |
 
 | The solver | |

@@ -24,4 +24,4 @@ can be 6 s and not 9. Any peer becomes a gateway when those before it are gone, 
 
 **Later changes.** Killing the peer that held a job's root idled a small fleet for 6 s. An idle first gateway has
 nothing to lose by recomputing, so it now rescues its own site's work 2.5 s after the last renewal (4.5 s in a site with
-relays). In the other direction, see [overload](overload.md).
+relays). It can also [ask the holders](idle-fleets.md), which takes 0.4 s. In the other direction, see [overload](overload.md).

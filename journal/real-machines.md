@@ -32,11 +32,13 @@ Every cost was right. **The target is missed at 90 peers**, met at 36 only by hc
 - **Two to three seconds go to the start and the tail** of any job, and the solver has become so fast that the `long`
   suite gives 90 peers under a minute. On [a job of 97 s](full-scale.md), 900 peers were 97% busy.
 - **The dense i640-34x have tails of 7 to 11 s** (below). Their nodes take 30 to 40 ms, and a subtree must reach a
-  certain age before it is given away. That is the likely cause; it was not tested.
+  certain age before it is given away. That was our guess; the cause was [the shape of their trees](spines.md).
 - **A busy core was slower in the fleets**, by 11 to 29% on i640-313 and 28% on i640-343, but by at most 11% on hc8u, whose
   state is small. Shared memory bandwidth would explain it, and so would the cost of a jump. They were not told apart.
-- **Node counts hardly grow**, except in a few runs of seconds. There up to half of the nodes are missing from the
-  final ledger (`repeated_fraction`), without any fault. Why is not known.
+- **Node counts hardly grow.** A few short runs seemed to repeat up to half of their nodes, but the gauge was wrong: it
+  also counted other jobs on the same fleet. The three worst traces hold no yield and no rescue, and on nine peers the counters grew
+  by exactly the ledger's 12,439 nodes. The table's last column came from that gauge. By the ledgers, cc6-3p's 1.27 and 2.47 are
+  0.84 and 1.21, and i640-313's 1.49 is 0.99.
 
 ![Busy workers on i640-341, with 90 peers](plots/real-machines-busy.svg)
 

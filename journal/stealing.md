@@ -60,5 +60,40 @@ most steals. Retrying doubles the requests, and would go on for as long as a job
 ## Sharing the fleet among jobs
 
 A thief takes half of a victim's queued subtrees, and every other one of its queued jobs, so a batch submitted to one
-peer spreads by halves. A busy peer asks for a job that has under half the holders, by weight, of its own. A peer that
-holds two jobs gives each a second in turn. See [overload](overload.md) for what a batch of 40 did at 900 peers.
+peer spreads by halves. A peer that holds two jobs gives each a second in turn.
+See [overload](overload.md) for what a batch of 40 did at 900 peers.
+
+At first a busy peer asked for a job only if that had under half the holders, by weight, of its own. Priorities then
+meant little: whichever job came first kept the fleet. The dead band was not the main cause. A peer that took a second job
+never let go of the first, so it counted for both. Now it passes the richer job's work to a peer that has that job anyway.
+
+Simulated: three long jobs of priorities 0, 1 and 2, submitted a second apart in three orders, for a minute. The figure is the
+mean share of the nodes that went to the wrong job, the start included.
+
+| | 9 peers | 60 peers |
+|---|---|---|
+| A twofold dead band | 24% | 37% (at 90 peers) |
+| No dead band, and a fifth of the gap closed each beat | 28% | 35% |
+| ...and the richer job passed on | 8% | 17% |
+| ...the whole gap, but a job at most doubles in a beat | 6% | 15% |
+| **...at most eight thieves a beat for each holder** | 4% | 7% |
+
+We feared swings, since a peer counts for its old job for 6 s, and saw none. Counting only recent claims was no better.
+In a paced batch of 40 on 150 real peers, the mean job ended after 23 and 25 s in two runs, against 27 s before, and the last no later.
+
+## Later changes
+
+Short jobs showed the two sites that did not take the job at 50 to 90% for most of the run. Thieves now make two random
+tries and not three, 32 of a starving site's peers ask abroad and not 8, the least ages are 10 ms at home and 100 ms abroad
+(they were 25 and 200), and a thief asks abroad for 5 times its meal, not 8. Simulated, 900 peers and 60 s of work, one seed:
+
+| | Seconds | Across sites |
+|---|---|---|
+| The old ages, scouts and greed | 63.7 | 2.1% |
+| The new ages and scouts | 63.4 | 2.4% |
+| **...and 5 times the meal** | 62.7 | 2.9% |
+
+On 3 s of work for 90 peers the new ages, tries and scouts took 5.3 s down to 4.5. All of this buys time with steals across sites.
+Asking abroad at 3 in 5 hungers was as fast, but took the links from 0.65 to over 1 Mbit/s. Lifelines abroad, and more frequent
+tries at home, gained nothing. **The target of 3% is for long runs of large sites**: at 90 peers it is 8 to 14%, and at
+9 peers about 20%, since a site of three often has nothing to steal.
