@@ -17,6 +17,7 @@ const SEEDS: std::ops::Range<u64> = 0..12;
 
 #[derive(Default)]
 struct Stopwatch {
+    first_node: Option<Time>,
     ended: Option<Time>,
     rescues: usize,
     /// The most that any ledger has held of each job.
@@ -26,6 +27,7 @@ struct Stopwatch {
 impl Onlooker for Stopwatch {
     fn see(&mut self, _machine: usize, sighting: &Sighting, world: &World) {
         match sighting {
+            Sighting::Searched { .. } => _ = self.first_node.get_or_insert(world.now()),
             Sighting::Noted(Note::Ended { .. }) => _ = self.ended.get_or_insert(world.now()),
             Sighting::Noted(Note::Rescued { .. }) => self.rescues += 1,
             _ => {}
@@ -124,6 +126,18 @@ fn an_idle_fleet_rescues_a_dead_thiefs_work_before_its_lease_is_overdue() {
         let (seconds, _) = play(seed, 601, 5, Some((Moment::Steal, 1)));
         assert!(seconds < Timing::default().beat.as_secs_f64() * 2.5, "seed {seed}: {seconds} s");
     }
+}
+
+#[test]
+fn peers_of_many_threads_steal_before_they_run_dry() {
+    let seconds = |seed| {
+        let mut setup = Setup { machines: vec![(0, 32); 6], ..setup(seed, 48_001, 20) };
+        setup.physics.sites = 1;
+        let (stopwatch, _) = watch(setup, seed);
+        (stopwatch.ended.unwrap() - stopwatch.first_node.unwrap()).as_secs_f64()
+    };
+    let mean = (0..6).map(seconds).sum::<f64>() / 6.0;
+    assert!(mean < 7.5, "{mean} s for 5 s of work");
 }
 
 #[test]

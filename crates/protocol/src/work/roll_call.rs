@@ -123,10 +123,11 @@ impl RollCall {
         let stands = |lease: &Lease| lease.expires >= if_renewed || !call.holders.contains(&lease.holder);
         // If this peer itself stood still, the answers may be waiting to be read.
         let is_timely = out.since(call.closes) < out.timing.moment();
-        let first_claim = out.timing.beat * if overlay.has_relays(out) { 7 } else { 3 } / 2;
+        let hops = if overlay.has_relays(out) { 3 } else { 1 };
+        let first_claim = out.timing.beat * hops + out.timing.beat / 2;
         let mut any = false;
         jobs.for_each_running(|job| {
-            // By now a live holder's first claim would have reached a gateway.
+            // By now a live holder's first claim would have reached a gateway, even at a beat a hop.
             let unclaimed_too = out.since(job.watched_since) > first_claim;
             if is_timely
                 && call.jobs.contains(&job.id)

@@ -3,7 +3,8 @@
 //! A peer with a free thread asks a few random peers of its own site, then leaves its name with a few lifelines
 //! (Saraswat et al. 2011) and goes quiet. Now and then it also asks abroad, but only for a subtree that looks
 //! much larger than those it has lately found at home. So work flows to a site that is getting poor, before it
-//! starves, and hardly moves between sites that are alike.
+//! starves, and hardly moves between sites that are alike. A peer of many threads does the same towards its
+//! neighbours, or its threads would cut one subtree into crumbs for each other before it asked for the next.
 
 use super::{Crew, Holder};
 use crate::fleet::Overlay;
@@ -21,6 +22,8 @@ const RANDOM_TRIES: u32 = 2;
 const ABROAD_CHANCE: f64 = 0.2;
 /// It asks for a subtree this many times as old as its recent meals were long.
 const ABROAD_GREED: u32 = 5;
+/// A peer whose threads can still feed each other asks at home for this many times.
+const HOME_GREED: u32 = 2;
 /// Of a starving site's peers, about this many ask abroad at a time.
 const SCOUTS: usize = 32;
 /// Of this many claims drawn at random, the shallowest names the victim.
@@ -29,7 +32,7 @@ const CLAIMS_SAMPLED: usize = 8;
 #[derive(Default)]
 pub struct Thief {
     hunger: Option<Hunger>,
-    fed_since: Option<Time>,
+    next_forage: Time,
     /// How long stolen work has lately lasted: a measure of how rich this site is.
     meal: Duration,
 }
@@ -81,28 +84,42 @@ impl Thief {
 
     fn stop(&mut self, out: &mut Outbox) {
         if let Some(hunger) = self.hunger.take() {
-            self.fed_since = Some(out.now);
             out.multicast(hunger.lifelines, Body::NoLongerHungry);
         }
     }
 
-    pub fn advance(&mut self, crew: &Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let free = crew.free_threads(out);
+    /// After a search has ended: asks further afield for much more than is to be had nearby.
+    fn forage(&mut self, meal: Duration, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let threads = out.config.threads as u32;
+        self.meal = (self.meal * threads + meal) / (threads + 1);
+        if out.now < self.next_forage {
+            return;
+        }
+        self.next_forage = out.now + out.timing.beat / 50;
+        let neighbour = anyone_at_home(overlay, out);
+        if neighbour.is_none() || out.rng.random_bool(ABROAD_CHANCE) {
+            ask_abroad(ready_jobs(jobs), self.meal * ABROAD_GREED, jobs, overlay, out);
+        } else if let Some(victim) = neighbour.filter(|_| threads > 1) {
+            ask(victim, ready_jobs(jobs), self.meal * HOME_GREED, false, out);
+        }
+    }
+
+    pub fn advance(&mut self, crew: &mut Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let (free, meal) = (crew.free_threads(out), crew.last_meal.take());
         let is_ready = |job| jobs.get(job).is_some_and(Job::is_ready);
-        if free == 0 || crew.leaving || free <= crew.shares_due(out) || crew.queue.jobs().any(is_ready) {
+        if free == 0 || crew.leaving || crew.queue.jobs().any(is_ready) {
             return self.stop(out);
         }
-        let ready: Vec<_> =
-            jobs.running().filter(|job| job.is_ready()).map(|job| (job.id, job.plan())).collect();
+        if let Some(meal) = meal {
+            self.forage(meal, jobs, overlay, out);
+        }
+        if free <= crew.shares_due(out) {
+            return self.stop(out);
+        }
+        let ready = ready_jobs(jobs);
         if ready.is_empty() {
             *self = Self::default();
             return;
-        }
-        if let Some(since) = self.fed_since.take() {
-            self.meal = (self.meal + out.since(since)) / 2;
-            if out.rng.random_bool(ABROAD_CHANCE) {
-                ask_abroad(ready.clone(), self.meal * ABROAD_GREED, jobs, overlay, out);
-            }
         }
         let hunger = self.hunger.get_or_insert_with(|| Hunger::new(out));
         if ready.iter().any(|job| hunger.ready.binary_search(job).is_err()) {
@@ -142,9 +159,10 @@ impl Hunger {
 
     fn try_at_home(&mut self, overlay: &Overlay, out: &mut Outbox) {
         let home = overlay.usable(out.me().site);
-        if self.tries_left > 0 && home.len() > 1 {
+        if self.tries_left > 0
+            && let Some(victim) = anyone_at_home(overlay, out)
+        {
             self.tries_left -= 1;
-            let victim = home[(overlay.place() + out.rng.random_range(1..home.len())) % home.len()];
             ask(victim, self.ready.clone(), Duration::ZERO, false, out);
             (self.asked, self.next_try) = (Some(victim), out.timer(out.timing.steal()));
             return;
@@ -169,6 +187,15 @@ impl Hunger {
             }
         }
     }
+}
+
+fn ready_jobs(jobs: &Jobs) -> Vec<(JobId, Option<Digest>)> {
+    jobs.running().filter(|job| job.is_ready()).map(|job| (job.id, job.plan())).collect()
+}
+
+fn anyone_at_home(overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
+    let home = overlay.usable(out.me().site);
+    (home.len() > 1).then(|| home[(overlay.place() + out.rng.random_range(1..home.len())) % home.len()])
 }
 
 fn ask_abroad(

@@ -22,6 +22,8 @@ pub struct Crew {
     last_worker: WorkerId,
     /// The presolve that this peer will back up if it stays idle, and when.
     backup_due: Option<(JobId, Time)>,
+    /// How long the search that ended last had run, until the thief takes note of it.
+    pub last_meal: Option<Duration>,
     pub leaving: bool,
 }
 
