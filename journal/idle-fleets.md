@@ -1,6 +1,6 @@
 # An idle fleet does not wait
 
-All real figures are from a 32-core machine that other work shared, at a load of 30 to 190.
+All real figures are from a 32-core machine that other work shared, at a load of 13 to 190.
 
 ## The problem
 
@@ -60,7 +60,13 @@ The first two backed up jobs that were only queued, all three sites at once as t
 Real: `gridwise bench --local-fleet 3x3 --shaped --threads 1 --kills 4 --kill-every 2 --wipe`. Both builds took turns.
 The later one also [walks the spine first](spines.md).
 
-@@KILLS@@
+| Seconds, in three runs | Commit 7f25ed1 | Kills met | After | Kills met |
+|---|---|---|---|---|
+| i320-341 | 18.3, 8.6, 16.7 | 4 | 5.7, 5.4, 5.2 | 2 |
+| G105 | 9.4, 10.1, 9.2 | 4 | 3.4, 2.9, 3.7 | 1 |
+| I083 | 9.2, 2.1, 11.8 | 4, 1, 4 | 3.2, 2.1, 3.0 | 1 |
+
+Every answer was right. The faster build ends before the later kills, and it has other changes of the same hours too.
 
 A batch of 29 real instances from three suites, submitted to one of nine peers under the same kills, took 18.1 s before
 and 10.7 s after, one run each. In the first the fleet stood idle for 6 s.

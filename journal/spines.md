@@ -34,7 +34,8 @@ peers expanded 17,400 to 21,000 nodes of cc6-3p against 11,900 to 20,900 before,
 1,000. So a worker turns round only when its last task was short, which is when the fleet lacks work. Then the counts were 13,400 to
 19,100, and 1,030 to 1,150. One core's search is as it was.
 
-@@CALM@@
+Nine real peers with no faults, on a loaded machine, in means of six runs: i320-341 went from 5.6 s to 5.0, i320-345 from 4.7 to 3.8,
+i640-245 from 2.3 to 2.1, and i320-343 from 2.4 to 2.5. That last one now and then takes three times its nodes, with either order.
 
 ## What a jump costs
 

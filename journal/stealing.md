@@ -97,3 +97,20 @@ On 3 s of work for 90 peers the new ages, tries and scouts took 5.3 s down to 4.
 Asking abroad at 3 in 5 hungers was as fast, but took the links from 0.65 to over 1 Mbit/s. Lifelines abroad, and more frequent
 tries at home, gained nothing. **The target of 3% is for long runs of large sites**: at 90 peers it is 8 to 14%, and at
 9 peers about 20%, since a site of three often has nothing to steal.
+
+## Peers of many threads
+
+A peer of 16 threads had the disease of the starving site. Its threads fed each other crumbs, so it asked for work only
+when it had none at all, and then got one subtree for 16. Now every search that ends counts as a meal, and prompts a request
+to a neighbour for twice as much, or abroad as before, at most 50 times a second. Simulated, in seconds:
+
+| | Random tree, 30 peers of 16 | [i640-345's shape](spines.md), 12 of 16 |
+|---|---|---|
+| The work over the threads | 12.5 | 6.5 |
+| Before | 15.8 | 11.0 |
+| **Asking after every meal** | 14.1 | 9.3 |
+| ...with no limit on the rate | 13.9 | 8.9 |
+| ...and the victim shares from its oldest task, not its shallowest | 14.9 | 10.4 |
+
+The limit stays, since nodes of microseconds would flood the gateways without it. Of these steals 15 to 20% cross sites. Those between a peer's own
+threads are not counted.
