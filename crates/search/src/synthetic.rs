@@ -20,6 +20,7 @@ pub struct Synthetic {
     pub pace_us: u64,
     /// With 0, one leaf holds the optimum. Otherwise about this many ever better solutions turn up, spread
     /// over the first three quarters of the search; with 200 or more the last is all but certain to.
+    /// Such a tree has no fixed optimum: a leaf that held one could be reached first, and end the improvements.
     pub improvements: u64,
     /// Solutions are padded to this size with bytes that do not compress.
     pub solution_bytes: u64,
