@@ -9,7 +9,7 @@ that it was the roster, and that beats between gateways were not the trouble. **
 - A restarted peer remembers 900 addresses and has heard from none, so it took itself for a lone gateway and probed 30.
 - Each of them answered with the whole roster, and with a summary of every job.
 - Every new link began with the whole roster in both directions, and a peer makes several as its view settles.
-- At 3,000 peers this filled the link. Then beats came late, more peers took themselves for gateways, and it fed on itself.
+- At 9,000 peers this filled the links and never stopped: peers offered them 14 times what they could carry.
 
 ## What changed
 
@@ -22,11 +22,19 @@ that it was the roster, and that beats between gateways were not the trouble. **
 | A relay sends up | Its whole site | Its own children |
 | The roster is | Two search trees | One sorted vector |
 
-Simulated, one seed each. The runs before had no ledgers at their leaves, which spoils only their other figures.
+Simulated, one seed each, with other changes to gossip and stealing between the two columns. The runs before had no ledgers at their leaves, which spoils only their other figures.
 
 | Busiest slow link, Mbit | Before | Now |
 |---|---|---|
-@@TABLE@@
+| 900 peers boot at one instant: the first 5 beats in all | 48 | 6.5 |
+| Then two waves of 70 restarts (`scenarios/waves.toml`): the worst beat | 41 | 1.9 |
+| The same: a beat, over the worst 10 | 7.6 | 0.74 |
+| 3,000 peers boot at one instant: the first 5 beats in all | 457 | 45 |
+| Then a job with two deaths: the mean beat | 6.7 | 1.2 |
+| 9,000 peers with six deaths: the mean beat | 50, which is all it has | see [cost against size](cost-against-size.md) |
+
+**Ended jobs cost the links nothing.** 60 peers that hold 2,000 of them put 0.30 Mbit a beat on a link, against 0.31 with none.
+They do cost each peer about 5 KiB of memory and 450 bytes of disk apiece, until they are forgotten.
 
 With real processes on shaped links (198 peers, 70 restarting at once, a loaded machine) the 10 s peak fell from 1.17 to
 0.78 Mbit/s. The old cost grew with the square of the fleet, so that size shows little of it.
