@@ -98,6 +98,9 @@ Asking abroad at 3 in 5 hungers was as fast, but took the links from 0.65 to ove
 tries at home, gained nothing. **The target of 3% is for long runs of large sites**: at 90 peers it is 8 to 14%, and at
 9 peers about 20%, since a site of three often has nothing to steal.
 
+On 180 real peers, paced for a minute with three deaths, one run each: 58.7 s became 58.2, busy 0.975 became 0.982, and the tail 2.0 s
+became 1.2. Steals across sites rose from 2.8% to **3.6%**.
+
 ## Peers of many threads
 
 A peer of 16 threads had the disease of the starving site. Its threads fed each other crumbs, so it asked for work only
@@ -114,3 +117,4 @@ to a neighbour for twice as much, or abroad as before, at most 50 times a second
 
 The limit stays, since nodes of microseconds would flood the gateways without it. Of these steals 15 to 20% cross sites. Those between a peer's own
 threads are not counted.
+Six real peers of 3 threads, in two runs, proved i320-341 in 3.0 and 3.2 s against 3.7 and 3.8, with all the changes together.
