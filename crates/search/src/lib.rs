@@ -21,6 +21,8 @@ pub use archive::{Archive, ArchiveError, Fragment};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
-pub use problem::{Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution};
+pub use problem::{
+    Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution, Unheeded,
+};
 pub use trie::{Split, Trie};
 pub use walk::{Step, Walk};

@@ -42,6 +42,27 @@ pub trait Context {
     fn interrupted(&self) -> bool;
 }
 
+/// A context that holds no solution and keeps none. It is interrupted once its function says so.
+pub struct Unheeded<F>(pub F);
+
+impl<F: Fn() -> bool> Context for Unheeded<F> {
+    fn cutoff(&self) -> Cost {
+        Cost::MAX
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        None
+    }
+
+    fn offer(&mut self, _solution: Solution) {}
+
+    fn raise_bound(&mut self, _bound: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        self.0()
+    }
+}
+
 /// What a user submitted.
 pub trait Instance: Send + Sync {
     /// The cost of a whole solution, or `None` if the bytes, which may be anything, are not one.

@@ -1,5 +1,4 @@
-use gridwise_search::{Context, Cost, Cursor, Decision, Expansion, Failure, Solution, Step, Trie, Walk};
-use std::sync::Arc;
+use gridwise_search::{Context, Cursor, Decision, Expansion, Failure, Step, Trie, Unheeded, Walk};
 
 const TEETH: usize = 40;
 
@@ -29,32 +28,12 @@ impl Cursor for Comb {
     }
 }
 
-struct NoSolution;
-
-impl Context for NoSolution {
-    fn cutoff(&self) -> Cost {
-        Cost::MAX
-    }
-
-    fn best(&self) -> Option<Arc<Solution>> {
-        None
-    }
-
-    fn offer(&mut self, _: Solution) {}
-
-    fn raise_bound(&mut self, _: Cost) {}
-
-    fn interrupted(&self) -> bool {
-        false
-    }
-}
-
 /// With a thief for every open node: the most times that any node has changed hands.
 fn longest_chain_of_steals(begin: fn(Vec<Decision>) -> Walk) -> usize {
     let (mut tasks, mut ledger, mut longest) = (vec![(Vec::new(), 0)], Trie::default(), 0);
     while let Some((code, steals)) = tasks.pop() {
         let (mut walk, mut cursor) = (begin(code), Comb(Vec::new()));
-        while walk.step(&mut cursor, &mut NoSolution).unwrap() == Step::Expanded {
+        while walk.step(&mut cursor, &mut Unheeded(|| false)).unwrap() == Step::Expanded {
             tasks.extend(walk.give_away().map(|gift| (gift, steals + 1)));
         }
         ledger.merge(&walk.progress());

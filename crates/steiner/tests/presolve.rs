@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
-use search::{Context, Cost, Failure, Instance as _, Plan, Presolved, Solution};
+use search::{Context, Cost, Failure, Instance as _, Plan, Presolved, Solution, Unheeded};
 use std::sync::Arc;
 
 const REDUCTIONS: &[Technique] = &[
@@ -127,26 +127,6 @@ fn threads_that_test_side_by_side_keep_the_optimum() {
     }
 }
 
-struct Impatient;
-
-impl Context for Impatient {
-    fn cutoff(&self) -> Cost {
-        Cost::MAX
-    }
-
-    fn best(&self) -> Option<Arc<Solution>> {
-        None
-    }
-
-    fn offer(&mut self, _: Solution) {}
-
-    fn raise_bound(&mut self, _: Cost) {}
-
-    fn interrupted(&self) -> bool {
-        true
-    }
-}
-
 /// Squares in a row, each sharing a corner with the next. The shared corners are the terminals.
 fn chain_of_squares(count: u32) -> Case {
     let square =
@@ -162,7 +142,9 @@ fn chain_of_squares(count: u32) -> Case {
 #[test]
 fn an_interrupted_presolve_gives_a_plan_that_works() {
     let instance = Instance::parse(chain_of_squares(5).stp().as_bytes(), Settings::default()).unwrap();
-    let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Impatient) else { panic!("no plan") };
+    let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Unheeded(|| true)) else {
+        panic!("no plan")
+    };
     let plan = instance.open(&bytes).unwrap();
     let whole = plan.assemble(&[&plan.parts()[0].first_solution().bytes]);
     assert!(instance.cost_of(&whole).is_some());
@@ -192,7 +174,7 @@ fn a_forged_plan_never_causes_a_panic() {
     let mut searched = 0;
     for seed in 0..200 {
         let instance = Instance::parse(Case::any(seed).stp().as_bytes(), Settings::default()).unwrap();
-        let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Impatient) else { continue };
+        let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Unheeded(|| true)) else { continue };
         for _ in 0..20 {
             let mut forged = bytes.clone();
             forged[random.random_range(0..bytes.len())] = random.random_range(0..12);

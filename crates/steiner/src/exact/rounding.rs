@@ -10,8 +10,7 @@ use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
 use crate::{Assurance, Settings, Technique, bitmap, reduce};
-use search::{Context, Cost, Solution};
-use std::sync::Arc;
+use search::Unheeded;
 
 /// The least value of an edge in the LP's support.
 const IN_SUPPORT: f64 = 0.1;
@@ -80,8 +79,8 @@ impl Rounding {
         let support = graph.with_edges((0..).zip(kept).filter_map(|(edge, kept)| kept.then_some(edge)));
         effort.spend(PRESOLVE_WORK * support.edges().len() as u64).then_some(())?;
         let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
-        let plan =
-            reduce::presolve(&support, settings, None, 1, self.calls as u64, &mut Deaf(effort)).ok()?;
+        let context = &mut Unheeded(|| effort.interrupted());
+        let plan = reduce::presolve(&support, settings, None, 1, self.calls as u64, context).ok()?;
         Tree::spanning(graph, &bitmap::reached(&support, &plan.first_tree()))
     }
 }
@@ -93,25 +92,4 @@ fn follow_values(graph: &Graph, values: &[f64], turn: usize) -> Option<Tree> {
         let used = values[2 * next.edge as usize] + values[2 * next.edge as usize + 1];
         (next.cost as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
     })
-}
-
-/// Only the plan is wanted.
-struct Deaf<'a, 'b>(&'a Effort<'b>);
-
-impl Context for Deaf<'_, '_> {
-    fn cutoff(&self) -> Cost {
-        Cost::MAX
-    }
-
-    fn best(&self) -> Option<Arc<Solution>> {
-        None
-    }
-
-    fn offer(&mut self, _: Solution) {}
-
-    fn raise_bound(&mut self, _: Cost) {}
-
-    fn interrupted(&self) -> bool {
-        self.0.interrupted()
-    }
 }
