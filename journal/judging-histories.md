@@ -129,3 +129,14 @@ In `real-large` every worker stayed busy, and nodes for each CPU second stayed b
 machine fell from 15 cores to 5. One of the late peers, restarted from its disk, had under a CPU second of work left.
 We could have excused real graphs from `throughput`, or judged them by busy time, but both are weaker. The checker, workloads and
 deadlines are unchanged. The script now runs one search that needs cores at a time, and without `nice`.
+A reviewer accepted that. Both seeds then held on the same binary, as did the command line.
+
+**Random schedules found what the written ones missed.** A throwaway generator drew links, solution sizes and faults for sites
+of 17 to 30. One of its first twelve runs broke `stays_ended`, with no link cut: at 200 ms and 1% loss, gateways offered 2.5 MB/s to links
+that carried about 1 MB/s in all, and their queues never expired. Each site searched the whole tree alone. Without any fault the same
+set-up left jobs unacknowledged, and did so before the excerpts too. The simulator cannot see it, since it has no QUIC. The first
+review had met the same thing, and filed it under "slow, but within the promises". With bounded lanes (e63c35b) and the same seeds,
+`thin-links` took 65 s for 183 and repeated 3% of its nodes for 34%, and `lossy-links` took 85 s for 166.
+
+That run also failed `lower_bounds`, wrongly: a tree with `improvements` has no fixed optimum, so sites that each finish it alone
+prove different ones. The check stays as it is. A scenario in which sites should finish apart needs a planted tree.
