@@ -22,6 +22,9 @@ pub struct Synthetic {
     /// over the first three quarters of the search; with 200 or more the last is all but certain to.
     /// Such a tree has no fixed optimum: a leaf that held one could be reached first, and end the improvements.
     pub improvements: u64,
+    /// Without `improvements`, about this many more leaves each hold a fixed, worse solution. In any order of
+    /// search the best improves about as often as the natural logarithm of that, mostly early on.
+    pub decoys: u64,
     /// Solutions are padded to this size with bytes that do not compress.
     pub solution_bytes: u64,
     /// The plan is padded likewise.
@@ -32,7 +35,15 @@ impl Synthetic {
     pub const OPTIMUM: Cost = 1_000_000;
 
     pub fn new(nodes: u64, seed: u64) -> Self {
-        Self { nodes: nodes | 1, seed, pace_us: 0, improvements: 0, solution_bytes: 8, plan_bytes: 0 }
+        Self {
+            nodes: nodes | 1,
+            seed,
+            pace_us: 0,
+            improvements: 0,
+            decoys: 0,
+            solution_bytes: 8,
+            plan_bytes: 0,
+        }
     }
 
     pub fn is_synthetic(file: &[u8]) -> bool {
@@ -52,6 +63,7 @@ impl Synthetic {
                 "seed" => (&mut tree.seed, u64::MAX),
                 "pace_us" => (&mut tree.pace_us, 1_000_000),
                 "improvements" => (&mut tree.improvements, 1_000_000),
+                "decoys" => (&mut tree.decoys, 1_000_000),
                 "solution_bytes" => (&mut tree.solution_bytes, 1 << 20),
                 "plan_bytes" => (&mut tree.plan_bytes, 64 << 20),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
@@ -89,7 +101,10 @@ impl Synthetic {
         if self.improvements == 0 {
             let planted = mix(!self.seed) % leaves;
             let here = (subtree.first_leaf..subtree.first_leaf + subtree.leaves).contains(&planted);
-            return here.then(|| self.solution(Self::OPTIMUM));
+            let draw = mix(subtree.key) % leaves.max(self.decoys);
+            let is_decoy = draw < self.decoys;
+            let cost = if here { Self::OPTIMUM } else { Self::OPTIMUM + 1 + draw };
+            return (here || (is_decoy && cost < cutoff)).then(|| self.solution(cost));
         }
         let leaves_per_step = (leaves / 4 * 3 / self.improvements).max(1);
         let lucky = mix(subtree.key ^ cutoff) % leaves_per_step < subtree.leaves;
@@ -99,9 +114,9 @@ impl Synthetic {
 
 impl fmt::Display for Synthetic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, seed, pace_us, improvements, solution_bytes, plan_bytes } = self;
+        let Self { nodes, seed, pace_us, improvements, decoys, solution_bytes, plan_bytes } = self;
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
-        writeln!(f, "solution_bytes={solution_bytes} plan_bytes={plan_bytes}")
+        writeln!(f, "decoys={decoys} solution_bytes={solution_bytes} plan_bytes={plan_bytes}")
     }
 }
 
@@ -180,7 +195,7 @@ impl Problem for Synthetic {
     }
 
     fn first_solution(&self) -> Solution {
-        self.solution(Self::OPTIMUM + self.improvements.max(1))
+        self.solution(Self::OPTIMUM + self.improvements.max(1 + self.decoys))
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {

@@ -47,6 +47,7 @@ struct Tree {
     fewest_nodes: Option<u64>,
     pace_us: u64,
     improvements: u64,
+    decoys: u64,
     solution_bytes: u64,
     plan_bytes: u64,
     /// Pads the file so that it cannot be compressed below this size.
@@ -105,12 +106,19 @@ impl Jobs {
 impl Tree {
     /// `rank` runs from 0, for a batch's largest tree, to 1.
     fn file(&self, rank: f64, random: &mut Pcg64) -> Result<String> {
-        let &Self { nodes, pace_us, improvements, solution_bytes, plan_bytes, .. } = self;
+        let &Self { nodes, pace_us, improvements, decoys, solution_bytes, plan_bytes, .. } = self;
         ensure!(nodes > 0, "a synthetic tree needs `nodes`");
         let shrink = |fewest: u64| (nodes as f64 * (fewest as f64 / nodes as f64).powf(rank)).round() as u64;
         let nodes = self.fewest_nodes.map_or(nodes, shrink) | 1;
-        let tree =
-            Synthetic { nodes, seed: random.random(), pace_us, improvements, solution_bytes, plan_bytes };
+        let tree = Synthetic {
+            nodes,
+            seed: random.random(),
+            pace_us,
+            improvements,
+            decoys,
+            solution_bytes,
+            plan_bytes,
+        };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;
         // A history holds its files as text, and a printable character carries 6.5 bits.

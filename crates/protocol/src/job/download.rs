@@ -14,10 +14,10 @@ use std::collections::{BTreeMap, VecDeque};
 const CHUNK_BYTES: usize = 32 << 10;
 const IN_FLIGHT_ABROAD: usize = 8;
 const IN_FLIGHT_AT_HOME: usize = 8;
-/// A blob of more chunks than this is large.
-const PROMPT_CHUNKS: u32 = 32;
+/// A blob of more chunks than this is large. The file of a 6,000-town map is not.
+const PROMPT_CHUNKS: u32 = 128;
 /// Busy peers of a large site take turns at a large blob. The turns are spread over a beat for this many chunks.
-const LEAVES_CHUNKS_PER_BEAT: f64 = 8.0;
+const LEAVES_CHUNKS_PER_BEAT: f64 = 3.0;
 const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
 const MOST_SOURCES: usize = 8;
 

@@ -49,9 +49,9 @@ impl Crew {
         };
         let Some(id) = jobs.running().find(is_mine).map(|job| job.id) else { return };
         let turn = 1 + (u32::from(id.0[4]) + u32::from(me.site)) % sites;
-        let due = waiting
-            .filter(|&(job, _)| job == id)
-            .map_or(out.now + out.timing.beat / 4 * turn, |(_, due)| due);
+        // Behind relays a plan takes longer to arrive, and a second root costs hundreds of peers their work.
+        let wait = out.timing.beat * turn / if overlay.has_relays(out) { 1 } else { 4 };
+        let due = waiting.filter(|&(job, _)| job == id).map_or(out.now + wait, |(_, due)| due);
         if !out.is_due(due) {
             self.backup_due = Some((id, due));
         } else if let Some(job) = jobs.wake(id) {
