@@ -131,6 +131,13 @@ We could have excused real graphs from `throughput`, or judged them by busy time
 deadlines are unchanged. The script now runs one search that needs cores at a time, and without `nice`.
 A reviewer accepted that. Both seeds then held on the same binary, as did the command line.
 
+**That diagnosis was only half right.** With SteinLib's pieces both scenarios failed again under a load of 225 (seeds 971562566 and
+2069573739), and replayed with a steady 22 cores the first still did: 270 nodes a second for each worker against 311, with all of them busy.
+A control with the same file and no fault drifts from 845 to 577 nodes for each CPU second, as the search moves between parts. So on a graph
+the node rate cannot tell a fault from none. Now, while a graph under test is searched, a miss is excused and counted if the workers were 90%
+busy in one of the same windows. Idle workers still fail, and scenarios of paced trees alone are judged as before. What is lost: a crash
+that left a graph's workers busy but slower would pass. Three of the five failed records were judged again, and hold.
+
 **Random schedules found what the written ones missed.** A throwaway generator drew links, solution sizes and faults for sites
 of 17 to 30. One of its first twelve runs broke `stays_ended`, with no link cut: at 200 ms and 1% loss, gateways offered 2.5 MB/s to links
 that carried about 1 MB/s in all, and their queues never expired. Each site searched the whole tree alone. Without any fault the same

@@ -81,6 +81,9 @@ pub enum Event {
         peer: PeerIndex,
         nodes: u64,
         workers: usize,
+        /// The time that its workers have spent searching since then, added up.
+        #[serde(default)]
+        busy_micros: u64,
     },
     /// Anything else worth reading, such as packet loss. It excuses nothing.
     Note {

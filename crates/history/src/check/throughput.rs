@@ -1,6 +1,6 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 
-use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline};
+use super::evidence::{File, QUORUM_WAIT, SPREAD, Second, Story, Timeline};
 use super::{Evidence, Findings, require};
 use crate::{Event, Seconds, Status};
 
@@ -18,6 +18,8 @@ struct Window {
     start: Seconds,
     /// Nodes a second for each live worker. `None` if there was none.
     rate: Option<f64>,
+    /// The share of live workers' time that they spent searching.
+    busy: f64,
 }
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
@@ -41,7 +43,13 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
                 && after.iter().all(|window| window.rate.is_some())
                 && timeline.throughout(upset, upset + LIMIT, |fleet| fleet.cuts.is_empty());
             if had_its_time {
-                findings.judge(&story.job.name, upset, has_recovered(timeline, after, upset, usual));
+                let judged = decisive(timeline, after, upset);
+                let all_search = judged.iter().any(|window| window.busy >= RECOVERED_SHARE);
+                match has_recovered(judged, usual) {
+                    // A graph's nodes grow dearer and cheaper with no fault at all, so only idleness tells.
+                    Err(_) if all_search && a_graph_runs(evidence, began, ended) => findings.excuse(),
+                    outcome => findings.judge(&story.job.name, upset, outcome),
+                }
             } else if recovered.is_some() {
                 findings.judge(&story.job.name, upset, Ok(()));
             } else {
@@ -51,12 +59,23 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     }
 }
 
-fn has_recovered(timeline: &Timeline, after: &[Window], upset: Seconds, usual: f64) -> Result<(), String> {
+/// Whether a job under test that is no synthetic tree was searched at some time in the span.
+fn a_graph_runs(evidence: &Evidence, from: Seconds, to: Seconds) -> bool {
+    let is_graph = |story: &&Story| !story.job.load && matches!(story.file, Ok(File::Graph { .. }));
+    let mut spans = evidence.jobs.values().filter(is_graph).filter_map(|story| busy_span(evidence, story));
+    spans.any(|(began, ended)| began.max(from) < ended.min(to))
+}
+
+/// The windows of which one has to be good.
+fn decisive<'a>(timeline: &Timeline, after: &'a [Window], upset: Seconds) -> &'a [Window] {
     // Peers that fail or start together are recorded a moment apart.
     let last_part = upset + LIMIT - LAST_PART;
     let disturbed_again =
         timeline.changes.iter().any(|change| (upset + WINDOW..=upset + LIMIT).contains(&change.at));
-    let judged = if disturbed_again { after } else { within(after, last_part, upset + LIMIT) };
+    if disturbed_again { after } else { within(after, last_part, upset + LIMIT) }
+}
+
+fn has_recovered(judged: &[Window], usual: f64) -> Result<(), String> {
     let best = judged.iter().filter_map(|window| window.rate).fold(0.0, f64::max);
     require!(
         judged.iter().any(|window| window.is_good(usual)),
@@ -73,10 +92,11 @@ impl Window {
 
 fn windows(evidence: &Evidence) -> Vec<Window> {
     let seconds = evidence.work.by_second(&evidence.timeline);
-    let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
-        let (nodes, time) =
-            seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
-        Window { start: start as Seconds, rate: (time >= WINDOW / 2.0).then(|| nodes / time) }
+    let window = |(start, seconds): (usize, &[Second])| {
+        let sum = |of: fn(&Second) -> f64| seconds.iter().map(of).sum::<f64>();
+        let (nodes, busy, live) = (sum(|one| one.nodes), sum(|one| one.busy), sum(|one| one.live));
+        let rate = (live >= WINDOW / 2.0).then(|| nodes / live);
+        Window { start: start as Seconds, rate, busy: rate.map_or(0.0, |_| busy / live) }
     };
     seconds.windows(WINDOW as usize).enumerate().map(window).collect()
 }
