@@ -136,7 +136,8 @@ A reviewer accepted that. Both seeds then held on the same binary, as did the co
 A control with the same file and no fault drifts from 845 to 577 nodes for each CPU second, as the search moves between parts. So on a graph
 the node rate cannot tell a fault from none. Now, while a graph under test is searched, a miss is excused and counted if the workers were 90%
 busy in one of the same windows. Idle workers still fail, and scenarios of paced trees alone are judged as before. What is lost: a crash
-that left a graph's workers busy but slower would pass. Three of the five failed records were judged again, and hold.
+that left a graph's workers busy but up to half as fast would pass. That floor is a reviewer's: our first version had none, and also let a
+graph that began later excuse a paced job. All five failed records were judged again, and hold.
 
 **Random schedules found what the written ones missed.** A throwaway generator drew links, solution sizes and faults for sites
 of 17 to 30. One of its first twelve runs broke `stays_ended`, with no link cut: at 200 ms and 1% loss, gateways offered 2.5 MB/s to links

@@ -6,6 +6,8 @@ use crate::{Event, Seconds, Status};
 
 const LIMIT: Seconds = 60.0;
 const RECOVERED_SHARE: f64 = 0.9;
+/// With no fault at all, a graph's rate has been seen to drift down to two thirds.
+const LEAST_SHARE_ON_A_GRAPH: f64 = 0.5;
 /// Throughput is measured over windows of this length, one starting each second.
 const WINDOW: Seconds = 5.0;
 /// Survivors work on for a while after a crash, so throughput must also hold in this last part of the limit.
@@ -44,10 +46,9 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
                 && timeline.throughout(upset, upset + LIMIT, |fleet| fleet.cuts.is_empty());
             if had_its_time {
                 let judged = decisive(timeline, after, upset);
-                let all_search = judged.iter().any(|window| window.busy >= RECOVERED_SHARE);
+                let drifted = judged.iter().any(|window| window.may_have_drifted(usual));
                 match has_recovered(judged, usual) {
-                    // A graph's nodes grow dearer and cheaper with no fault at all, so only idleness tells.
-                    Err(_) if all_search && a_graph_runs(evidence, began, ended) => findings.excuse(),
+                    Err(_) if drifted && a_graph_runs(evidence, began, upset + LIMIT) => findings.excuse(),
                     outcome => findings.judge(&story.job.name, upset, outcome),
                 }
             } else if recovered.is_some() {
@@ -85,6 +86,11 @@ fn has_recovered(judged: &[Window], usual: f64) -> Result<(), String> {
 }
 
 impl Window {
+    /// Whether the workers all search, at a rate that dearer nodes alone would explain.
+    fn may_have_drifted(&self, usual: f64) -> bool {
+        self.busy >= RECOVERED_SHARE && self.rate.is_some_and(|rate| rate >= LEAST_SHARE_ON_A_GRAPH * usual)
+    }
+
     fn is_good(&self, usual: f64) -> bool {
         self.rate.is_some_and(|rate| rate >= RECOVERED_SHARE * usual)
     }
