@@ -148,3 +148,16 @@ review had met the same thing, and filed it under "slow, but within the promises
 
 That run also failed `lower_bounds`, wrongly: a tree with `improvements` has no fixed optimum, so sites that each finish it alone
 prove different ones. The check stays as it is. A scenario in which sites should finish apart needs a planted tree.
+
+The other 48 random schedules, on commits from 3cbb43f to 1a08b2e, broke nothing.
+
+## A fourth review
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A rescue is blamed on a boot, not an address, in the lab and the simulator | Yes. A peer's second life counted against its first death | Stricter: no cut-off is left. The simulator still ignores a rescue that names nobody |
+| A find is no discovery if a live peer held one as good | Yes. Long-beaten trees counted | Yes, once mended. At first it also skipped a tree that only the dead had beaten |
+| `lab record` marks its jobs' names, and gives its last reads 30 s | Yes. A second recording tripped `one_job` | Yes, and the deadline is shorter |
+| One simulator seed in 25 has large sites, not one in 150 | Weak, not wrong | Yes. No check changed |
+| The simulator's presolve hears of an abort only at its start | Yes. A seed did not replay | No check changed, but an abort halfway is now left to real peers |
+| The 900-peer batch has `decoys` in place of `improvements` | Yes. It had no fixed optimum | Stricter on the answer. Its solutions come earlier, so its bound spread is not comparable |
