@@ -149,7 +149,7 @@ review had met the same thing, and filed it under "slow, but within the promises
 That run also failed `lower_bounds`, wrongly: a tree with `improvements` has no fixed optimum, so sites that each finish it alone
 prove different ones. The check stays as it is. A scenario in which sites should finish apart needs a planted tree.
 
-The other 48 random schedules, on commits from 3cbb43f to 1a08b2e, broke nothing.
+The other 49 random schedules, on commits from 3cbb43f to 1a08b2e, broke nothing.
 
 ## A fourth review
 
