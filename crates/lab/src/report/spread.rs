@@ -47,11 +47,14 @@ pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
     let wait = |discovery: &Discovery| {
         let &Discovery { at: found, part, cost, .. } = discovery;
         let end = ends.get(part.0).copied().unwrap_or(f64::INFINITY);
+        let is_repeat =
+            discoveries.iter().any(|other| (other.part, other.cost) == (part, cost) && other.at < found);
         let mut arrivals = Vec::new();
         for (boot, learned) in boots.iter().zip(&learned) {
             let Some(excused) = boot.live_until(found).map(|until| until.min(end)) else { continue };
             match learned.get(&part).and_then(|all| all.iter().find(|&&(_, other)| other <= cost)) {
-                Some(&(at, _)) if at < found => return None,
+                // A neighbour may note this very solution before its finder does, or by a slower clock.
+                Some(&(at, held)) if at < found && (held < cost || is_repeat) => return None,
                 first => arrivals.push((first.map_or(excused, |&(at, _)| at.min(excused)).max(found), boot)),
             }
         }

@@ -139,6 +139,15 @@ fn the_worst_cases_are_named_and_cuts_excuse_none() {
 }
 
 #[test]
+fn a_solution_counts_though_a_slow_clock_has_it_arrive_before_it_was_found() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    let early = timed(2.09, json!({"note": "solution", "job": "j", "part": 0, "cost": 8, "found": false}));
+    write_lines(&dir.path().join("traces/1.jsonl"), [life(1, 0, 99, 8), vec![early]].concat());
+    assert_eq!(figures(dir.path())["solutions"], 3);
+}
+
+#[test]
 fn work_from_before_the_recording_is_left_out() {
     let dir = tempfile::tempdir().unwrap();
     write_run(dir.path());
