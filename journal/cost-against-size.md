@@ -78,7 +78,7 @@ Also [busy workers](plots/size-busy.svg) and [repeated nodes](plots/size-repeate
 - **Steals abroad** miss 3% in every fleet but the largest, and are 12 to 19% in small fleets and with 16 workers a peer.
   At 900 × 1 they are under 1% of the traffic between sites.
 - **Gateways and relays hold the whole ledger**, and gateways exchange it whole. At 14,400 workers it passes 512 KiB, and from 9,000
-  workers a link carries 3 to 4 Mbit a beat against the target of 1. At 9,000 peers a fifth of that is the roster.
+  workers a link carries 3 to 4 Mbit a beat against the target of 1. At 9,000 peers a quarter of that is the roster.
 - **A death costs all of a peer's workers their last beats.** That is the likely cause of the 1.25% repeated by 90 × 16 on the smallest tree.
 - **A solution can be a fiftieth of a beat late**, which is how long a leaf's second parent holds it back. With stretched beats that
   shows as seconds in four of these runs. Two runs of 900 × 16 took 71 and 251 ms, which we did not trace.
