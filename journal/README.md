@@ -55,6 +55,6 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [measuring-a-run](measuring-a-run.md) | A report made from files alone |
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
 | [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
-| [real-machines](real-machines.md) | Time to proof and efficiency at three fleet sizes, on separate machines |
-| [full-scale](full-scale.md) | 900 peers on 900 real cores, with power cuts and a partition |
+| [real-machines](real-machines.md) | Time to proof, efficiency and the loss to deaths, on one machine and on separate ones |
+| [full-scale](full-scale.md) | 900 peers on 900 real cores, with power cuts and a partition; two wrong gauges; the job for 900 machines |
 | [estimates](estimates.md) | Sampling a search tree, and the open instances that were then proved |

@@ -27,5 +27,5 @@
 | A test was wrong: that tightened check waited without end for a search that had been given no bound | sim: seed 761595443, at 32595c6 | Only such a job is cancelled, past 100,000 nodes |
 | Files were fetched smallest first, so a wiped site copied every smaller ended job before it could work on the running one. With a year's jobs that would pass promise 5's minute | An outside check. lab: 36 MB of ended jobs behind 20 Mbit/s, seed 1155391537 | The files of ended jobs come last, unless someone asks for them. The peer joins the search after 1.0 s, not 17.2 |
 | Traffic between sites grows with the number of jobs held. It costs bandwidth, not answers | Separate machines: [power cuts](power-cuts.md), with 1,700 jobs | Not measured again since that run |
-| `lab record` does not know of deaths, so its closing reads wait for dead peers until the timeout. And a second recording on one fleet breaks `one_job`, because the checker knows jobs by name | Separate machines: [real instances](real-machines.md) | Not fixed. docs/lab.md states both limits |
-| A restarted peer announces trees that were long since beaten, which probably spoils `bound_spread_ms`. No client saw one | Separate machines: [900 peers](full-scale.md) | Not fixed |
+| `lab record` does not know of deaths, so its closing reads wait for dead peers until the timeout. And a second recording on one fleet breaks `one_job`, because the checker knows jobs by name | Separate machines: [real instances](real-machines.md) | Closing reads get 30 s, and each recording's names end in a suffix of their own (8547ab5) |
+| `bound_spread_ms` counted a restarted peer's beaten trees as discoveries, and `recovery_seconds_max` blamed a first death for a second life's claims | Separate machines: [900 peers](full-scale.md#two-gauges-were-wrong) | Both gauges are corrected |

@@ -1,5 +1,8 @@
 # 900 peers on 900 real cores
 
+**The brief's run, on 900 machines, has not been made.** This is the largest run that was, and it predates the last changes
+to gossip, stealing and rescue. A [second attempt](#the-second-attempt) on the final code got no machines.
+
 Real, at commit c485377. **900 peers proved four instances that the public table lists as open in 127 s**, while 36
 machines lost power and one site was cut off for a minute. No promise was broken.
 
@@ -30,14 +33,17 @@ The second column is the same four files on the same machines straight afterward
 | `busy_fraction` | 0.959 | 0.972 | 0.97 |
 | `repeated_fraction` | 0.144 | 0.000 | 0.002 |
 | `cross_site_steal_fraction` | 0.040 | 0.046 | 0.03 |
-| `bound_spread_ms` | 64,220 | 562 | 100 |
+| `bound_spread_ms` | 298† | 562‡ | 100 |
 | `ledger_bytes_max` | 22,547 | 26,421 | 524,288 |
-| `recovery_seconds_max` | 50.5 | | 15 |
+| `recovery_seconds_max` | 11.4†, inferred | | 15 |
 | `throughput_recovery_seconds_max` | 6.0 | | 60 |
 | `tail_seconds` | 4.5 | 3.5 | 15; 5 |
 | Mbit/s that a site sent to both others, by its peers' count: usual, and peak over 10 s | 1.4, 11.2 | 1.6, 1.8 | 1 and 5 a link |
 | CPU of the median machine, measured outside it, at 105 s | 99% | | |
 | A peer's CPU, and its resident MiB: mean and most | 0.96 cores; 98, 177 | | |
+
+† From the same traces, by the [corrected gauges](#two-gauges-were-wrong). They first read 64,220 and 50.5.
+‡ By the old gauge.
 
 The targets are those for deaths alone, with no partition. Traffic was not counted at the links. The costs were 35,766,
 35,768, 35,532 and 35,720 in both runs, and in a third under `--verify`, which took 102 s. They equal the best known
@@ -46,6 +52,7 @@ trees, which the fleet was not given.
 ![Busy workers](plots/full-scale-busy.svg)
 ![Bounds](plots/full-scale-bound.svg)
 ![The ledger's size](plots/full-scale-ledger.svg)
+![What each site sent to the others](plots/full-scale-sites.svg)
 
 ## What broke
 
@@ -53,12 +60,58 @@ No answer and no peer. But:
 
 - **The faults cost 24% more live core-seconds**, far over the 5% aimed at for deaths. The partition is the main suspect:
   just after the cut the two sides rescued 4,400 of each other's subtrees, as they must if either is to finish alone.
-- **`recovery_seconds_max` is 50 s.** Most of the deaths fell inside the cut, where the other side's rescues also name the
-  dead. Which death set the figure was not traced. Restarted peers were searching within 3.6 s.
-- **`bound_spread_ms` misses.** The nine improvements found after the first 3 s reached 99% of the peers in 63 to 101 ms,
-  on clocks that agree only within tens of milliseconds. The report counts 1,143 discoveries, though. Nearly all
-  come from restarted peers, which announce trees of their own that were long since beaten. Why some of those count as
-  taking 64 s was not traced.
+- **`bound_spread_ms` misses.** The median of 52 solutions was 61 ms. The five slowest were all found in the first 0.3 s,
+  while the jobs themselves were still spreading. The clocks agreed only within tens of milliseconds.
+- **A restarted peer searched for up to 3 s with a stale bound**, before it heard of the best tree.
 - **Each wave of some 70 restarts** made a burst of traffic between sites, up to 11 Mbit/s from a site.
 - **The run without faults reported `one_job`**, and nothing else. Its fleet was started while the last of the old one
   still ran, and so learnt the first run's jobs, whose names were the same.
+
+## Two gauges were wrong
+
+The report now names the five worst cases behind each of these figures, which would have shown both faults at once.
+
+- **A bound spread of 64 s.** Restarted peers found over a thousand trees that had long been beaten, and each counted as a
+  discovery. The gauge then waited for peers that had restored the optimum from their disks, and so never noted it.
+  Now a find counts only if no live peer held one as good (8bf7ddf, 5ee656e).
+- **That fix was wrong too, and flattered.** By a slower clock a neighbour notes a solution before its finder does, which
+  made it look already known. The gauge kept 8 of the 52 solutions and read 99 ms, just inside the target. The low
+  count gave it away. Fixed in 427cf72.
+- **A recovery of 50 s.** The peer died at 27 s, its work was rescued 5 s later, and it restarted at 33 s. A rescue at 77 s, of
+  a claim from its second life, was blamed on the first death, because rescues named only addresses. They now name the
+  life (8bf7ddf). These traces are older, so for the 11.4 s each claim was assigned to the life that ran one lease before
+  its rescue. That is an inference, not a measurement.
+
+## The second attempt
+
+Machines were asked for six times in 51 minutes: 901, then 103, 45, 16, 10 and 7. Every request was refused. What follows
+was ready, for whoever gets them.
+
+**The job** is `long`'s hc8p, whose optimum is 15,322, **with `star-bound` and `flow-bound` switched off**. With them it
+takes 0.08 core-hours, and no `long` instance takes two.
+
+| Candidate | Without | Estimated core-hours |
+|---|---|---|
+| **hc8p** | `star-bound,flow-bound` | **115**, or about 8 minutes on 900 cores |
+| hc8u | the same | 87 to 136. But two threads had not found the optimum in 90 s, and the estimate assumes it |
+| i640-313 | `flow-bound` | 270 to 580 |
+| i640-341 | `reduced-costs` | 16 ± 15 |
+
+Eighteen estimates of four minutes gave (1.03 ± 0.05) × 10⁹ nodes. A fleet of 18 machines found the optimum in its first
+seconds and expanded 2,460 nodes a second on each. On hc7p with the same two bounds off, the estimator said 1.4 million
+nodes and the proof took 1.5. Since the optimum comes so early, this job says little about `bound_spread_ms`.
+
+**The rehearsal** was real, at 5ee656e, on 3×6 machines of one core. The measured round trip was 61 ms, and each machine, not
+each site, was capped at 50 Mbit/s. Twelve clients recorded (seed 2015095503). Nine machines lost power: three for good, and two
+came back with empty disks. One site was cut off from 40 to 100 s. The job was hc7p without those bounds or `reduced-costs`.
+
+| | |
+|---|---|
+| Time to proof, and cost | 90.5 s, before the cut healed; 7,905, the published optimum |
+| `promises_broken` | none |
+| `busy_fraction`; the median machine's CPU, measured outside it | 0.988; 100% |
+| `repeated_fraction` | **0.257**. Each side of a cut takes on all of the other's work |
+| `recovery_seconds_max` | 12.6, for a second rescue on the far side of the cut. That death's first came after 6.1 s |
+| `cross_site_steal_fraction`, `tail_seconds` | **0.075**, 1.0 |
+
+![Busy workers in the rehearsal](plots/full-scale-rehearsal-busy.svg)

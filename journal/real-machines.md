@@ -1,4 +1,46 @@
-# Real instances on separate machines
+# Real instances on fleets
+
+The target is 85% efficiency on 90 separate machines, and at most 5% lost to deaths. **It was missed at 90 peers when last
+measured there, and the final code could not be measured there**: [no machines were to be had](full-scale.md#the-second-attempt).
+So the final code ran on one machine, which holds 27 peers at most.
+
+## The final code, on one machine
+
+Real, at commit 1a08b2e, by `gridwise lab run`: one-thread peers in three sites, 60 ms and 50 Mbit/s apart, on a Xeon with 32
+virtual cores. Six clients recorded, with a side job every 5 s. All 50 runs proved the published optimum and broke no promise.
+
+Seconds from submission until a client held the proof, in every run. Efficiency is the time of `gridwise solve --threads 1`
+over peers times mean seconds.
+
+| Instance | One core | 9 peers | 27 peers | Busy, of 27 | Nodes against one core's |
+|---|---|---|---|---|---|
+| hc8u | 1,467 | 169.2 (96%) | 58.9, 56.9, 62.6, 60.8 (91%) | 0.98 | 1.01 to 1.02 |
+| i640-345 | 1,166 | 136.4 (95%) | 56.5, 58.1 (**75%**) | 0.96 | 0.99 to 1.06 |
+| i640-313 | 550 | 65.4, 62.6 (95%) | 32.8, 28.1, 29.0 (**68%**) | 0.97 | 0.99 |
+| hc8p | 276 | six, 32.4 to 34.2 (93%) | 14.9, 14.8, 14.2 (**70%**) | 0.92 | 1.00 to 1.01 |
+| cc6-3p | 88 | 11.1, 10.8 (89%) | 7.7, 5.6, 5.4 (**52%**) | 0.86 | 0.91 to 1.42 |
+| i320-341 | 26 | 3.7, 4.2 (**72%**) | 2.0, 2.3 (**43%**) | 0.49 | 0.86 to 0.90 |
+| hc7p | 18 | 2.4, 2.6 (**78%**) | 1.3, 1.4 (**49%**) | 0.45 | 0.95 to 1.01 |
+| bip42p | 13 | 2.6, 2.5 (**57%**) | 1.8, 1.5 (**29%**) | 0.56 | 1.16 to 1.57 |
+| i640-343 | not run | not run | 86.6 | 0.97 | |
+
+- Nine peers meet the target on every job of ten seconds or more. Shorter ones lose a second or so to their start and tail.
+- **27 peers meet it only on hc8u.** On the other long jobs they are busy and repeat nothing, but each core is slower: they
+  nearly fill the machine, and a compiler ran beside some of the runs. One machine cannot tell that from the cost of jumps.
+- Each one-core run was made once, while the fleets ran beside it. That may have slowed it, which would flatter the fleets.
+
+**Deaths.** Runs with and without took turns. Random peers were killed for good, at random moments spread over the job.
+The loss beyond their own share is the growth in live core-seconds. **It is within the 5% in all ten pairs.**
+
+| | Pairs | Mean seconds, without and with | Live core-seconds | The worst pair | Nodes | Busy, without and with |
+|---|---|---|---|---|---|---|
+| hc8p, 2 of 9 peers die | 6 | 33.0, 37.9 | −1.1% | +1.9% | +0.9% | 0.972, 0.971 |
+| hc8u, 3 of 27 die | 4 | 59.8, 63.9 | −0.4% | +2.7% | +0.0% | 0.985, 0.983 |
+
+A loss below zero is noise, or survivors' cores running faster on an emptier machine. The last two columns depend on
+neither, and put the loss at 1% or less. A [partition](full-scale.md) costs far more.
+
+## Earlier code, on separate machines
 
 Real, at commit c485377, one run a figure. Eighteen virtual machines of 8 cores (AMD EPYC), six a site. Between sites:
 a 60 ms round trip, 50 Mbit/s for the whole site, and an MTU of 1,500. Six clients recorded from another machine, as in
@@ -9,7 +51,7 @@ Machines were to be had for only a quarter of an hour, so three fleets of one-th
 they shared caches, memory and links, and the network's tunnels used the same cores. The one-core runs are
 `gridwise solve --threads 1`, six at a time on one more such machine. Its speed may differ from the others'.
 
-## Time to proof
+### Time to proof
 
 Seconds from submission until a client held the proof, and efficiency: one core's time over peers times seconds.
 The target is 85%.
@@ -42,7 +84,7 @@ Every cost was right. **The target is missed at 90 peers**, met at 36 only by hc
 
 ![Busy workers on i640-341, with 90 peers](plots/real-machines-busy.svg)
 
-## Deaths
+### Deaths
 
 Two machines lost power for good, 10 and 23 s into each job: a ninth of the peers. The time lost beyond their own share
 is the growth in live core-seconds. The target is at most 5%.
@@ -54,9 +96,9 @@ is the growth in live core-seconds. The target is at most 5%.
 
 Next to no work was repeated, but two runs without deaths differ by 11%, so these runs cannot settle 5%.
 
-## The verdicts
+### The verdicts
 
-The 19 first recordings of an instance on a fleet broke no promise. Two mistakes in using `lab record` spoilt the rest:
+The 19 first recordings of an instance on a fleet broke no promise. Two faults of `lab record`, since fixed (8547ab5), spoilt the rest:
 
 - The four repeats reported `one_job`, and nothing else. The checker knows jobs by name, and the fleet still listed the
   earlier recording's job of that name.
