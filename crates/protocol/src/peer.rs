@@ -189,7 +189,6 @@ impl Peer {
         crew.review(jobs, out);
         crew.schedule(jobs, out);
         self.giver.feed(crew, jobs, out);
-        crate::work::stay_with_poor_job(crew, jobs, overlay, out);
         self.thief.advance(crew, jobs, overlay, out);
         crew.improve_while_idle(jobs, out);
         crew.back_up_presolve(jobs, overlay, out);

@@ -16,5 +16,5 @@ pub use giving::Giver;
 pub use queue::Subtree;
 pub use rescue::rescue;
 pub use roll_call::RollCall;
-pub use sharing::{share_fleet, stay_with_poor_job};
+pub use sharing::share_fleet;
 pub use stealing::Thief;

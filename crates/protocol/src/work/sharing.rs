@@ -28,18 +28,6 @@ pub fn share_fleet(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mu
     }
 }
 
-/// Random neighbours mostly have the richest job's work, so a poor job would lose a peer with every subtree that ends.
-pub fn stay_with_poor_job(crew: &mut Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let last = crew.last_job.take().filter(|&job| !crew.holds(job) && !crew.leaving);
-    let Some(job) = last.and_then(|job| jobs.get(job)).filter(|job| job.is_ready()) else { return };
-    let wealth = |job: &Job| job.holders(out) as f64 / job.weight();
-    if jobs.running().any(|other| other.id != job.id && wealth(other) > 2.0 * wealth(job))
-        && let Some(victim) = claimant(std::iter::once(job), false, overlay, out)
-    {
-        ask(victim, vec![(job.id, job.plan())], Duration::ZERO, false, out);
-    }
-}
-
 fn join_poorer_job(crew: &Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
     let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !crew.holds(job.id)).collect();
     let Some(&job) = lacking.choose(&mut out.rng) else { return };

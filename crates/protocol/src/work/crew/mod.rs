@@ -24,8 +24,6 @@ pub struct Crew {
     backup_due: Option<(JobId, Time)>,
     /// How long the search that ended last had run, until the thief takes note of it.
     pub last_meal: Option<Duration>,
-    /// Its job, until the sharing of the fleet takes note of it.
-    pub last_job: Option<JobId>,
     pub leaving: bool,
 }
 

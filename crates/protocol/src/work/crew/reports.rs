@@ -71,7 +71,7 @@ impl Crew {
                 if self.on_progress(slot, progress, job, out) && slot.state != State::Dismissed {
                     self.queue.push(job, slot.subtree.clone(), slot.generation, out);
                 }
-                (self.last_meal, self.last_job) = (Some(out.since(slot.since)), Some(job.id));
+                self.last_meal = Some(out.since(slot.since));
                 job.hurry();
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
