@@ -11,10 +11,11 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [keepers](keepers.md) | Reads that never go back, without consensus |
 | [membership](membership.md) | What the roster costs when hundreds boot or restart, and what an idle peer costs |
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
+| [excerpts](excerpts.md) | Leaves hold only their own paths |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
-| [overload](overload.md) | The loops that a batch of 40 found at 900 peers |
+| [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |
 
 | The solver | |
 |---|---|

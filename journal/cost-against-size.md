@@ -88,6 +88,6 @@ Also [busy workers](plots/size-busy.svg) and [repeated nodes](plots/size-repeate
 | Seen | Cause | Cure |
 |---|---|---|
 | 9,000 peers filled the slow links | Whole rosters, sent to strangers | [Membership](membership.md) |
-| The simulator's cost grew with the square of the fleet, so the largest fleets ran with no ledgers at their leaves | Every leaf held the whole ledger | [Excerpts](gossip.md). That shortcut is gone |
+| The simulator's cost grew with the square of the fleet, so the largest fleets ran with no ledgers at their leaves | Every leaf held the whole ledger | [Excerpts](excerpts.md). That shortcut is gone |
 | 900 × 16 repeated 12.5% of its nodes, with two deaths | A gateway's table of 100,000 leases filled up, and refused new claims, so live work was rescued | It holds 400,000, and drops the oldest. The same run repeated 0.5% |
 | One recovery of 54 beats, which never came again | Probably the gauge, which blamed a death for a later rescue that named the restarted peer | Rescues name the boot |

@@ -17,11 +17,24 @@ Each peer has two parents, so that a relay's death delays no solution. We did no
 | With the ledger, pulled when a neighbour's cutoff is better | 2,166 ms | 3,170 ms |
 | **Flooded at once on every link of the overlay** | 56 ms | 133 ms |
 
-Light needs 30 ms. On the five-minute run the median was 58 ms and the 99th percentile 171 ms, which **misses the
-target of 100**. The slow solutions come at scattered times, not at deaths. 900 peers share 32 cores there, at 56%
-load, on a virtual machine whose processors waited 467 s for the host in that run, and a solution must be scheduled
-five times on its way. We believe that is the cause, but have not shown it on separate machines. The next step is
-to stop sending leaves the whole ledger (below), which is most of what competes with a solution.
+Light needs 30 ms. On the five-minute run the 99th percentile was then 171 ms, against a target of 100.
+
+**Each solution passed each leaf three times**: down from both parents, and back up to the second. The echo was useless,
+and the second copies got in the way of the first.
+
+| Copies for a leaf, on the short run | Median | 90th percentile | Slowest of 60 | Seconds that the cores waited for their host |
+|---|---|---|---|---|
+| Two and the echo | 81 ms | 111 ms | 456 ms | 444 |
+| One and the echo. A relay's death would cost seconds | 57 ms | 68 ms | 104 ms | 73 |
+| **One, and a second 20 ms later** (0fd2a77) | 52 and 46 ms | 71 and 57 ms | 437 and 62 ms | 185 and 2 |
+
+The last column muddies the comparison, and it explains what is left. At 1a08b2e the five-minute run gave 61, 62 and 167 ms
+while the cores waited 19, 56 and 1,997 s. The slowest solutions are mostly those of the first seconds, when 900 peers are
+all opening connections. We looked for single long stalls with a real-time probe on each core, and they did not line up with
+the slow solutions: a busy host slows everything a little.
+
+A solution that came before the plan used to be dropped until the next ledger. A peer now reports its cutoffs as soon as it
+adopts a plan, and its parents answer with what it missed.
 
 ## Bloated completion records
 
@@ -47,8 +60,4 @@ anti-entropy: there is no second mechanism for lost messages. Only the way up ca
 The loser makes every peer merge 900 tries a second. That saturated the one machine, claims came late, live work was
 rescued, and throughput missed promise 5. On separate machines it would lose by less: the link figure is the fair one.
 
-## What is left
-
-Every leaf decodes and merges the whole ledger and all claims every few seconds. In the simulator's profile that is
-75% of the protocol's time, and it grows with the fleet's workers. Past about 2,000 workers, leaves should get only
-their relay's slice often, and the whole seldom.
+Since 08650df whole ledgers stop at the relays, and leaves get [excerpts](excerpts.md).

@@ -23,9 +23,49 @@ The next profile showed the disk threads at 14% of the machine. Taking the disk 
 18%, and the easy job to 7 s. The last two rows came after that; the final figures are in
 [the benchmarks](../docs/benchmarks.md).
 
-**A 20 MB file.** It crosses each slow link once, 256 KB in flight at a time, and while it crosses solutions keep a
-median of about 50 ms. What hurts is afterwards: 900 copies are 18 GB through one machine's network stack and onto its
-one disk, which stalled every process for seconds. Leaves with other work now fetch large files slowly, which only moved
-the stall to the end of the run. So a leaf also stops fetching a file of over 1 MiB once its job is acknowledged as
-ended. The gateways and relays of each site keep it. The price: a client that asks such a leaf for that job may hear
-`unavailable` for a few seconds while the leaf fetches the file at full speed.
+## A loop on the slow link
+
+The batch still repeated 7% of its nodes, and counting messages by kind showed why. A peer that lacks the latest solution gets it
+from each keeper in a vote, and a slow poll resends it to each keeper. Both shared a lane with solutions, so late solutions made
+solutions later. In the first 20 s that was 3.6 MB/s between sites. An outside check met the same collapse on 200 ms links with
+1% loss, where it lasted for minutes.
+
+- A poll crosses once for each site, not once for each keeper, and whole verdicts go in the last lane (9bbec9a).
+- [A lane drops what has waited 3 s](transport.md) (e63c35b).
+- Leaves put off, for up to 20 s, writes that nobody waits for (0fd2a77).
+
+| `tessera-900-batch`, one run each | Polls and votes between sites, first 20 s | Repeated | Recovery |
+|---|---|---|---|
+| With only the leaves' late writes | 3.6 MB/s | 6.8% | 27 s |
+| With all three | 0.6 MB/s | not recorded | 29 s |
+| At 1a08b2e, whose trees have fixed optima and improve early | 1.4 MB/s | 0.6% | 13.5 s |
+
+The workload changed for the last row, so it does not say how much each change bought. On the lossy links, with the same seed,
+the run fell from 183 s to 65 s, and repeated work from 34% to 3%.
+
+**Still a miss.** While 40 jobs start, their solutions, summaries and files come to some 50,000 messages a second, which is more than the
+one machine carries. Solutions of that time take seconds to spread. Next we would send a leaf at once only the solutions of
+jobs that it is searching.
+
+## A 20 MB file
+
+It crosses each slow link once, and does no harm there. What hurts is afterwards: 900 copies are 18 GB through one machine's
+network stack and onto its one disk. `tessera-900-bulk`, one run each:
+
+| Busy leaves fetch | Seconds | Busy | Repeated | The other job's spread: median, slowest of 60 |
+|---|---|---|---|---|
+| All together, slowly (b1026c9). They all finish, check and store it at once | 118 | 0.59 | 13% | 0.4 s, 15 s |
+| In turn at full speed, over 76 s (0fd2a77) | 72 | 0.82 | 0.5% | 80 ms, 2.0 s |
+| And relays take turns too (34f9b0e) | 83 | 0.72 | 1.1% | 60 ms, 169 ms |
+| **In turn, over 160 s** (1a08b2e) | 67 | 0.88 | 0.001% | 54 ms, 113 ms |
+| And a peer stays with a poor job when its subtree ends (ee30a2c) | 62 | 0.94 | 0 | 54 ms, 206 ms |
+
+The last row took the batch from 222 to 227 s, and its tail from 8.5 to 12 s, so it was removed. Files of up to 4 MiB are
+fetched at once, and so is any file when a peer has no job that it can search. The long turns suit one machine: on separate
+ones they only delay a large job's share of a busy fleet, by a minute or so. With other work on the machine, the third row collapsed like the first.
+
+**The large job's own solution** takes 10 to 20 s to reach 99% of the peers, because most do not have its file yet, and so neither search it nor
+can check the solution. That is what `bound_spread_ms` shows for this scenario. The way out is for leaves to search from the plan alone.
+
+A leaf stops wanting a large file once its job is acknowledged as ended. The gateways and relays keep it. A client that asks such a
+leaf for that job may hear `unavailable` for a few seconds.
