@@ -12,7 +12,7 @@
 | A wiped keeper wrote the job to its disk before it had caught up. One more boot made it look like a keeper with an old disk, which others may rely on | Reading the code for the model | The record says whether its keeper has its votes |
 | After a double rescue, two workers of one peer searched the same subtree in step, for a minute. Claims do not tell a peer's own workers apart, and neither was ever ahead | sim: seed 13587, with 87% of the time on new nodes | A peer drops a subtree that one of its workers covers |
 | A worker that had been written off as wedged was never told to abort, and went on after its job had ended | sim: seeds 2333 and 14271 | It is aborted like any other |
-| A damaged plan could be disconnected or overflow its costs, and opening it panicked. Only a lying peer or a collision of hashes could deliver one | Fuzzing plans, rounds 4 and 14 | `open` refuses it |
+| A damaged plan could be disconnected or overflow its costs, and opening it panicked. Only a lying peer or a collision of hashes could deliver one | Fuzzing plans, sessions 4 and 14 | `open` refuses it |
 | Four checks of the simulator were wrong, each before it was first committed or run at size. (1) `recovery` counted work as repeated that every disk had forgotten. (2) `reads` took `forgotten` for an end that no peer may go back on, which is not promised. (3) The bound on queued disk operations was for a peer, but is for a key. (4) A tree with `improvements` was taken to reach its floor | sim: seeds 15250 and 17392; 4211 and 7921; fuzzing messages; a 900-peer scenario | (1) After lost disks or deaths, repeats count from the calm on. (2) After `forgotten`, only the final answer may still be shown. (3) Eight for each key. (4) The last leaf to be visited holds the optimum, so any early end is a wrong cost |
 | A test was wrong: a real instance ran beside paced trees, so the rate to recover to mixed nodes of very different cost, and was out of reach once that job had ended | Separate machines: [power cuts](power-cuts.md), seed 2251972591 (history: `throughput`) | A paced tree takes its place, with the same seed, faults and limits |
 | With too few keepers left, every peer waited its own 30 s before it showed a cancelled job, from the first time that it was asked. A client that moves between 54 peers was hardly ever answered | sim: seed 8654, once whole fleets of large sites were drawn | A vote says that its sender has already given up on the quorum |
