@@ -57,5 +57,5 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
 | [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
 | [real-machines](real-machines.md) | Time to proof, efficiency and the loss to deaths, on one machine and on separate ones |
-| [full-scale](full-scale.md) | 900 peers on 900 real cores, with power cuts and a partition; two wrong gauges; the job for 900 machines |
+| [full-scale](full-scale.md) | 900 peers on 111 machines, with power cuts and a partition; an earlier run, and two wrong gauges |
 | [estimates](estimates.md) | Sampling a search tree, and the open instances that were then proved |

@@ -1,12 +1,54 @@
-# 900 peers on 900 real cores
+# 900 peers on real machines
 
-**The brief's run, on 900 machines, has not been made.** This is the largest run that was, and it predates the last changes
-to gossip, stealing and rescue. A [second attempt](#the-second-attempt) on the final code got no machines.
+Real, at commit 1a08b2e, one run. **900 peers proved hc8p, with two bounds switched off, in 536 s and 1.1 billion nodes**, while 36
+machines lost power and one site was cut off for a minute. The cost was the published optimum, 15,322, and no promise was broken.
+
+- **111 machines, not 900.** Requests for machines were refused for an hour, and then 112 was the most on offer. Each site had 300
+  one-thread peers on 37 virtual machines of 8 cores, so a death took 8 or 9 peers at once. The last machine ran the clients.
+- **The job was made harder on purpose.** With all its bounds the solver proves hc8p in five minutes on one core. The
+  [estimate](#choosing-the-job-and-the-rehearsal) was 1.03 billion nodes and about 8 minutes.
+
+Between sites: a 60 ms round trip, 50 Mbit/s for the whole site, and an MTU of 1,500. Twelve clients recorded throughout, with a side job
+every 5 s ([docs/lab.md](../docs/lab.md#separate-machines), seed 205658131).
+
+**Faults.** From 15 s to 405 s, 36 machines lost power: 292 deaths of peers. They included the peer first submitted to, and each site's
+first gateway. Six machines stayed dead. The others came back after 15 s, seven with empty disks. Site c was cut off from 163 to 223 s.
+
+| | Measured | Target, for deaths alone |
+|---|---|---|
+| `promises_broken` | none, in 256,000 cases and 108 side jobs | none |
+| `busy_fraction` | 0.992 | at least 0.97 |
+| `repeated_fraction` | **0.0029** | at most 0.002 |
+| `cross_site_steal_fraction` | **0.041** | at most 0.03 |
+| `bound_spread_ms` | **162** | at most 100 |
+| `ledger_bytes_max` | 105 KiB | at most 512 KiB |
+| `recovery_seconds_max` | **15.6** | at most 15 |
+| `throughput_recovery_seconds_max` | 6.0 | at most 60 |
+| `tail_seconds` | 3.5 | at most 15 |
+| Mbit/s that a site sent to both others, by its peers' count: mean, and peak over 10 s | 1.2, 1.9 | 1 and 5 a link |
+| CPU of the median machine, measured outside it, at 440 s | 100% | |
+| The most memory that a peer had held: mean and largest | 26 and 56 MiB | |
+
+![Busy workers](plots/full-scale-busy.svg)
+![Bounds](plots/full-scale-bound.svg)
+![The ledger's size](plots/full-scale-ledger.svg)
+![What each site sent to the others](plots/full-scale-sites.svg)
+
+**What broke.** Nothing, and no peer logged a warning. Four figures miss:
+
+- **Bound spread** rests on two solutions, both found 0.16 s after the submission, while the job itself was still spreading. The
+  machines' clocks agree only within tens of milliseconds. So this run says little about it.
+- **Recovery** was 15.6 s for one death. Its machine's work was rescued at home after 5.5 s, and one subtree that named it was rescued
+  again from another site. Why was not traced. The next worst was 10.6 s.
+- **Repeated work** includes the partition, and six times as many deaths as the target was set for.
+- **Steals abroad** miss here as in [most long runs](cost-against-size.md).
+
+## An earlier run
 
 Real, at commit c485377. **900 peers proved four instances that the public table lists as open in 127 s**, while 36
 machines lost power and one site was cut off for a minute. No promise was broken.
 
-## What differs from the run that was planned
+### What differs from the run that was planned
 
 - **114 machines, not 900.** No more could be had in time.
   So each site had 300 one-thread peers on 38 virtual machines of 8 cores, at most a peer a core.
@@ -21,7 +63,7 @@ from a machine outside the sites, with a side job every 5 s ([docs/lab.md](../do
 **Faults.** From 15 s to 110 s, 36 machines lost power, 12 a site: 285 deaths of peers. Three stayed dead, and the rest
 came back in four waves. Site c was cut off from 38 s to 97 s.
 
-## Figures
+### Figures
 
 The second column is the same four files on the same machines straight afterwards.
 
@@ -49,12 +91,12 @@ The targets are those for deaths alone, with no partition. Traffic was not count
 35,768, 35,532 and 35,720 in both runs, and in a third under `--verify`, which took 102 s. They equal the best known
 trees, which the fleet was not given.
 
-![Busy workers](plots/full-scale-busy.svg)
-![Bounds](plots/full-scale-bound.svg)
-![The ledger's size](plots/full-scale-ledger.svg)
-![What each site sent to the others](plots/full-scale-sites.svg)
+![Busy workers](plots/full-scale-earlier-busy.svg)
+![Bounds](plots/full-scale-earlier-bound.svg)
+![The ledger's size](plots/full-scale-earlier-ledger.svg)
+![What each site sent to the others](plots/full-scale-earlier-sites.svg)
 
-## What broke
+### What broke
 
 No answer and no peer. But:
 
@@ -82,10 +124,7 @@ The report now names the five worst cases behind each of these figures, which wo
   life (8bf7ddf). These traces are older, so for the 11.4 s each claim was assigned to the life that ran one lease before
   its rescue. That is an inference, not a measurement.
 
-## The second attempt
-
-Machines were asked for six times in 51 minutes: 901, then 103, 45, 16, 10 and 7. Every request was refused. What follows
-was ready, for whoever gets them.
+## Choosing the job, and the rehearsal
 
 **The job** is `long`'s hc8p, whose optimum is 15,322, **with `star-bound` and `flow-bound` switched off**. With them it
 takes 0.08 core-hours, and no `long` instance takes two.

@@ -1,8 +1,8 @@
 # Real instances on fleets
 
 The target is 85% efficiency on 90 separate machines, and at most 5% lost to deaths. **It was missed at 90 peers when last
-measured there, and the final code could not be measured there**: [no machines were to be had](full-scale.md#the-second-attempt).
-So the final code ran on one machine, which holds 27 peers at most.
+measured there, and the final code's efficiency could not be measured there**: machines were to be had only for [one run](full-scale.md).
+So it was measured on one machine, which holds 27 peers at most.
 
 ## The final code, on one machine
 
