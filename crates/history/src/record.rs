@@ -81,9 +81,6 @@ pub enum Event {
         peer: PeerIndex,
         nodes: u64,
         workers: usize,
-        /// The time that its workers have spent searching since then, added up.
-        #[serde(default)]
-        busy_micros: u64,
     },
     /// Anything else worth reading, such as packet loss. It excuses nothing.
     Note {

@@ -1,13 +1,11 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 
-use super::evidence::{File, QUORUM_WAIT, SPREAD, Second, Story, Timeline};
+use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline};
 use super::{Evidence, Findings, require};
 use crate::{Event, Seconds, Status};
 
 const LIMIT: Seconds = 60.0;
 const RECOVERED_SHARE: f64 = 0.9;
-/// With no fault at all, a graph's rate has been seen to drift down to two thirds.
-const LEAST_SHARE_ON_A_GRAPH: f64 = 0.5;
 /// Throughput is measured over windows of this length, one starting each second.
 const WINDOW: Seconds = 5.0;
 /// Survivors work on for a while after a crash, so throughput must also hold in this last part of the limit.
@@ -20,8 +18,6 @@ struct Window {
     start: Seconds,
     /// Nodes a second for each live worker. `None` if there was none.
     rate: Option<f64>,
-    /// The share of live workers' time that they spent searching.
-    busy: f64,
 }
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
@@ -45,12 +41,7 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
                 && after.iter().all(|window| window.rate.is_some())
                 && timeline.throughout(upset, upset + LIMIT, |fleet| fleet.cuts.is_empty());
             if had_its_time {
-                let judged = decisive(timeline, after, upset);
-                let drifted = judged.iter().any(|window| window.may_have_drifted(usual));
-                match has_recovered(judged, usual) {
-                    Err(_) if drifted && a_graph_runs(evidence, began, upset + LIMIT) => findings.excuse(),
-                    outcome => findings.judge(&story.job.name, upset, outcome),
-                }
+                findings.judge(&story.job.name, upset, has_recovered(timeline, after, upset, usual));
             } else if recovered.is_some() {
                 findings.judge(&story.job.name, upset, Ok(()));
             } else {
@@ -60,23 +51,12 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     }
 }
 
-/// Whether a job under test that is no synthetic tree was searched at some time in the span.
-fn a_graph_runs(evidence: &Evidence, from: Seconds, to: Seconds) -> bool {
-    let is_graph = |story: &&Story| !story.job.load && matches!(story.file, Ok(File::Graph { .. }));
-    let mut spans = evidence.jobs.values().filter(is_graph).filter_map(|story| busy_span(evidence, story));
-    spans.any(|(began, ended)| began.max(from) < ended.min(to))
-}
-
-/// The windows of which one has to be good.
-fn decisive<'a>(timeline: &Timeline, after: &'a [Window], upset: Seconds) -> &'a [Window] {
+fn has_recovered(timeline: &Timeline, after: &[Window], upset: Seconds, usual: f64) -> Result<(), String> {
     // Peers that fail or start together are recorded a moment apart.
     let last_part = upset + LIMIT - LAST_PART;
     let disturbed_again =
         timeline.changes.iter().any(|change| (upset + WINDOW..=upset + LIMIT).contains(&change.at));
-    if disturbed_again { after } else { within(after, last_part, upset + LIMIT) }
-}
-
-fn has_recovered(judged: &[Window], usual: f64) -> Result<(), String> {
+    let judged = if disturbed_again { after } else { within(after, last_part, upset + LIMIT) };
     let best = judged.iter().filter_map(|window| window.rate).fold(0.0, f64::max);
     require!(
         judged.iter().any(|window| window.is_good(usual)),
@@ -86,11 +66,6 @@ fn has_recovered(judged: &[Window], usual: f64) -> Result<(), String> {
 }
 
 impl Window {
-    /// Whether the workers all search, at a rate that dearer nodes alone would explain.
-    fn may_have_drifted(&self, usual: f64) -> bool {
-        self.busy >= RECOVERED_SHARE && self.rate.is_some_and(|rate| rate >= LEAST_SHARE_ON_A_GRAPH * usual)
-    }
-
     fn is_good(&self, usual: f64) -> bool {
         self.rate.is_some_and(|rate| rate >= RECOVERED_SHARE * usual)
     }
@@ -98,11 +73,10 @@ impl Window {
 
 fn windows(evidence: &Evidence) -> Vec<Window> {
     let seconds = evidence.work.by_second(&evidence.timeline);
-    let window = |(start, seconds): (usize, &[Second])| {
-        let sum = |of: fn(&Second) -> f64| seconds.iter().map(of).sum::<f64>();
-        let (nodes, busy, live) = (sum(|one| one.nodes), sum(|one| one.busy), sum(|one| one.live));
-        let rate = (live >= WINDOW / 2.0).then(|| nodes / live);
-        Window { start: start as Seconds, rate, busy: rate.map_or(0.0, |_| busy / live) }
+    let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
+        let (nodes, time) =
+            seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
+        Window { start: start as Seconds, rate: (time >= WINDOW / 2.0).then(|| nodes / time) }
     };
     seconds.windows(WINDOW as usize).enumerate().map(window).collect()
 }

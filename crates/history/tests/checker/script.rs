@@ -142,35 +142,16 @@ impl Script {
     }
 
     /// For so many seconds each of these peers expands `rate` nodes a second on its one worker.
-    pub fn work(self, seconds: usize, peers: std::ops::Range<usize>, rate: u64) -> Self {
-        self.work_while_busy(seconds, peers, rate, 0)
-    }
-
-    /// The same, with the percentage of that time which the worker says that it spent searching.
-    pub fn work_while_busy(
-        mut self,
-        seconds: usize,
-        peers: std::ops::Range<usize>,
-        rate: u64,
-        percent: u64,
-    ) -> Self {
+    pub fn work(mut self, seconds: usize, peers: std::ops::Range<usize>, rate: u64) -> Self {
         for _ in 0..seconds {
             self.now += 1.0;
             for peer in peers.clone() {
                 let so_far = self.records.iter().rev().find_map(|record| match record.event {
-                    Event::Work { peer: who, nodes, busy_micros, .. } if who == peer => {
-                        Some((nodes, busy_micros))
-                    }
-                    Event::Started { peer: who, .. } if who == peer => Some((0, 0)),
+                    Event::Work { peer: who, nodes, .. } if who == peer => Some(nodes),
+                    Event::Started { peer: who, .. } if who == peer => Some(0),
                     _ => None,
                 });
-                let (nodes, busy_micros) = so_far.unwrap();
-                let event = Event::Work {
-                    peer,
-                    nodes: nodes + rate,
-                    workers: 1,
-                    busy_micros: busy_micros + percent * 10_000,
-                };
+                let event = Event::Work { peer, nodes: so_far.unwrap() + rate, workers: 1 };
                 self.records.push(Record { at: self.now, event });
             }
         }

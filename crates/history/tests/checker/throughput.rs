@@ -25,17 +25,6 @@ fn survivors_that_run_dry_have_not_recovered() {
 }
 
 #[test]
-fn dearer_nodes_are_excused_only_on_a_graph_and_only_if_the_workers_are_busy() {
-    let slowed = |script: Script, percent| script.kill(6..9).work_while_busy(90, 0..6, 60, percent);
-    let verdict = slowed(calm(), 92).ends(optimal()).verdict();
-    assert!(verdict.broken.is_empty() && verdict.excused["throughput"] == 1, "{verdict:?}");
-    slowed(calm(), 88).ends(optimal()).breaks(&["throughput"]);
-    calm().kill(6..9).work_while_busy(90, 0..6, 48, 100).ends(optimal()).breaks(&["throughput"]);
-    let paced = Script::synthetic(50_001).work(20, 0..9, 100);
-    slowed(paced, 100).ends(synthetic_optimum(50_001)).breaks(&["throughput"]);
-}
-
-#[test]
 fn a_restarted_peer_has_to_get_work() {
     let restarted = calm().kill(6..9).work(10, 0..6, 100).start(6..9);
     restarted.clone().work(90, 0..9, 100).ends(optimal()).holds();

@@ -182,12 +182,7 @@ impl Boot {
         let seconds = self.stats.chunk_by(|one, other| one.0.floor() == other.0.floor());
         seconds.map(|second| second[0]).filter(|&(at, _)| at >= 0.0).map(|(at, stats)| Record {
             at,
-            event: Event::Work {
-                peer: self.peer,
-                nodes: stats.nodes,
-                workers: stats.threads,
-                busy_micros: stats.busy_micros,
-            },
+            event: Event::Work { peer: self.peer, nodes: stats.nodes, workers: stats.threads },
         })
     }
 }

@@ -7,7 +7,7 @@ mod work;
 
 pub use file::File;
 pub use timeline::Timeline;
-pub use work::{Second, Work};
+pub use work::Work;
 
 use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Record, Request, Seconds, Status};
 use std::collections::BTreeMap;

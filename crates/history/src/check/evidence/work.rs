@@ -20,7 +20,6 @@ struct Stretch {
     to: Seconds,
     /// `None` after a process's last sample.
     nodes: Option<u64>,
-    busy_micros: u64,
     workers: usize,
 }
 
@@ -28,33 +27,18 @@ struct Stretch {
 struct Sample {
     at: Seconds,
     nodes: u64,
-    busy_micros: u64,
     workers: usize,
-}
-
-/// What the live workers did in one second of the history, all together.
-#[derive(Clone, Copy, Default)]
-pub struct Second {
-    pub nodes: f64,
-    pub busy: Seconds,
-    pub live: Seconds,
 }
 
 impl Work {
     pub fn of(records: &[Record]) -> Self {
         let (mut stretches, mut latest) = (vec![], BTreeMap::<PeerIndex, Sample>::new());
-        let since = |last: Sample, peer, to| Stretch {
-            peer,
-            from: last.at,
-            to,
-            nodes: None,
-            busy_micros: 0,
-            workers: last.workers,
-        };
+        let since =
+            |last: Sample, peer, to| Stretch { peer, from: last.at, to, nodes: None, workers: last.workers };
         for &Record { at, ref event } in records {
             match *event {
                 Event::Started { peer, .. } => {
-                    let last = latest.insert(peer, Sample { at, nodes: 0, busy_micros: 0, workers: 1 });
+                    let last = latest.insert(peer, Sample { at, nodes: 0, workers: 1 });
                     stretches.extend(last.map(|last| since(last, peer, at)));
                 }
                 Event::Killed { ref peers } => {
@@ -62,16 +46,11 @@ impl Work {
                         peers.iter().filter_map(|&peer| Some(since(latest.remove(&peer)?, peer, at))),
                     );
                 }
-                Event::Work { peer, nodes, workers, busy_micros } => {
+                Event::Work { peer, nodes, workers } => {
                     let Some(last) = latest.get_mut(&peer) else { continue };
                     let new_nodes = Some(nodes.saturating_sub(last.nodes));
-                    stretches.push(Stretch {
-                        nodes: new_nodes,
-                        busy_micros: busy_micros.saturating_sub(last.busy_micros),
-                        workers,
-                        ..since(*last, peer, at)
-                    });
-                    *last = Sample { at, nodes, busy_micros, workers };
+                    stretches.push(Stretch { nodes: new_nodes, workers, ..since(*last, peer, at) });
+                    *last = Sample { at, nodes, workers };
                 }
                 _ => {}
             }
@@ -103,10 +82,11 @@ impl Work {
         enough.map_or(Seconds::INFINITY, |stretch| start.max(stretch.from - SAMPLE_LAG))
     }
 
-    pub fn by_second(&self, timeline: &Timeline) -> Vec<Second> {
+    /// For each whole second of the history, the nodes expanded and the seconds that live workers had.
+    pub fn by_second(&self, timeline: &Timeline) -> Vec<(f64, Seconds)> {
         let end = self.stretches.iter().map(|stretch| stretch.to).fold(0.0, f64::max);
-        let mut seconds = vec![Second::default(); end as usize + 1];
-        for &Stretch { peer, from, to, nodes, busy_micros, workers } in &self.stretches {
+        let mut seconds = vec![(0.0, 0.0); end as usize + 1];
+        for &Stretch { peer, from, to, nodes, workers } in &self.stretches {
             // A process that runs but has long sent no sample counts as idle.
             let is_known = nodes.is_some() || to - from > SAMPLE_LAG;
             if !is_known || to <= from || !timeline.throughout(from, to - 1e-9, |fleet| fleet.runs(peer)) {
@@ -114,9 +94,8 @@ impl Work {
             }
             for (second, sum) in seconds.iter_mut().enumerate().take(to as usize + 1).skip(from as usize) {
                 let overlap = to.min(second as f64 + 1.0) - from.max(second as f64);
-                sum.nodes += nodes.unwrap_or(0) as f64 * overlap / (to - from);
-                sum.busy += busy_micros as f64 / 1e6 * overlap / (to - from);
-                sum.live += workers as f64 * overlap;
+                sum.0 += nodes.unwrap_or(0) as f64 * overlap / (to - from);
+                sum.1 += workers as f64 * overlap;
             }
         }
         seconds
