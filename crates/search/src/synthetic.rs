@@ -173,7 +173,8 @@ impl Instance for Synthetic {
     }
 }
 
-struct OnePart([Arc<dyn Problem>; 1]);
+/// The plan of any problem that has no presolve.
+pub struct OnePart(pub [Arc<dyn Problem>; 1]);
 
 impl Plan for OnePart {
     fn parts(&self) -> &[Arc<dyn Problem>] {

@@ -1,6 +1,7 @@
 //! The smallest whole problem, and a template for new ones: choose the cheapest items that weigh enough.
 
 use gridwise_search::local::{Options, Outcome, solve};
+use gridwise_search::synthetic::OnePart;
 use gridwise_search::{
     Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
     mix,
@@ -49,22 +50,6 @@ impl Instance for Knapsack {
 
     fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
         Ok(Arc::new(OnePart([Arc::new(self.clone())])))
-    }
-}
-
-struct OnePart([Arc<dyn Problem>; 1]);
-
-impl Plan for OnePart {
-    fn parts(&self) -> &[Arc<dyn Problem>] {
-        &self.0
-    }
-
-    fn fixed_cost(&self) -> Cost {
-        0
-    }
-
-    fn assemble(&self, parts: &[&[u8]]) -> Vec<u8> {
-        parts.concat()
     }
 }
 
