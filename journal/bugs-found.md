@@ -31,5 +31,5 @@
 | `bound_spread_ms` counted a restarted peer's beaten trees as discoveries, and `recovery_seconds_max` blamed a first death for a second life's claims | Separate machines: [900 peers](full-scale.md#two-gauges-were-wrong) | Both gauges are corrected |
 | Retried polls filled the gateways' queues on long, lossy links, and the queues outlasted their cause. Reads were `unavailable` for minutes, and a job read `optimal` and then `awaiting_second_site` | An outside check. lab: `thin-links`, seed 762179364 (history: `stays_ended`) | [Polls cross once, and lanes drop what is stale](overload.md) |
 | A solution waited for any ledger or chunk that had begun | `an_urgent_message_overtakes_a_file`, which failed now and then | [A priority for each message](transport.md) |
-| A test was wrong: the batch's trees had no fixed optimum, so repeated work could beat a proved cost. That run's record was lost, but another showed the same false alarm | lab: `tessera-900-batch` (history: `optimal`) | Its trees have a planted optimum and `decoys`, so the checker knows every answer |
+| A test was wrong: the batch's trees had no fixed optimum, so repeated work could beat a proved cost. That run's record was lost, but another showed the same false alarm | lab: `tessera-900-batch` (history: `optimal`) | `tessera-900-batch-planted` was added, where the checker knows every answer. The old scenario is unchanged |
 | At 900 peers a backup of presolve probably began a second root, and 1% of the nodes were repeated | lab: `tessera-900-short` | Behind relays a backup waits four times as long. It has not recurred |

@@ -137,7 +137,9 @@ A control with the same file and no fault drifts from 845 to 577 nodes for each 
 the node rate cannot tell a fault from none. Now, while a graph under test is searched, a miss is excused and counted if the workers were 90%
 busy in one of the same windows. Idle workers still fail, and scenarios of paced trees alone are judged as before. What is lost: a crash
 that left a graph's workers busy but up to half as fast would pass. That floor is a reviewer's: our first version had none, and also let a
-graph that began later excuse a paced job. All five failed records were judged again, and hold.
+graph that began later excuse a paced job. All five failed records held under it.
+**It was looser, so it was taken out again** (it is in 63c858c), and that seed still fails. A check as strict would compare with a
+run of the same graph without faults, at the same count of nodes.
 
 **Random schedules found what the written ones missed.** A throwaway generator drew links, solution sizes and faults for sites
 of 17 to 30. One of its first twelve runs broke `stays_ended`, with no link cut: at 200 ms and 1% loss, gateways offered 2.5 MB/s to links
@@ -160,4 +162,4 @@ The other 49 random schedules, on commits from 3cbb43f to 1a08b2e, broke nothing
 | `lab record` marks its jobs' names, and gives its last reads 30 s | Yes. A second recording tripped `one_job` | Yes, and the deadline is shorter |
 | One simulator seed in 25 has large sites, not one in 150 | Weak, not wrong | Yes. No check changed |
 | The simulator's presolve hears of an abort only at its start | Yes. A seed did not replay | No check changed, but an abort halfway is now left to real peers |
-| The 900-peer batch has `decoys` in place of `improvements` | Yes. It had no fixed optimum | Stricter on the answer. Its solutions come earlier, so its bound spread is not comparable |
+| The 900-peer batch has `decoys` in place of `improvements` | Yes. It had no fixed optimum | Stricter on the answer. Its solutions come earlier, so its bound spread is not comparable. So it is a scenario of its own, `-batch-planted`, and the old one is back |
