@@ -257,7 +257,7 @@ impl Peer {
         match body {
             Body::WantChunk { blob, index, .. } => job.serve_chunk(from, blob, index, out),
             Body::Chunk { blob, index, bytes, .. } => {
-                if let Some(whole) = downloads.on_chunk(job.id, blob, index, bytes.into_vec()) {
+                if let Some(whole) = downloads.on_chunk(job.id, blob, index, bytes.into_vec(), out) {
                     job.on_downloaded(blob, whole);
                 }
             }

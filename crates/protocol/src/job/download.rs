@@ -9,7 +9,7 @@ use crate::fleet::Overlay;
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::{BlobId, Bytes, JobId, PeerId, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const CHUNK_BYTES: usize = 32 << 10;
 const IN_FLIGHT_ABROAD: usize = 8;
@@ -28,6 +28,8 @@ pub struct Downloads {
 
 struct Download {
     since: Time,
+    /// When the chunks in flight will have been silent for too long.
+    stalls_at: Time,
     need: Need,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
@@ -78,9 +80,17 @@ impl Downloads {
     }
 
     /// Returns the blob once it is whole and matches its digest.
-    pub fn on_chunk(&mut self, job: JobId, blob: BlobId, index: u32, bytes: Vec<u8>) -> Option<Bytes> {
+    pub fn on_chunk(
+        &mut self,
+        job: JobId,
+        blob: BlobId,
+        index: u32,
+        bytes: Vec<u8>,
+        out: &mut Outbox,
+    ) -> Option<Bytes> {
         let download = self.active.get_mut(&(job, blob)).filter(|download| index < download.next)?;
         if bytes.len() <= CHUNK_BYTES {
+            download.stalls_at = out.timer(out.timing.retry());
             download.in_flight.remove(&index);
             download.lost.retain(|&lost| lost != index);
             download.chunks.insert(index, bytes);
@@ -96,8 +106,8 @@ impl Downloads {
     pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
         let takes_turns = is_busy && overlay.has_relays(out) && overlay.gateway_since().is_none();
         let mut in_flight = [0, 0];
-        for download in self.active.values_mut() {
-            download.give_up_on_slow_sources(out);
+        self.give_up_on_slow_sources(out);
+        for download in self.active.values() {
             download
                 .in_flight
                 .values()
@@ -118,8 +128,25 @@ impl Downloads {
                 && let Some(index) = download.next_chunk(blob)
             {
                 *count += 1;
+                if download.in_flight.is_empty() {
+                    download.stalls_at = out.timer(out.timing.retry());
+                }
                 download.in_flight.insert(index, (source, out.timer(out.timing.beat * 2)));
                 out.send(source, Body::WantChunk { job, blob, index });
+            }
+        }
+    }
+
+    /// A source that is dropped comes back with its next offer, if it is alive. A batch's files share their
+    /// sources, so what one download has learnt spares the others the wait.
+    fn give_up_on_slow_sources(&mut self, out: &mut Outbox) {
+        let slow: BTreeSet<PeerId> =
+            self.active.values().flat_map(|download| download.slow_sources(out)).collect();
+        for source in slow {
+            for download in self.active.values_mut() {
+                if download.sources.len() > 1 || download.slow_sources(out).contains(&source) {
+                    download.drop_source(source);
+                }
             }
         }
     }
@@ -128,19 +155,22 @@ impl Downloads {
 impl Download {
     fn new(since: Time) -> Self {
         let (sources, chunks, in_flight, lost) = Default::default();
-        Self { since, need: Need::Search, sources, chunks, in_flight, next: 0, lost }
+        Self { since, stalls_at: since, need: Need::Search, sources, chunks, in_flight, next: 0, lost }
     }
 
-    /// A source that is dropped comes back with its next offer, if it is alive.
-    fn give_up_on_slow_sources(&mut self, out: &mut Outbox) {
-        self.in_flight.retain(|&index, &mut (source, deadline)| {
-            let late = out.is_due(deadline);
-            if late {
-                self.lost.push(index);
-                self.sources.retain(|&other| other != source);
-            }
-            !late
-        });
+    /// Another source at home is cheap to try. Across a slow link, asking again would lengthen a queue.
+    fn slow_sources(&self, out: &mut Outbox) -> Vec<PeerId> {
+        let is_slow = |&&(source, deadline): &&(PeerId, Time)| {
+            let has_stand_in = self.sources.iter().any(|&other| other != source && !out.is_abroad(other));
+            out.is_due(deadline) || (has_stand_in && out.is_due(self.stalls_at))
+        };
+        self.in_flight.values().filter(is_slow).map(|&(source, _)| source).collect()
+    }
+
+    fn drop_source(&mut self, source: PeerId) {
+        self.sources.retain(|&other| other != source);
+        let owed = self.in_flight.extract_if(.., |_, &mut (asked, _)| asked == source);
+        self.lost.extend(owed.map(|(index, _)| index));
     }
 
     fn source(&self, blob: BlobId, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
@@ -168,5 +198,48 @@ impl Download {
                 self.next - 1
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Envelope;
+    use crate::{Effect, codec};
+
+    /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
+    fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> std::time::Duration {
+        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
+        let (start, file) = (out.now, vec![0; 10 * CHUNK_BYTES]);
+        for number in 0..files {
+            let job = crate::Digest::of(&[number]);
+            [dead, live].into_iter().for_each(|source| downloads.offer(job, BlobId::of(&file), source, &out));
+        }
+        while !downloads.active.is_empty() {
+            out.next_tick = Time::MAX;
+            downloads.advance(&Overlay::default(), false, &mut out);
+            let mut wake = out.next_tick;
+            for effect in std::mem::take(&mut out.effects) {
+                if let Effect::Send { to, message, .. } = effect
+                    && to == live.address
+                    && let Some(Envelope { body: Body::WantChunk { job, blob, index }, .. }) =
+                        codec::decode(&message)
+                {
+                    downloads.on_chunk(job, blob, index, vec![0; CHUNK_BYTES], &mut out);
+                    wake = out.now;
+                }
+            }
+            out.now = wake;
+        }
+        out.since(start)
+    }
+
+    #[test]
+    fn a_dead_source_delays_a_whole_batch_once() {
+        let timing = crate::Timing::default();
+        let (home, abroad) = (|number| PeerId::for_test(0, number), |site| PeerId::for_test(site, 1));
+        assert_eq!(time_to_fetch(40, home(1), home(2)), timing.retry());
+        assert_eq!(time_to_fetch(40, home(1), abroad(1)), timing.beat * 2);
+        assert_eq!(time_to_fetch(40, abroad(1), abroad(2)), timing.beat * 2);
     }
 }

@@ -5,7 +5,7 @@
 //! little more than its workers' current paths, so sending it whole costs about as much as a difference would, and
 //! repairs every loss. Leaves get [excerpts](super::excerpts). Solutions wait for none of this: they are flooded.
 
-use super::search::Part;
+use super::search::{Early, Part};
 use super::{Job, Jobs, Outlook, Search};
 use crate::fleet::{Audience, Overlay};
 use crate::message::{Body, JobGossip, PartGossip, PartId, Scope};
@@ -257,8 +257,9 @@ impl Search {
         if part.ledger.best().cost < gossip.cutoff {
             out.send(from, Body::Solution(id, part.ledger.best().clone()));
         }
-        if self.merge(id.part, &trie, gossip.cutoff, scope.is_from_below()).is_err() {
-            self.parts[id.part as usize].early = Some((trie, gossip.cutoff, scope.is_from_below()));
+        let (cutoff, from_below) = (gossip.cutoff, scope.is_from_below());
+        if self.merge(id.part, &trie, cutoff, from_below).is_err() {
+            self.parts[id.part as usize].early = Some(Early { trie, cutoff, from_below });
             out.send(from, Body::WantSolution(id));
             return None;
         }

@@ -2,7 +2,7 @@
 
 use super::catalog::Herald;
 use super::file::Need;
-use super::{Downloads, Job};
+use super::{Downloads, Job, Origin};
 use crate::fleet::Overlay;
 use crate::outbox::Outbox;
 use crate::{JobId, Key, MAX_BLOB_BYTES, Note, Spec};
@@ -49,7 +49,7 @@ impl Jobs {
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
         if !self.all.contains_key(&id) && self.all.len() < MOST_JOBS && spec.is_valid(out) {
-            self.all.insert(id, Job::new(spec, None, out));
+            self.all.insert(id, Job::new(spec, Origin::Told, out));
             self.running.insert(id);
         }
         self.wake(id)

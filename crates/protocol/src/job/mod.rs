@@ -53,12 +53,21 @@ pub struct Job {
     announcements: catalog::Announcements,
 }
 
+/// How a peer came to know of a job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// From a client or another peer.
+    Told,
+    Disk {
+        had_its_votes: bool,
+    },
+}
+
 impl Job {
-    /// If the job was on the disk, `record` says whether its keeper had all its votes.
-    fn new(spec: Spec, record: Option<bool>, out: &mut Outbox) -> Self {
+    fn new(spec: Spec, origin: Origin, out: &mut Outbox) -> Self {
         Self {
             id: spec.id(),
-            file: file::File::new(record.is_some()),
+            file: file::File::new(origin != Origin::Told),
             verdict: Verdict::default(),
             search: None,
             presolve_claims: Claims::default(),
@@ -67,7 +76,7 @@ impl Job {
             last_served: Time::ZERO,
             disturbed: false,
             submitted: out.now,
-            keeper: Keeper::new(&spec.ticket, record == Some(true), out),
+            keeper: Keeper::new(&spec.ticket, origin == Origin::Disk { had_its_votes: true }, out),
             reading: Default::default(),
             adoption: Default::default(),
             cadence: Default::default(),

@@ -1,7 +1,7 @@
 //! Keeps the disk up to date with a job, with at most one write of each record in flight.
 
 use super::file::OnDisk;
-use super::{Job, PlanOffer, Search};
+use super::{Job, Origin, PlanOffer, Search};
 use crate::outbox::Outbox;
 use crate::record::{seal, unseal};
 use crate::register::{Mark, Verdict};
@@ -104,7 +104,7 @@ impl Job {
         if Key::Job(spec.id()) != key || !spec.is_valid(out) {
             return None;
         }
-        let mut job = Self::new(spec, Some(has_its_votes), out);
+        let mut job = Self::new(spec, Origin::Disk { had_its_votes: has_its_votes }, out);
         job.disk.record.stored = Some((verdict.mark(), settled, has_its_votes));
         if let Some(how) = settled {
             job.reading.record(verdict.mark(), how);

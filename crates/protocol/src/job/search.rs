@@ -32,8 +32,14 @@ pub struct Part {
     pub claims: Claims,
     /// What this peer's parents have yet to be told.
     pub news: Trie,
-    /// Codes that overtook the solution that they rest on. They are not used or passed on until it comes.
-    pub early: Option<(Trie, Cost, bool)>,
+    pub early: Option<Early>,
+}
+
+/// Codes that overtook the solution that they rest on. They are not used or passed on until it comes (rule 2).
+pub struct Early {
+    pub trie: Trie,
+    pub cutoff: Cost,
+    pub from_below: bool,
 }
 
 impl Search {
@@ -80,10 +86,8 @@ impl Search {
         if !part.ledger.offer(solution) {
             return false;
         }
-        if let Some((trie, cutoff, from_below)) =
-            part.early.take_if(|(_, cutoff, _)| solution.cost <= *cutoff)
-        {
-            _ = self.merge(index, &trie, cutoff, from_below);
+        if let Some(early) = part.early.take_if(|early| solution.cost <= early.cutoff) {
+            _ = self.merge(index, &early.trie, early.cutoff, early.from_below);
         }
         (self.improved, self.unsaved) = (true, true);
         true
