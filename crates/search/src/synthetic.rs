@@ -22,9 +22,9 @@ pub struct Synthetic {
     /// over the first three quarters of the search; with 200 or more the last is all but certain to.
     /// Such a tree has no fixed optimum: a leaf that held one could be reached first, and end the improvements.
     pub improvements: u64,
-    /// Without `improvements`, about this many more leaves each hold a fixed, worse solution. In any order of
-    /// search the best improves about as often as the natural logarithm of that, mostly early on.
-    pub decoys: u64,
+    /// Without `improvements`, about this many leaves each improve by 1 on what their finder knew, but never as far
+    /// as the optimum. So solutions turn up at an even rate until the planted leaf is reached, on average halfway.
+    pub lures: u64,
     /// Solutions are padded to this size with bytes that do not compress.
     pub solution_bytes: u64,
     /// The plan is padded likewise.
@@ -40,7 +40,7 @@ impl Synthetic {
             seed,
             pace_us: 0,
             improvements: 0,
-            decoys: 0,
+            lures: 0,
             solution_bytes: 8,
             plan_bytes: 0,
         }
@@ -63,7 +63,7 @@ impl Synthetic {
                 "seed" => (&mut tree.seed, u64::MAX),
                 "pace_us" => (&mut tree.pace_us, 1_000_000),
                 "improvements" => (&mut tree.improvements, 1_000_000),
-                "decoys" => (&mut tree.decoys, 1_000_000),
+                "lures" => (&mut tree.lures, 1_000_000),
                 "solution_bytes" => (&mut tree.solution_bytes, 1 << 20),
                 "plan_bytes" => (&mut tree.plan_bytes, 64 << 20),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
@@ -98,25 +98,26 @@ impl Synthetic {
     /// The better solution that a search of this whole subtree finds, if any.
     pub fn find(&self, subtree: Subtree, cutoff: Cost) -> Option<Solution> {
         let leaves = self.nodes / 2 + 1;
-        if self.improvements == 0 {
-            let planted = mix(!self.seed) % leaves;
-            let here = (subtree.first_leaf..subtree.first_leaf + subtree.leaves).contains(&planted);
-            let draw = mix(subtree.key) % leaves.max(self.decoys);
-            let is_decoy = draw < self.decoys;
-            let cost = if here { Self::OPTIMUM } else { Self::OPTIMUM + 1 + draw };
-            return (here || (is_decoy && cost < cutoff)).then(|| self.solution(cost));
+        let step = |leaves_per_step: u64, floor: Cost| {
+            let lucky = mix(subtree.key ^ cutoff) % leaves_per_step.max(1) < subtree.leaves;
+            (lucky && cutoff > floor).then(|| self.solution(cutoff - 1))
+        };
+        if let Some(leaves_per_step) = (leaves / 4 * 3).checked_div(self.improvements) {
+            return step(leaves_per_step, Self::OPTIMUM);
         }
-        let leaves_per_step = (leaves / 4 * 3 / self.improvements).max(1);
-        let lucky = mix(subtree.key ^ cutoff) % leaves_per_step < subtree.leaves;
-        (lucky && cutoff > Self::OPTIMUM).then(|| self.solution(cutoff - 1))
+        let planted = mix(!self.seed) % leaves;
+        if (subtree.first_leaf..subtree.first_leaf + subtree.leaves).contains(&planted) {
+            return Some(self.solution(Self::OPTIMUM));
+        }
+        step(leaves.checked_div(self.lures)?, Self::OPTIMUM + 1)
     }
 }
 
 impl fmt::Display for Synthetic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, seed, pace_us, improvements, decoys, solution_bytes, plan_bytes } = self;
+        let Self { nodes, seed, pace_us, improvements, lures, solution_bytes, plan_bytes } = self;
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
-        writeln!(f, "decoys={decoys} solution_bytes={solution_bytes} plan_bytes={plan_bytes}")
+        writeln!(f, "lures={lures} solution_bytes={solution_bytes} plan_bytes={plan_bytes}")
     }
 }
 
@@ -196,7 +197,9 @@ impl Problem for Synthetic {
     }
 
     fn first_solution(&self) -> Solution {
-        self.solution(Self::OPTIMUM + self.improvements.max(1 + self.decoys))
+        // Room for twice the lures, so that they do not run out before the planted leaf is reached.
+        let excess = if self.improvements > 0 { self.improvements } else { 1 + 2 * self.lures };
+        self.solution(Self::OPTIMUM + excess)
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {

@@ -47,7 +47,7 @@ struct Tree {
     fewest_nodes: Option<u64>,
     pace_us: u64,
     improvements: u64,
-    decoys: u64,
+    lures: u64,
     solution_bytes: u64,
     plan_bytes: u64,
     /// Pads the file so that it cannot be compressed below this size.
@@ -106,7 +106,7 @@ impl Jobs {
 impl Tree {
     /// `rank` runs from 0, for a batch's largest tree, to 1.
     fn file(&self, rank: f64, random: &mut Pcg64) -> Result<String> {
-        let &Self { nodes, pace_us, improvements, decoys, solution_bytes, plan_bytes, .. } = self;
+        let &Self { nodes, pace_us, improvements, lures, solution_bytes, plan_bytes, .. } = self;
         ensure!(nodes > 0, "a synthetic tree needs `nodes`");
         let shrink = |fewest: u64| (nodes as f64 * (fewest as f64 / nodes as f64).powf(rank)).round() as u64;
         let nodes = self.fewest_nodes.map_or(nodes, shrink) | 1;
@@ -115,7 +115,7 @@ impl Tree {
             seed: random.random(),
             pace_us,
             improvements,
-            decoys,
+            lures,
             solution_bytes,
             plan_bytes,
         };
