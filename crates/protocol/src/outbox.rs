@@ -2,10 +2,9 @@
 
 use crate::fleet::Routes;
 use crate::message::{Body, Envelope};
-use crate::{Bytes, Config, Effect, Key, Note, PeerId, Stats, Time, Timing, WriteId, codec};
+use crate::{Bytes, Config, Effect, Key, Lane, Note, PeerId, Stats, Time, Timing, WriteId, codec};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
-use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -76,25 +75,31 @@ impl Outbox {
         self.now + wait
     }
 
-    /// Encodes once for all receivers, none of which may be this peer. Returns the message's size.
-    pub fn multicast(&mut self, to: impl IntoIterator<Item = PeerId>, body: impl Borrow<Body>) -> usize {
-        let to: Vec<PeerId> = to.into_iter().collect();
-        let abroad = to.iter().filter(|&&peer| self.is_abroad(peer)).count();
-        let size = self.send_to_addresses(to.iter().map(|peer| peer.address), body.borrow());
-        self.stats.bytes_sent_across_sites += (size * abroad) as u64;
-        size
+    /// Sends directly, and encodes once for all receivers, none of which may be this peer.
+    pub fn multicast(&mut self, to: impl IntoIterator<Item = PeerId>, body: Body) {
+        let mut to = to.into_iter().peekable();
+        if to.peek().is_some() {
+            let message = self.encode(&body);
+            to.for_each(|peer| self.post(peer, body.lane(), &message));
+        }
     }
 
-    pub fn send_to_addresses(&mut self, to: impl ExactSizeIterator<Item = SocketAddr>, body: &Body) -> usize {
-        if to.len() == 0 {
-            return 0;
+    pub fn encode(&self, body: &Body) -> Bytes {
+        codec::encode(&Envelope { from: self.me(), body }).into()
+    }
+
+    pub fn post(&mut self, to: PeerId, lane: Lane, message: &Bytes) {
+        if self.is_abroad(to) {
+            self.stats.bytes_sent_across_sites += message.len() as u64;
         }
-        let lane = body.lane();
-        let message: Bytes = codec::encode(&Envelope { from: self.me(), body }).into();
-        self.stats.messages_sent += to.len() as u64;
-        self.stats.bytes_sent += (message.len() * to.len()) as u64;
-        self.effects.extend(to.map(|to| Effect::Send { to, lane, message: message.clone() }));
-        message.len()
+        self.post_to_address(to.address, lane, message);
+    }
+
+    /// For a seed, whose site is not known yet.
+    pub fn post_to_address(&mut self, to: SocketAddr, lane: Lane, message: &Bytes) {
+        self.stats.messages_sent += 1;
+        self.stats.bytes_sent += message.len() as u64;
+        self.effects.push(Effect::Send { to, lane, message: message.clone() });
     }
 
     pub fn write(&mut self, key: Key, bytes: Bytes) {

@@ -3,7 +3,7 @@
 //! Only the few links at the top of the overlay carry a whole site at every beat. Most carry a **front**: the
 //! first members of each site, from which a peer can derive every role.
 
-use super::overlay::{FLAT_SITE, GATEWAYS};
+use super::role::{FLAT_SITE, GATEWAYS};
 use super::roster::Member;
 use super::{Roster, RosterEntry};
 use crate::outbox::Outbox;

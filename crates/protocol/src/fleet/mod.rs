@@ -3,6 +3,7 @@
 mod extent;
 mod overlay;
 mod probing;
+mod role;
 mod roster;
 mod routing;
 

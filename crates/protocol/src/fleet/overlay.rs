@@ -1,24 +1,19 @@
-//! A bounded overlay, derived from a hash of the peers that look alive (rule 10).
+//! A bounded overlay: the links that this peer has chosen by its [`Role`], and those that others have.
 //!
-//! In each site the two peers of lowest rank are gateways, the next few are relays, and the rest are leaves.
-//! A peer attaches to two peers of the level above, and a gateway to its counterpart in each other site.
 //! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
 //! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
 
 use super::extent::{Extent, FRONT_ABROAD};
+use super::role::{FLAT_SITE, GATEWAYS, Role, wanted_links};
 use super::roster::Teller;
 use super::{Roster, Routes};
 use crate::job::Catalog;
 use crate::message::{Beat, Body};
-use crate::names::mix;
 use crate::outbox::Outbox;
 use crate::{PeerId, Site, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-pub(super) const GATEWAYS: usize = 2;
-/// A site of up to this many peers needs no relays.
-pub(super) const FLAT_SITE: usize = 16;
 const WHOLE_ROSTER_EVERY_BEATS: u64 = 10;
 /// A fleet of up to this many peers spreads the news of an arrival at once.
 const SMALL_FLEET: usize = 100;
@@ -69,6 +64,8 @@ pub struct Overlay {
     /// Peers that did not answer, and until when they are passed over.
     silent: BTreeMap<PeerId, Time>,
     place: usize,
+    /// What that place makes this peer.
+    role: Role,
     gateway_since: Option<Time>,
     /// When a leaf's first relay last told it of the roster.
     relay_heard: Option<Time>,
@@ -115,8 +112,8 @@ impl Overlay {
     }
 
     /// Whether this peer is below the relays, and so does without whole ledgers.
-    pub fn wants_excerpts(&self, out: &Outbox) -> bool {
-        self.is_leaf() && self.has_leafs_place(out.me())
+    pub fn wants_excerpts(&self, _out: &Outbox) -> bool {
+        self.is_leaf() && self.role == Role::Leaf
     }
 
     /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
@@ -209,7 +206,7 @@ impl Overlay {
 
     fn merge_members(&mut self, from: PeerId, beat: &Beat, out: &Outbox) {
         let teller = match self.is_parent(from, out) {
-            true if self.has_leafs_place(out.me()) => Teller::Relay,
+            true if self.role == Role::Leaf => Teller::Relay,
             true => Teller::Gateway,
             false => Teller::Other,
         };
@@ -231,7 +228,7 @@ impl Overlay {
     }
 
     fn is_below_gateways(&self, out: &Outbox) -> bool {
-        self.gateway_since.is_none() && self.has_relays(out)
+        self.role != Role::Gateway && self.has_relays(out)
     }
 
     /// Acts on arrivals without waiting for the next beat.
@@ -264,10 +261,17 @@ impl Overlay {
         self.choose(catalog, out);
         let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
         self.beat_links(whole, catalog, out);
-        let addresses = self.addresses_to_probe(self.beats, out);
-        let probe = self.new_beat(Attachment::Probe, Extent::Me, catalog, out);
-        out.send_to_addresses(addresses.into_iter(), &Body::Beat(probe));
+        self.probe(catalog, out);
         self.beats += 1;
+    }
+
+    fn probe(&self, catalog: Catalog, out: &mut Outbox) {
+        let addresses = self.addresses_to_probe(self.beats, out);
+        if !addresses.is_empty() {
+            let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, catalog, out));
+            let message = out.encode(&probe);
+            addresses.into_iter().for_each(|address| out.post_to_address(address, probe.lane(), &message));
+        }
     }
 
     pub fn leave(&mut self, catalog: Catalog, out: &mut Outbox) {
@@ -282,7 +286,6 @@ impl Overlay {
     fn choose(&mut self, catalog: Catalog, out: &mut Outbox) {
         self.roster.refresh_me(out);
         let me = out.me();
-        let had_leafs_place = self.has_leafs_place(me);
         let usable = |site| {
             let present = self.roster.present(site, out).map(|member| member.peer);
             let most = if site != me.site && self.relay_heard.is_some() { FRONT_ABROAD } else { usize::MAX };
@@ -290,16 +293,17 @@ impl Overlay {
         };
         self.usable = (0..out.config.sites).map(usable).collect();
         self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
-        self.gateway_since = (self.place < GATEWAYS).then(|| self.gateway_since.unwrap_or(out.now));
+        let role = Role::at(self.place, self.usable(me.site).len());
+        let last_role = std::mem::replace(&mut self.role, role);
+        self.gateway_since = (role == Role::Gateway).then(|| self.gateway_since.unwrap_or(out.now));
 
         let routed = self.usable.iter().filter(|_| self.has_relays(out));
         out.routes = Routes(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
 
-        let wanted = self.wanted_links(me);
         let before = std::mem::take(&mut self.chosen);
         // A new leaf needs its parent's word on every member, even if the parent is the same.
-        let is_new_leaf = self.has_leafs_place(me) && !had_leafs_place;
-        for (peer, attachment) in wanted {
+        let is_new_leaf = role == Role::Leaf && last_role != Role::Leaf;
+        for (peer, attachment) in wanted_links(me, self.place, &self.usable) {
             let known = before.get(&peer);
             let heard = known.map_or(out.now, |link| link.heard);
             self.chosen.insert(peer, Link { attachment, wants_excerpts: false, heard });
@@ -308,28 +312,6 @@ impl Overlay {
                 out.multicast([peer], Body::Beat(Beat { is_greeting: true, ..beat }));
             }
         }
-    }
-
-    fn has_leafs_place(&self, me: PeerId) -> bool {
-        self.place >= GATEWAYS + relay_count(self.usable(me.site).len())
-    }
-
-    fn wanted_links(&self, me: PeerId) -> Vec<(PeerId, Attachment)> {
-        let home = self.usable(me.site);
-        let parents = if !self.has_leafs_place(me) {
-            home[..self.place.min(GATEWAYS)].to_vec()
-        } else {
-            let mut relays = home[GATEWAYS..GATEWAYS + relay_count(home.len())].to_vec();
-            relays.sort_by_key(|relay| mix(relay.rank() ^ me.rank()));
-            relays
-        };
-        let mut links: Vec<_> = parents.into_iter().zip([Attachment::Primary, Attachment::Backup]).collect();
-        if self.place < GATEWAYS {
-            let attachment = if self.place == 0 { Attachment::Primary } else { Attachment::Backup };
-            let abroad = self.usable.iter().filter_map(|site| site.get(self.place).or(site.first()));
-            links.extend(abroad.filter(|peer| peer.site != me.site).map(|&peer| (peer, attachment)));
-        }
-        links
     }
 
     fn attachment_to(&self, peer: PeerId) -> Attachment {
@@ -378,9 +360,4 @@ impl Overlay {
         let members = self.roster.entries(extent, self.attached.keys().copied(), out);
         Beat { attachment, is_greeting: false, wants_excerpts: self.wants_excerpts(out), members, catalog }
     }
-}
-
-/// In a small site every peer attaches to the gateways, as relays do.
-fn relay_count(site_size: usize) -> usize {
-    if site_size <= FLAT_SITE { site_size } else { site_size.isqrt() }
 }

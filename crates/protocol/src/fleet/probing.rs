@@ -4,7 +4,7 @@
 //! stays alone. Otherwise hundreds that boot together would flood their seeds and the slow links.
 
 use super::Overlay;
-use super::overlay::FLAT_SITE;
+use super::role::FLAT_SITE;
 use crate::PeerId;
 use crate::outbox::Outbox;
 use rand::seq::IndexedRandom;

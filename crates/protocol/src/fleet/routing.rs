@@ -4,6 +4,7 @@
 //! round trip more. The gateways' connections are always open. Each message takes either gateway, so a retry
 //! gets round a dead one.
 
+use super::role::GATEWAYS;
 use crate::message::{Body, Envelope, Parcel};
 use crate::outbox::Outbox;
 use crate::{PeerId, Site, codec};
@@ -35,22 +36,19 @@ impl Outbox {
     /// What goes by the gateways crosses once for each site, however many it is for.
     pub fn send_to_all(&mut self, to: &[PeerId], body: Body) {
         let me = self.me();
-        let is_routed = body.is_occasional() && !self.routes.0.is_empty();
-        let (routed, direct): (Vec<PeerId>, Vec<PeerId>) =
-            to.iter().filter(|&&peer| peer != me).partition(|&&peer| is_routed && self.is_abroad(peer));
-        for site in 0..self.config.sites {
-            let to: Vec<PeerId> = routed.iter().copied().filter(|peer| peer.site == site).collect();
-            if to.is_empty() {
-                continue;
+        if to.iter().any(|&peer| peer != me) {
+            let (lane, message) = (body.lane(), self.encode(&body));
+            let is_routed = body.is_occasional() && !self.routes.0.is_empty();
+            let (routed, direct): (Vec<PeerId>, Vec<PeerId>) =
+                to.iter().filter(|&&peer| peer != me).partition(|&&peer| is_routed && self.is_abroad(peer));
+            for site in 0..self.config.sites {
+                let to: Vec<PeerId> = routed.iter().copied().filter(|peer| peer.site == site).collect();
+                if !to.is_empty() {
+                    self.send_by_gateway(site, Parcel { to, lane, message: message.to_vec().into() });
+                }
             }
-            let message = codec::encode(&Envelope { from: me, body: &body }).into();
-            let (parcel, either) = (Parcel { to, lane: body.lane(), message }, self.rng.random_range(0..2));
-            match self.routes.gateway(me.site, either).filter(|_| self.routes.place_of(me).is_none()) {
-                Some(gateway) => _ = self.multicast([gateway], Body::Forward(parcel)),
-                None => self.send_across(site, parcel),
-            }
+            direct.into_iter().for_each(|peer| self.post(peer, lane, &message));
         }
-        self.multicast(direct, &body);
         if to.contains(&me) {
             self.to_self.push_back(body);
         }
@@ -75,6 +73,14 @@ impl Outbox {
             self.multicast(parcel.to.clone().into_iter().filter(|&peer| peer != me), Body::Forward(parcel));
         }
         mine
+    }
+
+    fn send_by_gateway(&mut self, site: Site, parcel: Parcel) {
+        let (me, either) = (self.me(), self.rng.random_range(0..GATEWAYS));
+        match self.routes.gateway(me.site, either).filter(|_| self.routes.place_of(me).is_none()) {
+            Some(gateway) => self.multicast([gateway], Body::Forward(parcel)),
+            None => self.send_across(site, parcel),
+        }
     }
 
     fn send_across(&mut self, site: Site, parcel: Parcel) {

@@ -153,6 +153,9 @@ impl Job {
     }
 
     fn ask(&self, to: &[PeerId], round: u64, value: &Verdict, read: bool, write: bool, out: &mut Outbox) {
+        if to.is_empty() {
+            return;
+        }
         let (spec, has_file, verdict) =
             (self.spec.clone(), self.file.is_held(), write.then(|| value.clone()));
         out.send_to_all(

@@ -43,8 +43,6 @@ pub struct Lease {
     /// Grows when the subtree changes hands. Of two claims on one code the later generation wins.
     pub generation: u32,
     pub expires: Time,
-    /// Whether this peer's parents have yet to be told.
-    is_news: bool,
 }
 
 impl Lease {
@@ -66,28 +64,31 @@ pub struct WireLease {
 #[derive(Default)]
 pub struct Claims {
     leases: BTreeMap<Code, Lease>,
-    /// Where to look for news. A relay sends some many times a beat, and holds the whole fleet's leases.
+    /// The leases that this peer's parents have yet to be told of. A relay sends these many times a beat, so it
+    /// cannot look for them among the whole fleet's.
     news: BTreeSet<Code>,
 }
 
 impl Claims {
     pub fn claim(&mut self, code: &[Decision], generation: u32, out: &Outbox) {
         let expires = out.now + out.timing.lease();
-        self.add(code, Lease { holder: Holder::me(out), generation, expires, is_news: true }, out);
+        self.add(code, Lease { holder: Holder::me(out), generation, expires }, true, out);
     }
 
-    fn add(&mut self, code: &[Decision], lease: Lease, out: &Outbox) {
+    fn add(&mut self, code: &[Decision], lease: Lease, is_news: bool, out: &Outbox) {
         if self.leases.len() >= MOST_LEASES {
             self.drop_oldest_quarter();
         }
-        let before = match self.leases.get_mut(code) {
+        match self.leases.get_mut(code) {
             Some(known) if known.expires <= out.now || lease.precedence() > known.precedence() => {
-                Some(std::mem::replace(known, lease))
+                *known = lease
             }
             Some(_) => return,
-            None => self.leases.insert(code.to_vec(), lease),
-        };
-        if lease.is_news && !before.is_some_and(|before| before.is_news) {
+            None => _ = self.leases.insert(code.to_vec(), lease),
+        }
+        if !is_news {
+            self.news.remove(code);
+        } else if !self.news.contains(code) {
             self.news.insert(code.to_vec());
         }
     }
@@ -97,7 +98,7 @@ impl Claims {
             if tolls_left > 1 && holder.site < out.config.sites {
                 let expires =
                     out.now + (out.timing.toll() * u32::from(tolls_left - 1)).min(out.timing.lease());
-                self.add(code, Lease { holder, generation, expires, is_news }, out);
+                self.add(code, Lease { holder, generation, expires }, is_news, out);
             }
         });
     }
@@ -114,12 +115,11 @@ impl Claims {
     }
 
     pub fn all_for_sending(&self, out: &Outbox) -> Vec<WireLease> {
-        to_wire(self.live(out), out.now, out.timing)
+        to_wire(self.leases.iter(), out.now, out.timing)
     }
 
     pub fn under_for_sending(&self, codes: &[Code], out: &Outbox) -> Vec<WireLease> {
-        let under = codes.iter().flat_map(|code| self.under(code));
-        to_wire(under.filter(|(_, lease)| lease.expires > out.now), out.now, out.timing)
+        to_wire(codes.iter().flat_map(|code| self.under(code)), out.now, out.timing)
     }
 
     pub fn sample_for_sending(&self, share: f64, out: &mut Outbox) -> Vec<WireLease> {
@@ -128,12 +128,7 @@ impl Claims {
 
     pub fn take_news(&mut self, out: &Outbox) -> Vec<WireLease> {
         let codes = std::mem::take(&mut self.news);
-        let take = |code: &Code| {
-            let lease = self.leases.get_mut(code)?;
-            (std::mem::take(&mut lease.is_news) && lease.expires > out.now).then_some(*lease)
-        };
-        let leases: Vec<Option<Lease>> = codes.iter().map(take).collect();
-        let news = codes.iter().zip(&leases).filter_map(|(code, lease)| Some((code, lease.as_ref()?)));
+        let news = codes.iter().filter_map(|code| self.leases.get_key_value(code));
         to_wire(news, out.now, out.timing)
     }
 
@@ -181,6 +176,7 @@ impl Claims {
     }
 }
 
+/// Leaves out those that have expired.
 fn to_wire<'a>(
     leases: impl Iterator<Item = (&'a Code, &'a Lease)>,
     now: Time,
@@ -193,7 +189,7 @@ fn to_wire<'a>(
         let tolls_left = (expires - now).div_duration_f32(timing.toll()) as u8;
         WireLease { shared: shared as u16, rest: code[shared..].to_vec(), holder, generation, tolls_left }
     };
-    leases.map(encode).collect()
+    leases.filter(|(_, lease)| lease.expires > now).map(encode).collect()
 }
 
 /// Visits each lease with its whole code, up to the first that is malformed.
@@ -232,6 +228,19 @@ mod tests {
             assert_ne!(yields[0], yields[1]);
             assert!((0..2).all(|peer| !yields[peer] || generations[peer] <= generations[1 - peer]));
         }
+    }
+
+    #[test]
+    fn news_is_told_once_and_not_to_a_parent_that_knows_better() {
+        let (out, parents_out) = (Outbox::for_test(0, 1), Outbox::for_test(0, 2));
+        let (mut claims, mut parents) = (Claims::default(), Claims::default());
+        claims.claim(&code(), 0, &out);
+        assert_eq!([(); 2].map(|()| claims.take_news(&out).len()), [1, 0]);
+
+        claims.claim(&code(), 1, &out);
+        parents.claim(&code(), 2, &parents_out);
+        claims.merge(&parents.all_for_sending(&parents_out), false, &out);
+        assert!(claims.take_news(&out).is_empty());
     }
 
     #[test]
