@@ -97,8 +97,8 @@ pub struct Beat {
     pub attachment: Attachment,
     /// The sender has only just chosen this link, though the receiver may remember it from before.
     pub is_greeting: bool,
-    /// The sender has no use for whole ledgers.
-    pub wants_excerpts: bool,
+    /// A leaf has no use for whole ledgers.
+    pub is_leaf: bool,
     pub members: Vec<RosterEntry>,
     pub catalog: Catalog,
 }

@@ -38,17 +38,16 @@ pub enum Attachment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Audience {
     Parents,
-    /// Those that want whole ledgers.
+    /// Those that are no leaves, and so get whole ledgers.
     Children,
     Abroad,
-    /// The children that want excerpts.
     Leaves,
 }
 
 #[derive(Clone, Copy)]
 struct Link {
     attachment: Attachment,
-    wants_excerpts: bool,
+    is_leaf: bool,
     heard: Time,
 }
 
@@ -79,9 +78,10 @@ impl Overlay {
         self.place
     }
 
-    /// Whether this peer is no gateway, and no other peer is attached to it.
+    /// A leaf is one of many that nobody relies on, so it does without whole ledgers and may be slow to store.
+    /// A peer that ranks as one acts as a relay for as long as another takes it for one.
     pub fn is_leaf(&self) -> bool {
-        self.gateway_since.is_none() && self.attached.is_empty()
+        self.role == Role::Leaf && self.attached.is_empty()
     }
 
     pub fn gateway_since(&self) -> Option<Time> {
@@ -106,14 +106,9 @@ impl Overlay {
         self.usable(out.me().site).len() > FLAT_SITE
     }
 
-    /// A leaf of a large site: nobody relies on its copy of anything, since many others hold the same.
-    pub fn is_one_of_many(&self, out: &Outbox) -> bool {
-        self.is_leaf() && self.has_relays(out)
-    }
-
-    /// Whether this peer is below the relays, and so does without whole ledgers.
-    pub fn wants_excerpts(&self, _out: &Outbox) -> bool {
-        self.is_leaf() && self.role == Role::Leaf
+    /// Whether this peer is a relay or a leaf of a large site.
+    pub fn is_below_gateways(&self, out: &Outbox) -> bool {
+        self.role != Role::Gateway && self.has_relays(out)
     }
 
     /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
@@ -134,9 +129,7 @@ impl Overlay {
 
     /// Whether the peer is a leaf, and has another parent that comes first.
     pub fn is_backup_of_leaf(&self, peer: PeerId) -> bool {
-        self.attached
-            .get(&peer)
-            .is_some_and(|link| link.attachment == Attachment::Backup && link.wants_excerpts)
+        self.attached.get(&peer).is_some_and(|link| link.attachment == Attachment::Backup && link.is_leaf)
     }
 
     pub fn audience(&self, audience: Audience, out: &Outbox) -> Vec<PeerId> {
@@ -150,8 +143,8 @@ impl Overlay {
         let child = primary(&self.attached).filter(|_| !out.is_abroad(peer));
         match audience {
             Audience::Parents => self.is_parent(peer, out),
-            Audience::Children => child.is_some_and(|link| !link.wants_excerpts),
-            Audience::Leaves => child.is_some_and(|link| link.wants_excerpts),
+            Audience::Children => child.is_some_and(|link| !link.is_leaf),
+            Audience::Leaves => child.is_some_and(|link| link.is_leaf),
             Audience::Abroad => {
                 out.is_abroad(peer) && primary(&self.chosen).or(primary(&self.attached)).is_some()
             }
@@ -190,7 +183,7 @@ impl Overlay {
                     self.roster.look_for_news(out);
                 }
                 let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
-                let link = Link { attachment, wants_excerpts: beat.wants_excerpts, heard: out.now };
+                let link = Link { attachment, is_leaf: beat.is_leaf, heard: out.now };
                 room && (self.attached.insert(from, link).is_none() || beat.is_greeting)
             }
         };
@@ -225,10 +218,6 @@ impl Overlay {
             self.roster.refresh_me(out);
             self.send_beat([parent], self.attachment_to(parent), Extent::Family, catalog, out);
         }
-    }
-
-    fn is_below_gateways(&self, out: &Outbox) -> bool {
-        self.role != Role::Gateway && self.has_relays(out)
     }
 
     /// Acts on arrivals without waiting for the next beat.
@@ -306,7 +295,7 @@ impl Overlay {
         for (peer, attachment) in wanted_links(me, self.place, &self.usable) {
             let known = before.get(&peer);
             let heard = known.map_or(out.now, |link| link.heard);
-            self.chosen.insert(peer, Link { attachment, wants_excerpts: false, heard });
+            self.chosen.insert(peer, Link { attachment, is_leaf: false, heard });
             if is_new_leaf || known.is_none_or(|link| link.attachment != attachment) {
                 let beat = self.new_beat(attachment, Extent::Fronts, catalog, out);
                 out.multicast([peer], Body::Beat(Beat { is_greeting: true, ..beat }));
@@ -358,6 +347,6 @@ impl Overlay {
 
     fn new_beat(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Beat {
         let members = self.roster.entries(extent, self.attached.keys().copied(), out);
-        Beat { attachment, is_greeting: false, wants_excerpts: self.wants_excerpts(out), members, catalog }
+        Beat { attachment, is_greeting: false, is_leaf: self.is_leaf(), members, catalog }
     }
 }

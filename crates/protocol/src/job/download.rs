@@ -104,7 +104,7 @@ impl Downloads {
     }
 
     pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
-        let takes_turns = is_busy && overlay.has_relays(out) && overlay.gateway_since().is_none();
+        let takes_turns = is_busy && overlay.is_below_gateways(out);
         let mut in_flight = [0, 0];
         self.give_up_on_slow_sources(out);
         for download in self.active.values() {

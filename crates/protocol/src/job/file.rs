@@ -119,7 +119,7 @@ impl Job {
         if self.is_asked_for() {
             self.file.awaited_until = out.now + out.timing.beat * LINGER_BEATS;
         }
-        let is_kept_above = self.is_settled_above() && overlay.is_one_of_many(out);
+        let is_kept_above = self.is_settled_above() && overlay.is_leaf();
         self.file.need = if out.now < self.file.awaited_until {
             Need::Awaited
         } else if self.file.is_held() || !self.is_said_to_have_ended() {

@@ -108,8 +108,7 @@ impl Job {
 
     /// Sends one peer the ledgers and claims, out of turn.
     pub fn tell_all(&self, to: PeerId, overlay: &Overlay, out: &mut Outbox) {
-        let mut gossip =
-            self.blank_gossip(if overlay.wants_excerpts(out) { Scope::Paths } else { Scope::Whole });
+        let mut gossip = self.blank_gossip(if overlay.is_leaf() { Scope::Paths } else { Scope::Whole });
         gossip.parts = self.search.as_ref().map(|search| search.whole(out)).unwrap_or_default();
         out.send(to, Body::Gossip(vec![gossip]));
     }
@@ -133,7 +132,7 @@ impl Job {
             self.search.iter_mut().for_each(Search::drop_unwanted_claims);
         }
         let scope = match audience {
-            Audience::Parents if overlay.wants_excerpts(out) => Scope::Paths,
+            Audience::Parents if overlay.is_leaf() => Scope::Paths,
             Audience::Parents => Scope::News,
             Audience::Children | Audience::Abroad => Scope::Whole,
             Audience::Leaves => Scope::Sample(self.outlook(out)),

@@ -167,7 +167,7 @@ impl Job {
         self.steer_download(overlay, downloads, out);
         let loading = self.advance_file(downloads, out);
         self.advance_plan(downloads, out);
-        let saving = self.save(overlay.is_one_of_many(out), out);
+        let saving = self.save(overlay.is_leaf(), out);
         let voting = self.advance_register(overlay, out);
         let fetching = self.fetch_verdict(out);
         self.is_running() || loading || saving || voting || fetching
