@@ -18,7 +18,13 @@ pub use report::Report;
 pub use run::{Record, Run};
 pub use up::Up;
 
+use std::io::Write;
 use std::time::Duration;
+
+/// Unlike `println!`, it does not panic when the reader has gone.
+fn print(line: impl std::fmt::Display) -> std::io::Result<()> {
+    writeln!(std::io::stdout(), "{line}")
+}
 
 /// Up to a year, so that adding it to the clock cannot overflow.
 fn parse_seconds(text: &str) -> anyhow::Result<Duration> {

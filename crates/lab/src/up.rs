@@ -50,21 +50,27 @@ impl Up {
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, interrupted.clone())?;
         }
-        let temporary = tempfile::Builder::new().prefix("gridwise-lab-").tempdir()?;
-        let dir = self.dir.as_deref().unwrap_or(temporary.path());
+        match &self.dir {
+            Some(dir) => self.serve(dir, &interrupted),
+            None => {
+                self.serve(tempfile::Builder::new().prefix("gridwise-lab-").tempdir()?.path(), &interrupted)
+            }
+        }
+    }
+
+    fn serve(&self, dir: &Path, interrupted: &AtomicBool) -> Result<()> {
         fs::remove_file(dir.join("env")).ok();
-        let Self { sites, peers_per_site, threads, .. } = self;
+        let Self { sites, peers_per_site, threads, .. } = *self;
         let layout = Layout { sites, peers_per_site, threads, spares_per_site: 0 };
         let mut fleet = Fleet::new(layout, self.shaped.then(Shape::default), &self.binary, dir)?;
         fleet.traces = self.trace.then(|| dir.join(crate::evidence::TRACES));
         let links = fleet.network.measure()?;
         fleet.boot()?;
         write_environment(&fleet, dir)?;
-        println!(
-            "{}",
-            if self.json { describe_as_json(&fleet, &links, dir) } else { describe(&fleet, &links, dir) }
-        );
-        let outcome = self.watch(&fleet, &interrupted);
+        let description =
+            if self.json { describe_as_json(&fleet, &links, dir) } else { describe(&fleet, &links, dir) };
+        let outcome =
+            crate::print(description).map_err(Into::into).and_then(|()| self.watch(&fleet, interrupted));
         fs::remove_file(dir.join("env")).ok();
         outcome
     }

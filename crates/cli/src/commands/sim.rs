@@ -2,7 +2,10 @@
 
 use crate::exit::Exit;
 use crate::input::Threads;
+use crate::show;
 use anyhow::Result;
+use indexmap::IndexMap;
+use serde_json::Value;
 use sim::{Scenario, Tally};
 use std::io::{BufWriter, stderr};
 use std::path::{Path, PathBuf};
@@ -72,11 +75,11 @@ impl Args {
         };
         if self.json {
             let mut report = serde_json::to_value(&tally)?;
-            NOT_MEASURED.split(' ').for_each(|key| report[key] = serde_json::Value::Null);
-            self.print(&report);
+            NOT_MEASURED.split(' ').for_each(|key| report[key] = Value::Null);
+            self.print(&report)?;
         } else {
-            tally.promises_broken.iter().for_each(|violation| println!("{violation}"));
-            self.print(&tally);
+            tally.promises_broken.iter().try_for_each(show::line)?;
+            self.print(&tally)?;
         }
         Ok(tally.promises_broken.is_empty())
     }
@@ -84,10 +87,11 @@ impl Args {
     fn measure(&self, path: &Path) -> Result<bool> {
         let (scenario, mut all_held) = (Scenario::read(path)?, true);
         for seed in self.seeds() {
-            let reports = scenario
-                .play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| self.print(report));
+            let reports = scenario.play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| {
+                drop(self.print(report))
+            });
             if !self.json {
-                reports.iter().flat_map(|report| &report.promises_broken).for_each(|how| println!("{how}"));
+                reports.iter().flat_map(|report| &report.promises_broken).try_for_each(show::line)?;
             }
             all_held &= reports.iter().all(|report| report.promises_broken.is_empty());
             self.plots.iter().try_for_each(|dir| sim::plot(&reports, dir))?;
@@ -96,17 +100,19 @@ impl Args {
     }
 
     /// For people it is a line for each key, without the lists' entries.
-    fn print(&self, report: &impl serde::Serialize) {
-        let encode = if self.json { serde_json::to_string } else { serde_json::to_string_pretty };
-        let text = encode(report).expect("a report is plain data");
-        let keys = text.lines().filter_map(|line| line.strip_prefix("  \"")?.split_once("\": "));
-        let line = |(key, value): (&str, &str)| match value.trim_end_matches(',') {
-            "[]" => format!("{key:30} none\n"),
-            "[" => format!("{key:30} SOME\n"),
-            "{" => format!("{key:30} see --json\n"),
-            "null" => format!("{key:30} not measured\n"),
+    fn print(&self, report: &impl serde::Serialize) -> std::io::Result<()> {
+        if self.json {
+            return show::json(report);
+        }
+        // A `Value` would sort the keys.
+        let fields: IndexMap<String, Value> = serde_json::from_str(&serde_json::to_string(report)?)?;
+        let line = |(key, value)| match value {
+            Value::Array(list) if list.is_empty() => format!("{key:30} none\n"),
+            Value::Array(_) => format!("{key:30} SOME\n"),
+            Value::Object(_) => format!("{key:30} see --json\n"),
+            Value::Null => format!("{key:30} not measured\n"),
             value => format!("{key:30} {value}\n"),
         };
-        println!("{}", if self.json { text.clone() } else { keys.map(line).collect() });
+        show::line(fields.into_iter().map(line).collect::<String>())
     }
 }

@@ -88,7 +88,12 @@ impl Bench {
         let next = AtomicUsize::new(0);
         let work = || -> Result<Vec<_>> {
             let rows = std::iter::from_fn(|| rows.get(next.fetch_add(1, Ordering::Relaxed)));
-            rows.map(|row| self.measure(row).inspect(|outcome| self.print(outcome))).collect()
+            let measure_and_print = |row| {
+                let outcome = self.measure(row)?;
+                crate::print(self.describe(&outcome))?;
+                Ok(outcome)
+            };
+            rows.map(measure_and_print).collect()
         };
         let outcomes = thread::scope(|scope| {
             let workers: Vec<_> =
@@ -98,7 +103,9 @@ impl Bench {
                 .map(|worker| worker.join().expect("a worker panicked"))
                 .collect::<Result<Vec<_>>>()
         })?;
-        Ok(self.sum_up(&outcomes.into_iter().flatten().collect::<Vec<_>>()))
+        let outcomes: Vec<_> = outcomes.into_iter().flatten().collect();
+        crate::print(self.sum_up(&outcomes))?;
+        Ok(outcomes.iter().all(|outcome| outcome.wrong.is_none()))
     }
 
     fn path(&self, row: &Row) -> PathBuf {
@@ -148,9 +155,9 @@ impl Bench {
         })
     }
 
-    fn print(&self, outcome: &Outcome) {
+    fn describe(&self, outcome: &Outcome) -> String {
         if self.json {
-            return println!("{}", json!(outcome));
+            return json!(outcome).to_string();
         }
         let shown = |value: Option<String>| value.unwrap_or_else(|| "-".into());
         let cost = shown(outcome.cost.map(|cost| cost.to_string()));
@@ -163,12 +170,12 @@ impl Bench {
         };
         let kills = if self.kills > 0 { format!("{:>3} kills  ", outcome.kills) } else { String::new() };
         let Outcome { file, seconds, .. } = outcome;
-        println!(
+        format!(
             "{file:32} {seconds:8.2} s  rival {rival:>9}  cost {cost:>11}  {nodes:>9} nodes  {kills}{verdict}"
-        );
+        )
     }
 
-    fn sum_up(&self, outcomes: &[Outcome]) -> bool {
+    fn sum_up(&self, outcomes: &[Outcome]) -> String {
         let limit = self.time_limit.as_secs_f64();
         let ours = outcomes.iter().map(|outcome| outcome.proved.then_some(outcome.seconds));
         let (proved, mean) = score(ours, limit);
@@ -176,17 +183,14 @@ impl Bench {
         let (instances, wrong) =
             (outcomes.len(), outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count());
         if self.json {
-            println!(
-                "{}",
-                json!({"instances": instances, "proved": proved, "wrong": wrong, "mean_seconds": mean})
-            );
-        } else {
-            if rival_proved > 0 {
-                println!("the table's rival: {rival_proved} within {limit} s, mean {rival_mean:.3} s");
-            }
-            println!("proved {proved} of {instances}, {wrong} wrong, shifted geometric mean {mean:.3} s");
+            return json!({"instances": instances, "proved": proved, "wrong": wrong, "mean_seconds": mean})
+                .to_string();
         }
-        wrong == 0
+        let rival = match rival_proved {
+            0 => String::new(),
+            _ => format!("the table's rival: {rival_proved} within {limit} s, mean {rival_mean:.3} s\n"),
+        };
+        format!("{rival}proved {proved} of {instances}, {wrong} wrong, shifted geometric mean {mean:.3} s")
     }
 }
 

@@ -98,12 +98,16 @@ pub fn read_all(folder: &Path, epoch: f64, history: &History) -> Result<Vec<Boot
     Ok(boots)
 }
 
+/// A power cut may leave a line unfinished, and the next life's first line then follows on from it.
+fn parse_line(line: &[u8]) -> Option<Line> {
+    let mut starts = (0..line.len()).filter(|&start| line[start] == b'{');
+    starts.find_map(|start| serde_json::from_slice(&line[start..]).ok())
+}
+
 /// Skips lines that are torn, or of no use here.
 fn parse(peer: usize, trace: &[u8], epoch: f64, until: Seconds) -> Vec<Boot> {
     let mut boots: Vec<Boot> = Vec::new();
-    for Line { t, note } in
-        trace.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok())
-    {
+    for Line { t, note } in trace.split(|&byte| byte == b'\n').filter_map(parse_line) {
         let at = t as f64 / 1e6 - epoch;
         match (note, boots.last_mut()) {
             _ if at > until => {}
@@ -135,6 +139,10 @@ impl Boot {
                 Event::Started { peer, site, .. } if *peer == self.peer => {
                     self.site.clone_from(site);
                     self.started = if at <= self.life.start { at } else { self.started };
+                }
+                // The start before that death was another life's.
+                Event::Killed { peers } if at <= self.life.start && peers.contains(&self.peer) => {
+                    self.started = self.life.start;
                 }
                 _ if at <= self.life.start => {}
                 Event::Paused { peers } if peers.contains(&self.peer) => self.pauses.push(at..f64::INFINITY),
@@ -171,6 +179,14 @@ impl Boot {
             time.start < time.end
                 && !self.pauses.iter().any(|pause| pause.start < time.end && time.start < pause.end)
         })
+    }
+
+    /// For how long before its death, or before `end`, the trace says nothing and no pause explains that.
+    pub fn silence(&self, end: Seconds) -> Seconds {
+        let last_line = self.stats.last().map_or(self.life.start, |&(at, _)| at);
+        let end = if self.killed { self.life.end.min(end) } else { end };
+        let pauses = self.pauses.iter().filter(|pause| pause.end > last_line);
+        pauses.fold(end, |end, pause| end.min(pause.start)) - last_line
     }
 
     pub fn last_stats(&self) -> Stats {

@@ -30,10 +30,10 @@ impl Measured {
 }
 
 impl fmt::Display for Measured {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { round_trip_ms, mbit, .. } = self;
         write!(
-            f,
+            formatter,
             "the link from {} has a round trip of {round_trip_ms:.1} ms and carries {mbit:.1} Mbit/s",
             self.name()
         )

@@ -6,7 +6,7 @@ use super::samples::Samples;
 use super::sites::SiteTraffic;
 use super::timeline::Timeline;
 use super::waits::{self, Wait};
-use super::{largest, percentile, ratio, spread};
+use super::{blind_spots, largest, percentile, ratio, spread};
 use crate::evidence::{Boot, Evidence, Note};
 use crate::network::Measured;
 use history::{Event, History, Seconds};
@@ -71,7 +71,7 @@ pub struct Figures {
 }
 
 impl Figures {
-    /// What the history alone tells. Also returns the timeline, for the plots.
+    /// Also returns the timeline, for the plots.
     pub fn new(evidence: &Evidence) -> (Self, Timeline) {
         let Evidence { manifest, history, boots } = evidence;
         let mut jobs = jobs::summarise(history);
@@ -97,7 +97,7 @@ impl Figures {
             failures: manifest.failures.clone(),
             ..Self::default()
         };
-        let mut peers = HashSet::new();
+        let mut peers = BTreeSet::new();
         for record in &history.records {
             match &record.event {
                 Event::Started { peer, .. } => drop(peers.insert(*peer)),
@@ -110,8 +110,16 @@ impl Figures {
         if !boots.is_empty() {
             figures.add_notes(boots);
             figures.add_waits(history, boots, &timeline.span);
-            let every_peer_traced = boots.iter().map(|boot| boot.peer).collect::<HashSet<_>>() == peers;
-            figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| every_peer_traced));
+            let untraced = blind_spots::untraced(&peers, boots);
+            figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| untraced.is_empty()));
+            figures
+                .troubles
+                .extend(blind_spots::describe(&untraced, "left no trace, and the figures leave them out"));
+            let silent = blind_spots::silent(boots, timeline.span.end);
+            figures.troubles.extend(blind_spots::describe(
+                &silent,
+                "fell silent with no logged fault, and the figures leave them out from then on",
+            ));
         }
         (figures, timeline)
     }

@@ -1,5 +1,6 @@
 //! `gridwise lab report`: judges and measures a run from what it left in its folder.
 
+mod blind_spots;
 mod figures;
 mod jobs;
 mod plots;
@@ -48,10 +49,11 @@ impl Report {
         plots.links(&figures.links, &Samples::covering(&evidence.manifest.samples, &timeline.span))?;
         let improvements = |job: &&JobSummary| job.bounds.chunk_by(|one, other| one.1 == other.1).count();
         figures.jobs.iter().max_by_key(improvements).map_or(Ok(()), |job| plots.bound(job))?;
-        println!(
-            "{}",
-            if self.json { serde_json::to_string(&figures)? } else { text::render(&figures, &self.dir)? }
-        );
+        crate::print(if self.json {
+            serde_json::to_string(&figures)?
+        } else {
+            text::render(&figures, &self.dir)?
+        })?;
         Ok(figures.promises_broken.is_empty() && figures.failures.is_empty())
     }
 }

@@ -24,8 +24,8 @@ impl<'a> Samples<'a> {
 
     /// A run that is shorter than the peak's 10 s has its mean for a peak.
     pub fn link_mbit_peak(&self) -> Option<f64> {
-        let windows =
-            self.0.iter().filter_map(|from| Some((from, self.0.iter().find(|to| to.at - from.at >= PEAK)?)));
+        let end_of = |from: &Sample| self.0.get(self.0.partition_point(|to| to.at - from.at < PEAK));
+        let windows = self.0.iter().filter_map(|from| Some((from, end_of(from)?)));
         largest(windows.flat_map(|(from, to)| mbit(from, to))).or(self.link_mbit_mean())
     }
 

@@ -148,6 +148,39 @@ fn a_solution_counts_though_a_slow_clock_has_it_arrive_before_it_was_found() {
 }
 
 #[test]
+fn a_life_that_follows_on_from_a_torn_line_is_a_life_of_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    let (whole, trace) = (figures(dir.path()), dir.path().join("traces/1.jsonl"));
+    fs::write(&trace, fs::read_to_string(&trace).unwrap().replace("\"torn\"\n", "{\"t\":10\0\0")).unwrap();
+    assert_eq!(figures(dir.path()), whole);
+}
+
+#[test]
+fn a_restart_that_was_not_logged_is_timed_from_its_trace() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    write_lines(&dir.path().join("faults.jsonl"), [timed(8.5, json!({"event": "killed", "peers": [1]}))]);
+    assert_eq!(figures(dir.path())["restart_seconds_max"], 1.0);
+}
+
+#[test]
+fn peers_that_the_traces_do_not_show_are_named() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    let troubles = || figures(dir.path())["troubles"].to_string();
+    assert_eq!(troubles(), "[]");
+    let (log, trace) = (dir.path().join("faults.jsonl"), dir.path().join("traces/1.jsonl"));
+    write_lines(&trace, life(1, 0, 99, 8));
+    write_lines(&log, [timed(8.2, json!({"event": "paused", "peers": [1]}))]);
+    assert_eq!(troubles(), "[]");
+    write_lines(&log, []);
+    assert!(troubles().contains("1 of the peers fell silent"), "{}", troubles());
+    fs::remove_file(trace).unwrap();
+    assert!(troubles().contains("1 of the peers left no trace"), "{}", troubles());
+}
+
+#[test]
 fn work_from_before_the_recording_is_left_out() {
     let dir = tempfile::tempdir().unwrap();
     write_run(dir.path());

@@ -3,6 +3,7 @@
 use super::figures::Figures;
 use super::jobs::JobSummary;
 use anyhow::Result;
+use indexmap::IndexMap;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -34,14 +35,10 @@ pub fn render(figures: &Figures, dir: &Path) -> Result<String> {
 }
 
 fn scalars(figures: &Figures) -> Result<Vec<String>> {
-    // A JSON map would sort the keys, and the text keeps them in the order of their importance.
-    let pretty = serde_json::to_string_pretty(figures)?;
-    let scalars = pretty.lines().filter_map(|line| {
-        let (key, scalar) = line.strip_prefix("  \"")?.split_once("\": ")?;
-        let scalar: Value = serde_json::from_str(scalar.trim_end_matches(',')).ok()?;
-        (!scalar.is_array() && !scalar.is_object()).then(|| format!("{key} {}", value(&scalar)))
-    });
-    Ok(scalars.collect())
+    // A `Value` would sort the keys, which are in the order of their importance.
+    let fields: IndexMap<String, Value> = serde_json::from_str(&serde_json::to_string(figures)?)?;
+    let scalars = fields.iter().filter(|(_, field)| !field.is_array() && !field.is_object());
+    Ok(scalars.map(|(key, scalar)| format!("{key} {}", value(scalar))).collect())
 }
 
 fn list(title: &str, items: impl IntoIterator<Item = impl Display>) -> Vec<String> {

@@ -88,9 +88,8 @@ impl Play {
             self.clients.submit(job.clone(), Some(*via));
         }
         for Submission { job, .. } in submissions {
-            match recorder.wait_for(&job.name, Moment::Ended, time_until(self.deadline)) {
-                Some(_) => {}
-                None => eprintln!("time is up, and {} has not ended", job.name),
+            if recorder.wait_for(&job.name, Moment::Ended, time_until(self.deadline)).is_none() {
+                eprintln!("time is up, and {} has not ended", job.name);
             }
         }
         thread::sleep(time_until(self.held));

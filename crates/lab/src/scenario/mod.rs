@@ -101,6 +101,7 @@ impl Scenario {
 
     fn check(&self, submissions: &[Submission]) -> Result<()> {
         self.fleet.check()?;
+        ensure!((0.0..100.0).contains(&self.links.loss_percent), "a link loses from 0 to under 100 percent");
         ensure!((1..=256).contains(&self.clients.count), "a scenario has 1 to 256 clients");
         ensure!(
             (0.0..=1000.0).contains(&self.clients.load_jobs_per_second),
@@ -159,6 +160,7 @@ mod tests {
             ("[[jobs]]\nname = 'x'", "either"),
             ("[[jobs]]\nname = 'x'\nfile = 'missing.stp'", "missing.stp"),
             ("[fleet]\nsites = 0", "sites"),
+            ("[links]\nloss_percent = -5", "percent"),
         ] {
             let error = format!("{:#}", read(text).err().unwrap());
             assert!(error.contains(complaint), "{error}");

@@ -1,0 +1,25 @@
+//! Peers that the traces do not show. They count as neither live nor dead, which flatters the fleet, so the report
+//! names them.
+
+use crate::evidence::Boot;
+use history::Seconds;
+use std::collections::BTreeSet;
+
+/// Ten lines of counters.
+const LONGEST_SILENCE: Seconds = 5.0;
+const NAMED: usize = 8;
+
+/// The peers that were started and left no trace.
+pub fn untraced(started: &BTreeSet<usize>, boots: &[Boot]) -> BTreeSet<usize> {
+    started - &boots.iter().map(|boot| boot.peer).collect()
+}
+
+/// The peers whose trace stops before `end`, with no logged fault to explain it.
+pub fn silent(boots: &[Boot], end: Seconds) -> BTreeSet<usize> {
+    boots.iter().filter(|boot| boot.silence(end) > LONGEST_SILENCE).map(|boot| boot.peer).collect()
+}
+
+pub fn describe(peers: &BTreeSet<usize>, what: &str) -> Option<String> {
+    let named: Vec<_> = peers.iter().take(NAMED).collect();
+    (!peers.is_empty()).then(|| format!("{} of the peers {what}, such as {named:?}", peers.len()))
+}
