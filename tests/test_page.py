@@ -87,6 +87,15 @@ def test_nothing_shows_without_the_credential(stranger, lab):
     assert "secret" not in stranger.content()
 
 
+def test_a_token_is_sent_as_it_was_written(stranger):
+    for typed, sent in [("base64+/=", "base64+/="), ("gu€ss", "gu?ss")]:
+        with stranger.expect_request("**/v1/watch") as asked:
+            stranger.fill("#token", typed)
+            stranger.press("#token", "Enter")
+        assert asked.value.headers["authorization"] == f"Bearer {sent}"
+        stranger.wait_for_function("() => sessionStorage.length === 0")
+
+
 def test_a_spreadsheet_becomes_a_map_and_names_stay_text(page):
     towns = f"id,name,lat,lon,serve\na,{HOSTILE},50,8,1\nb,Bonn,51,9,1\nc,Celle,50,10,1\nx,Crossing,50.4,9,0"
     routes = "from,to,cost\na,x,1\nb,x,1\nc,x,12345678901234.5678\na,b,3"

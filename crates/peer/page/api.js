@@ -9,7 +9,8 @@ export const signOut = () => sessionStorage.removeItem(TOKEN);
 /** Takes a token, or a whole client.toml. */
 export function signIn(text) {
   const token = text.match(/^token\s*=\s*["'](.*)["']/m)?.[1] ?? text.trim();
-  sessionStorage.setItem(TOKEN, encodeURIComponent(token.slice(0, 200)));
+  // A header holds only printable ASCII. Anything else must be refused by the peer, and not look like its silence.
+  sessionStorage.setItem(TOKEN, token.slice(0, 200).replace(/[^ -~]/g, "?"));
 }
 
 /** An error's `kind` is the API's, or `silent` if the peer did not answer. */

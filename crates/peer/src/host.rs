@@ -3,7 +3,7 @@
 use crate::background::Background;
 use crate::loader::Library;
 use crate::network::Network;
-use crate::proofs::Shelf;
+use crate::proofs::Desk;
 use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
@@ -42,7 +42,7 @@ pub struct Host {
     pub network: Arc<Network>,
     pub disk: Arc<Queue>,
     pub workers: Workers,
-    pub shelf: Arc<Shelf>,
+    pub desk: Arc<Desk>,
     pub library: Arc<Library>,
     pub background: Background,
     pub trace: Option<Trace>,
@@ -182,8 +182,8 @@ impl Host {
                 if matches!(status, Status::Forgotten | Status::Failed)
                     && let Ok(job) = job.parse()
                 {
-                    let shelf = self.shelf.clone();
-                    tokio::task::spawn_blocking(move || shelf.discard(job));
+                    let desk = self.desk.clone();
+                    tokio::task::spawn_blocking(move || desk.discard(job));
                 }
                 let _ = self.endings.send(job);
             }

@@ -56,14 +56,15 @@ pub fn run(options: Options) -> Result<()> {
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
     let network = join_network(&options, socket, me, &events, shelf.clone(), &host_runtime)?;
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
-    let state = http::State::new(&options.fleet, me, questions, endings.clone(), library.clone(), desk);
+    let state =
+        http::State::new(&options.fleet, me, questions, endings.clone(), library.clone(), desk.clone());
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
     tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
 
     let config = config(&options, me);
     let booted = Instant::now();
-    let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf.clone())
+    let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf)
         .context("cannot start threads")?;
     let trace = options.trace.as_deref().map(Trace::open).transpose()?;
     if let Some(trace) = &trace {
@@ -80,7 +81,7 @@ pub fn run(options: Options) -> Result<()> {
             network,
             disk: Queue::new(store, events.clone()),
             workers,
-            shelf,
+            desk,
             library,
             background: Background::new(),
             trace,

@@ -1,6 +1,6 @@
 //! Certificates, from one machine and from a fleet that loses parts of them.
 
-use crate::harness::{Desk, Fleet, assert_right};
+use crate::harness::{Desk, Fleet, assert_right, eventually};
 use oracle::Case;
 use std::fs;
 
@@ -82,6 +82,20 @@ fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
 
     shelves(&fleet).into_iter().for_each(|shelf| _ = fs::remove_dir_all(shelf));
     certify_at(&fleet, 2);
+}
+
+#[test]
+fn a_forgotten_job_takes_its_certificate_along() {
+    let fleet = Fleet::of("a");
+    fleet.desk.write("job.stp", hypercube());
+    let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
+    let job = answer["job"].as_str().unwrap();
+    fleet.ask("result job --certificate proof").exits(0);
+    fleet.ask("forget job").exits(0);
+    eventually("it is gone", || {
+        let is_refused = fleet.http(0, &format!("POST /v1/jobs/{job}/certificate"), b"").0 == 409;
+        is_refused && !fleet.desk.path(format!("data-0/proofs/{job}")).exists()
+    });
 }
 
 #[test]

@@ -66,6 +66,7 @@ fn bad_requests_are_refused_in_json() {
         (&format!("GET /v1/jobs/{job}?wait=-1"), 400, "bad_input"),
         (&format!("GET /v1/jobs/{job}"), 503, "unavailable"),
         ("GET /v2/jobs", 404, "not_found"),
+        ("PUT /v1/jobs", 404, "not_found"),
     ] {
         let (code, body) = fleet.http(0, line, PATH_OF_THREE.as_bytes());
         assert_eq!(

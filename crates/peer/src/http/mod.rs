@@ -144,6 +144,9 @@ fn router(state: Arc<State>) -> Router {
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .merge(page::router())
         .fallback(async || Refusal(ErrorKind::NotFound.because("no such route")))
+        .method_not_allowed_fallback(async || {
+            Refusal(ErrorKind::NotFound.because("the route has no such method"))
+        })
         .layer(middleware::from_fn(gate::require_privacy))
         .with_state(state)
 }

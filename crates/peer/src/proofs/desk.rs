@@ -6,8 +6,8 @@ use crate::background::catching;
 use crate::lock;
 use crate::network::Network;
 use protocol::{JobId, PeerId};
+use search::Failure;
 use search::local::WORKER_STACK_BYTES;
-use search::{Archive, Failure};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
@@ -81,6 +81,12 @@ impl Desk {
         Ok(())
     }
 
+    /// Deletes the job's certificate and its fragments.
+    pub fn discard(&self, job: JobId) {
+        lock(&self.commissions).remove(&job);
+        self.shelf.discard(job);
+    }
+
     /// Returns once the job's certificate has gone.
     fn expire(&self, job: JobId) {
         while lock(&self.commissions).contains_key(&job) {
@@ -101,10 +107,9 @@ impl Desk {
         let _turn = lock(&self.turn);
         let unwritable = |error: io::Error| Failure(format!("the proof could not be written: {error}"));
         let Self { me, shelf, network, threads, .. } = self;
-        std::fs::create_dir_all(&shelf.directory).map_err(unwritable)?;
-        let fragments = tempfile::tempfile_in(&shelf.directory).map_err(unwritable)?;
-        let archive = &Archive::new(fragments.try_clone().map_err(unwritable)?, shelf.room());
-        let collector = Collector { me: *me, shelf, network, threads: *threads, order, archive, tally };
+        let (fragments, archive) = shelf.draft().map_err(unwritable)?;
+        let collector =
+            Collector { me: *me, shelf, network, threads: *threads, order, archive: &archive, tally };
         let Some(preamble) = collector.collect()? else {
             let trouble = archive.trouble().map(|trouble| trouble.to_string()).unwrap_or_default();
             return Err(Failure(format!("{trouble}. The answer stands, and was verified as it was found")));

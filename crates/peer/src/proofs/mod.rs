@@ -6,6 +6,7 @@
 mod collect;
 mod desk;
 mod entry;
+mod reserve;
 mod shelf;
 
 pub use collect::Order;

@@ -3,8 +3,10 @@
 //! Nothing is synced. What a crash takes is searched again when the certificate is wanted.
 
 use super::entry::Entry;
+use super::reserve::{self, Gauge, SparingFile};
 use crate::lock;
 use protocol::{Digest, Exhibit, JobId};
+use search::Archive;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -15,12 +17,10 @@ use std::sync::Mutex;
 /// One of these at a time crosses a slow link, where it takes 20 ms.
 pub const CHUNK_BYTES: u64 = 128 << 10;
 
-/// Proofs leave this much of the disk free, for the answers.
-const RESERVE_BYTES: u64 = 1 << 30;
-
 pub struct Shelf {
-    pub(super) directory: PathBuf,
+    directory: PathBuf,
     limit: u64,
+    free_bytes: Gauge,
     /// Each boot has logs of its own, so that none goes on after a torn end.
     boot: u64,
     stock: Mutex<Stock>,
@@ -63,7 +63,13 @@ impl Shelf {
         let directory = data.join("proofs");
         let bytes = listing(&directory).flat_map(|job| listing(&job)).map(|file| length(&file)).sum();
         let stock = Mutex::new(Stock { bytes, closed: HashSet::new() });
-        Self { directory, limit, boot: rand::random_range(1..u64::MAX), stock }
+        Self {
+            directory,
+            limit,
+            free_bytes: reserve::free_bytes,
+            boot: rand::random_range(1..u64::MAX),
+            stock,
+        }
     }
 
     /// A full or broken disk is logged once a job, and the search goes on.
@@ -97,7 +103,7 @@ impl Shelf {
         }
     }
 
-    pub fn discard(&self, job: JobId) {
+    pub(super) fn discard(&self, job: JobId) {
         let (mut stock, directory) = (lock(&self.stock), self.directory.join(job.to_string()));
         stock.closed.insert(job);
         stock.bytes = stock.bytes.saturating_sub(listing(&directory).map(|file| length(&file)).sum());
@@ -113,20 +119,22 @@ impl Shelf {
         }
     }
 
-    /// The most that one more file may take. The directory must exist.
-    pub(super) fn room(&self) -> u64 {
-        let free = rustix::fs::statvfs(&self.directory)
-            .map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
-        self.limit.min(free.saturating_sub(RESERVE_BYTES))
+    /// A nameless file for a certificate's fragments, and the archive that fills it.
+    pub(super) fn draft(&self) -> io::Result<(File, Archive)> {
+        fs::create_dir_all(&self.directory)?;
+        let file = tempfile::tempfile_in(&self.directory)?;
+        let output = SparingFile { file: file.try_clone()?, free_bytes: self.free_bytes };
+        Ok((file, Archive::new(output, self.limit)))
     }
 
-    fn write(&self, stock: &mut Stock, mut file: File, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, stock: &mut Stock, file: File, bytes: &[u8]) -> io::Result<()> {
         let total = stock.bytes.saturating_add(bytes.len() as u64);
-        if total > self.limit || bytes.len() as u64 > self.room() {
-            return Err(io::Error::other("it has reached --proof-limit, or the disk is nearly full"));
+        if total > self.limit {
+            return Err(io::Error::other("it has reached --proof-limit"));
         }
+        SparingFile { file, free_bytes: self.free_bytes }.write_all(bytes)?;
         stock.bytes = total;
-        file.write_all(bytes)
+        Ok(())
     }
 
     fn list(&self, job: JobId) -> Vec<(Name, u64)> {
@@ -155,4 +163,31 @@ fn listing(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 
 fn length(file: &Path) -> u64 {
     file.metadata().map_or(0, |file| file.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use search::{Fragment, Trie};
+    use std::cell::Cell;
+
+    thread_local!(static FREE_BYTES: Cell<u64> = const { Cell::new(0) });
+
+    #[test]
+    fn proofs_leave_a_gibibyte_of_the_disk_free() {
+        let data = tempfile::tempdir().unwrap();
+        let shelf = Shelf { free_bytes: |_| Ok(FREE_BYTES.get()), ..Shelf::open(data.path(), u64::MAX) };
+        FREE_BYTES.set(1 << 40);
+        let (certificate, archive) = shelf.draft().unwrap();
+        let fragment = Fragment { finished: Trie::Finished { nodes: 1 }, bytes: vec![0; 100] };
+        for (index, spare_bytes, shelved, collected) in [(0, 100, 100, 100), (1, 99, 0, 100)] {
+            FREE_BYTES.set((1 << 30) + spare_bytes);
+            let job = Digest([index; 16]);
+            shelf.keep(Exhibit { job, plan: job, plan_bytes: vec![0; 100].into(), fragment: None });
+            archive.keep(index.into(), &fragment);
+            assert_eq!(shelf.list(job)[0].1, shelved);
+            assert_eq!(certificate.metadata().unwrap().len(), collected);
+        }
+        assert!(archive.trouble().unwrap().to_string().contains("nearly full"));
+    }
 }

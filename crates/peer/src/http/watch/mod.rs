@@ -96,3 +96,19 @@ pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<M
     });
     Ok(Json(moments.collect()))
 }
+
+#[cfg(test)]
+fn running_job() -> JobView {
+    JobView {
+        job: protocol::Digest([0; 16]),
+        options: JobOptions::default(),
+        status: protocol::Status::Running,
+        best: None,
+        acknowledged: None,
+        lower_bound: 5,
+        nodes: 0,
+        share_done: 0.0,
+        elapsed: std::time::Duration::from_secs(3),
+        failure: None,
+    }
+}

@@ -82,7 +82,10 @@ impl Readings {
         reading.doubt = outcome.map(|view| reading.view = Some(Arc::new(view))).err();
         let pause = match reading.view.as_ref().map(|view| view.status) {
             Some(Status::Optimal | Status::Infeasible | Status::Forgotten) => None,
-            Some(Status::TimeLimit | Status::Cancelled | Status::Failed) => Some(BETWEEN_READS_OF_STOPPED),
+            // A doubt sounds the page's alarm, so it is not left standing.
+            Some(Status::TimeLimit | Status::Cancelled | Status::Failed) if reading.doubt.is_none() => {
+                Some(BETWEEN_READS_OF_STOPPED)
+            }
             _ => Some(BETWEEN_READS.max(Duration::from_secs(1) * running / MOST_READS_PER_SECOND)),
         };
         reading.due = pause.map(|pause| Instant::now() + pause);
@@ -98,5 +101,24 @@ impl Reading {
 
     fn is_outdated(&self, now: Instant) -> bool {
         self.is_running() && !self.is_under_way && self.due.is_some_and(|due| now > due + GRACE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::watch::running_job;
+
+    #[test]
+    fn a_failed_read_of_a_stopped_job_is_soon_repeated() {
+        let view = JobView { status: Status::Cancelled, ..running_job() };
+        let (job, mut readings) = (view.job, Readings::default());
+        let is_due_soon =
+            |readings: &mut Readings| readings.take_due(&[job], Instant::now() + BETWEEN_READS) == [job];
+        assert!(is_due_soon(&mut readings));
+        readings.record(job, Ok(view));
+        assert!(!is_due_soon(&mut readings));
+        readings.record(job, Err("cut off".into()));
+        assert!(is_due_soon(&mut readings));
     }
 }

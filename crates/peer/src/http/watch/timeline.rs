@@ -70,7 +70,7 @@ pub fn up_to(view: &JobView, glances: &[Glance]) -> Vec<Glance> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use protocol::{JobOptions, Status};
+    use crate::http::watch::running_job;
     use search::Solution;
 
     #[test]
@@ -82,18 +82,8 @@ mod tests {
             share_done: 0.0,
         };
         let costs = |acknowledged: Option<u64>| {
-            let view = JobView {
-                job: "0".repeat(32).parse().unwrap(),
-                options: JobOptions::default(),
-                status: Status::Running,
-                best: acknowledged.map(|cost| Arc::new(Solution { cost, bytes: Default::default() })),
-                acknowledged: None,
-                lower_bound: 5,
-                nodes: 0,
-                share_done: 0.0,
-                elapsed: Duration::from_secs(3),
-                failure: None,
-            };
+            let best = acknowledged.map(|cost| Arc::new(Solution { cost, bytes: Default::default() }));
+            let view = JobView { best, ..running_job() };
             let shown = up_to(&view, &[heard(1, 30), heard(2, 10), heard(4, 9)]);
             shown.iter().map(|glance| glance.cost).collect::<Vec<_>>()
         };
