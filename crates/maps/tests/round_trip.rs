@@ -76,6 +76,14 @@ fn a_german_spreadsheet_reads_like_an_english_one() {
 }
 
 #[test]
+fn semicolons_go_with_points_that_cannot_mark_thousands() {
+    for routes in ["from,to,cost\nb,k,980\nb,m,1.250\nk,m,1.5", "from,to,cost\nb,k,980.000\nb,m,1.250"] {
+        let file = |routes: &str| import(TOWNS.as_bytes(), given(routes)).unwrap().file;
+        assert_eq!(file(&routes.replace(',', ";")), file(routes));
+    }
+}
+
+#[test]
 fn errors_name_the_row_and_the_column() {
     let bad_towns: [(&[u8], _); 10] = [
         (b"id,name,lon\n1,A,2", "row 1, column `lat`"),
@@ -98,6 +106,7 @@ fn errors_name_the_row_and_the_column() {
         ("from,to,cost\nb,k,1\nb,x,1", "row 3, column `to`: no town has the id `x`"),
         ("from,to,cost\nb,k,-1", "row 2, column `cost`"),
         ("from;to;cost\nb;k;1,5\nb;m;1.250", "row 3, column `cost`"),
+        ("from;to;cost\nb;k;980\nb;m;1.250", "row 3, column `cost`: expected a decimal comma or no point"),
         ("from,to,cost\nb,k,5000\nb,m,0.30000000000000004\nk,m,1", "row 3, column `cost`: with 17 decimal"),
         (r#"{"features":[{"properties":{"from":"b","to":"k"}}]}"#, "feature 1, property `cost`"),
         (

@@ -1,7 +1,7 @@
 //! The routes file.
 
 use super::network::{Network, Route, Town};
-use super::table::{Cell, Column, ImportError, Row, Table, quote};
+use super::table::{Cell, Column, Dialect, ImportError, Row, Table, quote};
 use crate::earth::{Position, kilometres};
 use std::collections::HashMap;
 use steiner::format::{MAX_TOTAL_COST, Scale};
@@ -16,6 +16,7 @@ const MOST_DECIMAL_PLACES: u32 = 30;
 
 pub fn read(table: &Table, network: &mut Network) -> Result<(), ImportError> {
     table.require(&[FROM, TO, COST])?;
+    refuse_grouped_thousands(table)?;
     let (scale, costs) = costs(table)?;
     let directory = Directory::new(&network.towns);
     let routes = table.rows.iter().zip(costs).map(|(row, cost)| {
@@ -30,6 +31,29 @@ pub fn read(table: &Table, network: &mut Network) -> Result<(), ImportError> {
     network.routes = routes.collect::<Result<_, _>>()?;
     network.scale = scale;
     Ok(())
+}
+
+/// Between semicolons, `1.250` beside `980` is likely to mean 1250, and a guess would be a wrong plan. Any cost
+/// such as `1.5` shows that the point is a decimal mark.
+fn refuse_grouped_thousands(table: &Table) -> Result<(), ImportError> {
+    let costs = table.rows.iter().map(|row| table.cell(row, COST));
+    let (pointed, whole): (Vec<_>, Vec<_>) = costs.partition(|cost| cost.text.contains('.'));
+    let is_grouped = |cost: &Cell| {
+        let groups = cost.text.split_once('.');
+        groups.is_some_and(|(high, low)| {
+            (1..=3).contains(&high.len()) && !high.starts_with('0') && low.len() == 3
+        })
+    };
+    match pointed.first() {
+        Some(cost)
+            if table.dialect == Dialect::SemicolonCsv
+                && !whole.is_empty()
+                && pointed.iter().all(is_grouped) =>
+        {
+            Err(cost.expected("a decimal comma or no point, since this one may mark thousands"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Counted in the finest decimal place that any of them uses, as the solver will.

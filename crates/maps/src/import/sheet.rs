@@ -23,8 +23,9 @@ pub fn read(Source { name, bytes }: Source<'_>) -> Result<Table<'_>, ImportError
             table.rows.push(Row { number, cells, line: Vec::new() });
         }
     }
-    if delimiter == b';' && has_decimal_comma(&table) {
-        table.dialect = Dialect::DecimalCommaCsv;
+    if delimiter == b';' {
+        table.dialect =
+            if has_decimal_comma(&table) { Dialect::DecimalCommaCsv } else { Dialect::SemicolonCsv };
     }
     Ok(table)
 }

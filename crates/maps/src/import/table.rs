@@ -19,6 +19,8 @@ pub type Column = &'static [&'static str];
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dialect {
     Csv,
+    /// With no decimal comma in sight.
+    SemicolonCsv,
     /// Spreadsheets write semicolons between cells where the comma is the decimal mark.
     DecimalCommaCsv,
     GeoJson,
@@ -117,7 +119,7 @@ impl Cell<'_> {
                 Err(self.expected("a decimal comma and no point, like the file's other numbers"))
             }
             Dialect::DecimalCommaCsv => Ok(self.text.replace(',', ".")),
-            Dialect::Csv | Dialect::GeoJson => Ok(self.text.to_owned()),
+            Dialect::Csv | Dialect::SemicolonCsv | Dialect::GeoJson => Ok(self.text.to_owned()),
         }
     }
 }
