@@ -2,8 +2,10 @@
 
 import itertools
 import json
+import os
 import random
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -130,3 +132,17 @@ def test_a_wrong_token_and_a_dead_fleet_raise(lab, tmp_path):
         gridwise.solve(nx.path_graph(2), [0, 1], on=gridwise.Fleet(forged, lab.apis))
     with pytest.raises(gridwise.Unavailable, match="127.0.0.1:1"):
         gridwise.solve(nx.path_graph(2), [0, 1], on=gridwise.Fleet(lab.client, "127.0.0.1:1", patience=0))
+
+
+def test_a_peer_that_has_a_new_token_already_is_passed_over(lab, tmp_path):
+    changed = tmp_path / "fleet.toml"
+    changed.write_text(lab.client.with_name("fleet.toml").read_text().replace(lab.token, "n" * 64))
+    places = ["--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--data", tmp_path / "data"]
+    command = [os.environ["GRIDWISE_BINARY"], "peer", "--fleet", changed, "--site=a", "--log-format=json"]
+    with subprocess.Popen([*command, *places, "--threads=1"], stderr=subprocess.PIPE) as peer:
+        try:
+            fleet = gridwise.Fleet(lab.client, [json.loads(peer.stderr.readline())["api"], *lab.apis])
+            graph = nx.Graph([(0, 1)], name="a name of\ntwo lines")
+            assert gridwise.solve(graph, [0, 1], on=fleet).graph["cost"] == 1
+        finally:
+            peer.kill()

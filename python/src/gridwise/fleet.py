@@ -23,12 +23,23 @@ else:
 # Every peer's certificate holds this name, whatever its address.
 SERVER_NAME = "gridwise"
 OPEN_STATUSES = ("queued", "running", "awaiting_second_site")
-RETRIABLE = (http.HTTPStatus.REQUEST_TIMEOUT, http.HTTPStatus.SERVICE_UNAVAILABLE)
 
 WAIT_SECONDS = 5
 GIVE_UP_SECONDS = 5
 BETWEEN_ROUNDS_SECONDS = 0.2
 SLOWEST_BYTES_PER_SECOND = 100_000
+
+
+class _WrongToken(Exception):
+    """While the token is being changed, another peer may still take it."""
+
+
+# After these the next peer is tried.
+ERRORS: dict[int, type[Exception]] = {
+    http.HTTPStatus.UNAUTHORIZED: _WrongToken,
+    http.HTTPStatus.REQUEST_TIMEOUT: Unavailable,
+    http.HTTPStatus.SERVICE_UNAVAILABLE: Unavailable,
+}
 
 
 class Fleet:
@@ -67,14 +78,18 @@ class Fleet:
         answer = parse_answer(self._ask("POST", target, self._patience, seconds, instance))
         try:
             return self._wait(answer)
+        except Unavailable as error:
+            raise Unavailable(f"job {answer['job']} goes on, but cannot be followed: {error}") from None
         except KeyboardInterrupt:
             with contextlib.suppress(GridwiseError):
                 self._ask("POST", f"/v1/jobs/{answer['job']}/cancel?edges=false", patience=0)
             raise
 
     def _wait(self, answer: Answer) -> Answer:
+        seen = {}
         while answer["status"] in OPEN_STATUSES:
-            seen = {} if answer["cost"] is None else {"seen": answer["cost"]}
+            if answer["cost"] is not None:
+                seen["seen"] = answer["cost"]
             target = f"/v1/jobs/{answer['job']}?" + urlencode(
                 {"wait": WAIT_SECONDS, "edges": "ended", **seen}
             )
@@ -93,16 +108,17 @@ class Fleet:
             time.sleep(BETWEEN_ROUNDS_SECONDS)
 
     def _ask_each(self, method: str, target: str, seconds: float, body: bytes) -> bytes:
-        first, failures = self._favourite, []
+        first, failures, refusals = self._favourite, [], 0
         for index in [*range(first, len(self._peers)), *range(first)]:
             try:
                 reply = self._send(self._peers[index], method, target, seconds, body)
-            except (OSError, http.client.HTTPException, Unavailable) as failure:
+            except (OSError, http.client.HTTPException, Unavailable, _WrongToken) as failure:
+                refusals += isinstance(failure, _WrongToken)
                 failures.append("{}:{}: {}".format(*self._peers[index], failure))
             else:
                 self._favourite = index
                 return reply
-        raise Unavailable("; ".join(failures))
+        raise (GridwiseError if refusals == len(failures) else Unavailable)("; ".join(failures))
 
     def _send(self, peer: tuple[str, int], method: str, target: str, seconds: float, body: bytes) -> bytes:
         with contextlib.closing(http.client.HTTPConnection(SERVER_NAME)) as connection:
@@ -114,8 +130,7 @@ class Fleet:
             reply = response.read()
         if response.status == http.HTTPStatus.OK:
             return reply
-        error = Unavailable if response.status in RETRIABLE else GridwiseError
-        raise error(json.loads(reply)["message"])
+        raise ERRORS.get(response.status, GridwiseError)(json.loads(reply)["message"])
 
 
 def _address(peer: str) -> tuple[str, int]:

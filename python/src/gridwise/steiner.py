@@ -54,7 +54,8 @@ def solve(
     edges = _cheapest_edges(graph, weight, numbers)
     instance = _instance(len(numbers), edges, [numbers[terminal] for terminal in required])
     limits = {key: value for key, value in [("time_limit", time_limit), ("gap", gap)] if value is not None}
-    answer = (on or Local()).run(instance, str(graph.name or "graph")[:50], limits)
+    name = "".join(letter if letter.isprintable() else " " for letter in str(graph.name or "graph")[:50])
+    answer = (on or Local()).run(instance, name, limits)
 
     if answer["status"] == "infeasible":
         raise Infeasible("no tree joins the terminals")
