@@ -118,11 +118,6 @@ impl Client {
         self.json(call(Method::GET, "/v1/fleet".into())).await
     }
 
-    /// Succeeds once some peer can take jobs.
-    pub async fn ready(&self) -> Result<(), Error> {
-        self.fail_over(&call(Method::GET, "/readyz".into())).await.map(drop)
-    }
-
     async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
         serde_json::from_slice(&self.fail_over(&call).await?)
             .map_err(|error| ErrorKind::Unavailable.because(format!("an unreadable reply: {error}")))

@@ -4,7 +4,6 @@ use api::{ErrorKind, Status};
 
 pub const HELP: &str = "Exit codes: 0 done, 1 a check failed, 2 bad input or usage, 3 stopped unproved, 4 unavailable or refused";
 
-/// With several jobs, the greatest wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Exit {
     Done = 0,
@@ -31,4 +30,16 @@ impl Exit {
             _ => Self::Unproved,
         }
     }
+
+    /// The code for several jobs. Nothing hides a failed check, and otherwise the greatest wins.
+    pub fn worst(self, other: Self) -> Self {
+        if [self, other].contains(&Self::CheckFailed) { Self::CheckFailed } else { self.max(other) }
+    }
+}
+
+#[test]
+fn a_failed_job_is_not_hidden_by_an_unproved_one() {
+    let of = |statuses: [Status; 3]| statuses.map(Exit::after).into_iter().fold(Exit::Done, Exit::worst);
+    assert_eq!(of([Status::TimeLimit, Status::Failed, Status::Cancelled]), Exit::CheckFailed);
+    assert_eq!(of([Status::Optimal, Status::TimeLimit, Status::Infeasible]), Exit::Unproved);
 }

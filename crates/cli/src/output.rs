@@ -1,17 +1,23 @@
 //! Files that a command writes.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-/// Refuses, before any work is done, an output that cannot be written or that would destroy an input.
-pub fn ensure_usable<'a>(output: &Path, inputs: impl IntoIterator<Item = &'a Path>) -> Result<()> {
-    let folder = output.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    ensure!(folder.is_dir(), "{} is not a folder", folder.display());
-    ensure!(!output.is_dir(), "{} is a folder", output.display());
-    let is_input =
-        file_id(output).is_some_and(|id| inputs.into_iter().any(|input| file_id(input) == Some(id)));
-    ensure!(!is_input, "{} is an input, and would be overwritten", output.display());
+/// Refuses, before any work is done, outputs that cannot be written or that would destroy an input or each other.
+pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs: &[&PathBuf]) -> Result<()> {
+    let mut places = HashSet::new();
+    for output in outputs {
+        let folder = output.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+        let found = folder.canonicalize().ok().filter(|folder| folder.is_dir());
+        let folder = found.with_context(|| format!("{} is not a folder", folder.display()))?;
+        ensure!(!output.is_dir(), "{} is a folder", output.display());
+        let is_input =
+            file_id(output).is_some_and(|id| inputs.iter().any(|input| file_id(input) == Some(id)));
+        ensure!(!is_input, "{} is an input, and would be overwritten", output.display());
+        ensure!(places.insert((folder, output.file_name())), "{} is named for two outputs", output.display());
+    }
     Ok(())
 }
 

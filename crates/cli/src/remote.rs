@@ -19,7 +19,7 @@ const POLLS_AT_ONCE: usize = 128;
 pub struct Remote {
     /// The planners' credential, from `gridwise init`
     #[arg(long, value_name = "FILE", env = "GRIDWISE_CLIENT")]
-    client: PathBuf,
+    pub client: PathBuf,
 
     /// Peers' --api addresses. Any that answers will do
     #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_PEER", value_delimiter = ',', required = true, value_parser = address)]
@@ -74,7 +74,7 @@ impl Session {
             [] => bail!("no known job is called `{wanted}`, or has an id that starts so"),
             several => {
                 let ids: Vec<_> = several.iter().map(|entry| entry.job.as_str()).collect();
-                bail!("`{wanted}` could be any of {}", ids.join(", "))
+                bail!("several jobs go by `{wanted}`, so give an id. Oldest first: {}", ids.join(", "))
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Answers on standard output, for people or as JSON.
 
-use api::{Acknowledged, Answer, Assurance, Decimal, Fleet};
+use api::{Acknowledged, Answer, Assurance, Decimal, Fleet, Status};
 use std::io::{Result, Write, stdout};
 
 /// Enough of a job's id to name it.
@@ -27,6 +27,9 @@ pub fn answer(answer: &Answer) -> Result<()> {
 }
 
 pub fn summary(answer: &Answer) -> String {
+    if answer.status == Status::Forgotten {
+        return answer.status.to_string();
+    }
     let mut parts = vec![answer.status.to_string()];
     parts.extend(answer.cost.as_ref().map(|cost| format!("cost {cost}")));
     if !answer.status.is_proved() {

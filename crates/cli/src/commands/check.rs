@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use api::{Decimal, Edge, Status};
 use peer::loader::Loaded;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use steiner::{Instance, Settings};
 
 /// Check that an answer is a tree of the file, joins its terminals and costs what it says
@@ -16,7 +16,7 @@ pub struct Args {
     /// The instance
     file: PathBuf,
 
-    /// What `solve`, `submit` or `result` printed with --json
+    /// What `solve`, `submit` or `result` printed with --json. Of several answers, the one with the file's name
     #[arg(value_name = "ANSWER.json")]
     answer: PathBuf,
 
@@ -31,6 +31,7 @@ pub struct Args {
 /// The part of an answer that can be checked. Another solver's answer may have no more.
 #[derive(serde::Deserialize)]
 struct Claim {
+    name: Option<String>,
     status: Option<Status>,
     cost: Option<Decimal>,
     lower_bound: Option<Decimal>,
@@ -38,13 +39,12 @@ struct Claim {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let Input { loaded: Loaded::Steiner(instance), bytes, .. } =
+    let Input { loaded: Loaded::Steiner(instance), bytes, name } =
         Input::read(&args.file, Settings::default())?
     else {
         bail!("{}: a synthetic tree has no edges to check", args.file.display());
     };
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&args.answer)?)?);
-    let claim: Claim = read().with_context(|| args.answer.display().to_string())?;
+    let claim = read_claim(&args.answer, &name).with_context(|| args.answer.display().to_string())?;
     let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
     let proof = args.certificate.as_ref().map(open).transpose()?;
     let verdict = judge(&instance, &claim).and_then(|finding| {
@@ -66,6 +66,17 @@ pub fn run(args: Args) -> Result<Exit> {
             Ok(Exit::CheckFailed)
         }
     }
+}
+
+fn read_claim(path: &Path, name: &str) -> Result<Claim> {
+    let text = std::fs::read(path)?;
+    let mut claims: Vec<Claim> =
+        serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?;
+    if claims.len() > 1 {
+        claims.retain(|claim| claim.name.as_deref() == Some(name));
+    }
+    ensure!(claims.len() == 1, "expected one answer for `{name}`, found {}", claims.len());
+    Ok(claims.remove(0))
 }
 
 fn judge(instance: &Instance, claim: &Claim) -> Result<String> {

@@ -32,7 +32,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    output::ensure_usable(&args.output, [&*args.towns].into_iter().chain(args.routes.as_deref()))?;
+    let inputs: Vec<_> = [&args.towns].into_iter().chain(&args.routes).collect();
+    output::ensure_usable([&args.output], &inputs)?;
     let towns = read(&args.towns)?;
     let routes = args.routes.as_deref().map(read).transpose()?;
     let import = Import {

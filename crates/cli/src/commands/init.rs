@@ -20,19 +20,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let path = args.directory.join("fleet.toml");
+    let [path, client, authority] =
+        ["fleet.toml", "client.toml", "authority.pem"].map(|name| args.directory.join(name));
     let fleet = if args.rekey {
         FleetFile::read(&path)?.rekeyed()?
     } else {
         ensure!(!path.exists(), "{} exists; to change its secrets, use --rekey", path.display());
+        ensure!(!client.exists(), "{} exists, and is another fleet's credential", client.display());
         FleetFile::generate(args.sites)?
     };
     fleet.write_to(&args.directory)?;
     show::line(format!("{}: for every peer, and nobody else", path.display()))?;
-    show::line(format!("{}: for planners", args.directory.join("client.toml").display()))?;
-    show::line(format!(
-        "{}: for curl and browsers; not secret",
-        args.directory.join("authority.pem").display()
-    ))?;
+    show::line(format!("{}: for planners", client.display()))?;
+    show::line(format!("{}: for curl and browsers; not secret", authority.display()))?;
     Ok(Exit::Done)
 }

@@ -31,7 +31,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    args.plan_files.paths().chain(&args.certificate).try_for_each(|path| output::ensure_usable(path, []))?;
+    output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.remote.client])?;
     let (answer, atlas) = args.remote.session(async |session| {
         let job = session.find(&args.job).await?;
         let mut atlas = None;

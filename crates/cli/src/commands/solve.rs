@@ -53,9 +53,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let started = Instant::now();
     let interrupted = catch_interrupts()?;
     logging::show_remarks();
-    for path in args.plan_files.paths().chain(&args.certificate) {
-        output::ensure_usable(path, [&*args.file])?;
-    }
+    output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.file])?;
     let mut settings = args.solving.settings();
     let draft = args.certificate.as_ref().map(|path| Draft::new(path, args.limit.proof_limit)).transpose()?;
     if draft.is_some() {

@@ -8,6 +8,7 @@ use api::{Answer, Assurance, SubmitParameters, Upload};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use indicatif::MultiProgress;
+use peer::loader::JobSettings;
 use std::path::PathBuf;
 use tokio::sync::Semaphore;
 
@@ -41,6 +42,13 @@ pub struct Args {
     certify: bool,
 }
 
+impl Args {
+    fn settings(&self) -> JobSettings {
+        let settings = self.solving.settings();
+        if self.certify { JobSettings { assurance: Assurance::Certify, ..settings } } else { settings }
+    }
+}
+
 struct Submission {
     name: String,
     file: Upload,
@@ -64,12 +72,12 @@ pub fn run(args: Args) -> Result<Exit> {
                     if args.remote.json {
                         screen.suspend(|| show::json(&answer))?;
                     }
-                    exit = exit.max(if args.wait { Exit::after(answer.status) } else { Exit::Done });
+                    exit = exit.worst(if args.wait { Exit::after(answer.status) } else { Exit::Done });
                     answers.push(answer);
                 }
                 Err(error) => {
                     screen.suspend(|| eprintln!("error: {error:#}"));
-                    exit = exit.max(Exit::of(&error));
+                    exit = exit.worst(Exit::of(&error));
                 }
             }
         }
@@ -84,7 +92,7 @@ pub fn run(args: Args) -> Result<Exit> {
 
 /// Prints the fault of every bad file, and returns `None` if there was one.
 fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
-    let settings = args.solving.settings().solver()?;
+    let settings = args.settings().solver()?;
     let read = |path: &PathBuf| {
         let input = Input::read(path, settings)?;
         anyhow::Ok(Submission { file: Upload::new(&input.bytes)?, name: input.name })
@@ -108,7 +116,7 @@ async fn see_through(
         time_limit: args.solving.time_limit.map(|limit| limit.as_secs_f64()),
         gap: args.solving.gap,
         without: Some(args.solving.without.join(",")),
-        assurance: Some(if args.certify { Assurance::Certify } else { args.solving.settings().assurance }),
+        assurance: Some(args.settings().assurance),
     };
     let turn = uploads.acquire().await?;
     let answer = session.client.submit(&parameters, &job.file).await.context(job.name.clone())?;

@@ -1,6 +1,6 @@
 //! What a planner does: from a spreadsheet to a map, and asking how long a proof would take.
 
-use crate::harness::{Desk, Fleet};
+use crate::harness::{Desk, ENDLESS, Fleet};
 use serde_json::Value;
 
 const TOWNS: &str = "id,name,lat,lon,serve\nks,Kassel,51.317,9.5,1\nfd,Fulda,50.552,9.675,1\nhef,Bad Hersfeld,50.872,9.709,0\n";
@@ -23,6 +23,24 @@ fn a_spreadsheet_becomes_the_same_plan_on_one_machine_and_on_a_fleet() {
     for kind in ["geojson", "csv"] {
         assert_eq!(desk.read(&format!("fleet.{kind}")), desk.read(&format!("local.{kind}")));
     }
+}
+
+#[test]
+fn each_file_of_a_batch_is_checked_against_its_own_answer() {
+    let fleet = Fleet::of("a");
+    let desk = &fleet.desk;
+    for seed in 1..=3 {
+        desk.run(&format!("generate --towns 5 --seed {seed} -o {seed}.stp")).exits(0);
+    }
+    desk.write("answers.json", fleet.ask("submit 1.stp 2.stp --wait").exits(0).stdout);
+    desk.run("check 1.stp answers.json").exits(0);
+    desk.run("check 2.stp answers.json").exits(0);
+    desk.run("check 3.stp answers.json").complains(2, "one answer for `3`, found 0");
+
+    fleet.ask("submit 1.stp").exits(0);
+    fleet.ask("result 1").complains(2, "several jobs");
+    desk.write("endless", ENDLESS);
+    assert_eq!(fleet.ask("submit 3.stp endless --certify").complains(2, "certified").stdout, "");
 }
 
 #[test]

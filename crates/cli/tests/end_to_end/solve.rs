@@ -78,6 +78,7 @@ fn an_output_costs_neither_an_input_nor_the_answer() {
     desk.run("solve path.gr --certificate ./path.gr").complains(2, "is an input");
     desk.run("import --towns other.csv --routes path.gr -o path.gr").complains(2, "is an input");
     assert_eq!(desk.read("path.gr"), PATH_OF_THREE);
+    desk.run("solve path.gr --certificate out --csv ./out").complains(2, "two outputs");
     assert_eq!(desk.run("solve path.gr --csv .").complains(2, "is a folder").stdout, "");
     assert_eq!(
         desk.run("solve path.gr --json --csv /dev/full").complains(2, "/dev/full").answer()["cost"],
@@ -130,7 +131,21 @@ fn secrets_are_private_and_never_overwritten_by_accident() {
     let before = desk.read("keys/fleet.toml");
     desk.run("init keys --sites a,b,c").complains(2, "--rekey");
     assert_eq!(desk.read("keys/fleet.toml"), before);
+    desk.write("client.toml", "a planner's only copy");
+    desk.run("init . --sites a").complains(2, "client.toml exists");
     desk.run("init other --sites a,a").complains(2, "twice");
+}
+
+#[test]
+fn a_reader_that_has_gone_causes_no_panic() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    desk.write("table.csv", "file\npath.gr");
+    for words in ["solve path.gr", "sim", "bench table.csv"] {
+        let (_, closed) = std::io::pipe().unwrap();
+        let ran = Ran::from(desk.command(words).stdout(closed).output().unwrap());
+        assert!(!ran.stderr.contains("panicked"), "{words}: {}", ran.stderr);
+    }
 }
 
 #[test]
