@@ -1,72 +1,17 @@
 //! Measures a run from outside the peers, for the report's keys.
 
 use super::Progress;
+use super::report::{Report, Sample};
 use super::series::SERIES;
+use super::traffic::Traffic;
 use crate::checks::Verdict;
 use crate::run::Onlooker;
 use crate::setup::Setup;
 use crate::world::{Sighting, World};
 use protocol::{Note, Reply, Status, Time};
 use search::Cost;
-use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-
-/// The link's peak is taken over this many beats.
-const PEAK_BEATS: usize = 10;
-
-/// Every figure is simulated. One that was not measured is `None`.
-#[derive(Debug, Default, Serialize)]
-pub struct Report {
-    pub simulated: bool,
-    pub seed: u64,
-    pub peers: usize,
-    pub threads: usize,
-    pub tree_nodes: u64,
-    /// A real fleet's is 1. Recovery and the tail grow in step with it, and traffic falls.
-    pub beat_seconds: f64,
-    pub seconds: Option<f64>,
-    pub nodes: u64,
-    pub deaths: usize,
-    pub promises_broken: Vec<String>,
-    pub busy_fraction: Option<f64>,
-    pub repeated_fraction: Option<f64>,
-    pub cross_site_steal_fraction: Option<f64>,
-    pub bound_spread_ms: Option<f64>,
-    pub ledger_bytes_max: usize,
-    pub link_mbit_mean: Option<f64>,
-    pub link_mbit_peak: Option<f64>,
-    /// What the busiest link would carry if the beat were one second.
-    pub link_mbit_per_beat: Option<f64>,
-    /// The messages on all slow links together, without their headers, in Mbit a beat.
-    pub links_carry: BTreeMap<&'static str, f64>,
-    /// What the busiest link carried in its busiest beat, and in all before the job was submitted.
-    pub link_mbit_worst_beat: Option<f64>,
-    pub link_mbit_before_job: Option<f64>,
-    /// Each would cost a real fleet a handshake, which is not simulated.
-    pub connections_across_sites: usize,
-    pub recovery_seconds_max: Option<f64>,
-    pub tail_seconds: Option<f64>,
-    pub disk_bytes_max: usize,
-    /// Means over each fifth of the run, which show whether anything grows with time.
-    pub by_fifth: BTreeMap<&'static str, Vec<f64>>,
-    #[serde(skip)]
-    pub(super) samples: Vec<Sample>,
-}
-
-/// The fleet at the end of one beat.
-#[derive(Debug)]
-pub(super) struct Sample {
-    pub time: Time,
-    pub live_workers: usize,
-    pub busy_workers: usize,
-    pub ledger_bytes: usize,
-    pub disk_bytes: usize,
-    /// Each slow link's bytes so far.
-    pub links: Vec<u64>,
-    /// The whole simulator's less these samples, where the system tells it.
-    pub resident_bytes: Option<usize>,
-}
 
 #[derive(Default)]
 pub(super) struct Gauges<'a> {
@@ -82,6 +27,7 @@ pub(super) struct Gauges<'a> {
     /// Solutions on their way: when each was found, and how many more peers must hear of it.
     spreading: BTreeMap<Cost, (Time, usize)>,
     spreads: Vec<Duration>,
+    traffic: Traffic,
     bytes_across_sites: BTreeMap<&'static str, usize>,
     connections: BTreeSet<[usize; 2]>,
     /// By boot, since a rescue may also be of a restarted machine's later claims.
@@ -131,14 +77,14 @@ impl Onlooker for Gauges<'_> {
             .live()
             .filter_map(|machine| Some(world.peer(machine)?.stats(world.time_at(machine))))
             .collect();
-        let sampled = self.report.samples.len() * (size_of::<Sample>() + 8 * world.network.links.len());
+        let sampled = size_of_val(&self.report.samples[..]);
         let sample = Sample {
             time: world.now() - self.submitted,
             live_workers: stats.iter().map(|stats| stats.threads).sum(),
             busy_workers: stats.iter().map(|stats| stats.busy.min(stats.threads)).sum(),
             ledger_bytes: stats.iter().map(|stats| stats.ledger_bytes).max().unwrap_or(0),
             disk_bytes: world.machines.iter().map(|machine| machine.disk.bytes()).max().unwrap_or(0),
-            links: world.network.links.iter().map(|link| link.bytes).collect(),
+            link_mbit: self.traffic.read(world),
             resident_bytes: resident_bytes().map(|bytes| bytes.saturating_sub(sampled)),
         };
         let report = &mut self.report;
@@ -206,11 +152,8 @@ impl<'a> Gauges<'a> {
         let live_workers =
             ratio(samples.iter().map(|sample| sample.live_workers as f64).sum(), samples.len() as f64);
         let last_busy = samples.iter().rfind(|sample| sample.busy_workers * 10 >= sample.live_workers * 9);
-        let link_mbit_mean =
-            samples.first().zip(samples.last()).and_then(|(first, last)| link_mbit(first, last));
-        let peaks =
-            samples.windows(PEAK_BEATS + 1).filter_map(|window| link_mbit(&window[0], &window[PEAK_BEATS]));
-        let beats = samples.windows(2).filter_map(|pair| link_mbit(&pair[0], &pair[1]));
+        let link_mbit_mean = self.traffic.mean();
+        let worst_beat = samples.iter().filter_map(|sample| sample.link_mbit).reduce(f64::max);
         let per_beat = |(purpose, bytes)| (purpose, bytes as f64 * 8e-6 / samples.len().max(1) as f64);
         // A solution that never reached 99% of the peers counts as taking until the end.
         let stragglers = self.spreading.values().filter(|(_, missing)| *missing > 0);
@@ -233,7 +176,7 @@ impl<'a> Gauges<'a> {
                 .get(self.spreads.len() * 99 / 100)
                 .map(|spread| spread.as_secs_f64() * 1e3),
             link_mbit_mean,
-            link_mbit_peak: peaks.reduce(f64::max).or(link_mbit_mean),
+            link_mbit_peak: self.traffic.peak(),
             link_mbit_per_beat: link_mbit_mean.map(|mbit| mbit * beat),
             by_fifth: SERIES
                 .map(|series| {
@@ -241,11 +184,8 @@ impl<'a> Gauges<'a> {
                 })
                 .into(),
             links_carry: self.bytes_across_sites.into_iter().map(per_beat).collect(),
-            link_mbit_worst_beat: beats.reduce(f64::max).map(|mbit| mbit * beat),
-            link_mbit_before_job: samples
-                .first()
-                .and_then(|first| first.links.iter().max())
-                .map(|&bytes| bytes as f64 * 8e-6),
+            link_mbit_worst_beat: worst_beat.map(|mbit| mbit * beat),
+            link_mbit_before_job: self.traffic.mbit_before_first_reading(),
             recovery_seconds_max: self.recovery.map(|wait| wait.as_secs_f64()),
             tail_seconds: seconds.zip(last_busy).map(|(end, sample)| end - sample.time.as_secs_f64()),
             ..self.report
@@ -255,12 +195,6 @@ impl<'a> Gauges<'a> {
 
 fn ratio(part: f64, whole: f64) -> Option<f64> {
     (whole > 0.0).then(|| part / whole)
-}
-
-/// The busiest link's rate between two samples.
-pub(super) fn link_mbit(from: &Sample, to: &Sample) -> Option<f64> {
-    let bytes = from.links.iter().zip(&to.links).map(|(before, after)| after - before).max()?;
-    ratio(bytes as f64 * 8e-6, (to.time - from.time).as_secs_f64())
 }
 
 fn resident_bytes() -> Option<usize> {

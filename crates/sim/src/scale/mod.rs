@@ -5,10 +5,12 @@
 
 mod gauges;
 mod plots;
+mod report;
 mod series;
+mod traffic;
 
-pub use gauges::Report;
 pub use plots::plot;
+pub use report::Report;
 
 use crate::clients::Errand;
 use crate::dice::Dice;

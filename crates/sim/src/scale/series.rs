@@ -1,14 +1,12 @@
 //! The costs that are followed through a run, beat by beat.
 
-use super::Report;
-use super::gauges::{Sample, link_mbit};
+use super::report::{Report, Sample};
 
 pub(super) struct Series {
     pub name: &'static str,
     pub title: &'static str,
     pub label: &'static str,
-    /// Of the beat between two samples.
-    value: fn(&Report, &Sample, &Sample) -> Option<f64>,
+    value: fn(&Report, &Sample) -> Option<f64>,
 }
 
 pub(super) const SERIES: [Series; 5] = [
@@ -16,41 +14,40 @@ pub(super) const SERIES: [Series; 5] = [
         name: "busy",
         title: "Workers, %",
         label: "busy, of the live ones",
-        value: |_, _, end| Some(100.0 * end.busy_workers as f64 / end.live_workers.max(1) as f64),
+        value: |_, end| Some(100.0 * end.busy_workers as f64 / end.live_workers.max(1) as f64),
     },
     Series {
         name: "ledger",
         title: "Ledger, KiB",
         label: "largest on any peer",
-        value: |_, _, end| Some(kib(end.ledger_bytes)),
+        value: |_, end| Some(kib(end.ledger_bytes)),
     },
     Series {
         name: "disk",
         title: "Disk, KiB",
         label: "fullest of any peer",
-        value: |_, _, end| Some(kib(end.disk_bytes)),
+        value: |_, end| Some(kib(end.disk_bytes)),
     },
     Series {
         name: "memory",
         title: "Memory, KiB",
         label: "the simulator's, over its peers",
-        value: |report, _, end| Some(kib(end.resident_bytes?) / report.peers as f64),
+        value: |report, end| Some(kib(end.resident_bytes?) / report.peers as f64),
     },
     Series {
         name: "links",
         title: "Mbit a beat",
         label: "each beat's busiest slow link",
-        value: |report, start, end| Some(link_mbit(start, end)? * report.beat_seconds),
+        value: |report, end| Some(end.link_mbit? * report.beat_seconds),
     },
 ];
 
 impl Series {
     /// Cuts the run into at most `count` stretches. Gives the hour at which each ends, and its mean.
     pub fn means(&self, report: &Report, count: usize) -> Vec<(f64, f64)> {
-        let point = |beat: &[Sample]| {
-            Some((beat[1].time.as_secs_f64() / 3600.0, (self.value)(report, &beat[0], &beat[1])?))
-        };
-        let points: Vec<_> = report.samples.windows(2).filter_map(point).collect();
+        let point = |end: &Sample| Some((end.time.as_secs_f64() / 3600.0, (self.value)(report, end)?));
+        // The first sample is taken as the job is submitted, and ends none of its beats.
+        let points: Vec<_> = report.samples.iter().skip(1).filter_map(point).collect();
         let mean = |stretch: &[(f64, f64)]| {
             let sum: f64 = stretch.iter().map(|(_, value)| value).sum();
             (stretch[stretch.len() - 1].0, sum / stretch.len() as f64)
