@@ -10,14 +10,12 @@ mod dice;
 mod faults;
 #[cfg(test)]
 mod fuzz;
-#[cfg(test)]
-mod membership;
-#[cfg(test)]
-mod pace;
 mod parallel;
 mod run;
 mod scale;
 mod setup;
+#[cfg(test)]
+mod tests;
 mod workload;
 mod world;
 

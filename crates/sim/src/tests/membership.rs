@@ -1,17 +1,17 @@
 //! Tests of what every peer of a large idle fleet believes about the others, and of what that costs.
 
+use super::steady;
 use crate::dice::Dice;
 use crate::workload::Library;
-use crate::world::{Damage, Physics, Sighting, World};
-use protocol::{Event, Reply, Request, Timing};
+use crate::world::{Damage, Sighting, World};
+use protocol::{Event, Reply, Request};
 use std::time::Duration;
 
 const PEERS: usize = 240;
 
 /// Three sites that booted at once, all through the last machine.
 fn fleet(seed: u64) -> World {
-    let (timing, time) = (Timing::default(), Duration::from_millis(1));
-    let physics = Physics { sites: 3, timing, node_time: time, erratic: false, disk_time: time };
+    let physics = steady(3, Duration::from_millis(1));
     let mut world = World::new(physics, Library::new(Vec::new()), Dice::new(seed));
     (0..PEERS).for_each(|machine| _ = world.add_machine((machine % 3) as u8, 1, vec![PEERS - 1]));
     (0..PEERS).for_each(|machine| world.boot(machine));

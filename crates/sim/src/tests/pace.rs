@@ -1,12 +1,13 @@
 //! Tests of how soon a job ends, in virtual time.
 
+use super::steady;
 use crate::clients::Errand;
 use crate::dice::Dice;
 use crate::faults::{Fault, Harm, Moment, Trigger, Victims};
 use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
-use crate::world::{Physics, Sighting, World};
+use crate::world::{Sighting, World};
 use protocol::{JobId, JobOptions, Note, Time, Timing};
 use search::synthetic::Synthetic;
 use std::collections::BTreeMap;
@@ -61,13 +62,7 @@ fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<(Moment, u64)>) -
 /// One job on three sites of three. Presolve takes as long as a node.
 fn setup(seed: u64, nodes: u64, node_millis: u64) -> Setup {
     Setup {
-        physics: Physics {
-            sites: 3,
-            timing: Timing::default(),
-            node_time: Duration::from_millis(node_millis),
-            erratic: false,
-            disk_time: Duration::from_millis(1),
-        },
+        physics: steady(3, Duration::from_millis(node_millis)),
         machines: (0..3).cycle().take(9).map(|site| (site, 1)).collect(),
         subjects: vec![Subject::synthetic(Synthetic::new(nodes, seed), 1, 0)],
         errands: vec![Errand { options: options(0), submit_at: SUBMITTED, ..Errand::default() }],

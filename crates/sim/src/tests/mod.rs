@@ -1,0 +1,20 @@
+//! What the protocol does to save time and traffic. No promise rests on it, so the seeds would not miss it.
+
+mod leaves;
+mod membership;
+mod pace;
+
+use crate::world::Physics;
+use protocol::{Site, Timing};
+use std::time::Duration;
+
+/// Every node takes the same time, and the disks are fast.
+fn steady(sites: Site, node_time: Duration) -> Physics {
+    Physics {
+        sites,
+        timing: Timing::default(),
+        node_time,
+        erratic: false,
+        disk_time: Duration::from_millis(1),
+    }
+}
