@@ -1,4 +1,4 @@
-//! One timed run of one instance, alone or on a fresh fleet.
+//! One timed run: an instance alone, or one or more on a fresh fleet.
 
 use super::Bench;
 use crate::fleet::{Fleet, Layout};
@@ -6,7 +6,7 @@ use crate::network::Shape;
 use anyhow::Result;
 use rand::seq::IteratorRandom;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 /// How long after its limit `solve` may take to print its best.
 const GRACE: Duration = Duration::from_secs(10);
 
-/// The answer and the errors are left in these files of the attempt's folder.
-pub const ANSWER: &str = "answer.json";
+/// The answers, one a line, and the errors are left in these files of the attempt's folder.
+pub const ANSWERS: &str = "answers.jsonl";
 pub const ERRORS: &str = "errors.log";
 
 pub struct Attempt {
@@ -33,11 +33,14 @@ pub fn alone(bench: &Bench, file: &Path, dir: &Path) -> Result<Attempt> {
     time(solve, dir, bench.time_limit + GRACE, |_| Ok(()))
 }
 
-pub fn on_fleet(bench: &Bench, layout: Layout, file: &Path, dir: &Path) -> Result<Attempt> {
+pub fn on_fleet(bench: &Bench, layout: Layout, files: &[PathBuf], dir: &Path) -> Result<Attempt> {
     let fleet = Fleet::new(layout, bench.shaped.then(Shape::default), &bench.binary, dir)?;
     fleet.boot()?;
     let mut submit = bench.binary.command("submit");
-    submit.arg(file).args(["--wait", "--json", "--peer", &fleet.apis(), "--client"]).arg(fleet.client_file());
+    submit
+        .args(files)
+        .args(["--wait", "--json", "--peer", &fleet.apis(), "--client"])
+        .arg(fleet.client_file());
     let mut killer = Killer { bench, fleet: &fleet, turns: 0, kills: 0, down: None };
     let attempt = time(submit, dir, bench.time_limit, |elapsed| killer.tick(elapsed))?;
     Ok(Attempt { kills: killer.kills, ..attempt })
@@ -49,7 +52,7 @@ fn time(
     limit: Duration,
     mut tick: impl FnMut(Duration) -> Result<()>,
 ) -> Result<Attempt> {
-    command.stdout(File::create(dir.join(ANSWER))?).stderr(File::create(dir.join(ERRORS))?);
+    command.stdout(File::create(dir.join(ANSWERS))?).stderr(File::create(dir.join(ERRORS))?);
     let start = Instant::now();
     let mut child: Child = command.spawn()?;
     while child.try_wait()?.is_none() {

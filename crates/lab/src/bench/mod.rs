@@ -6,7 +6,7 @@ mod table;
 use crate::fleet::Layout;
 use crate::process::{self, Binary};
 use anyhow::{Context, Result, ensure};
-use attempt::{ANSWER, Attempt, ERRORS};
+use attempt::{ANSWERS, Attempt, ERRORS};
 use history::Answer;
 use serde::Serialize;
 use serde_json::json;
@@ -40,6 +40,9 @@ pub struct Bench {
     /// Run each instance on a fresh local fleet of this size, such as 3x3
     #[arg(long = "local-fleet", value_name = "SITESxPEERS", value_parser = parse_size)]
     size: Option<(usize, usize)>,
+    /// Submit all the instances at once, to one fleet. Each counts as long as they all take
+    #[arg(long, requires = "size")]
+    together: bool,
     /// Put a 60 ms round trip and 50 Mbit/s between the sites
     #[arg(long, requires = "size")]
     shaped: bool,
@@ -85,19 +88,21 @@ impl Bench {
         for file in rows.iter().map(|row| self.path(row)) {
             ensure!(file.is_file(), "{} is missing", file.display());
         }
+        let batches: Vec<&[Row]> = rows.chunks(if self.together { rows.len() } else { 1 }).collect();
         let next = AtomicUsize::new(0);
         let work = || -> Result<Vec<_>> {
-            let rows = std::iter::from_fn(|| rows.get(next.fetch_add(1, Ordering::Relaxed)));
-            let measure_and_print = |row| {
-                let outcome = self.measure(row)?;
-                crate::print(self.describe(&outcome))?;
-                Ok(outcome)
-            };
-            rows.map(measure_and_print).collect()
+            let mut outcomes = Vec::new();
+            while let Some(batch) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
+                for outcome in self.measure(batch)? {
+                    crate::print(self.describe(&outcome))?;
+                    outcomes.push(outcome);
+                }
+            }
+            Ok(outcomes)
         };
         let outcomes = thread::scope(|scope| {
             let workers: Vec<_> =
-                (0..self.parallel.get().min(rows.len())).map(|_| scope.spawn(work)).collect();
+                (0..self.parallel.get().min(batches.len())).map(|_| scope.spawn(work)).collect();
             workers
                 .into_iter()
                 .map(|worker| worker.join().expect("a worker panicked"))
@@ -112,45 +117,55 @@ impl Bench {
         self.table.with_file_name(&row.file)
     }
 
-    fn measure(&self, row: &Row) -> Result<Outcome> {
-        let (file, dir) = (self.path(row), tempfile::Builder::new().prefix("gridwise-bench-").tempdir()?);
+    fn measure(&self, batch: &[Row]) -> Result<Vec<Outcome>> {
+        let files: Vec<PathBuf> = batch.iter().map(|row| self.path(row)).collect();
+        let dir = tempfile::Builder::new().prefix("gridwise-bench-").tempdir()?;
         let attempt = match self.size {
-            None => attempt::alone(self, &file, dir.path()),
+            None => attempt::alone(self, &files[0], dir.path()),
             Some((sites, peers_per_site)) => {
                 let layout =
                     Layout { sites, peers_per_site, spares_per_site: 0, threads: self.threads.get() };
-                attempt::on_fleet(self, layout, &file, dir.path())
+                attempt::on_fleet(self, layout, &files, dir.path())
             }
         };
-        let Attempt { time, cut_off, kills } = attempt.with_context(|| row.file.clone())?;
-        let answer = Answer::parse(&fs::read_to_string(dir.path().join(ANSWER))?).ok();
+        let attempt = attempt.with_context(|| batch[0].file.clone())?;
+        let answers = fs::read_to_string(dir.path().join(ANSWERS))?;
+        let mut answers = answers.lines();
+        batch
+            .iter()
+            .map(|row| self.judge(row, answers.next().unwrap_or_default(), &attempt, dir.path()))
+            .collect()
+    }
+
+    fn judge(&self, row: &Row, text: &str, attempt: &Attempt, dir: &Path) -> Result<Outcome> {
+        let (answer, answer_file) = (Answer::parse(text).ok(), dir.join("answer.json"));
+        fs::write(&answer_file, text)?;
         let wrong = match &answer {
-            Some(answer) => self.fault(row, answer, dir.path()),
-            None if cut_off => None,
-            None => Some(format!("no answer: {}", last_error(dir.path()))),
+            Some(answer) if answer.status == history::Status::Failed => {
+                Some(format!("the job failed: {}", last_error(dir)))
+            }
+            Some(answer) => self.fault(row, answer, &answer_file),
+            None if attempt.cut_off => None,
+            None => Some(format!("no answer: {}", last_error(dir))),
         };
         let proved = answer.as_ref().is_some_and(|answer| answer.status.is_proved());
         Ok(Outcome {
             file: row.file.clone(),
-            proved: proved && wrong.is_none() && time <= self.time_limit,
-            seconds: time.as_secs_f64(),
+            proved: proved && wrong.is_none() && attempt.time <= self.time_limit,
+            seconds: attempt.time.as_secs_f64(),
             cost: answer.as_ref().and_then(Answer::cost),
             lower_bound: answer.as_ref().and_then(Answer::lower_bound),
             nodes: answer.and_then(|answer| answer.nodes),
-            kills,
+            kills: attempt.kills,
             rival_seconds: row.rival_seconds,
             wrong,
         })
     }
 
-    fn fault(&self, row: &Row, answer: &Answer, dir: &Path) -> Option<String> {
-        if answer.status == history::Status::Failed {
-            return Some(format!("the job failed: {}", last_error(dir)));
-        }
+    fn fault(&self, row: &Row, answer: &Answer, answer_file: &Path) -> Option<String> {
         row.contradiction(answer).or_else(|| {
             answer.cost()?;
-            let checked =
-                process::succeed(self.binary.command("check").arg(self.path(row)).arg(dir.join(ANSWER)));
+            let checked = process::succeed(self.binary.command("check").arg(self.path(row)).arg(answer_file));
             checked.err().map(|error| format!("{error:#}"))
         })
     }
