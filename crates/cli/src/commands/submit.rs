@@ -9,10 +9,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use indicatif::MultiProgress;
 use peer::loader::JobSettings;
+use rayon::prelude::*;
 use std::path::PathBuf;
 use tokio::sync::Semaphore;
 
-const UPLOADS_AT_ONCE: usize = 16;
+/// Files are uploaded while those that are not yet acknowledged come to less than this, which a slow link carries
+/// in two seconds. Each counts as a sixteenth of it at least.
+const BYTES_AT_ONCE: u32 = 8 << 20;
 
 /// Hand instances to a fleet
 ///
@@ -57,7 +60,7 @@ struct Submission {
 pub fn run(args: Args) -> Result<Exit> {
     let Some(submissions) = read_all(&args)? else { return Ok(Exit::BadInput) };
     args.remote.session(async |session| {
-        let (screen, uploads) = (MultiProgress::new(), Semaphore::new(UPLOADS_AT_ONCE));
+        let (screen, uploads) = (MultiProgress::new(), Semaphore::new(BYTES_AT_ONCE as usize));
         let lines: Vec<_> = submissions.iter().map(|job| Line::new(&screen, &job.name)).collect();
         let jobs = submissions
             .into_iter()
@@ -97,9 +100,9 @@ fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
         let input = Input::read(path, settings)?;
         anyhow::Ok(Submission { file: Upload::new(&input.bytes)?, name: input.name })
     };
-    let read =
-        args.files.iter().map(|path| read(path).inspect_err(|error| eprintln!("error: {error:#}")).ok());
-    Ok(read.collect::<Vec<_>>().into_iter().collect())
+    let read: Vec<_> = args.files.par_iter().map(read).collect();
+    read.iter().filter_map(|file| file.as_ref().err()).for_each(|error| eprintln!("error: {error:#}"));
+    Ok(read.into_iter().map(Result::ok).collect())
 }
 
 async fn see_through(
@@ -118,7 +121,8 @@ async fn see_through(
         without: Some(args.solving.without.join(",")),
         assurance: Some(args.settings().assurance),
     };
-    let turn = uploads.acquire().await?;
+    let turn =
+        uploads.acquire_many((job.file.0.len() as u32).clamp(BYTES_AT_ONCE / 16, BYTES_AT_ONCE)).await?;
     let answer = session.client.submit(&parameters, &job.file).await.context(job.name.clone())?;
     drop((turn, job.file));
     seen::remember(&answer);

@@ -2,23 +2,27 @@
 //!
 //! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
 //! Less than the link's bandwidth times its delay is ever in flight, so no queue builds up in front of
-//! solutions.
+//! solutions. Each site takes a batch in an order of its own, so a file soon has a second site, and the third
+//! can fetch it from there.
 
 use super::file::Need;
 use crate::fleet::Overlay;
 use crate::message::Body;
 use crate::outbox::Outbox;
-use crate::{BlobId, Bytes, JobId, PeerId, Time};
+use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 const CHUNK_BYTES: usize = 32 << 10;
-const IN_FLIGHT_ABROAD: usize = 8;
+const IN_FLIGHT_ABROAD: usize = 10;
 const IN_FLIGHT_AT_HOME: usize = 8;
 /// A blob of more chunks than this is large. The file of a 6,000-town map is not.
 const PROMPT_CHUNKS: u32 = 128;
 /// Busy peers of a large site take turns at a large blob. The turns are spread over a beat for this many chunks.
 const LEAVES_CHUNKS_PER_BEAT: f64 = 3.0;
 const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
+/// How much the order of a batch differs from site to site.
+const STAGGER: u32 = 2;
 const MOST_SOURCES: usize = 8;
 
 #[derive(Default)]
@@ -28,6 +32,10 @@ pub struct Downloads {
 
 struct Download {
     since: Time,
+    /// Its place in the queue.
+    due: Time,
+    /// When it was offered, or the site last got a blob that was ahead of it.
+    waiting_since: Time,
     /// When the chunks in flight will have been silent for too long.
     stalls_at: Time,
     need: Need,
@@ -44,6 +52,11 @@ fn chunk_count(blob: BlobId) -> u32 {
     blob.length.div_ceil(CHUNK_BYTES as u32).max(1)
 }
 
+/// A generous time for crossing a slow link: a beat for each MiB.
+fn transfer_time(blob: BlobId, out: &Outbox) -> Duration {
+    out.timing.beat.mul_f64(f64::from(blob.length) / f64::from(1 << 20))
+}
+
 pub fn is_large(blob: BlobId) -> bool {
     chunk_count(blob) > PROMPT_CHUNKS
 }
@@ -58,7 +71,7 @@ impl Downloads {
 
     /// `source` has a blob that this peer wants.
     pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
-        let download = self.active.entry((job, blob)).or_insert_with(|| Download::new(out.now));
+        let download = self.active.entry((job, blob)).or_insert_with(|| Download::new(job, blob, out));
         if source != out.me() && !download.sources.contains(&source) {
             download.sources.truncate(MOST_SOURCES - 1);
             download.sources.push_back(source);
@@ -98,32 +111,30 @@ impl Downloads {
         if download.chunks.len() < chunk_count(blob) as usize {
             return None;
         }
-        let whole: Bytes =
-            self.active.remove(&(job, blob))?.chunks.into_values().collect::<Vec<_>>().concat().into();
+        let done = self.active.remove(&(job, blob))?;
+        let behind = self.active.values_mut().filter(|other| other.due >= done.due);
+        behind.for_each(|other| other.waiting_since = out.now);
+        let whole: Bytes = done.chunks.into_values().collect::<Vec<_>>().concat().into();
         (BlobId::of(&whole) == blob).then_some(whole)
     }
 
     pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
         let takes_turns = is_busy && overlay.is_below_gateways(out);
-        let mut in_flight = [0, 0];
         self.give_up_on_slow_sources(out);
-        for download in self.active.values() {
-            download
-                .in_flight
-                .values()
-                .for_each(|&(source, _)| in_flight[usize::from(out.is_abroad(source))] += 1);
+        let mut in_flight = BTreeMap::<Site, usize>::new();
+        for (source, _) in self.active.values().flat_map(|download| download.in_flight.values()) {
+            *in_flight.entry(source.site).or_default() += 1;
         }
-        // Smallest first, so that an easy job does not wait behind a large file. Old jobs' files come last.
+        // Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.sort_by_key(|((_, blob), download)| (download.need == Need::Copy, blob.length));
+        queue.sort_by_key(|(_, download)| (download.need == Need::Copy, download.due));
         for (&(job, blob), download) in queue {
             if takes_turns && download.need != Need::Awaited && !out.is_due(download.turn(blob, overlay, out))
             {
                 continue;
             }
             let Some(source) = download.source(blob, overlay, out) else { continue };
-            let abroad = out.is_abroad(source);
-            let count = &mut in_flight[usize::from(abroad)];
+            let (abroad, count) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
             while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
                 && let Some(index) = download.next_chunk(blob)
             {
@@ -153,9 +164,24 @@ impl Downloads {
 }
 
 impl Download {
-    fn new(since: Time) -> Self {
+    fn new(job: JobId, blob: BlobId, out: &Outbox) -> Self {
+        let stagger = (u32::from(job.0[5]) + u32::from(out.me().site)) % u32::from(out.config.sites);
+        // A small blob overtakes a large one, but a stream of them does not starve it.
+        let due = out.now + transfer_time(blob, out) * (1 + stagger * STAGGER);
         let (sources, chunks, in_flight, lost) = Default::default();
-        Self { since, stalls_at: since, need: Need::Search, sources, chunks, in_flight, next: 0, lost }
+        let (since, waiting_since, stalls_at) = (out.now, out.now, out.now);
+        Self {
+            since,
+            due,
+            waiting_since,
+            stalls_at,
+            need: Need::Search,
+            sources,
+            chunks,
+            in_flight,
+            next: 0,
+            lost,
+        }
     }
 
     /// Another source at home is cheap to try. Across a slow link, asking again would lengthen a queue.
@@ -174,12 +200,16 @@ impl Download {
     }
 
     fn source(&self, blob: BlobId, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
-        let at_home = self.sources.iter().find(|&&source| !out.is_abroad(source));
+        let first = *self.sources.front()?;
+        if let Some(&at_home) = self.sources.iter().find(|&&source| !out.is_abroad(source)) {
+            return Some(at_home);
+        }
         let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
-        let patience = out.timing.beat * (1 + (blob.length >> 20));
-        at_home
-            .or_else(|| self.sources.front().filter(|_| at_once || out.is_due(self.since + patience)))
-            .copied()
+        let may_cross =
+            at_once || out.is_due(self.waiting_since + out.timing.beat + transfer_time(blob, out));
+        // The site that offered it first is likely to have the rest of a batch to send.
+        let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
+        may_cross.then_some(third_site.unwrap_or(first))
     }
 
     /// One after another, they never all stall at once, the first are searching long before all could have finished
@@ -208,7 +238,7 @@ mod tests {
     use crate::{Effect, codec};
 
     /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
-    fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> std::time::Duration {
+    fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> Duration {
         let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
         let (start, file) = (out.now, vec![0; 10 * CHUNK_BYTES]);
         for number in 0..files {
@@ -240,6 +270,6 @@ mod tests {
         let (home, abroad) = (|number| PeerId::for_test(0, number), |site| PeerId::for_test(site, 1));
         assert_eq!(time_to_fetch(40, home(1), home(2)), timing.retry());
         assert_eq!(time_to_fetch(40, home(1), abroad(1)), timing.beat * 2);
-        assert_eq!(time_to_fetch(40, abroad(1), abroad(2)), timing.beat * 2);
+        assert_eq!(time_to_fetch(40, abroad(1), PeerId::for_test(1, 2)), timing.beat * 2);
     }
 }

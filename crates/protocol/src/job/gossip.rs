@@ -109,7 +109,10 @@ impl Job {
     /// Sends one peer the ledgers and claims, out of turn.
     pub fn tell_all(&self, to: PeerId, overlay: &Overlay, out: &mut Outbox) {
         let mut gossip = self.blank_gossip(if overlay.is_leaf() { Scope::Paths } else { Scope::Whole });
-        gossip.parts = self.search.as_ref().map(|search| search.whole(out)).unwrap_or_default();
+        match &self.search {
+            Some(search) => gossip.parts = search.whole(out),
+            None => gossip.presolve_claims = self.presolve_claims.all_for_sending(out),
+        }
         out.send(to, Body::Gossip(vec![gossip]));
     }
 

@@ -109,6 +109,12 @@ impl Job {
         2f64.powi(self.spec.options.priority.into())
     }
 
+    /// The plan's parts, or `None` for the presolve while there is no plan.
+    pub fn parts(&self) -> impl Iterator<Item = Option<u32>> + use<> {
+        let count = self.search.as_ref().map(|search| search.parts.len() as u32);
+        (0..count.unwrap_or(0)).map(Some).chain(count.is_none().then_some(None))
+    }
+
     pub fn claims(&self, part: Option<u32>) -> Option<&Claims> {
         match (&self.search, part) {
             (None, None) => Some(&self.presolve_claims),
@@ -139,8 +145,7 @@ impl Job {
     }
 
     pub fn all_claims(&self) -> impl Iterator<Item = &Claims> {
-        let parts = self.search.iter().flat_map(|search| &search.parts).map(|part| &part.claims);
-        parts.chain(self.search.is_none().then_some(&self.presolve_claims))
+        self.parts().filter_map(|part| self.claims(part))
     }
 
     /// Claims the subtree for this peer, or renews the claim.

@@ -69,10 +69,8 @@ pub(super) fn rescue_job(
     if !job.is_up_to_date() {
         return false;
     }
-    let parts = job.search.as_ref().map(|search| search.parts.len() as u32);
-    let parts: Vec<Option<u32>> = parts.map_or(vec![None], |count| (0..count).map(Some).collect());
     let (mut subtrees, mut holders) = (0, BTreeSet::new());
-    for part in parts {
+    for part in job.parts() {
         let Some((trie, claims)) = job.trie(part).zip(job.claims(part)) else { continue };
         let mut scan = Scan { claims, trie, stands, orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);

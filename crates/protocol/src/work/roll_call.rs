@@ -24,7 +24,7 @@ pub struct RollCall {
     not_before: Time,
     /// Each job's nodes at its last rescue. Until there are more it is not called again, or peers on a slow
     /// network could take one long node from each other for ever.
-    rescued_at: BTreeMap<JobId, u64>,
+    rescued_at: BTreeMap<JobId, Option<u64>>,
 }
 
 struct Call {
@@ -90,13 +90,12 @@ impl RollCall {
         overlay: &Overlay,
         out: &mut Outbox,
     ) -> Option<Call> {
-        self.rescued_at.retain(|&job, at| jobs.get(job).and_then(nodes) == Some(*at));
-        let about =
-            jobs.running().filter(|job| job.search.is_some() && !self.rescued_at.contains_key(&job.id));
+        self.rescued_at.retain(|&job, at| jobs.get(job).map(nodes) == Some(*at));
+        let about = jobs.running().filter(|job| job.is_ready() && !self.rescued_at.contains_key(&job.id));
         let about: Vec<&Job> = about.collect();
-        let parts = about.iter().flat_map(|job| &job.search).flat_map(|search| &search.parts);
-        let holders: BTreeSet<Holder> =
-            parts.flat_map(|part| part.claims.holders(part.ledger.trie())).collect();
+        let tasks =
+            about.iter().flat_map(|job| job.parts().filter_map(|part| job.claims(part).zip(job.trie(part))));
+        let holders: BTreeSet<Holder> = tasks.flat_map(|(claims, trie)| claims.holders(trie)).collect();
         if about.is_empty() || holders.len() > MOST_HOLDERS {
             return None;
         }
@@ -133,7 +132,7 @@ impl RollCall {
                 && call.jobs.contains(&job.id)
                 && rescue_job(job, &stands, |last, _| last.is_some() || unclaimed_too, crew, overlay, out)
             {
-                self.rescued_at.extend(nodes(job).map(|nodes| (job.id, nodes)));
+                self.rescued_at.insert(job.id, nodes(job));
                 any = true;
             }
         });
@@ -146,6 +145,7 @@ fn least_wait(out: &Outbox) -> Duration {
     out.timing.beat * 3 / 10
 }
 
+/// `None` during presolve.
 fn nodes(job: &Job) -> Option<u64> {
     job.search.as_ref().map(|search| search.standing().nodes)
 }

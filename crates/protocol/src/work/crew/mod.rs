@@ -58,6 +58,10 @@ impl Slot {
         self.state == State::Active && !self.is_spare
     }
 
+    fn is_presolving(&self) -> bool {
+        self.is_working() && self.subtree.part.is_none()
+    }
+
     fn stop(&mut self, worker: WorkerId, order: Order, state: State, out: &mut Outbox) {
         self.state = state;
         self.aborted |= matches!(order, Order::Abort);
@@ -150,7 +154,12 @@ impl Crew {
             if !is_current(slot.job, slot.plan) {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
             } else if slot.is_working() && job.disturbed && is_overtaken(slot, job, out) {
-                slot.stop(worker, Order::Abort, State::Stopping, out);
+                // A presolve that was taken for dead is ahead of its rival, so it goes on as a backup.
+                if slot.is_presolving() {
+                    slot.is_spare = true;
+                } else {
+                    slot.stop(worker, Order::Abort, State::Stopping, out);
+                }
                 out.note(Note::Yielded { job: job.id.to_string() });
             }
         }

@@ -5,17 +5,39 @@ use crate::job::{Job, Jobs};
 use crate::outbox::Outbox;
 use crate::work::queue::{End, Subtree};
 use crate::work::worker::Work;
-use crate::{Effect, JobId, Order, Task, Time};
+use crate::{Effect, JobId, Order, Task, Time, Timing};
 use rand::Rng;
+use std::cmp::Reverse;
 use std::time::Duration;
+
+/// A presolve has its core to itself for this many slices, unless the job that waits has a smaller file.
+const PRESOLVE_SLICES: f64 = 4.0;
+
+impl Slot {
+    /// How long this worker runs before a job with no worker here gets one.
+    fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
+        let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
+        let weight = job.weight() / waiting.weight();
+        let slices = if waiting.last_served != Time::ZERO {
+            weight.clamp(1.0, 64.0)
+        } else if self.is_presolving() {
+            // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
+            let size = f64::from(waiting.spec.file.length) / f64::from(job.spec.file.length.max(1));
+            PRESOLVE_SLICES * size.min(1.0) * weight.min(1.0)
+        } else {
+            0.0
+        };
+        timing.slice().mul_f64(slices)
+    }
+}
 
 impl Crew {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.promote_backups(jobs, out);
         while !self.leaving
-            && let Some(job) = self.most_deserving(jobs)
-            && self.make_room(job, jobs, out)
+            && let Some(job) =
+                self.most_deserving_first(jobs).into_iter().find(|&job| self.make_room(job, jobs, out))
             && let Some(job) = jobs.wake(job)
         {
             if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
@@ -49,13 +71,14 @@ impl Crew {
         (self.workers_on(job.id) + extra_workers) as f64 / job.weight()
     }
 
-    /// The queued job with the smallest share of this peer, and of those the one that has waited longest.
-    fn most_deserving(&self, jobs: &Jobs) -> Option<JobId> {
-        let ready = self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready());
-        let order = |a: &&Job, b: &&Job| {
-            self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(a.last_served.cmp(&b.last_served))
-        };
-        ready.min_by(order).map(|job| job.id)
+    /// The queued jobs, by their share of this peer and then by how long they have waited. Of new jobs the largest
+    /// file goes first, or its presolve would run on alone at the end of a batch.
+    fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
+        let mut ready: Vec<&Job> =
+            self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
+        let wait = |job: &Job| (job.last_served, Reverse(job.spec.file.length));
+        ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
+        ready.into_iter().map(|job| job.id).collect()
     }
 
     /// A job that would have the larger share even after giving `job` a thread.
@@ -68,22 +91,22 @@ impl Crew {
     /// Returns whether a worker can start on `job`, having stopped another if need be.
     fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
         let Some(job) = jobs.get(job) else { return false };
-        let active = self.slots.values().filter(|slot| slot.state == State::Active).count();
-        let has_thread = self.slots.len() < out.config.most_workers();
-        if active < out.config.threads {
+        let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
+        let (threads, has_thread) = (out.config.threads, self.slots.len() < out.config.most_workers());
+        let mut has_had_its_turn =
+            |slot: &Slot| starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing));
+        // Presolve cannot stop halfway. Once it has had its turn, the other job runs beside it.
+        let in_the_way = self.slots.values().filter(|slot| slot.state == State::Active);
+        let in_the_way = in_the_way.filter(|slot| !(slot.is_presolving() && has_had_its_turn(slot))).count();
+        if in_the_way < threads {
             return has_thread;
         }
-        let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
         let mut must_yield = |slot: &Slot| {
-            let weight = jobs.get(slot.job).map_or(0.0, Job::weight);
-            let turn = out.timing.slice().mul_f64((weight / job.weight()).clamp(1.0, 64.0));
-            let turn_is_over = job.last_served == Time::ZERO || out.is_due(slot.since + turn);
-            slot.is_spare || (has_thread && (Some(slot.job) == overserved || (starved && turn_is_over)))
+            let can_yield = has_thread && !slot.is_presolving();
+            slot.is_spare || (can_yield && (Some(slot.job) == overserved || has_had_its_turn(slot)))
         };
         let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
-        // Presolve cannot stop halfway, so it is the last to be asked.
-        let order = |(_, slot): &(_, &mut Slot)| (!slot.is_spare, slot.subtree.part.is_none(), slot.since);
-        match able.min_by_key(order) {
+        match able.min_by_key(|(_, slot)| (!slot.is_spare, slot.since)) {
             Some((&worker, slot)) if slot.is_spare => slot.stop(worker, Order::Abort, State::Dismissed, out),
             Some((&worker, slot)) => slot.stop(worker, Order::Yield, State::Stopping, out),
             None => return false,
