@@ -181,6 +181,21 @@ fn peers_that_the_traces_do_not_show_are_named() {
 }
 
 #[test]
+fn a_fault_that_the_checker_would_pass_over_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    for (fault, complaint) in [
+        (timed(1.0, json!({"event": "killed", "peers": [2]})), "peer 2"),
+        (timed(1.0, json!({"event": "cut", "links": [["a", "north"]]})), "no site `north`"),
+        (json!({"t": 1e30, "event": "killed", "peers": [1]}), "microseconds"),
+    ] {
+        write_lines(&dir.path().join("faults.jsonl"), [fault]);
+        let error = format!("{:#}", Evidence::read(dir.path()).err().unwrap());
+        assert!(error.contains("line 1") && error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
 fn work_from_before_the_recording_is_left_out() {
     let dir = tempfile::tempdir().unwrap();
     write_run(dir.path());

@@ -131,7 +131,7 @@ mod tests {
             |folder| std::fs::read_dir(format!("{}/../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         for entry in list("scenarios").chain(list("scenarios/promises")) {
             let path = entry.unwrap().path();
-            // The simulator keeps its scenarios here too, and one needs an instance from elsewhere.
+            // The simulator keeps its scenarios here too, and some need an instance that is made for the run.
             let text = std::fs::read_to_string(&path).unwrap_or_default();
             if text.contains("# gridwise lab") && !text.contains("file =") {
                 Scenario::read(&path, 1).unwrap();
