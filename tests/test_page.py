@@ -130,6 +130,20 @@ def test_a_running_job_shows_its_progress_and_can_be_cancelled(page, lab):
     assert lab.run("result", "long")["status"] == "cancelled"
 
 
+def test_no_other_job_takes_the_place_of_one_that_is_deleted(page, lab):
+    upload(page, towns=("other.csv", b"id,lat,lon\na,50,8"))
+    expect(page.locator("#job-name")).to_have_text("other")
+    upload(page, towns=("fiji.csv", b"id,lat,lon\nSuva,-18.1,178.4\nLakeba,-18.2,-178.8"))
+    expect(page.locator("#map-caption")).to_contain_text("2 towns to serve, 1 cable")
+    suva, lakeba = (page.locator(".town-label", has_text=name).bounding_box() for name in ["Suva", "Lakeba"])
+    assert suva["x"] < lakeba["x"], "the date line parts the map"
+
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    lab.run("forget", page.inner_text("#job-id"))
+    expect(page.locator("#no-map")).to_contain_text("it has been deleted")
+    expect(page.locator("#job")).to_be_hidden()
+
+
 def test_it_says_when_its_peer_is_cut_off(page, lab):
     upload(page, instances=("long.txt", ENDLESS))
     expect(page.locator("#job-status")).to_have_text("Searching")

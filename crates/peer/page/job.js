@@ -54,13 +54,14 @@ const followPlan = follower(
   (error) => explainNoPlan(`No map: ${error.message}.`),
 );
 
-export function showJob(job) {
+/** With no job, `absence` says why. */
+export function showJob(job, absence) {
   if (job?.job !== shown?.job || !job) {
     visits += 1;
     write(find("#job-error"), "");
     showTimeline([]);
     clearPlan();
-    explainNoPlan(job ? "Drawing the map…" : "A job's best tree appears here.");
+    explainNoPlan(job ? "Drawing the map…" : absence);
   }
   shown = job;
   find("#job").hidden = !job;
@@ -76,6 +77,7 @@ function showFigures(job) {
   const meaning = [format.status(job).meaning, answer?.failure, ACKNOWLEDGEMENTS[answer?.acknowledged]];
   const texts = {
     "#job-name": job.name,
+    "#job-id": job.job,
     "#job-meaning": meaning.filter(Boolean).join(" "),
     "#cost": format.number(answer?.cost),
     "#lower-bound": format.number(answer?.lower_bound),

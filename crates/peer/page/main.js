@@ -9,6 +9,8 @@ import { offerUploads } from "./upload.js";
 
 const BETWEEN_POLLS_MS = 1000;
 const SILENT_AFTER_SECONDS = 5;
+const NO_JOB = "A job's best tree appears here.";
+const UNKNOWN_JOB = "This peer has yet to hear of that job, or it has been deleted.";
 
 let overview = null;
 let heardAt = null;
@@ -18,12 +20,12 @@ const fragment = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
 function render() {
   if (!overview) return;
   const jobs = overview.jobs.toReversed();
-  const chosen = jobs.find((job) => job.job === fragment("job")) ?? jobs[0];
+  const chosen = fragment("job") ? jobs.find((job) => job.job === fragment("job")) : jobs[0];
   // Pinning the choice keeps somebody else's new job from taking over the view.
   if (chosen && !fragment("job")) history.replaceState(null, "", `#job=${chosen.job}`);
   write(find("#whose-view"), `Seen from ${overview.fleet.peer} in site ${overview.fleet.site}`);
   showJobs(jobs, chosen);
-  showJob(chosen);
+  showJob(chosen, fragment("job") ? UNKNOWN_JOB : NO_JOB);
   showSites(overview.fleet);
 }
 

@@ -51,9 +51,7 @@ export function showPlan(plan) {
   );
   if (points.length === 0)
     return explainNoPlan("This instance has no coordinates. Its tree is in the CSV and the answer.");
-  const place = plan.geographic
-    ? ([longitude, latitude]) => L.latLng(latitude, longitude)
-    : placeOnPlane(points);
+  const place = plan.geographic ? placeOnEarth(points) : placeOnPlane(points);
   if (!towns)
     drawTowns(
       points.map(({ geometry, properties }) => ({ ...properties, at: place(geometry.coordinates) })),
@@ -66,6 +64,14 @@ export function showPlan(plan) {
   write(find("#map-caption"), [summary, ...plan.notes].join(" "));
   write(find("#no-map"), "");
   find("#map-caption").hidden = false;
+}
+
+/** The same longitude, give or take whole turns, as near as can be to another. */
+const beside = (other, longitude) => longitude + 360 * Math.round((other - longitude) / 360);
+
+/** A country that straddles the date line stays in one piece. */
+function placeOnEarth([first]) {
+  return ([longitude, latitude]) => L.latLng(latitude, beside(first.geometry.coordinates[0], longitude));
 }
 
 /** Coordinates of no known kind are fitted into one degree at the equator, where the map is flat. */
@@ -129,10 +135,7 @@ function outlines(topology) {
 /** A ring that crosses the date line would otherwise be drawn across the whole map. */
 function unwrap(ring) {
   let last = ring[0][0];
-  return ring.map(([longitude, latitude]) => [
-    latitude,
-    (last = longitude + 360 * Math.round((last - longitude) / 360)),
-  ]);
+  return ring.map(([longitude, latitude]) => [latitude, (last = beside(last, longitude))]);
 }
 
 /** Dots grow as fewer are in view. Names go to the towns that come first in the file, as far as they fit. */
