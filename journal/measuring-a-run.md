@@ -29,3 +29,9 @@ tiny jobs did it in three scenarios out of eight, on the first try.
 **A fault that comes too late tests nothing.** The solver proved `i320-315` in 162 s of one core, and in 2 s once it had the
 flow bound. A script that kills "in mid-search" would have gone on passing. So scripts say `expect running`, and a trigger that
 never fires fails the run.
+
+**What the report could not see flattered it.** A peer with no trace, or one that hung or died with no line in the fault log,
+counted as neither live nor dead, and nothing said so. A logged fault with a mistyped site or peer, or a time in seconds, was
+passed over, and the verdict was still that no promise broke. Reading the code found these, not a run. The report now names such
+peers under `troubles`, and refuses such lines. It does not fail the run for a missing trace, since a machine that is gone for good
+takes its trace along. The records of both runs of 900 peers give the same report as before, with no peer named.

@@ -27,8 +27,11 @@ choices were made by reasoning, not by comparing builds. Tests in `crates/peer` 
 - **One key pair for the whole fleet**, derived from the secret. Certificates for each peer would allow revoking
   one machine, but need someone to issue them, and any peer can already lie about finished work. The version is in
   the ALPN name, and the list of sites is mixed into the key.
-- **ring, not aws-lc.** rustls now deprecates ring for its lack of a post-quantum key exchange. It stays for its
-  short build and its small handshakes; `api::cryptography` is the one place to change.
+- **ring, not aws-lc.** Since 0.23.48 rustls deprecates ring, and the one reason given is its lack of a post-quantum key
+  exchange. aws-lc-rs 1.20 needs no more tools: it built with CMake and the C++ compiler disabled, in 72 CPU seconds against
+  ring's 16 (one build each, on a loaded machine). It would gain something only with the larger post-quantum handshakes, and
+  we have not measured a fleet with those, so ring stays. To change, start at `api::cryptography`; quinn's and rcgen's features
+  and the reset key in `network/config.rs` name ring too.
 
 Measured on a loaded machine, with 90 idle peers on loopback for 20 s: the median peer took 0.11% of a core and
 14 MiB (2.5 MiB of it private), and the busiest 0.48% and 18 MiB. Each had 6 threads. A tiny job takes 14 ms from
