@@ -15,7 +15,7 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 const ATTEMPTS: usize = 5;
 
 #[derive(clap::Args)]
-pub struct Limit {
+pub struct ProofLimit {
     /// The most disk that proofs may take, such as 500M or 2T. Outgrowing it never costs an answer
     #[arg(long, value_name = "SIZE", env = "GRIDWISE_PROOF_LIMIT", default_value = "32G", value_parser = size)]
     pub proof_limit: u64,

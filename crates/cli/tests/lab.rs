@@ -7,7 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
-const SCENARIOS: [&str; 8] = [
+const SCENARIOS: &[&str] = &[
     "random-kills",
     "three-way-partition",
     "broken-links",
@@ -52,7 +52,7 @@ fn play(name: &str) -> Result<(), String> {
 
 #[test]
 fn no_promise_is_broken_in_any_scenario() {
-    let runs = SCENARIOS.map(|name| thread::spawn(move || play(name)));
+    let runs: Vec<_> = SCENARIOS.iter().map(|name| thread::spawn(|| play(name))).collect();
     let failures: Vec<_> = runs.into_iter().filter_map(|run| run.join().unwrap().err()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }

@@ -1,4 +1,4 @@
-use crate::certificate::Limit;
+use crate::certificate::ProofLimit;
 use crate::exit::Exit;
 use crate::input::Threads;
 use crate::logging::Logging;
@@ -42,7 +42,7 @@ pub struct Args {
     threads: Threads,
 
     #[command(flatten)]
-    limit: Limit,
+    limit: ProofLimit,
 
     /// Append what the peer does to this file, as JSON lines
     #[arg(long, value_name = "FILE", env = "GRIDWISE_TRACE")]

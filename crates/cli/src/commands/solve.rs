@@ -1,4 +1,4 @@
-use crate::certificate::{Draft, Limit};
+use crate::certificate::{Draft, ProofLimit};
 use crate::exit::Exit;
 use crate::input::{Input, Solving, Threads};
 use crate::plan_files::PlanFiles;
@@ -38,7 +38,7 @@ pub struct Args {
     certificate: Option<PathBuf>,
 
     #[command(flatten)]
-    limit: Limit,
+    limit: ProofLimit,
 
     /// Seeds the heuristics
     #[arg(long, default_value_t = 0)]

@@ -19,7 +19,11 @@ pub fn silent(boots: &[Boot], end: Seconds) -> BTreeSet<usize> {
     boots.iter().filter(|boot| boot.silence(end) > LONGEST_SILENCE).map(|boot| boot.peer).collect()
 }
 
-pub fn describe(peers: &BTreeSet<usize>, what: &str) -> Option<String> {
-    let named: Vec<_> = peers.iter().take(NAMED).collect();
-    (!peers.is_empty()).then(|| format!("{} of the peers {what}, such as {named:?}", peers.len()))
+pub fn describe(untraced: &BTreeSet<usize>, silent: &BTreeSet<usize>) -> Vec<String> {
+    let kinds = [(untraced, "left no trace"), (silent, "fell silent with no logged fault")];
+    let sentence = |(peers, what): (&BTreeSet<usize>, &str)| {
+        let named: Vec<_> = peers.iter().take(NAMED).collect();
+        format!("{} of the peers {what}, such as {named:?}. The figures leave them out", peers.len())
+    };
+    kinds.into_iter().filter(|(peers, _)| !peers.is_empty()).map(sentence).collect()
 }

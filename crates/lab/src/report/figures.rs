@@ -97,31 +97,32 @@ impl Figures {
             failures: manifest.failures.clone(),
             ..Self::default()
         };
-        let mut peers = BTreeSet::new();
+        let peers = figures.add_peers(history);
+        figures.add_samples(&Samples::covering(&manifest.samples, &timeline.span));
+        if !boots.is_empty() {
+            let untraced = blind_spots::untraced(&peers, boots);
+            figures
+                .troubles
+                .extend(blind_spots::describe(&untraced, &blind_spots::silent(boots, timeline.span.end)));
+            figures.add_notes(boots);
+            figures.add_waits(history, boots, &timeline.span);
+            figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| untraced.is_empty()));
+        }
+        (figures, timeline)
+    }
+
+    /// Returns those that were ever started.
+    fn add_peers(&mut self, history: &History) -> BTreeSet<usize> {
+        let mut started = BTreeSet::new();
         for record in &history.records {
             match &record.event {
-                Event::Started { peer, .. } => drop(peers.insert(*peer)),
-                Event::Killed { peers } => figures.deaths += peers.len(),
+                Event::Started { peer, .. } => drop(started.insert(*peer)),
+                Event::Killed { peers } => self.deaths += peers.len(),
                 _ => {}
             }
         }
-        figures.peers = peers.len();
-        figures.add_samples(&Samples::covering(&manifest.samples, &timeline.span));
-        if !boots.is_empty() {
-            figures.add_notes(boots);
-            figures.add_waits(history, boots, &timeline.span);
-            let untraced = blind_spots::untraced(&peers, boots);
-            figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| untraced.is_empty()));
-            figures
-                .troubles
-                .extend(blind_spots::describe(&untraced, "left no trace, and the figures leave them out"));
-            let silent = blind_spots::silent(boots, timeline.span.end);
-            figures.troubles.extend(blind_spots::describe(
-                &silent,
-                "fell silent with no logged fault, and the figures leave them out from then on",
-            ));
-        }
-        (figures, timeline)
+        self.peers = started.len();
+        started
     }
 
     fn add_counters(&mut self, boots: &[Boot], timeline: &Timeline, distinct_nodes: Option<u64>) {

@@ -27,30 +27,56 @@ struct Discovery<'a> {
 /// A find is no discovery if some live peer already held one as good: a peer that lags makes many such, and
 /// their waits of next to nothing would dilute the others. `jobs` gives each id's name.
 pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
-    let mut discoveries = Vec::new();
-    let mut ends: HashMap<&str, Seconds> = HashMap::new();
-    let mut learned = vec![Learned::new(); boots.len()];
-    for (by, learned) in boots.iter().zip(&mut learned) {
-        for &(at, ref note) in &by.notes {
-            match *note {
-                Note::Solution { ref job, part, cost, found } if jobs.contains_key(job.as_str()) => {
-                    learned.entry((job, part)).or_default().push((at, cost));
-                    discoveries.extend(found.then_some(Discovery { at, by, part: (job, part), cost }));
+    let news = News::gather(boots, jobs);
+    let wait = |discovery: &Discovery| discovery.wait(jobs[discovery.part.0], news.arrivals(discovery)?);
+    news.discoveries.iter().filter_map(wait).collect()
+}
+
+/// What the traces say of some jobs' solutions.
+#[derive(Default)]
+struct News<'a> {
+    discoveries: Vec<Discovery<'a>>,
+    learned: Vec<(&'a Boot, Learned<'a>)>,
+    /// When the first peer knew that a job's search was over.
+    ends: HashMap<&'a str, Seconds>,
+}
+
+impl<'a> News<'a> {
+    fn gather(boots: &'a [Boot], jobs: &HashMap<&str, &str>) -> Self {
+        let mut news = Self::default();
+        for by in boots {
+            let mut learned = Learned::new();
+            for &(at, ref note) in &by.notes {
+                match *note {
+                    Note::Solution { ref job, part, cost, found } if jobs.contains_key(job.as_str()) => {
+                        learned.entry((job, part)).or_default().push((at, cost));
+                        news.discoveries.extend(found.then_some(Discovery {
+                            at,
+                            by,
+                            part: (job, part),
+                            cost,
+                        }));
+                    }
+                    Note::Ended { ref job } => {
+                        let end = news.ends.entry(job).or_insert(at);
+                        *end = end.min(at);
+                    }
+                    _ => {}
                 }
-                Note::Ended { ref job } => {
-                    _ = ends.entry(job).and_modify(|end| *end = end.min(at)).or_insert(at)
-                }
-                _ => {}
             }
+            news.learned.push((by, learned));
         }
+        news
     }
-    let wait = |discovery: &Discovery| {
+
+    /// When each live peer held one as good, or was excused. `None` if it was no discovery after all.
+    fn arrivals(&self, discovery: &Discovery) -> Option<Vec<(Seconds, &'a Boot)>> {
         let &Discovery { at: found, part, cost, .. } = discovery;
-        let end = ends.get(part.0).copied().unwrap_or(f64::INFINITY);
+        let end = self.ends.get(part.0).copied().unwrap_or(f64::INFINITY);
         let is_repeat =
-            discoveries.iter().any(|other| (other.part, other.cost) == (part, cost) && other.at < found);
+            self.discoveries.iter().any(|other| (other.part, other.cost) == (part, cost) && other.at < found);
         let mut arrivals = Vec::new();
-        for (boot, learned) in boots.iter().zip(&learned) {
+        for &(boot, ref learned) in &self.learned {
             let Some(excused) = boot.live_until(found).map(|until| until.min(end)) else { continue };
             match learned.get(&part).and_then(|all| all.iter().find(|&&(_, other)| other <= cost)) {
                 // A neighbour may note this very solution before its finder does, or by a slower clock.
@@ -58,9 +84,8 @@ pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
                 first => arrivals.push((first.map_or(excused, |&(at, _)| at.min(excused)).max(found), boot)),
             }
         }
-        discovery.wait(jobs[part.0], arrivals)
-    };
-    discoveries.iter().filter_map(wait).collect()
+        Some(arrivals)
+    }
 }
 
 impl Discovery<'_> {

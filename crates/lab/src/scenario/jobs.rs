@@ -1,6 +1,6 @@
 //! Turns a scenario's `[[jobs]]` into files to submit.
 
-use super::Seconds;
+use super::Delay;
 use anyhow::{Context, Result, bail, ensure};
 use history::{Job, Optimum};
 use rand::seq::SliceRandom;
@@ -18,7 +18,7 @@ pub struct Jobs {
     /// Makes it a batch, named `name-1`, `name-2` and so on.
     count: Option<u16>,
     #[serde(default)]
-    at: Seconds,
+    at: Delay,
     #[serde(default)]
     priority: i8,
     /// Techniques to switch off, with commas.

@@ -18,13 +18,13 @@ use std::time::Duration;
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     /// The jobs must have ended, and the faults been played, within this long.
-    pub timeout: Seconds,
+    pub timeout: Delay,
     /// The run lasts at least this long.
     #[serde(default)]
-    pub hold: Seconds,
+    pub hold: Delay,
     /// The pause between the fleet's start and the scenario's time 0.
-    #[serde(default = "Seconds::two")]
-    pub settle: Seconds,
+    #[serde(default = "Delay::two_seconds")]
+    pub settle: Delay,
     #[serde(default)]
     pub fleet: Layout,
     #[serde(default)]
@@ -61,25 +61,26 @@ impl Default for Clients {
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     #[serde(default)]
-    pub at: Seconds,
+    pub at: Delay,
     /// Play it this often, once at a random moment in each period of `every`. Plays are dropped once the jobs end.
     pub times: Option<u16>,
     #[serde(default)]
-    pub every: Seconds,
+    pub every: Delay,
     pub steps: Vec<Step>,
 }
 
+/// Written as a number of seconds.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(try_from = "f64")]
-pub struct Seconds(pub Duration);
+pub struct Delay(pub Duration);
 
-impl Seconds {
-    fn two() -> Self {
+impl Delay {
+    fn two_seconds() -> Self {
         Self(Duration::from_secs(2))
     }
 }
 
-impl TryFrom<f64> for Seconds {
+impl TryFrom<f64> for Delay {
     type Error = anyhow::Error;
 
     fn try_from(seconds: f64) -> Result<Self> {
