@@ -49,7 +49,7 @@ alive is as prompt as before. If every message about a death is lost, the leaf l
 ## Three holes, found by asking every peer
 
 The first version (15dad47) passed 8,000 random seeds, since a wrong roster only costs time. Then a test asked each of 240
-peers for its view after mass deaths and restarts (`sim/src/membership.rs`), and some leaves were wrong for a whole round of turns:
+peers for its view after mass deaths and restarts (`sim/src/tests/membership.rs`), and some leaves were wrong for a whole round of turns:
 
 | Hole | Cure |
 |---|---|
