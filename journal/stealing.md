@@ -78,6 +78,11 @@ mean share of the nodes that went to the wrong job, the start included.
 | ...the whole gap, but a job at most doubles in a beat | 6% | 15% |
 | **...at most eight thieves a beat for each holder** | 4% | 7% |
 
+The rule for passing a job on then disagreed with the rule for joining one: a peer could rightly join a light job, and shed it at the
+next beat. It now counts itself as half a holder in both. Over 100 seeds on 9 peers the mean shares went from 0.137, 0.279 and 0.584 to
+0.142, 0.288 and 0.570, against 1/7, 2/7 and 4/7. A single minute is as noisy as before: in at least five of the seeds a share is off by over
+0.08. Shares swing, probably because a peer that has left a job counts until its lease runs out.
+
 We feared swings, since a peer counts for its old job for 6 s, and saw none. Counting only recent claims was no better.
 In a paced batch of 40 on 150 real peers, the mean job ended after 23 and 25 s in two runs, against 27 s before, and the last no later.
 

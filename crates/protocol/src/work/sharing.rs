@@ -56,10 +56,12 @@ fn shed_richest_job(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &m
     }
 }
 
-/// Poorest first.
+/// Poorest first. This peer counts as half a holder, as in [`LEAST_GAP`], or it would shed a light job that it had
+/// rightly just joined.
 fn held_by_wealth<'a>(crew: &Crew, jobs: &'a Jobs, out: &Outbox) -> Vec<&'a Job> {
     let held = jobs.running().filter(|job| crew.holds(job.id));
-    let mut held: Vec<(f64, &Job)> = held.map(|job| (job.holders(out) as f64 / job.weight(), job)).collect();
+    let mut held: Vec<(f64, &Job)> =
+        held.map(|job| ((job.holders(out) as f64 - 0.5) / job.weight(), job)).collect();
     held.sort_by(|a, b| a.0.total_cmp(&b.0));
     held.into_iter().map(|(_, job)| job).collect()
 }
