@@ -111,7 +111,7 @@ A third reviewer checked this last change, f810d47.
   bound". It asks only whether `dual-ascent` is off, as it is in about two draws of five, though `flow-bound`, `star-bound` or the LP may
   still bound the search. With `flow-bound` alone, this instance takes one node. A bug that blew up only such a tree used to hang the
   campaign, and would now pass as `cancelled`, which no report counts. The condition was then narrowed (9760f3b) to all four node
-  bounds being off, which an outside review confirmed. The 100,000 seeds from 761593089 pass on it. These cancels are still not counted.
+  bounds being off, which an outside review confirmed. The 100,000 seeds from 761593089 pass on it. Reports now count these cancels, as `jobs_given_up`.
 
 ## Aiming at the overlay
 

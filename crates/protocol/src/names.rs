@@ -1,5 +1,6 @@
 //! What peers, jobs and files are called.
 
+use search::mix;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::net::SocketAddr;
@@ -34,8 +35,6 @@ impl fmt::Debug for PeerId {
         write!(f, "{}/{}", self.site, self.address)
     }
 }
-
-pub(crate) use search::mix;
 
 /// The first 128 bits of a BLAKE3 hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

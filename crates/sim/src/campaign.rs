@@ -91,10 +91,10 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
     let played = catch_unwind(AssertUnwindSafe(|| {
         let mut dice = Dice::new(seed);
         let mut run = Run::new(Setup::random(&mut dice), &mut counter, &mut dice);
-        let verdict = run.play();
+        let checked = run.play();
         let time = run.world.now();
         Tally {
-            promises_broken: Vec::from_iter(verdict.err().map(|(promise, detail)| Violation {
+            promises_broken: Vec::from_iter(checked.err().map(|(promise, detail)| Violation {
                 seed,
                 promise,
                 time,
@@ -106,7 +106,8 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             faults: run.nemesis.struck as u64,
             jobs: run.clients.jobs.len() as u64,
             jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
-            jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up).count() as u64,
+            jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up && job.cancel_sent).count()
+                as u64,
             reads_back_without_quorum: run.checks.reads.back_without_quorum,
             reads_back_after_lost_disks: run.checks.reads.back_after_lost_disks,
             ..Tally::default()

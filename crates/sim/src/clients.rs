@@ -40,7 +40,7 @@ pub(crate) struct Job {
     pub unsettled: Option<BTreeSet<usize>>,
     /// It has been lost with all its disks, so nothing is owed for it.
     pub lost: bool,
-    /// Its search has no bound and grew too large, so the clients cancel it.
+    /// Its search has no bound and grew too large, so the clients cancel it unless it has ended.
     pub given_up: bool,
 }
 

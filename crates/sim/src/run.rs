@@ -1,6 +1,6 @@
 //! One run: a phase of faults, and then a calm phase in which every job must end.
 
-use crate::checks::{Checks, Promise, Verdict, require};
+use crate::checks::{Checked, Checks, Promise, require};
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
@@ -71,7 +71,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    pub fn play(&mut self) -> Verdict {
+    pub fn play(&mut self) -> Checked {
         self.world.set_alarm(self.calm_at);
         while self.world.now() < self.calm_at {
             self.step()?;
@@ -94,7 +94,7 @@ impl<'a> Run<'a> {
         self.fall_quiet()
     }
 
-    fn calm_down(&mut self) -> Verdict {
+    fn calm_down(&mut self) -> Checked {
         self.nemesis.calm_down(&mut self.world);
         self.clients.loss_percent = 0;
         self.digest()?;
@@ -132,7 +132,7 @@ impl<'a> Run<'a> {
     }
 
     /// Runs until the clients have their answers.
-    fn finish(&mut self) -> Verdict {
+    fn finish(&mut self) -> Checked {
         self.clients.demand_answers(&self.world);
         let (start, physics) = (self.world.now(), self.world.physics);
         let longest_stall = LONGEST_STALL.max(physics.timing.beat * 60) + physics.node_time * 12;
@@ -158,7 +158,7 @@ impl<'a> Run<'a> {
             .mul_f64(jobs.map(|(subject, job)| subject.tree_size(job.nodes) as f64).sum())
     }
 
-    fn recover(&mut self) -> Verdict {
+    fn recover(&mut self) -> Checked {
         let job = &self.clients.jobs[0];
         if self.endless && job.acknowledged && !job.lost {
             while !self.checks.recovery.has_recovered(self.calm_at, &self.world)? {
@@ -169,7 +169,7 @@ impl<'a> Run<'a> {
     }
 
     /// Once every job has ended, every worker must stop and every request must be answered.
-    fn fall_quiet(&mut self) -> Verdict {
+    fn fall_quiet(&mut self) -> Checked {
         let deadline = self.world.now() + LONGEST_STALL.max(self.world.physics.timing.beat * 60);
         let owes_nothing = self.clients.jobs.iter().any(|job| job.lost);
         while !owes_nothing && (self.world.has_workers() || !self.clients.calls.is_empty()) {
@@ -181,7 +181,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    pub fn step(&mut self) -> Verdict {
+    pub fn step(&mut self) -> Checked {
         self.steps += 1;
         let (steps, most) =
             (self.steps - self.steps_at_audit, MOST_STEPS_PER_BEAT * self.world.machines.len() as u64);
@@ -205,7 +205,7 @@ impl<'a> Run<'a> {
     }
 
     /// Checks all that was sighted, and only then lets the nemesis at it.
-    fn digest(&mut self) -> Verdict {
+    fn digest(&mut self) -> Checked {
         while !self.world.sightings.is_empty() {
             let mut sightings = std::mem::take(&mut self.world.sightings);
             for (machine, sighting) in &sightings {
@@ -225,7 +225,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn examine(&mut self, machine: usize, sighting: &Sighting) -> Verdict {
+    fn examine(&mut self, machine: usize, sighting: &Sighting) -> Checked {
         self.checks.sighting(machine, sighting, &self.clients.jobs, &self.world)?;
         match sighting {
             Sighting::Searched { time, .. } if !time.is_zero() => self.last_search = self.world.now(),

@@ -309,28 +309,35 @@ impl Overlay {
 
     fn beat_links(&self, whole: bool, catalog: Catalog, out: &mut Outbox) {
         let mut groups = BTreeMap::<(Attachment, Extent), Vec<PeerId>>::new();
-        let is_below_gateways = self.is_below_gateways(out);
         let owes_a_beat = |peer: &PeerId| !self.echoed.contains_key(peer) || self.attached.contains_key(peer);
         for peer in self.links().filter(owes_a_beat) {
-            let mine = self.attachment_to(peer);
-            let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
-            let primary = mine.max(theirs) == Attachment::Primary;
-            let extent = match (primary, out.is_abroad(peer)) {
-                (_, false) if is_below_gateways && theirs == Attachment::Primary => Extent::Turn(self.beats),
-                (_, false) if is_below_gateways && mine != Attachment::None => Extent::Family,
-                // A peer abroad takes this one for a gateway, and need only learn better.
-                (true, true) if is_below_gateways => Extent::Fronts,
-                (true, _) if whole => Extent::Fleet,
-                (true, true) => Extent::Site,
-                (false, true) => Extent::Me,
-                _ if theirs == Attachment::Primary => Extent::SiteAndFronts,
-                _ if mine != Attachment::None && !self.attached.is_empty() => Extent::Site,
-                _ => Extent::Me,
-            };
-            groups.entry((mine, extent)).or_default().push(peer);
+            groups
+                .entry((self.attachment_to(peer), self.extent_for(peer, whole, out)))
+                .or_default()
+                .push(peer);
         }
         for ((attachment, extent), peers) in groups {
             self.send_beat(peers, attachment, extent, catalog, out);
+        }
+    }
+
+    /// Ages go up the overlay and across it by site, and come down the primary links.
+    fn extent_for(&self, peer: PeerId, whole: bool, out: &Outbox) -> Extent {
+        let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
+        let is_primary = self.attachment_to(peer).max(theirs) == Attachment::Primary;
+        let (is_child, is_parent) = (theirs == Attachment::Primary, self.is_parent(peer, out));
+        match (out.is_abroad(peer), self.is_below_gateways(out)) {
+            (true, _) if !is_primary => Extent::Me,
+            // It takes this peer for a gateway, and need only learn better.
+            (true, true) => Extent::Fronts,
+            (false, true) if is_child => Extent::Turn(self.beats),
+            (false, true) if is_parent => Extent::Family,
+            (false, true) => Extent::Me,
+            (_, false) if is_primary && whole => Extent::Fleet,
+            (true, false) => Extent::Site,
+            (false, false) if is_child => Extent::SiteAndFronts,
+            (false, false) if is_parent && !self.attached.is_empty() => Extent::Site,
+            (false, false) => Extent::Me,
         }
     }
 

@@ -5,7 +5,7 @@
 
 use super::Attachment;
 use crate::PeerId;
-use crate::names::mix;
+use search::mix;
 
 pub const GATEWAYS: usize = 2;
 /// A site of up to this many peers has no leaves. All attach to its gateways, as relays do.

@@ -26,7 +26,7 @@ pub struct Poll {
     round: u64,
     phase: Phase,
     /// The latest word from each peer.
-    copies: BTreeMap<PeerId, Copy>,
+    copies: BTreeMap<PeerId, Replica>,
 }
 
 #[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
@@ -38,7 +38,7 @@ enum Phase {
 }
 
 #[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
-struct Copy {
+struct Replica {
     incarnation: Incarnation,
     voting: bool,
     stored: Option<Mark>,
@@ -82,7 +82,7 @@ impl Poll {
             known.incarnation == incarnation && (stored_more || (known.voting && !voting))
         });
         if !overtaken {
-            self.copies.insert(from, Copy { incarnation, voting, stored, heard: out.now });
+            self.copies.insert(from, Replica { incarnation, voting, stored, heard: out.now });
         }
         match &mut self.phase {
             Phase::Reading
@@ -151,7 +151,7 @@ impl Poll {
         recent.map(|(peer, _)| peer.site).collect::<BTreeSet<_>>().len()
     }
 
-    fn holders(&self) -> impl Iterator<Item = (PeerId, &Copy)> {
+    fn holders(&self) -> impl Iterator<Item = (PeerId, &Replica)> {
         let mark = self.value.mark();
         let copies = self.copies.iter().map(|(&peer, copy)| (peer, copy));
         copies.filter(move |(_, copy)| copy.stored.is_some_and(|stored| stored.covers(mark)))

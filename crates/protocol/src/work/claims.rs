@@ -25,7 +25,7 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(site: Site, incarnation: Incarnation) -> Self {
-        Self { site, tag: (crate::names::mix(incarnation) as u32).to_le_bytes() }
+        Self { site, tag: (search::mix(incarnation) as u32).to_le_bytes() }
     }
 
     pub fn boot(self) -> u32 {

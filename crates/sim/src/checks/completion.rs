@@ -1,11 +1,11 @@
 //! Promise 3: no peer believes that a job is over, let alone says so, without a reason.
 
-use super::{Promise::NoEarlyEnd, Verdict, require};
+use super::{Checked, Promise::NoEarlyEnd, require};
 use crate::clients::Job;
 use crate::world::World;
 use protocol::{Note, Status};
 
-pub(super) fn note(note: &Note, jobs: &[Job], world: &World) -> Verdict {
+pub(super) fn note(note: &Note, jobs: &[Job], world: &World) -> Checked {
     let Note::Ended { job: name, status: ended } = note else { return Ok(()) };
     let subject = jobs.iter().position(|job| job.id.is_some_and(|id| id.to_string() == *name));
     let subject =
@@ -13,7 +13,7 @@ pub(super) fn note(note: &Note, jobs: &[Job], world: &World) -> Verdict {
     status(*ended, subject, &jobs[subject], world)
 }
 
-pub(super) fn status(status: Status, subject: usize, job: &Job, world: &World) -> Verdict {
+pub(super) fn status(status: Status, subject: usize, job: &Job, world: &World) -> Checked {
     let options = &job.errand.options;
     let has_limit = options.time_limit.is_some() || options.gap_ppm.is_some();
     let is_searched = || world.library.is_searched(subject);

@@ -1,6 +1,6 @@
 //! Promise 2, and rules 1 to 6 with it: no ledger, on any peer, ever shuts out what is still needed.
 
-use super::{Promise::NoSubtreeLost, Verdict, require};
+use super::{Checked, Promise::NoSubtreeLost, require};
 use crate::clients::Job;
 use crate::workload::WatchedPart;
 use crate::world::World;
@@ -18,7 +18,7 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub fn ledgers(&mut self, machine: usize, jobs: &[Job], world: &World) -> Verdict {
+    pub fn ledgers(&mut self, machine: usize, jobs: &[Job], world: &World) -> Checked {
         let Some(peer) = world.peer(machine).filter(|_| !self.is_off) else { return Ok(()) };
         for (subject, job) in jobs.iter().enumerate() {
             let Some((_, ledgers)) = job.id.and_then(|id| peer.ledgers(id)) else { continue };
@@ -42,7 +42,7 @@ impl Coverage {
     }
 }
 
-fn check(ledger: &Ledger, open: &[Code], truth: &WatchedPart) -> Verdict {
+fn check(ledger: &Ledger, open: &[Code], truth: &WatchedPart) -> Checked {
     let (best, optimum, trie) = (ledger.best(), truth.optimum, ledger.trie());
     let is_real = ledger.problem().cost_of(&best.bytes) == Some(best.cost) && best.cost >= optimum;
     require(is_real, NoSubtreeLost, || format!("it prunes with a false solution of {}", best.cost))?;
@@ -58,7 +58,7 @@ fn check(ledger: &Ledger, open: &[Code], truth: &WatchedPart) -> Verdict {
     require(bound <= optimum, NoSubtreeLost, || format!("its bound {bound} is above the optimum {optimum}"))
 }
 
-fn only_searched_is_finished(trie: &Trie, code: &mut Code, truth: &WatchedPart) -> Verdict {
+fn only_searched_is_finished(trie: &Trie, code: &mut Code, truth: &WatchedPart) -> Checked {
     let Trie::Open { splits, .. } = trie else {
         return require(truth.was_searched(code), NoSubtreeLost, || {
             format!("{code:?} is finished, but was not searched")

@@ -1,6 +1,6 @@
 //! Promise 4 and rule 8: whatever is acknowledged was first synced, with its file, at two sites.
 
-use super::{Breach, Promise::Durable, Verdict, require};
+use super::{Breach, Checked, Promise::Durable, require};
 use crate::clients::{Ask, Job, has_ended};
 use crate::world::World;
 use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};
@@ -32,7 +32,7 @@ impl Durability {
         self.holders.retain(|&(_, holder)| holder != machine);
     }
 
-    pub fn answer(&self, ask: Ask, view: &JobView, world: &World) -> Verdict {
+    pub fn answer(&self, ask: Ask, view: &JobView, world: &World) -> Checked {
         if view.status == Status::AwaitingSecondSite && view.best.is_none() && ask != Ask::Submit {
             return Ok(());
         }

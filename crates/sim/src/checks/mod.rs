@@ -40,7 +40,7 @@ pub enum Promise {
 
 /// A broken promise, and how.
 pub(crate) type Breach = (Promise, String);
-pub(crate) type Verdict = Result<(), Breach>;
+pub(crate) type Checked = Result<(), Breach>;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Violation {
@@ -57,7 +57,7 @@ impl fmt::Display for Violation {
     }
 }
 
-pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Verdict {
+pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Checked {
     if holds { Ok(()) } else { Err((promise, detail())) }
 }
 
@@ -70,7 +70,7 @@ pub(crate) struct Checks {
 }
 
 impl Checks {
-    pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Verdict {
+    pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Checked {
         match sighting {
             Sighting::Acted => {
                 self.reads.lost_disks.acted(machine, jobs, world);
@@ -92,7 +92,7 @@ impl Checks {
         Ok(())
     }
 
-    pub fn reply(&mut self, call: Call, reply: &Reply, jobs: &[Job], world: &World) -> Verdict {
+    pub fn reply(&mut self, call: Call, reply: &Reply, jobs: &[Job], world: &World) -> Checked {
         let (job, subject) = (&jobs[call.job], &world.library.subjects[call.job]);
         match reply {
             Reply::File(_, file) => {

@@ -1,10 +1,10 @@
 //! Promise 1: every solution shown is real, and a final answer equals brute force.
 
-use super::{Promise::Optimum, Verdict, require};
+use super::{Checked, Promise::Optimum, require};
 use crate::workload::Subject;
 use protocol::{JobView, Status};
 
-pub(super) fn answer(view: &JobView, subject: &Subject) -> Verdict {
+pub(super) fn answer(view: &JobView, subject: &Subject) -> Checked {
     let cost = view.best.as_ref().map(|best| subject.in_true_units(best.cost));
     if let Some(best) = &view.best {
         let price = subject.price(best);

@@ -2,7 +2,7 @@
 
 use super::durability::strength;
 use super::lost_disks::LostDisks;
-use super::{Promise::NeverWorse, Verdict, require};
+use super::{Checked, Promise::NeverWorse, require};
 use crate::clients::{Ask, Call, Job};
 use crate::world::World;
 use protocol::{Acknowledged, JobView, Reply, Status, Time};
@@ -27,7 +27,7 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, world: &World) -> Verdict {
+    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, world: &World) -> Checked {
         let view = match reply {
             Reply::Job(view) => view,
             // A peer that has not heard of the end refuses to forget the job.

@@ -1,6 +1,6 @@
 //! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes.
 
-use super::{Promise, Verdict, require};
+use super::{Checked, Promise, require};
 use crate::world::World;
 use protocol::Time;
 use std::time::Duration;
@@ -35,7 +35,7 @@ impl Recovery {
     }
 }
 
-fn in_time(share: f64, waited: Duration) -> Verdict {
+fn in_time(share: f64, waited: Duration) -> Checked {
     let next_window_is_in_time = waited + WINDOW <= LIMIT;
     require(share >= 0.9 || next_window_is_in_time, Promise::Recovery, || {
         format!("after {waited:.0?} of calm, workers spend {:.0}% of their time on new nodes", share * 100.0)

@@ -4,7 +4,7 @@ use super::Progress;
 use super::report::{Report, Sample};
 use super::series::SERIES;
 use super::traffic::Traffic;
-use crate::checks::Verdict;
+use crate::checks::Checked;
 use crate::run::Onlooker;
 use crate::setup::Setup;
 use crate::world::{Sighting, World};
@@ -145,7 +145,7 @@ impl<'a> Gauges<'a> {
         *held = cost;
     }
 
-    pub fn report(mut self, verdict: Verdict, world: &World) -> Report {
+    pub fn report(mut self, checked: Checked, world: &World) -> Report {
         let seconds = self.answered.map(|answered| (answered - self.submitted).as_secs_f64());
         let (nodes, samples, beat) =
             (world.library.meter.nodes(), &self.report.samples, self.report.beat_seconds);
@@ -163,7 +163,7 @@ impl<'a> Gauges<'a> {
             seconds,
             nodes,
             promises_broken: Vec::from_iter(
-                verdict.err().map(|(promise, how)| format!("{promise:?}: {how}")),
+                checked.err().map(|(promise, how)| format!("{promise:?}: {how}")),
             ),
             busy_fraction: seconds
                 .zip(live_workers)

@@ -125,9 +125,9 @@ impl Scenario {
         let mut gauges = Gauges::new(&setup, seed, progress);
         let mut run = Run::new(setup, &mut gauges, &mut dice);
         run.checks.coverage.is_off = true;
-        let verdict = run.play();
+        let checked = run.play();
         let world = run.world;
-        gauges.report(verdict, &world)
+        gauges.report(checked, &world)
     }
 
     fn setup(&self, fleet: Fleet, nodes: u64, dice: &mut Dice) -> Setup {
