@@ -45,7 +45,7 @@ pub struct Host {
     pub desk: Arc<Desk>,
     pub library: Arc<Library>,
     pub background: Background,
-    pub trace: Option<Trace>,
+    pub trace: Option<Arc<Trace>>,
     pub events: mpsc::Sender<Event>,
     /// Carries the id of each job that ends, to wake the clients that wait for it.
     pub endings: broadcast::Sender<String>,

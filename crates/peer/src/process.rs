@@ -64,9 +64,9 @@ pub fn run(options: Options) -> Result<()> {
 
     let config = config(&options, me);
     let booted = Instant::now();
-    let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf)
+    let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
+    let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf, trace.clone())
         .context("cannot start threads")?;
-    let trace = options.trace.as_deref().map(Trace::open).transpose()?;
     if let Some(trace) = &trace {
         trace.record(Mark::Boot { peer: me, boot: config.boot(), threads: options.threads });
     }

@@ -1,11 +1,14 @@
 //! `--trace`: what the peer did and when, as JSON lines. `docs/api.md` lists them.
 
 use anyhow::{Context, Result};
-use protocol::{PeerId, Stats};
+use protocol::{Ending, JobId, PeerId, Report, Stats, Task};
+use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
+use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
@@ -26,6 +29,7 @@ pub struct Trace {
 pub enum Mark {
     Boot { peer: PeerId, boot: u32, threads: usize },
     Stats(Stats),
+    Searched { job: String, part: u32, nodes: u64, cpu_micros: u64 },
 }
 
 #[derive(Serialize)]
@@ -51,4 +55,36 @@ impl Trace {
             let _ = self.lines.clone().write_all(&line);
         }
     }
+}
+
+/// Traces the nodes of one search, and what they cost the thread that runs it.
+pub struct Meter {
+    trace: Arc<Trace>,
+    job: JobId,
+    part: u32,
+    /// The thread's CPU time at the last line.
+    counted: Cell<Duration>,
+}
+
+impl Meter {
+    pub fn start(trace: &Arc<Trace>, task: &Task) -> Option<Self> {
+        let (job, part) = task.searches()?;
+        Some(Self { trace: trace.clone(), job, part, counted: thread_cpu_time().into() })
+    }
+
+    pub fn count(&self, report: &Report) {
+        if let Report::Progress(progress) | Report::Ended(Ok(Ending::Searched(progress))) = report {
+            let now = thread_cpu_time();
+            self.trace.record(Mark::Searched {
+                job: self.job.to_string(),
+                part: self.part,
+                nodes: progress.nodes,
+                cpu_micros: now.saturating_sub(self.counted.replace(now)).as_micros() as u64,
+            });
+        }
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

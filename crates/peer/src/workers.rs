@@ -2,6 +2,7 @@
 
 use crate::background::catching;
 use crate::proofs::Shelf;
+use crate::trace::{Meter, Trace};
 use protocol::{Event, Exhibit, Line, Order, Report, Task, Time, Worker, WorkerId};
 use search::local::WORKER_STACK_BYTES;
 use std::collections::HashMap;
@@ -32,6 +33,7 @@ struct ThreadLine {
     events: mpsc::Sender<Event>,
     booted: Instant,
     shelf: Arc<Shelf>,
+    meter: Option<Meter>,
 }
 
 impl Workers {
@@ -40,11 +42,13 @@ impl Workers {
         events: mpsc::Sender<Event>,
         booted: Instant,
         shelf: Arc<Shelf>,
+        trace: Option<Arc<Trace>>,
     ) -> std::io::Result<Self> {
         let spawn = |_| {
             let (thread, tasks) = channel();
+            let trace = trace.clone();
             let builder = std::thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
-            builder.spawn(move || serve(&tasks)).map(|_| thread)
+            builder.spawn(move || serve(&tasks, trace)).map(|_| thread)
         };
         Ok(Self {
             idle: (0..count).map(spawn).collect::<Result<_, _>>()?,
@@ -66,6 +70,7 @@ impl Workers {
                 events: self.events.clone(),
                 booted: self.booted,
                 shelf: self.shelf.clone(),
+                meter: None,
             },
         ));
         self.running.insert(id, (thread, sender));
@@ -90,12 +95,13 @@ pub fn be_nice() {
     }
 }
 
-fn serve(tasks: &Receiver<(Task, ThreadLine)>) {
+fn serve(tasks: &Receiver<(Task, ThreadLine)>, trace: Option<Arc<Trace>>) {
     be_nice();
     while let Ok(first) = tasks.recv() {
         let mut worker = Worker::default();
         let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok());
-        for (task, line) in std::iter::once(first).chain(more) {
+        for (task, mut line) in std::iter::once(first).chain(more) {
+            line.meter = trace.as_ref().and_then(|trace| Meter::start(trace, &task));
             worker.start(task);
             if let Err(failure) = catching(|| while worker.step(&line) {}) {
                 worker = Worker::default();
@@ -119,6 +125,9 @@ impl Line for ThreadLine {
     }
 
     fn report(&self, report: Report) {
+        if let Some(meter) = &self.meter {
+            meter.count(&report);
+        }
         let _ = self.events.blocking_send(Event::Report(self.id, report));
     }
 }

@@ -16,6 +16,16 @@ pub struct Task {
     pub(crate) report_every: Duration,
 }
 
+impl Task {
+    /// The job and the part, if it is a search.
+    pub fn searches(&self) -> Option<(JobId, u32)> {
+        match self.work {
+            Work::Search { part, .. } => Some((self.job, part)),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) enum Work {
     Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
     Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32 },
