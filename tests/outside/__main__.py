@@ -68,9 +68,18 @@ class Check:
             [f"\n    exit code {done.returncode}: see {log.name}"] if done.returncode else []
         )
 
-    def play(self, scenario, seed):
+    def play_after_control(self, scenario, seed):
+        """A graph's nodes vary in cost, so the same jobs first run with no faults, to show what they should cost."""
+        control = scenario.with_stem(f"{scenario.stem}-control")
+        control.write_text(scenario.read_text().partition("[[faults]]")[0])
+        self.play(control, seed)
+        self.play(scenario, seed, "--control", self.out / control.stem)
+
+    def play(self, scenario, seed, *flags):
         name = scenario.stem
-        report, failures = self.report(name, "lab", "run", scenario, "--seed", seed, "--out", self.out / name)
+        report, failures = self.report(
+            name, "lab", "run", scenario, "--seed", seed, "--out", self.out / name, *flags
+        )
         failures += [
             f"\n    {job['name']} has not ended"
             for job in report.get("jobs", [])
@@ -128,7 +137,8 @@ class Check:
             scenario = self.with_real_instances(path) if is_real else path
             fleet = tomllib.loads(scenario.read_text()).get("fleet", {})
             peers = fleet.get("sites", 3) * fleet.get("peers_per_site", 3)
-            yield Task(path.stem, peers, is_real, partial(self.play, scenario, self.seeds.randrange(1 << 31)))
+            play = self.play_after_control if is_real else self.play
+            yield Task(path.stem, peers, is_real, partial(play, scenario, self.seeds.randrange(1 << 31)))
         yield Task("command-line", COMMAND_LINE_PEERS, True, self.drive_the_command_line)
         yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))
 

@@ -11,7 +11,7 @@ mod record;
 mod recorder;
 
 pub use answer::{Acknowledged, Answer, Status};
-pub use check::{Verdict, Violation, check};
+pub use check::{Verdict, Violation, check, check_with_control};
 pub use clients::{Clients, Workload};
 pub use cost::Cost;
 pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};

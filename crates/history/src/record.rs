@@ -82,6 +82,15 @@ pub enum Event {
         nodes: u64,
         workers: usize,
     },
+    /// Some of those nodes: what one worker has just reported of one part of the job with this id, and their CPU time.
+    Searched {
+        peer: PeerIndex,
+        worker: usize,
+        id: String,
+        part: u32,
+        nodes: u64,
+        cpu: Seconds,
+    },
     /// Anything else worth reading, such as packet loss. It excuses nothing.
     Note {
         text: String,

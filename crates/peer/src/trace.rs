@@ -29,7 +29,7 @@ pub struct Trace {
 pub enum Mark {
     Boot { peer: PeerId, boot: u32, threads: usize },
     Stats(Stats),
-    Searched { job: String, part: u32, nodes: u64, cpu_micros: u64 },
+    Searched { worker: usize, job: String, part: u32, nodes: u64, cpu_micros: u64 },
 }
 
 #[derive(Serialize)]
@@ -60,6 +60,7 @@ impl Trace {
 /// Traces the nodes of one search, and what they cost the thread that runs it.
 pub struct Meter {
     trace: Arc<Trace>,
+    worker: usize,
     job: JobId,
     part: u32,
     /// The thread's CPU time at the last line.
@@ -67,15 +68,16 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn start(trace: &Arc<Trace>, task: &Task) -> Option<Self> {
+    pub fn start(trace: &Arc<Trace>, worker: usize, task: &Task) -> Option<Self> {
         let (job, part) = task.searches()?;
-        Some(Self { trace: trace.clone(), job, part, counted: thread_cpu_time().into() })
+        Some(Self { trace: trace.clone(), worker, job, part, counted: thread_cpu_time().into() })
     }
 
     pub fn count(&self, report: &Report) {
         if let Report::Progress(progress) | Report::Ended(Ok(Ending::Searched(progress))) = report {
             let now = thread_cpu_time();
             self.trace.record(Mark::Searched {
+                worker: self.worker,
                 job: self.job.to_string(),
                 part: self.part,
                 nodes: progress.nodes,

@@ -44,11 +44,11 @@ impl Workers {
         shelf: Arc<Shelf>,
         trace: Option<Arc<Trace>>,
     ) -> std::io::Result<Self> {
-        let spawn = |_| {
+        let spawn = |number| {
             let (thread, tasks) = channel();
             let trace = trace.clone();
             let builder = std::thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
-            builder.spawn(move || serve(&tasks, trace)).map(|_| thread)
+            builder.spawn(move || serve(number, &tasks, trace)).map(|_| thread)
         };
         Ok(Self {
             idle: (0..count).map(spawn).collect::<Result<_, _>>()?,
@@ -95,13 +95,13 @@ pub fn be_nice() {
     }
 }
 
-fn serve(tasks: &Receiver<(Task, ThreadLine)>, trace: Option<Arc<Trace>>) {
+fn serve(number: usize, tasks: &Receiver<(Task, ThreadLine)>, trace: Option<Arc<Trace>>) {
     be_nice();
     while let Ok(first) = tasks.recv() {
         let mut worker = Worker::default();
         let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok());
         for (task, mut line) in std::iter::once(first).chain(more) {
-            line.meter = trace.as_ref().and_then(|trace| Meter::start(trace, &task));
+            line.meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
             worker.start(task);
             if let Err(failure) = catching(|| while worker.step(&line) {}) {
                 worker = Worker::default();

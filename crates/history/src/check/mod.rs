@@ -57,7 +57,12 @@ const CHECKS: [(&str, Check); 11] = [
 ];
 
 pub fn check(history: &History) -> Verdict {
-    let evidence = Evidence::gather(history);
+    check_with_control(history, None)
+}
+
+/// A control is a run of the same jobs on the same fleet with no faults. `throughput` weighs graphs' nodes by it.
+pub fn check_with_control(history: &History, control: Option<&History>) -> Verdict {
+    let evidence = Evidence::gather(history, control);
     let mut verdict = Verdict::default();
     for (name, check) in CHECKS {
         verdict.checked.insert(name, 0);

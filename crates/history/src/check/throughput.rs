@@ -1,6 +1,6 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 
-use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline};
+use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Work, prices};
 use super::{Evidence, Findings, require};
 use crate::{Event, Seconds, Status};
 
@@ -24,12 +24,19 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     if !evidence.work.was_sampled() {
         return;
     }
-    let (timeline, all_windows) = (&evidence.timeline, windows(evidence));
+    let (timeline, control) = (&evidence.timeline, evidence.control.as_deref());
+    let all_windows = windows(evidence, control);
+    let control_windows = control.map_or(vec![], |control| windows(control, Some(control)));
     for story in evidence.jobs.values().filter(|story| !story.job.load) {
         let Some((began, ended)) = busy_span(evidence, story) else { continue };
         let windows = within(&all_windows, began, ended);
         let upsets = crashes_and_restarts(timeline, began, ended);
-        let Some(usual) = upsets.first().and_then(|&first| usual_rate(windows, first)) else { continue };
+        let in_control = control
+            .and_then(|control| busy_span(control, control.jobs.get(story.job.name.as_str())?))
+            .map_or(&[][..], |(began, ended)| within(&control_windows, began, ended));
+        let Some(usual) = upsets.first().and_then(|&first| usual_rate(windows, first, in_control)) else {
+            continue;
+        };
         for &upset in &upsets {
             let after = within(windows, upset, upset + LIMIT);
             let recovered = after.iter().find(|window| window.is_good(usual));
@@ -71,8 +78,10 @@ impl Window {
     }
 }
 
-fn windows(evidence: &Evidence) -> Vec<Window> {
-    let seconds = evidence.work.by_second(&evidence.timeline);
+/// With no control, every node counts for one.
+fn windows(evidence: &Evidence, control: Option<&Evidence>) -> Vec<Window> {
+    let surplus = control.map(|control| prices::surplus(evidence, control)).unwrap_or_default();
+    let seconds = Work::of(evidence.records, &surplus).by_second(&evidence.timeline);
     let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
         let (nodes, time) =
             seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
@@ -107,10 +116,17 @@ fn crashes_and_restarts(timeline: &Timeline, from: Seconds, to: Seconds) -> Vec<
     upsets.map(|change| change.at).filter(|at| (from..to).contains(at)).collect()
 }
 
-/// The median rate before the first crash, or if that came too soon, the upper quartile of the whole search.
-fn usual_rate(windows: &[Window], first_upset: Seconds) -> Option<f64> {
+/// The median rate before the first crash. If that came too soon, the upper quartile of the whole search, or the
+/// control's median if that is higher, as it is when the fleet never recovers.
+fn usual_rate(windows: &[Window], first_upset: Seconds, in_control: &[Window]) -> Option<f64> {
     let calm = within(windows, 0.0, first_upset);
-    let (windows, quantile) = if calm.len() >= FEWEST_CALM_WINDOWS { (calm, 0.5) } else { (windows, 0.75) };
+    if calm.len() >= FEWEST_CALM_WINDOWS {
+        return rate_at_quantile(calm, 0.5);
+    }
+    rate_at_quantile(windows, 0.75).into_iter().chain(rate_at_quantile(in_control, 0.5)).reduce(f64::max)
+}
+
+fn rate_at_quantile(windows: &[Window], quantile: f64) -> Option<f64> {
     let mut rates: Vec<_> = windows.iter().filter_map(|window| window.rate).collect();
     rates.sort_by(f64::total_cmp);
     rates.get((rates.len() as f64 * quantile) as usize).copied().filter(|&rate| rate > 0.0)

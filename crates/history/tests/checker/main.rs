@@ -5,3 +5,4 @@ mod durability;
 mod order;
 mod script;
 mod throughput;
+mod uneven_nodes;

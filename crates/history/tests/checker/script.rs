@@ -1,6 +1,8 @@
 //! Writes histories of one job on three sites of three peers: 0 to 2, 3 to 5 and 6 to 8.
 
-use gridwise_history::{Call, Event, History, Job, Optimum, Record, Reply, Request, Verdict, check};
+use gridwise_history::{
+    Call, Event, History, Job, Optimum, Record, Reply, Request, Verdict, check_with_control,
+};
 use serde_json::{Value, json};
 
 /// The star through vertex 4 costs 9, and two sides of the triangle 10.
@@ -51,6 +53,16 @@ pub fn reading(seen: Option<u64>) -> Request {
 pub struct Script {
     pub records: Vec<Record>,
     now: f64,
+    control: Option<History>,
+}
+
+/// What a worker does in a second.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// By the number of the second.
+    pub part: fn(usize) -> u32,
+    pub rate: u64,
+    pub cpu: f64,
 }
 
 impl Script {
@@ -74,7 +86,7 @@ impl Script {
 
     fn declaring(job: Job) -> Self {
         let fleet = Event::Fleet { sites: SITES.map(String::from).into() };
-        Self { records: vec![], now: 0.0 }.then(fleet).start(0..9).then(Event::Job(job))
+        Self { records: vec![], now: 0.0, control: None }.then(fleet).start(0..9).then(Event::Job(job))
     }
 
     pub fn then(mut self, event: Event) -> Self {
@@ -158,6 +170,20 @@ impl Script {
         self
     }
 
+    /// Like `work`, and the workers say which part the nodes are from.
+    pub fn search(self, seconds: usize, peers: std::ops::Range<usize>, pace: Pace) -> Self {
+        (0..seconds).fold(self, |mut script, second| {
+            let (part, Pace { rate: nodes, cpu, .. }) = ((pace.part)(second), pace);
+            let searched = |peer| Event::Searched { peer, worker: 0, id: "id".into(), part, nodes, cpu };
+            script.records.extend(peers.clone().map(|peer| Record { at: script.now, event: searched(peer) }));
+            script.work(1, peers.clone(), nodes)
+        })
+    }
+
+    pub fn against(self, control: Self) -> Self {
+        Self { control: Some(History { records: control.records }), ..self }
+    }
+
     pub fn close(self, last_reads: impl FnOnce(Self) -> Self) -> Self {
         last_reads(self.then(Event::LastReads)).then(Event::End)
     }
@@ -168,7 +194,7 @@ impl Script {
     }
 
     pub fn verdict(self) -> Verdict {
-        check(&History { records: self.records })
+        check_with_control(&History { records: self.records }, self.control.as_ref())
     }
 
     /// Asserts that exactly these checks fail.

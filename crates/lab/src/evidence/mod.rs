@@ -9,12 +9,12 @@ pub use faults::describe;
 pub use trace::{Boot, Note};
 
 use crate::network::{Measured, Traffic};
-use anyhow::{Context, Result};
-use history::{History, Seconds};
+use anyhow::{Context, Result, ensure};
+use history::{Event, History, Seconds};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub const HISTORY: &str = "history.jsonl";
 pub const TRACES: &str = "traces";
@@ -26,6 +26,8 @@ pub struct Evidence {
     /// With the fault log and the peers' work merged in.
     pub history: History,
     pub boots: Vec<Boot>,
+    /// The history of the run that [`Manifest::control`] names.
+    pub control: Option<History>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub struct Manifest {
     /// Ends the name of every job, to tell it from those of other recordings on the same fleet.
     #[serde(default)]
     pub suffix: String,
+    /// The folder of a run of the same jobs with no faults.
+    pub control: Option<PathBuf>,
     /// The history's time 0, in seconds since 1970.
     pub epoch: f64,
     /// The scenario's time 0, and the end of its jobs and faults.
@@ -92,13 +96,30 @@ impl Manifest {
 
 impl Evidence {
     pub fn read(dir: &Path) -> Result<Self> {
+        let mut evidence = Self::read_alone(dir)?;
+        if let Some(dir) = &evidence.manifest.control {
+            let control = Self::read_alone(dir)?.history;
+            let is_fault = |event: &Event| {
+                matches!(event, Event::Killed { .. } | Event::Paused { .. } | Event::Cut { .. })
+            };
+            ensure!(
+                !control.records.iter().any(|record| is_fault(&record.event)),
+                "the control in {} has faults",
+                dir.display()
+            );
+            evidence.control = Some(control);
+        }
+        Ok(evidence)
+    }
+
+    fn read_alone(dir: &Path) -> Result<Self> {
         let manifest = Manifest::read(dir)?;
         let mut history = History::read(&dir.join(HISTORY))?;
         history.records.extend(faults::read(&dir.join(FAULTS), manifest.epoch, &history)?);
         history.records.sort_by(|one, other| one.at.total_cmp(&other.at));
         let boots = trace::read_all(&dir.join(TRACES), manifest.epoch, &history)?;
-        history.records.extend(boots.iter().flat_map(Boot::work));
+        history.records.extend(boots.iter().flat_map(|boot| boot.searches().chain(boot.work())));
         history.records.sort_by(|one, other| one.at.total_cmp(&other.at));
-        Ok(Self { manifest, history, boots })
+        Ok(Self { manifest, history, boots, control: None })
     }
 }

@@ -60,6 +60,7 @@ impl Stats {
 pub enum Note {
     Boot { boot: u32, threads: usize },
     Stats(Stats),
+    Searched { worker: usize, job: String, part: u32, nodes: u64, cpu_micros: u64 },
     Solution { job: String, part: u32, cost: u64, found: bool },
     Stole { job: String, across_sites: bool },
     Rescued { subtrees: usize, boots: Vec<u32> },
@@ -191,6 +192,15 @@ impl Boot {
 
     pub fn last_stats(&self) -> Stats {
         self.stats.last().map(|&(_, stats)| stats).unwrap_or_default()
+    }
+
+    /// For the checker, as the workers reported them.
+    pub(super) fn searches(&self) -> impl Iterator<Item = Record> {
+        self.notes.iter().filter_map(|&(at, ref note)| {
+            let &Note::Searched { worker, ref job, part, nodes, cpu_micros } = note else { return None };
+            let (id, cpu) = (job.clone(), cpu_micros as f64 / 1e6);
+            Some(Record { at, event: Event::Searched { peer: self.peer, worker, id, part, nodes, cpu } })
+        })
     }
 
     /// For the checker, about once a second.

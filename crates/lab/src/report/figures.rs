@@ -73,14 +73,14 @@ pub struct Figures {
 impl Figures {
     /// Also returns the timeline, for the plots.
     pub fn new(evidence: &Evidence) -> (Self, Timeline) {
-        let Evidence { manifest, history, boots } = evidence;
+        let Evidence { manifest, history, boots, control } = evidence;
         let mut jobs = jobs::summarise(history);
         let (distinct_nodes, all_jobs) = (jobs::distinct_nodes(&jobs), jobs.len());
         jobs.retain(|job| !job.load);
         let start = jobs.iter().map(|job| job.submitted).reduce(f64::min).unwrap_or(manifest.began);
         let proved = jobs.iter().map(JobSummary::proved_at).collect::<Option<Vec<_>>>().and_then(largest);
         let timeline = Timeline::new(boots, start..proved.unwrap_or(manifest.ended).max(start));
-        let verdict = history::check(history);
+        let verdict = history::check_with_control(history, control.as_ref());
         let mut figures = Self {
             scenario: manifest.scenario.clone(),
             seed: manifest.seed,

@@ -20,6 +20,9 @@ pub struct Options {
     /// For the synthetic trees, the clients, and the faults' times and victims [default: a fresh one]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
+    /// The folder of a run of the same jobs with no faults, by which the throughput check weighs a graph's nodes
+    #[arg(long, value_name = "DIR")]
+    control: Option<PathBuf>,
 }
 
 pub struct Session {
@@ -42,6 +45,12 @@ impl Session {
         let manifest = Manifest {
             scenario: name,
             seed: options.seed,
+            control: options
+                .control
+                .as_ref()
+                .map(fs::canonicalize)
+                .transpose()
+                .context("finding the control")?,
             epoch: SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - recorder.now(),
             at_most: scenario.at_most.clone(),
             at_least: scenario.at_least.clone(),

@@ -2,6 +2,7 @@
 
 mod file;
 mod gaps;
+pub mod prices;
 mod timeline;
 mod work;
 
@@ -27,6 +28,8 @@ pub struct Evidence<'a> {
     pub last_reads: Option<Seconds>,
     /// When the history was closed, if it was.
     pub end: Option<Seconds>,
+    /// A run of the same jobs with no faults.
+    pub control: Option<Box<Self>>,
 }
 
 /// All that happened to one job.
@@ -47,7 +50,7 @@ pub struct Told<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    pub fn gather(history: &'a History) -> Self {
+    pub fn gather(history: &'a History, control: Option<&'a History>) -> Self {
         let records = &history.records[..];
         let mut jobs = BTreeMap::new();
         for Record { at, event } in records {
@@ -64,7 +67,9 @@ impl<'a> Evidence<'a> {
         }
         let time_of = |event| records.iter().find(|record| record.event == event).map(|record| record.at);
         let (last_reads, end) = (time_of(Event::LastReads), time_of(Event::End));
-        Self { records, jobs, timeline: Timeline::of(records), work: Work::of(records), last_reads, end }
+        let (timeline, work) = (Timeline::of(records), Work::of(records, &prices::Surplus::new()));
+        let control = control.map(|control| Box::new(Self::gather(control, None)));
+        Self { records, jobs, timeline, work, last_reads, end, control }
     }
 
     pub fn answers(&self) -> impl Iterator<Item = (&Story<'a>, &Told<'a>)> {

@@ -1,6 +1,7 @@
 //! How many nodes the fleet expanded, and when.
 
 use super::Timeline;
+use super::prices::Surplus;
 use crate::{Event, PeerIndex, Record, Seconds};
 use std::collections::BTreeMap;
 
@@ -20,6 +21,8 @@ struct Stretch {
     to: Seconds,
     /// `None` after a process's last sample.
     nodes: Option<u64>,
+    /// How many more those nodes count for, once they are weighed.
+    surplus: f64,
     workers: usize,
 }
 
@@ -27,18 +30,26 @@ struct Stretch {
 struct Sample {
     at: Seconds,
     nodes: u64,
+    /// Of the nodes searched since.
+    surplus: f64,
     workers: usize,
 }
 
 impl Work {
-    pub fn of(records: &[Record]) -> Self {
+    pub fn of(records: &[Record], surplus: &Surplus) -> Self {
         let (mut stretches, mut latest) = (vec![], BTreeMap::<PeerIndex, Sample>::new());
-        let since =
-            |last: Sample, peer, to| Stretch { peer, from: last.at, to, nodes: None, workers: last.workers };
-        for &Record { at, ref event } in records {
+        let since = |last: Sample, peer, to| Stretch {
+            peer,
+            from: last.at,
+            to,
+            nodes: None,
+            surplus: 0.0,
+            workers: last.workers,
+        };
+        for (index, &Record { at, ref event }) in records.iter().enumerate() {
             match *event {
                 Event::Started { peer, .. } => {
-                    let last = latest.insert(peer, Sample { at, nodes: 0, workers: 1 });
+                    let last = latest.insert(peer, Sample { at, nodes: 0, surplus: 0.0, workers: 1 });
                     stretches.extend(last.map(|last| since(last, peer, at)));
                 }
                 Event::Killed { ref peers } => {
@@ -49,8 +60,18 @@ impl Work {
                 Event::Work { peer, nodes, workers } => {
                     let Some(last) = latest.get_mut(&peer) else { continue };
                     let new_nodes = Some(nodes.saturating_sub(last.nodes));
-                    stretches.push(Stretch { nodes: new_nodes, workers, ..since(*last, peer, at) });
-                    *last = Sample { at, nodes, workers };
+                    stretches.push(Stretch {
+                        nodes: new_nodes,
+                        surplus: last.surplus,
+                        workers,
+                        ..since(*last, peer, at)
+                    });
+                    *last = Sample { at, nodes, surplus: 0.0, workers };
+                }
+                Event::Searched { peer, .. } => {
+                    if let Some((last, surplus)) = latest.get_mut(&peer).zip(surplus.get(&index)) {
+                        last.surplus += surplus;
+                    }
                 }
                 _ => {}
             }
@@ -82,11 +103,11 @@ impl Work {
         enough.map_or(Seconds::INFINITY, |stretch| start.max(stretch.from - SAMPLE_LAG))
     }
 
-    /// For each whole second of the history, the nodes expanded and the seconds that live workers had.
+    /// For each whole second of the history, the weighed nodes and the seconds that live workers had.
     pub fn by_second(&self, timeline: &Timeline) -> Vec<(f64, Seconds)> {
         let end = self.stretches.iter().map(|stretch| stretch.to).fold(0.0, f64::max);
         let mut seconds = vec![(0.0, 0.0); end as usize + 1];
-        for &Stretch { peer, from, to, nodes, workers } in &self.stretches {
+        for &Stretch { peer, from, to, nodes, surplus, workers } in &self.stretches {
             // A process that runs but has long sent no sample counts as idle.
             let is_known = nodes.is_some() || to - from > SAMPLE_LAG;
             if !is_known || to <= from || !timeline.throughout(from, to - 1e-9, |fleet| fleet.runs(peer)) {
@@ -94,7 +115,7 @@ impl Work {
             }
             for (second, sum) in seconds.iter_mut().enumerate().take(to as usize + 1).skip(from as usize) {
                 let overlap = to.min(second as f64 + 1.0) - from.max(second as f64);
-                sum.0 += nodes.unwrap_or(0) as f64 * overlap / (to - from);
+                sum.0 += (nodes.unwrap_or(0) as f64 + surplus) * overlap / (to - from);
                 sum.1 += workers as f64 * overlap;
             }
         }

@@ -1,0 +1,123 @@
+//! What a graph's nodes cost in a control: a run of the same jobs with no faults.
+//!
+//! With no fault at all, a node of one part may cost ten times one of another, and a worker's first nodes on a part
+//! cost more than its later ones. So nodes are weighed by what their like cost in the control. The judged run's own
+//! CPU time is never used, so nodes that a crash made dearer earn nothing for it.
+
+use super::{Evidence, File};
+use crate::{Event, Seconds};
+use std::collections::BTreeMap;
+
+/// A search is cut into this many stages of equal work.
+const STAGES: usize = 10;
+
+/// For a record of searched nodes, by its index: how many more they count for than their number.
+pub type Surplus = BTreeMap<usize, f64>;
+
+/// The nodes of one record.
+struct Batch {
+    record: usize,
+    part: u32,
+    /// The logarithm of the nodes that the worker has expanded since it took up the part.
+    practice: u32,
+    nodes: f64,
+    cpu: Seconds,
+}
+
+/// CPU seconds for a node of one job: in each part, and at each degree of practice in it.
+struct Prices(BTreeMap<(u32, Option<u32>), f64>);
+
+/// Weighs the nodes of each graph that the control searched too. The control's mean node counts for one.
+pub fn surplus(run: &Evidence, control: &Evidence) -> Surplus {
+    let models = batches(control);
+    let Some(mean) = mean_price(models.values().flatten()) else { return Surplus::new() };
+    let mut surplus = Surplus::new();
+    for (name, batches) in batches(run) {
+        let Some(model) = models.get(name).filter(|_| control.jobs[name].job == run.jobs[name].job) else {
+            continue;
+        };
+        let prices = Prices::of(model);
+        let usual: Vec<_> = prices.stages(model).iter().map(|stage| prices.premium(stage)).collect();
+        for (index, stage) in prices.stages(&batches).iter().enumerate() {
+            // Workers that change parts more often than the control's did, by the next stage, earn nothing for it.
+            let allowed = usual[index..].iter().take(2).copied().fold(0.0, f64::max);
+            let credit = (allowed / prices.premium(stage)).min(1.0);
+            let weighed = |batch: &Batch| credit * prices.exact(batch) / mean;
+            surplus.extend(stage.iter().map(|batch| (batch.record, weighed(batch) - batch.nodes)));
+        }
+    }
+    surplus
+}
+
+impl Prices {
+    fn of(batches: &[Batch]) -> Self {
+        let mut kinds = BTreeMap::<_, Vec<_>>::new();
+        for batch in batches {
+            for practice in [None, Some(batch.practice)] {
+                kinds.entry((batch.part, practice)).or_default().push(batch);
+            }
+        }
+        Self(kinds.into_iter().filter_map(|(kind, batches)| Some((kind, mean_price(batches)?))).collect())
+    }
+
+    /// What the batch would cost at its part's mean price. A part that the control lacks is as cheap as any.
+    fn rough(&self, batch: &Batch) -> Seconds {
+        let cheapest = || self.0.values().copied().reduce(f64::min).unwrap_or(0.0);
+        batch.nodes * self.0.get(&(batch.part, None)).copied().unwrap_or_else(cheapest)
+    }
+
+    fn exact(&self, batch: &Batch) -> Seconds {
+        let price = self.0.get(&(batch.part, Some(batch.practice)));
+        price.map_or_else(|| self.rough(batch), |price| batch.nodes * price)
+    }
+
+    /// How much dearer than their parts' means the workers' want of practice makes these nodes.
+    fn premium(&self, batches: &[&Batch]) -> f64 {
+        let rough: Seconds = batches.iter().map(|batch| self.rough(batch)).sum();
+        let exact: Seconds = batches.iter().map(|batch| self.exact(batch)).sum();
+        if exact > 0.0 { exact / rough } else { 1.0 }
+    }
+
+    fn stages<'a>(&self, batches: &'a [Batch]) -> [Vec<&'a Batch>; STAGES] {
+        let total: Seconds = batches.iter().map(|batch| self.rough(batch)).sum();
+        let (mut stages, mut done) = (<[Vec<_>; STAGES]>::default(), 0.0);
+        for batch in batches {
+            stages[((done / total * STAGES as f64) as usize).min(STAGES - 1)].push(batch);
+            done += self.rough(batch);
+        }
+        stages
+    }
+}
+
+fn mean_price<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> Option<f64> {
+    let (cpu, nodes) = batches.into_iter().fold((0.0, 0.0), |sum, one| (sum.0 + one.cpu, sum.1 + one.nodes));
+    (cpu > 0.0 && nodes > 0.0).then(|| cpu / nodes)
+}
+
+/// Those of each graph under test, by its name, in order of time.
+fn batches<'a>(evidence: &Evidence<'a>) -> BTreeMap<&'a str, Vec<Batch>> {
+    let graphs = evidence
+        .jobs
+        .iter()
+        .filter(|(_, story)| !story.job.load && matches!(story.file, Ok(File::Graph { .. })));
+    let names: BTreeMap<_, _> =
+        graphs.filter_map(|(&name, story)| Some((&story.answers.first()?.answer.id, name))).collect();
+    let (mut batches, mut stints) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (record, event) in evidence.records.iter().map(|record| &record.event).enumerate() {
+        match *event {
+            Event::Started { peer, .. } => stints.retain(|&(who, _), _| who != peer),
+            Event::Searched { peer, worker, ref id, part, nodes, cpu } => {
+                let earlier = stints.get(&(peer, worker)).filter(|&&(last, _)| last == (id, part));
+                let stint = earlier.map_or(nodes, |&(_, so_far)| nodes.saturating_add(so_far));
+                stints.insert((peer, worker), ((id, part), stint));
+                if let Some(&name) = names.get(id) {
+                    let batch =
+                        Batch { record, part, practice: stint.max(1).ilog2(), nodes: nodes as f64, cpu };
+                    batches.entry(name).or_default().push(batch);
+                }
+            }
+            _ => {}
+        }
+    }
+    batches
+}
