@@ -37,6 +37,7 @@ class Task:
     peers: int
     needs_cores: bool
     action: object
+    runs_alone: bool = False
 
 
 class Check:
@@ -138,14 +139,17 @@ class Check:
             fleet = tomllib.loads(scenario.read_text()).get("fleet", {})
             peers = fleet.get("sites", 3) * fleet.get("peers_per_site", 3)
             play = self.play_after_control if is_real else self.play
-            yield Task(path.stem, peers, is_real, partial(play, scenario, self.seeds.randrange(1 << 31)))
+            yield Task(path.stem, peers, is_real, partial(play, scenario, self.seeds.randrange(1 << 31)), is_real)
         yield Task("command-line", COMMAND_LINE_PEERS, True, self.drive_the_command_line)
         yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))
 
     def fits(self, task):
         """The pace of a real search shows the fleet's health only if nothing else competes for the cores."""
         peers = sum(other.peers for other in [task, *self.running])
-        competes = task.needs_cores and any(other.needs_cores for other in self.running)
+        competes = any(
+            task.runs_alone or other.runs_alone or (task.needs_cores and other.needs_cores)
+            for other in self.running
+        )
         return not self.running or (peers <= self.options.peers and not competes)
 
     def run(self):
@@ -155,7 +159,7 @@ class Check:
         ]
         if not waiting:
             sys.exit("there is nothing of that name to check")
-        waiting.sort(key=lambda task: (not task.needs_cores, -task.peers))
+        waiting.sort(key=lambda task: (not task.runs_alone, not task.needs_cores, -task.peers))
         started = []
         with ThreadPoolExecutor(len(waiting)) as pool, self.turn:
             while waiting or self.running:
