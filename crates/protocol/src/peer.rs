@@ -160,6 +160,7 @@ impl Peer {
         overlay.beat(jobs.catalog(), out);
         crew.renew_claims(jobs, out);
         rescue(crew, jobs, overlay, out);
+        crew.release_reserve_of_poor_jobs(jobs, overlay, out);
         crew.even_out(jobs, out);
         share_fleet(crew, jobs, overlay, out);
         if overlay.gateway_since().is_some() {
@@ -186,6 +187,7 @@ impl Peer {
         jobs.announce(overlay, out);
         downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
         self.roll_call.advance(self.thief.hungry_since(), crew, jobs, overlay, out);
+        crew.release_reserve_if_starving(self.thief.hungry_since(), jobs, out);
         crew.review(jobs, out);
         crew.schedule(jobs, out);
         self.giver.feed(crew, jobs, out);

@@ -28,12 +28,16 @@ impl Steal {
     fn suits(&self, job: JobId, jobs: &Jobs) -> bool {
         jobs.get(job).is_some_and(|job| self.ready.contains(&(job.id, job.plan())))
     }
+
+    fn is_hopeless(&self, crew: &Crew, jobs: &Jobs, out: &Outbox) -> bool {
+        !self.lifeline && !crew.might_share(|job| self.suits(job, jobs), self.min_age, out)
+    }
 }
 
 impl Giver {
     pub fn on_steal(&mut self, thief: PeerId, mut steal: Steal, crew: &Crew, jobs: &Jobs, out: &mut Outbox) {
         steal.min_age = steal.min_age.min(EPOCH);
-        if !steal.lifeline && !crew.might_share(|job| steal.suits(job, jobs), steal.min_age, out) {
+        if steal.is_hopeless(crew, jobs, out) {
             return out.send(thief, Body::NothingToGive);
         }
         self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.lifeline != steal.lifeline);
@@ -69,6 +73,14 @@ impl Giver {
             }
         }
         self.waiting.retain(|waiting| !fed.contains(&waiting.thief));
+        // Near a job's end most tasks are over before they can be shared, and their thieves should not wait on.
+        for Waiting { thief, .. } in self
+            .waiting
+            .extract_if(.., |waiting| waiting.steal.is_hopeless(crew, jobs, out))
+            .collect::<Vec<_>>()
+        {
+            out.send(thief, Body::NothingToGive);
+        }
     }
 
     /// Passes all queued work to other peers, before this one stops.

@@ -5,6 +5,7 @@ mod crew;
 mod giving;
 mod queue;
 mod rescue;
+mod reserve;
 mod roll_call;
 mod sharing;
 mod stealing;

@@ -93,6 +93,13 @@ impl Queue {
         }
     }
 
+    pub fn move_to(&mut self, other: &mut Self, job: &mut Job, out: &Outbox) {
+        self.drop_if_stale(job);
+        for (subtree, generation) in self.jobs.remove(&job.id).unwrap_or_default().subtrees {
+            other.push(job, subtree, generation, out);
+        }
+    }
+
     pub fn retain_jobs(&mut self, keep: impl Fn(JobId, Option<Digest>) -> bool) {
         self.jobs.retain(|&job, backlog| !backlog.subtrees.is_empty() && keep(job, backlog.plan));
     }

@@ -24,9 +24,10 @@ pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
     let longest =
         patience.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
     let on_duty = overlay.gateway_since().filter(|_| !crew.leaving && !overlay.doubts_itself(out));
-    // When a lease that was renewed just now would expire.
-    let horizon = out.now + out.timing.lease();
-    let stands = |lease: &Lease| lease.expires + patience[usize::from(lease.holder.site)] > horizon;
+    let (now, lease_time) = (out.now, out.timing.lease());
+    let patience_with = |lease: &Lease| patience[usize::from(lease.holder.site)];
+    // A victim's old claim must not hide a thief for as long as a claim from the victim's site is waited for.
+    let stands = |lease: &Lease| lease.expires + patience_with(lease).min(lease_time) > now + lease_time;
     jobs.for_each_running(|job| {
         if let Some(since) = on_duty {
             let watched = out.since(since.max(job.watched_since));
@@ -34,7 +35,10 @@ pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
             let unclaimed_too = watched >= patience[usize::from(job.id.0[1]) % patience.len()];
             if watched >= patience[usize::from(out.me().site)] {
                 let is_due = |last: Option<Lease>, out: &Outbox| {
-                    last.map_or(unclaimed_too, |lease| !may_be_late(&lease, overlay, out))
+                    last.map_or(unclaimed_too, |lease| {
+                        lease.expires + patience_with(&lease) + grace(&lease, overlay, out)
+                            <= now + lease_time
+                    })
                 };
                 rescue_job(job, &stands, is_due, crew, overlay, out);
             }
@@ -56,7 +60,7 @@ fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Durat
         + out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
 }
 
-/// Queues what lies under no lease that `stands`, if the last lease on it says that it `is_due`.
+/// Queues what lies under no lease that `stands`, if the latest lease on it says that it `is_due`.
 /// Returns whether there was any.
 pub(super) fn rescue_job(
     job: &mut Job,
@@ -77,8 +81,13 @@ pub(super) fn rescue_job(
         for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease, out)) {
             subtrees += 1;
             holders.extend(lease.map(|lease| lease.holder));
-            let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
-            crew.queue.push(job, Subtree { part, code }, generation, out);
+            if lease.is_some_and(|lease| overlay.usable(lease.holder.site).is_empty()) {
+                // Of the first generation, so that a holder that turns up again keeps its subtree.
+                crew.reserve.push(job, Subtree { part, code }, 0, out);
+            } else {
+                let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
+                crew.queue.push(job, Subtree { part, code }, generation, out);
+            }
         }
     }
     if subtrees > 0 {
@@ -97,18 +106,18 @@ pub(super) fn rescue_job(
 
 /// A holder that was heard from well after its last renewal is alive, and under load its claims may just be late.
 /// It gets one more lease, and no more, since it may also have given the subtree away.
-fn may_be_late(lease: &Lease, overlay: &Overlay, out: &Outbox) -> bool {
+fn grace(lease: &Lease, overlay: &Overlay, out: &Outbox) -> Duration {
     let renewed = lease.expires - out.timing.lease();
     let is_alive =
         overlay.roster.last_heard(lease.holder).is_some_and(|heard| heard > renewed + out.timing.beat * 3);
-    overlay.has_relays(out) && is_alive && out.since(lease.expires) < out.timing.lease()
+    if overlay.has_relays(out) && is_alive { out.timing.lease() } else { Duration::ZERO }
 }
 
 struct Scan<'a> {
     claims: &'a Claims,
     trie: &'a Trie,
     stands: &'a dyn Fn(&Lease) -> bool,
-    /// Each with the last lease that covered it.
+    /// Each with the lease on it that was renewed last.
     orphans: Vec<(Code, Option<Lease>)>,
 }
 
@@ -123,7 +132,7 @@ impl Scan<'_> {
             if (self.stands)(lease) {
                 return;
             }
-            last = Some(*lease);
+            last = latest(last, lease);
         }
         let deeper = leases.peek().is_some();
         match node.split() {
@@ -136,8 +145,19 @@ impl Scan<'_> {
                 }
             }
             // A claim may be known a moment before the splits that lead to it.
-            _ if leases.any(|(_, lease)| (self.stands)(lease)) => {}
-            _ => self.orphans.push((code.clone(), last)),
+            _ => {
+                for (_, lease) in leases {
+                    if (self.stands)(lease) {
+                        return;
+                    }
+                    last = latest(last, lease);
+                }
+                self.orphans.push((code.clone(), last));
+            }
         }
     }
+}
+
+fn latest(so_far: Option<Lease>, lease: &Lease) -> Option<Lease> {
+    so_far.filter(|so_far| so_far.expires > lease.expires).or(Some(*lease))
 }

@@ -18,13 +18,11 @@ use search::MAX_DEPTH;
 use std::time::Duration;
 
 const RANDOM_TRIES: u32 = 2;
-/// The chance that a peer that has just run out of work asks abroad as well.
-const ABROAD_CHANCE: f64 = 0.2;
-/// It asks for a subtree this many times as old as its recent meals were long.
+/// A peer that has just run out of work asks abroad for a subtree this many times as old as its recent meals were long.
 const ABROAD_GREED: u32 = 5;
 /// A peer whose threads can still feed each other asks at home for this many times.
 const HOME_GREED: u32 = 2;
-/// Of a starving site's peers, about this many ask abroad at a time.
+/// Of a site's peers that want to ask abroad, about this many do. A large site evens itself out, and needs it less.
 const SCOUTS: usize = 32;
 /// Of this many claims drawn at random, the shallowest names the victim.
 const CLAIMS_SAMPLED: usize = 8;
@@ -96,10 +94,10 @@ impl Thief {
             return;
         }
         self.next_forage = out.now + out.timing.beat / 50;
-        let neighbour = anyone_at_home(overlay, out);
-        if neighbour.is_none() || out.rng.random_bool(ABROAD_CHANCE) {
+        if is_scout(overlay, out) {
             ask_abroad(ready_jobs(jobs), self.meal * ABROAD_GREED, jobs, overlay, out);
-        } else if let Some(victim) = neighbour.filter(|_| threads > 1) {
+        }
+        if let Some(victim) = anyone_at_home(overlay, out).filter(|_| threads > 1) {
             ask(victim, ready_jobs(jobs), self.meal * HOME_GREED, false, out);
         }
     }
@@ -121,7 +119,7 @@ impl Thief {
             *self = Self::default();
             return;
         }
-        let hunger = self.hunger.get_or_insert_with(|| Hunger::new(out));
+        let hunger = self.hunger.get_or_insert_with(|| Hunger::new(overlay, out));
         if ready.iter().any(|job| hunger.ready.binary_search(job).is_err()) {
             // Hardly anyone has work on a new job, so its first nodes are better awaited than hunted.
             // Lifelines must hear of it, but not once for each of a batch of 40.
@@ -144,11 +142,12 @@ impl Thief {
 }
 
 impl Hunger {
-    fn new(out: &Outbox) -> Self {
+    fn new(overlay: &Overlay, out: &Outbox) -> Self {
         Self {
             ready: Vec::new(),
             since: out.now,
-            tries_left: RANDOM_TRIES,
+            // A small site's lifelines are much of it, and are all asked at once.
+            tries_left: if overlay.has_relays(out) { RANDOM_TRIES } else { 0 },
             asked: None,
             next_try: out.now,
             next_trip: out.now + out.timing.moment(),
@@ -182,7 +181,7 @@ impl Hunger {
         if out.config.sites > 1 && out.is_due(self.next_trip) {
             let beat = out.timing.beat;
             self.next_trip = out.timer((out.since(self.since) / 2).clamp(beat / 6, beat));
-            if out.rng.random_range(0..=overlay.usable(out.me().site).len()) < SCOUTS {
+            if is_scout(overlay, out) {
                 ask_abroad(self.ready.clone(), Duration::ZERO, jobs, overlay, out);
             }
         }
@@ -191,6 +190,10 @@ impl Hunger {
 
 fn ready_jobs(jobs: &Jobs) -> Vec<(JobId, Option<Digest>)> {
     jobs.running().filter(|job| job.is_ready()).map(|job| (job.id, job.plan())).collect()
+}
+
+fn is_scout(overlay: &Overlay, out: &mut Outbox) -> bool {
+    out.rng.random_range(0..=overlay.usable(out.me().site).len()) < SCOUTS
 }
 
 fn anyone_at_home(overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {

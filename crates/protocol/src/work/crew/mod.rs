@@ -18,6 +18,8 @@ const WEDGED_AFTER_BEATS: u32 = 60;
 #[derive(Default)]
 pub struct Crew {
     pub queue: Queue,
+    /// Claimed, but neither searched nor given away while there is other work.
+    pub reserve: Queue,
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
     /// The presolve that this peer will back up if it stays idle, and when.
@@ -140,12 +142,14 @@ impl Crew {
             }
         }
         jobs.for_each_running(|job| self.queue.renew(job, out));
+        jobs.for_each_running(|job| self.reserve.renew(job, out));
     }
 
     /// Stops workers whose work is finished, superseded or in other hands.
     pub fn review(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         let is_current = |job, plan| jobs.get(job).is_some_and(|job| job.is_running() && job.plan() == plan);
         self.queue.retain_jobs(is_current);
+        self.reserve.retain_jobs(is_current);
         for (&worker, slot) in &mut self.slots {
             let Some(job) = jobs.get(slot.job).filter(|_| slot.state != State::Dismissed || !slot.aborted)
             else {
