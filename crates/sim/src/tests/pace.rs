@@ -3,7 +3,7 @@
 use super::steady;
 use crate::clients::Errand;
 use crate::dice::Dice;
-use crate::faults::{Fault, Harm, Moment, Trigger, Victims};
+use crate::faults::{Cut, Fault, Harm, Moment, Trigger, Victims};
 use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
@@ -148,4 +148,20 @@ fn presolve_does_not_begin_again_when_its_peer_dies() {
         let (seconds, _) = play(seed, 1, 8000, Some((Moment::Stored, 6000)));
         assert!(seconds < 17.0, "seed {seed}: {seconds} s");
     }
+}
+
+#[test]
+fn a_cut_that_heals_before_work_runs_short_wastes_little() {
+    let seconds = |seed| {
+        let cut = Fault {
+            trigger: Trigger::At(SUBMITTED + Duration::from_secs(10)),
+            victims: Victims::TargetsSite,
+            harm: Harm::Partition { cut: Cut::AroundVictims, one_way: false, flapping: None },
+            lasts: Duration::from_secs(25),
+        };
+        let setup = Setup { faults: vec![cut], calm_at: SUBMITTED * 12, ..setup(seed, 10_801, 50) };
+        (watch(setup, seed).0.ended.unwrap() - SUBMITTED).as_secs_f64()
+    };
+    let mean = SEEDS.map(seconds).sum::<f64>() / SEEDS.count() as f64;
+    assert!(mean < 63.5, "{mean} s for 60 s of work");
 }
