@@ -22,6 +22,8 @@ pub struct Outbox {
     /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
     pub to_self: VecDeque<Body>,
     pub routes: Routes,
+    /// Who brought the last message from abroad.
+    pub last_bearer: Option<PeerId>,
     pub next_tick: Time,
     pub writes: BTreeMap<WriteId, Key>,
     last_write: WriteId,
@@ -37,6 +39,7 @@ impl Outbox {
             effects: Vec::new(),
             to_self: VecDeque::new(),
             routes: Routes::default(),
+            last_bearer: None,
             next_tick: now,
             writes: BTreeMap::new(),
             last_write: 0,

@@ -2,7 +2,7 @@
 //!
 //! A steal or a vote is a hundred bytes, and a new connection to carry it costs thousands on the slow link and a
 //! round trip more. The gateways' connections are always open. Each message takes either gateway, so a retry
-//! gets round a dead one.
+//! gets round a dead one. A gift is never retried, so it goes back the way that its request came.
 
 use super::role::GATEWAYS;
 use crate::message::{Body, Envelope, Parcel};
@@ -41,10 +41,11 @@ impl Outbox {
             let is_routed = body.is_occasional() && !self.routes.0.is_empty();
             let (routed, direct): (Vec<PeerId>, Vec<PeerId>) =
                 to.iter().filter(|&&peer| peer != me).partition(|&&peer| is_routed && self.is_abroad(peer));
+            let way = self.last_bearer.filter(|_| matches!(body, Body::Gift(_)));
             for site in 0..self.config.sites {
                 let to: Vec<PeerId> = routed.iter().copied().filter(|peer| peer.site == site).collect();
                 if !to.is_empty() {
-                    self.send_by_gateway(site, Parcel { to, lane, message: message.to_vec().into() });
+                    self.send_by_gateway(site, way, Parcel { to, lane, message: message.to_vec().into() });
                 }
             }
             direct.into_iter().for_each(|peer| self.post(peer, lane, &message));
@@ -69,15 +70,17 @@ impl Outbox {
             body.is_occasional() && self.is_abroad(*from) && from.site < self.config.sites
         };
         let mine = parcel.to.contains(&me).then(|| codec::decode(&parcel.message).filter(is_sound)).flatten();
+        self.last_bearer = Some(from);
         if self.is_abroad(from) {
             self.multicast(parcel.to.clone().into_iter().filter(|&peer| peer != me), Body::Forward(parcel));
         }
         mine
     }
 
-    fn send_by_gateway(&mut self, site: Site, parcel: Parcel) {
+    fn send_by_gateway(&mut self, site: Site, way: Option<PeerId>, parcel: Parcel) {
         let (me, either) = (self.me(), self.rng.random_range(0..GATEWAYS));
-        match self.routes.gateway(me.site, either).filter(|_| self.routes.place_of(me).is_none()) {
+        let place = way.and_then(|gateway| self.routes.place_of(gateway)).unwrap_or(either);
+        match self.routes.gateway(me.site, place).filter(|_| self.routes.place_of(me).is_none()) {
             Some(gateway) => self.multicast([gateway], Body::Forward(parcel)),
             None => self.send_across(site, parcel),
         }
@@ -93,7 +96,8 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Effect;
+    use crate::message::Gift;
+    use crate::{Digest, Effect, Lane};
 
     /// Peers 0 and 1 of each site are its gateways.
     fn outbox(peer: PeerId) -> Outbox {
@@ -120,6 +124,18 @@ mod tests {
             _ => 0,
         });
         assert_eq!(onward.collect::<Vec<_>>(), [7, 8]);
+    }
+
+    #[test]
+    fn a_gift_goes_back_by_the_gateway_that_brought_its_request() {
+        let (victim, thief) = (PeerId::for_test(0, 9), PeerId::for_test(2, 9));
+        let mut out = outbox(victim);
+        for port in [0, 1].repeat(10) {
+            let message = outbox(thief).encode(&Body::NothingToGive).to_vec().into();
+            out.on_forward(PeerId::for_test(0, port), Parcel { to: vec![victim], lane: Lane::Bulk, message });
+            out.send(thief, Body::Gift(Gift { job: Digest([0; 16]), plan: None, subtrees: Vec::new() }));
+            assert!(matches!(out.effects.pop(), Some(Effect::Send { to, .. }) if to.port() == port));
+        }
     }
 
     #[test]
