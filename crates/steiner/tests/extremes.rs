@@ -2,6 +2,7 @@
 //! one of them has the checker behind it.
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use oracle::Case;
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
@@ -149,4 +150,15 @@ fn all_runs_agree(seed: u64) {
 #[test]
 fn every_mix_of_techniques_agrees_with_the_checker() {
     (0..100).for_each(all_runs_agree);
+}
+
+/// The degree tests eat the path from one end, and each bite brings up the hub again. That once took minutes.
+#[test]
+fn a_fan_around_a_terminal_is_solved() {
+    const RIM: u32 = 500_000;
+    let spokes = (1..=RIM).map(|rim| (0, rim, 2 * Cost::from(rim) + 5));
+    let edges = spokes.chain((1..RIM).map(|rim| (rim, rim + 1, 1))).collect();
+    let fan = Case { vertices: RIM as usize + 1, edges, terminals: vec![0, RIM], decimals: 0 };
+    let options = Options { time_limit: Some(Duration::from_secs(60)), ..Options::default() };
+    assert_eq!(bounds(&fan.stp(), Settings::default(), &options), Ok([Cost::from(RIM) + 6; 2]));
 }

@@ -112,17 +112,10 @@ impl Graph {
         Ok(copy)
     }
 
-    pub(super) fn change_costs(&mut self, change: impl Fn(Cost) -> Cost) {
-        self.links.iter_mut().flatten().for_each(|(_, cost)| *cost = change(*cost));
-    }
-
-    /// The edge must exist.
-    pub(super) fn add_cost(&mut self, [a, b]: Ends, amount: Cost) {
-        for (from, to) in [(a, b), (b, a)] {
-            self.links[from as usize]
-                .iter_mut()
-                .filter(|(next, _)| *next == to)
-                .for_each(|(_, cost)| *cost += amount);
+    /// `change` is given each edge with its lower end first.
+    pub(super) fn change_costs(&mut self, change: impl Fn(Ends, Cost) -> Cost) {
+        for (a, links) in (0..).zip(&mut self.links) {
+            links.iter_mut().for_each(|(b, cost)| *cost = change([a.min(*b), a.max(*b)], *cost));
         }
     }
 

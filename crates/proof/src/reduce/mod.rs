@@ -11,6 +11,7 @@ use crate::format::{Case, Ends, Move, PieceId, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Problem, Search};
 use crate::{Cost, Instance, MAX_COST, Summary, Verdict, Vertex};
+use std::collections::HashMap;
 use std::sync::Arc;
 use survey::Survey;
 
@@ -149,11 +150,12 @@ impl Piece {
             noise.iter().map(|&(_, amount)| u128::from(amount)).sum::<u128>() < 1 << shift,
             "too much noise"
         );
-        self.graph.change_costs(|cost| cost >> before << shift);
-        for &(edge, amount) in noise {
-            self.graph.existing(edge)?;
-            self.graph.add_cost(edge, amount);
+        let mut amounts: HashMap<Ends, Cost> = HashMap::with_capacity(noise.len());
+        for &([a, b], amount) in noise {
+            self.graph.existing([a, b])?;
+            *amounts.entry([a.min(b), a.max(b)]).or_default() += amount;
         }
+        self.graph.change_costs(|edge, cost| (cost >> before << shift) + amounts.get(&edge).unwrap_or(&0));
         (self.shift, self.survey) = (shift, None);
         Ok(())
     }

@@ -8,6 +8,12 @@ use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+/// A turn stops scanning its frontier, and keeps a heap, once the scans have cost this much for each arc.
+const SCANS_PER_ARC: usize = 24;
+/// A turn may visit every edge, so large graphs look at `stop` more often than this.
+const MOST_TURNS_PER_POLL: usize = 64;
+const EDGES_PER_POLL: usize = 1 << 20;
+
 /// A tree directed away from `root` costs at least `bound` plus the reduced costs of its arcs.
 #[derive(Clone, Debug)]
 pub struct Dual {
@@ -35,9 +41,15 @@ pub fn noted_dual_ascent(
     let others = graph.terminals().iter().filter(|&&terminal| terminal != root);
     let mut queue: BinaryHeap<_> =
         others.map(|&terminal| Reverse((graph.neighbours(terminal).len(), terminal))).collect();
+    let turns_per_poll = (EDGES_PER_POLL / (graph.edges().len() + 1)).clamp(1, MOST_TURNS_PER_POLL);
+    let mut turns_left = turns_per_poll;
     while let Some(Reverse((_, terminal))) = queue.pop() {
-        if ascent.visit % 64 == 63 && stop() {
-            break;
+        turns_left -= 1;
+        if turns_left == 0 {
+            if stop() {
+                break;
+            }
+            turns_left = turns_per_poll;
         }
         // A little slack saves rebuilding the component for every raise.
         let limit = queue.peek().map_or(usize::MAX, |&Reverse((size, _))| size + size / 4);
@@ -75,6 +87,13 @@ struct Sighting {
     level: Cost,
 }
 
+impl Sighting {
+    /// Puts the vertex inside, and returns how many arcs that takes out of the cut.
+    fn take_arcs(&mut self) -> usize {
+        std::mem::take(&mut self.arcs) as usize
+    }
+}
+
 struct Ascent<'a> {
     graph: &'a Graph,
     dual: Dual,
@@ -89,6 +108,11 @@ struct Ascent<'a> {
     frontier: Vec<Vertex>,
     /// Each arc that has been in the cut during this turn, with its tail and the level at which it came in.
     cut: Vec<(u32, Vertex, Cost)>,
+    /// How many of them are in it still.
+    cut_size: usize,
+    /// In a long turn: the tails of the first `queued` of those arcs, by level. Some entries are stale.
+    heap: BinaryHeap<Reverse<(Cost, Vertex)>>,
+    queued: usize,
     raises: Option<Raises>,
 }
 
@@ -106,40 +130,45 @@ impl<'a> Ascent<'a> {
             visit: 0,
             pending: Vec::new(),
             cut: Vec::new(),
+            cut_size: 0,
+            heap: BinaryHeap::new(),
+            queued: 0,
             raises: None,
         }
     }
 
     /// Raises the cuts around `terminal` for as long as they have at most `limit` arcs.
     fn grow(&mut self, terminal: Vertex, limit: usize) -> Growth {
-        self.raises.iter_mut().for_each(Raises::start_turn);
-        self.visit += 1;
-        self.level = 0;
-        self.frontier.clear();
-        self.pending.clear();
-        self.sightings[terminal as usize] = Sighting { visit: self.visit, arcs: 0, level: 0 };
-        self.pending.push(terminal);
+        self.start_turn(terminal);
+        let mut scanned = 0;
         let growth = loop {
             if self.absorb_pending(terminal) {
                 break Growth::Joined;
-            }
-            let (size, level) = self.trim_frontier();
-            if size == 0 {
+            } else if self.cut_size == 0 {
                 break Growth::Isolated;
-            } else if size > limit {
-                break Growth::Paused(size);
+            } else if self.cut_size > limit {
+                break Growth::Paused(self.cut_size);
             }
+            // Scans are fastest where many vertices tie, but where few do they take quadratic time.
+            scanned += self.frontier.len();
+            let is_long = self.queued > 0 || scanned > SCANS_PER_ARC * self.cut.len();
+            let level = if is_long { self.admit_from_heap() } else { self.admit_by_scan() };
             self.raises.iter_mut().for_each(|raises| raises.raise(terminal, level - self.level));
             self.level = level;
-            for &tail in &self.frontier {
-                if self.sightings[tail as usize].level == level {
-                    self.sightings[tail as usize].arcs = 0;
-                    self.pending.push(tail);
-                }
-            }
         };
         self.charge_cut();
         growth
+    }
+
+    fn start_turn(&mut self, terminal: Vertex) {
+        self.raises.iter_mut().for_each(Raises::start_turn);
+        self.visit += 1;
+        (self.level, self.cut_size, self.queued) = (0, 0, 0);
+        self.frontier.clear();
+        self.heap.clear();
+        self.pending.clear();
+        self.sightings[terminal as usize] = Sighting { visit: self.visit, arcs: 0, level: 0 };
+        self.pending.push(terminal);
     }
 
     /// Adds all that reaches the pending vertices at no cost. True if that includes another active vertex.
@@ -160,10 +189,11 @@ impl<'a> Ascent<'a> {
                 let arc = arc(neighbour.edge, tail, head);
                 sighting.level = sighting.level.min(self.level + self.dual.reduced[arc]);
                 if sighting.level == self.level {
-                    sighting.arcs = 0;
+                    self.cut_size -= sighting.take_arcs();
                     self.pending.push(tail);
                 } else {
                     sighting.arcs += 1;
+                    self.cut_size += 1;
                     self.cut.push((arc as u32, tail, self.level));
                 }
             }
@@ -171,16 +201,45 @@ impl<'a> Ascent<'a> {
         false
     }
 
-    /// Drops the vertices that have joined. Returns the size of the cut, and the level at which the next joins.
-    fn trim_frontier(&mut self) -> (usize, Cost) {
-        let (mut size, mut least) = (0, Cost::MAX);
+    /// Makes the outside vertices of the lowest level pending, and returns that level. The cut must have an arc.
+    fn admit_by_scan(&mut self) -> Cost {
+        let mut least = Cost::MAX;
         self.frontier.retain(|&tail| {
             let Sighting { arcs, level, .. } = self.sightings[tail as usize];
-            size += arcs as usize;
             least = least.min(if arcs > 0 { level } else { Cost::MAX });
             arcs > 0
         });
-        (size, least)
+        for &tail in &self.frontier {
+            let sighting = &mut self.sightings[tail as usize];
+            if sighting.level == least {
+                self.cut_size -= sighting.take_arcs();
+                self.pending.push(tail);
+            }
+        }
+        least
+    }
+
+    /// The same, without a look at the whole frontier.
+    #[inline(never)]
+    fn admit_from_heap(&mut self) -> Cost {
+        for &(arc, tail, since) in &self.cut[self.queued..] {
+            let Sighting { arcs, level, .. } = self.sightings[tail as usize];
+            if arcs > 0 && level == since + self.dual.reduced[arc as usize] {
+                self.heap.push(Reverse((level, tail)));
+            }
+        }
+        self.queued = self.cut.len();
+        let mut least = Cost::MAX;
+        while let Some(&Reverse((level, tail))) = self.heap.peek().filter(|next| next.0.0 <= least) {
+            self.heap.pop();
+            let sighting = &mut self.sightings[tail as usize];
+            if sighting.arcs > 0 {
+                least = level;
+                self.cut_size -= sighting.take_arcs();
+                self.pending.push(tail);
+            }
+        }
+        least
     }
 
     /// Takes from each arc all that was raised while it was in the cut.
@@ -193,5 +252,33 @@ impl<'a> Ascent<'a> {
             }
         }
         self.cut.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::graph::Edge;
+    use crate::heuristic::shortest_paths;
+    use rand::{Rng, SeedableRng};
+
+    /// Between two terminals one long turn raises every cut, and the bound is their distance.
+    #[test]
+    fn a_turn_that_goes_over_to_the_heap_is_still_exact() {
+        for seed in 0..20 {
+            let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+            let steps = (0..10_000).flat_map(|from| [[from, from + 1], [from, from + 100]]);
+            let edges = steps
+                .filter(|ends| ends[1] < 10_000)
+                .map(|ends| Edge { ends, cost: random.random_range(1..3_000) });
+            let graph = Graph::new(10_000, edges.collect(), vec![0, 5_050]);
+            let mut ascent = Ascent::new(&graph, 0);
+            assert!(matches!(ascent.grow(5_050, usize::MAX), Growth::Joined));
+            assert!(ascent.queued > 0);
+            let free = |tail, next: &crate::graph::Neighbour| {
+                ascent.dual.reduced[arc(next.edge, tail, next.vertex)] << 20
+            };
+            assert_eq!(shortest_paths::construct(&graph, 0, free).unwrap().cost, ascent.dual.bound);
+        }
     }
 }

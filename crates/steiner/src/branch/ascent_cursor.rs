@@ -10,17 +10,22 @@ use crate::heuristic::{self, Tree};
 use crate::settings::Technique;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Context, Cost, Cursor, Decision, Expansion, Failure};
+use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// A round of heuristics runs at a thread's first node, and then at ever longer gaps, starting with this.
 const FIRST_GAP: u64 = 100;
+/// The most edges that the graphs on the path may have in all, at about 50 bytes each.
+const MOST_KEPT_EDGES: usize = 4 << 20;
 
 pub struct AscentCursor {
     part: Arc<Part>,
-    /// What is left of the graph at each node from the last jump down. Vertices keep their numbers, and
-    /// those that were branched in are terminals.
-    path: Vec<Graph>,
+    code: Code,
+    /// What is left of the graph at the current node and its nearest ancestors. Vertices keep their numbers, and
+    /// those that were branched in are terminals. A node whose parent is forgotten is rebuilt from its code.
+    path: VecDeque<Graph>,
+    most_kept_edges: usize,
     nodes: u64,
     notes: Notes,
     random: Pcg64Mcg,
@@ -28,7 +33,15 @@ pub struct AscentCursor {
 
 impl AscentCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
-        Self { part, path: Vec::new(), nodes: 0, notes, random: Pcg64Mcg::seed_from_u64(0) }
+        Self {
+            part,
+            code: Code::new(),
+            path: VecDeque::new(),
+            most_kept_edges: MOST_KEPT_EDGES,
+            nodes: 0,
+            notes,
+            random: Pcg64Mcg::seed_from_u64(0),
+        }
     }
 
     /// Bounds `graph` and shrinks it, for as long as it shrinks fast.
@@ -76,6 +89,10 @@ impl AscentCursor {
         }
     }
 
+    fn kept_edges(&self) -> usize {
+        self.path.iter().map(|graph| graph.edges().len()).sum()
+    }
+
     fn offer(&self, graph: &Graph, tree: &Tree, context: &mut dyn Context) {
         if self.part.settings.uses(Technique::Heuristics) {
             let cutoff = context.cutoff();
@@ -91,7 +108,8 @@ impl AscentCursor {
 
 impl Cursor for AscentCursor {
     fn jump(&mut self, code: &[Decision]) {
-        self.path = vec![decide(&self.part.graph, code)];
+        self.code = code.to_vec();
+        self.path = [decide(&self.part.graph, code)].into();
         self.random = Pcg64Mcg::seed_from_u64(code.iter().fold(self.nodes, |seed, decision| {
             seed.wrapping_mul(1021).wrapping_add(decision.variable().into())
         }));
@@ -107,19 +125,27 @@ impl Cursor for AscentCursor {
             search::Problem::improve(&*self.part, self.random.random(), context);
         }
         self.nodes += 1;
-        let mut graph = self.path.pop().ok_or_else(|| Failure("expand came before jump".into()))?;
+        let mut graph = self.path.pop_back().ok_or_else(|| Failure("expand came before jump".into()))?;
         let expansion = self.examine(&mut graph, context);
-        self.path.push(graph);
+        self.path.push_back(graph);
         Ok(expansion)
     }
 
     fn descend(&mut self, decision: Decision) {
-        let child = self.path.last().map(|parent| decide(parent, &[decision]));
-        self.path.extend(child);
+        self.code.push(decision);
+        let child = match self.path.back() {
+            Some(parent) => decide(parent, &[decision]),
+            None => decide(&self.part.graph, &self.code),
+        };
+        while self.kept_edges() > self.most_kept_edges {
+            self.path.pop_front();
+        }
+        self.path.push_back(child);
     }
 
     fn ascend(&mut self) {
-        self.path.pop();
+        self.code.pop();
+        self.path.pop_back();
     }
 }
 
@@ -162,4 +188,26 @@ fn choose_vertex(graph: &Graph, smaller: &Graph, dual: &Dual, tree: &Tree) -> Op
         let paid = arcs.flat_map(|arc| [arc, arc ^ 1]).filter(|&arc| dual.reduced[arc] == 0).count();
         (tree_degree[vertex as usize], paid + smaller.neighbours(vertex).len())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+    use search::Unheeded;
+
+    #[test]
+    fn a_deep_search_forgets_its_oldest_graphs_and_rebuilds_them() {
+        let ring = (0..40).map(|from| Edge { ends: [from, (from + 1) % 40], cost: 1 }).collect();
+        let part = Part::new(Graph::new(40, ring, vec![0, 20]), Vec::new(), &Settings::default());
+        let mut cursor =
+            AscentCursor { most_kept_edges: 100, ..AscentCursor::new(part.into(), Notes::default()) };
+        cursor.jump(&[Decision::new(1, true)]);
+        (2..20).for_each(|vertex| cursor.descend(Decision::new(vertex, true)));
+        assert_eq!(cursor.path.len(), 3);
+        (2..20).for_each(|_| cursor.ascend());
+        cursor.descend(Decision::new(2, false));
+        assert_eq!((cursor.path[0].terminals(), cursor.path[0].edges().len()), (&[0, 1, 20][..], 38));
+        assert!(cursor.expand(&mut Unheeded(|| false)).is_ok());
+    }
 }

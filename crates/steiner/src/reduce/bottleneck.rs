@@ -3,6 +3,7 @@
 //! Cut a walk between an edge's ends into stretches at its terminals. If no stretch costs more than the edge,
 //! one of them mends any tree from which the edge is taken.
 
+use super::Run;
 use super::network::{Network, Wire};
 use super::terminal_distances::TerminalDistances;
 use crate::graph::EdgeId;
@@ -10,7 +11,7 @@ use rayon::prelude::*;
 
 const EDGES_PER_TASK: usize = 1024;
 
-pub(super) fn reduce(network: &mut Network) {
+pub(super) fn reduce(network: &mut Network, run: Run) {
     let distances = TerminalDistances::new(network);
     let backbone = distances.backbone(network);
     // A tie counts only if the walk outlives the edge: it has just cheaper edges and those of the backbone.
@@ -21,7 +22,7 @@ pub(super) fn reduce(network: &mut Network) {
     };
     let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(EDGES_PER_TASK);
     let needless: Vec<_> = edges.filter(is_needless).collect();
-    for edge in needless {
+    for edge in needless.into_iter().take_while(|_| !run.stopped()) {
         network.delete_edge(edge);
     }
 }

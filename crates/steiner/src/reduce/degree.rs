@@ -1,16 +1,29 @@
 //! Tests that look at one vertex's edges (Beasley 1984; Duin and Volgenant 1989).
 
+use super::Run;
 use super::network::Network;
 use crate::graph::Vertex;
 
+/// A terminal with more edges than this is a hub. Every change beside it brings it up again, and a look at all of
+/// its edges each time would take quadratic time. So hubs share an allowance, of so many looks for each edge.
+const HUB_DEGREE: usize = 256;
+const HUB_LOOKS_PER_EDGE: usize = 256;
+
 /// Visits every vertex that has changed, until none has.
-pub(super) fn reduce(network: &mut Network) {
-    while let Some(vertex) = network.next_touched() {
-        if network.is_terminal(vertex) {
-            reduce_terminal(network, vertex);
-            continue;
-        }
+pub(super) fn reduce(network: &mut Network, run: Run) {
+    let mut allowance = HUB_LOOKS_PER_EDGE * network.edge_count();
+    while !run.stopped()
+        && let Some(vertex) = network.next_touched()
+    {
+        let is_terminal = network.is_terminal(vertex);
         match *network.links(vertex) {
+            ref links if is_terminal && links.len() > HUB_DEGREE => {
+                if let Some(left) = allowance.checked_sub(links.len()) {
+                    allowance = left;
+                    reduce_terminal(network, vertex);
+                }
+            }
+            _ if is_terminal => reduce_terminal(network, vertex),
             [only] => network.delete_edge(only.edge),
             [first, second] => network.replace_vertex(vertex, &[[first, second]]),
             _ => {}

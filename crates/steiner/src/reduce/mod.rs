@@ -110,3 +110,30 @@ fn work_on<'a>(piece: Piece, run: Run<'a>, scope: &rayon::ScopeFifo<'a>) {
         scope.spawn_fifo(move |scope| work_on(piece, run, scope));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::evidence::Trail;
+    use crate::graph::Edge;
+
+    /// With a witness for each change, one pass over a dense graph can take minutes.
+    #[test]
+    fn the_cheap_tests_change_nothing_once_stopped() {
+        let edges = [([0, 1], 1), ([1, 2], 1), ([0, 2], 5)].map(|(ends, cost)| Edge { ends, cost });
+        let graph = Graph::new(3, edges.into(), vec![0, 1, 2]);
+        let history = Arc::new(History::new(3));
+        let progress = Progress::new(&graph, history.clone(), mpsc::channel().0);
+        for reduce in [degree::reduce, bottleneck::reduce, short_links::reduce] {
+            for is_stopped in [false, true] {
+                let (stop, first_tree) = (&AtomicBool::new(is_stopped), &OnceLock::new());
+                let mut network = Network::new(&graph, history.clone(), Trail::default());
+                reduce(
+                    &mut network,
+                    Run { settings: Settings::default(), stop, progress: &progress, first_tree },
+                );
+                assert_eq!(network.edge_count() == 3, is_stopped);
+            }
+        }
+    }
+}

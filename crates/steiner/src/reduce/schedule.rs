@@ -139,17 +139,17 @@ fn run_stage(piece: &mut Piece, run: Run) {
 }
 
 /// Runs one technique, and then the degree tests on what it changed.
-fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnOnce(&mut Network)) {
+fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnOnce(&mut Network, Run)) {
     if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
-        reduce(network);
+        reduce(network, run);
         if run.settings.uses(Technique::Degree) {
-            degree::reduce(network);
+            degree::reduce(network, run);
         }
     }
 }
 
 fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {
-    apply(&mut piece.network, run, Technique::Distances, |network| {
+    apply(&mut piece.network, run, Technique::Distances, |network, run| {
         // Reduced costs go by the present numbers.
         if dual.is_none() {
             network.compact();

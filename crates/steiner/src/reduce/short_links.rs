@@ -5,6 +5,7 @@
 //! than any other edge of the cut, a tree can trade its own crossing for that path. The cuts that are worth
 //! trying are those that the edges of a minimum spanning tree define.
 
+use super::Run;
 use super::network::Network;
 use super::terminal_distances::{FAR, nearest_terminals};
 use crate::graph::{EdgeId, Vertex};
@@ -12,7 +13,7 @@ use crate::heuristic::tree::DisjointSets;
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
 
-pub(super) fn reduce(network: &mut Network) {
+pub(super) fn reduce(network: &mut Network, run: Run) {
     let (nearest, mut cuts) = rayon::join(|| nearest_terminals(network), || spanning_tree_cuts(network));
     cuts.retain(|&(edge, second_cheapest)| {
         network.edge(edge).is_some_and(|wire| {
@@ -21,7 +22,7 @@ pub(super) fn reduce(network: &mut Network) {
         })
     });
     // A contraction crosses no other tree edge's cut and lengthens no path, so one analysis serves for all.
-    for (edge, _) in cuts {
+    for (edge, _) in cuts.into_iter().take_while(|_| !run.stopped()) {
         network.contract_edge(edge);
     }
 }

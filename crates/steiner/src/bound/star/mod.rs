@@ -18,6 +18,8 @@ use std::ops::Range;
 
 /// Sweeps between two pricings.
 const ROUND: usize = 3;
+/// A terminal is remote if its cheapest edge costs this many times the median terminal's.
+const REMOTE: Cost = 8;
 
 /// A vertex that is no terminal, with its edges. An edge between terminals is a star of two rays, one free.
 struct Star {
@@ -127,7 +129,7 @@ impl Relaxation for Stars {
             rays: Vec::new(),
             edges: Vec::new(),
             root: terminals.partition_point(|&other| other < root) as u32,
-            state: State { penalty: 1.0, stride: 1.0, tolls: vec![0.0; terminals.len()], ..State::default() },
+            state: State { penalty: 1.0, stride: 1.0, tolls: first_tolls(graph), ..State::default() },
             pressures: vec![0.0; terminals.len()],
             live: Vec::new(),
             busy: Vec::new(),
@@ -229,5 +231,29 @@ impl Relaxation for Stars {
 
     fn work(&self) -> u64 {
         self.work
+    }
+}
+
+/// A toll moves by about one penalty a sweep, so a remote terminal's would never get there from zero.
+fn first_tolls(graph: &Graph) -> Vec<f32> {
+    let cheapest =
+        |&terminal: &Vertex| graph.neighbours(terminal).iter().map(|next| next.cost).min().unwrap_or(0);
+    let costs: Vec<Cost> = graph.terminals().iter().map(cheapest).collect();
+    let median = *costs.clone().select_nth_unstable(costs.len() / 2).1;
+    costs.into_iter().map(|cost| if cost / REMOTE >= median { -(cost as f32) } else { 0.0 }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::graph::Edge;
+
+    #[test]
+    fn a_remote_terminal_is_paid_for_within_a_few_rounds() {
+        let edges = [(0, 1), (1, 1), (2, 1), (3, 10_000)].map(|(end, cost)| Edge { ends: [end, 4], cost });
+        let graph = Graph::new(5, edges.into(), vec![0, 1, 2, 3]);
+        let (mut stars, mut node) = (Stars::new(&graph, 0), Subgraph::new(&graph, 0));
+        stars.enter(&graph, &mut node, 0.4);
+        assert_eq!((0..30).map(|_| stars.round(&node, 0.4).bound).max(), Some(10_003));
     }
 }
