@@ -33,3 +33,6 @@
 | A solution waited for any ledger or chunk that had begun | `an_urgent_message_overtakes_a_file`, which failed now and then | [A priority for each message](transport.md) |
 | A test was wrong: the batch's trees had no fixed optimum, so repeated work could beat a proved cost. That run's record was lost, but another showed the same false alarm | lab: `tessera-900-batch` (history: `optimal`) | `tessera-900-batch-planted` was added, where the checker knows every answer. The old scenario is unchanged |
 | At 900 peers a backup of presolve probably began a second root, and 1% of the nodes were repeated | lab: `tessera-900-short` | Behind relays a backup waits four times as long. It has not recurred |
+| The solver ignored its time limit and Ctrl-C for minutes: in the degree tests beside a terminal with very many edges, and under `--verify` on dense graphs and hubs | [Generated shapes](odd-shapes.md) | The cheap tests look at the stop, hubs share an allowance, and the checker adds noise in one pass |
+| The search by dual ascent kept a whole graph for each ancestor, so a large hard file took gigabytes a thread within a minute | [Generated shapes](odd-shapes.md) | It keeps about 200 MB, and rebuilds the rest from the code |
+| A few remote terminals stalled the star and flow bounds, so that easy files went unproved. It cost time, not answers | [Generated shapes](odd-shapes.md) | Their tolls start high, and a part beyond single precision gets another bound |

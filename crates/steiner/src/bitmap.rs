@@ -1,7 +1,8 @@
 //! A solution's bytes: a bitmap of vertices, which stands for their minimum spanning tree, pruned.
 
+use crate::disjoint_sets::DisjointSets;
 use crate::graph::{EdgeId, Graph, Vertex};
-use crate::heuristic::tree::{DisjointSets, Tree};
+use crate::heuristic::Tree;
 
 pub(crate) fn pack(chosen: &[bool]) -> Vec<u8> {
     let byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));

@@ -3,8 +3,8 @@
 //! Kruskal's algorithm lines the vertices up so that each component is a run. The answer is then the dearest
 //! join between the two in the line, which a table of maxima over runs of 2^k gives at once.
 
+use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, Vertex};
-use crate::heuristic::tree::DisjointSets;
 use search::Cost;
 
 const END: Vertex = Vertex::MAX;

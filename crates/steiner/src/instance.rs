@@ -1,9 +1,9 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
+use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Dossier;
 use crate::format::{self, ParseError, Scale};
 use crate::graph::{Graph, Vertex};
-use crate::heuristic::tree::DisjointSets;
 use crate::{Assurance, Settings, bitmap, plan, reduce};
 use search::{Context, Cost, Failure, Presolved};
 use std::sync::Arc;

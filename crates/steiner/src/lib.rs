@@ -1,11 +1,16 @@
 //! The Steiner tree problem in graphs. This crate knows nothing of peers.
+//!
+//! Start at [`Instance`]. Its presolve is `reduce`, which hands small pieces to `exact`, and leaves a `plan` of
+//! parts for [`branch`] to search. [`bound`], [`lp`] and [`heuristic`] serve all three, and `evidence` watches them.
 
 mod bitmap;
+mod bits;
 mod bottlenecks;
 pub mod bound;
 pub mod branch;
+mod disjoint_sets;
 pub mod effort;
-pub mod evidence;
+mod evidence;
 mod exact;
 pub mod format;
 mod frontier;

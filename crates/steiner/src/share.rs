@@ -1,7 +1,7 @@
 //! Shares tasks of uneven size among workers whose state is too costly to make for each task.
 
 use rayon::prelude::*;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// Each worker takes the next task whenever it is free. The results come in the order of the tasks.
 pub(crate) fn share_out<Worker: Send, Task, Result: Send>(
@@ -13,7 +13,7 @@ pub(crate) fn share_out<Worker: Send, Task, Result: Send>(
         return tasks.map(|task| work(only, task)).collect();
     }
     let tasks = Mutex::new(tasks.enumerate());
-    let next = || tasks.lock().unwrap_or_else(PoisonError::into_inner).next();
+    let next = || lock(&tasks).next();
     let work = &work;
     let mut results: Vec<_> = (workers.par_iter_mut().with_max_len(1))
         .flat_map_iter(|worker| std::iter::from_fn(next).map(move |(turn, task)| (turn, work(worker, task))))
@@ -28,4 +28,9 @@ pub(crate) fn workers_for(vertices: usize) -> usize {
     const VERTICES_PER_WORKER: usize = 128;
     let is_in_presolve = rayon::current_thread_index().is_some();
     if is_in_presolve { rayon::current_num_threads().min(1 + vertices / VERTICES_PER_WORKER) } else { 1 }
+}
+
+/// A panic reaches the caller through the pool, so poisoning need not report it again.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -230,7 +230,7 @@ fn the_bounds_agree_on_larger_graphs_with_any_size_of_costs() {
 fn dual_ascent_bounds_every_tree_through_every_edge() {
     for seed in 0..1000 {
         let (graph, optimum) = case(seed);
-        let tree = heuristic::random_start(&graph, seed, None, &|| false).unwrap();
+        let tree = heuristic::random_start(&graph, seed, &|| false).unwrap();
         for &root in graph.terminals() {
             let dual = dual_ascent(&graph, root, &|| false).unwrap();
             assert!(dual.bound <= optimum, "seed {seed}");

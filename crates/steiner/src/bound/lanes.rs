@@ -3,7 +3,7 @@
 //! All of this must be inlined into a [`vectorise`] block, or it runs without those instructions.
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
-use std::ops::{Add, AddAssign, Div, Mul, Sub};
+use std::ops::{Add, Div, Mul, Sub};
 
 pub const LANES: usize = 16;
 
@@ -232,13 +232,6 @@ operator!(Add, add, add_f32s);
 operator!(Sub, sub, sub_f32s);
 operator!(Mul, mul, mul_f32s);
 operator!(Div, div, div_f32s);
-
-impl<S: Simd> AddAssign for Wide<S> {
-    #[inline(always)]
-    fn add_assign(&mut self, other: Self) {
-        *self = *self + other;
-    }
-}
 
 #[cfg(test)]
 mod tests {

@@ -14,7 +14,7 @@ use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A round of heuristics runs at a thread's first node, and then at ever longer gaps, starting with this.
+/// A round of heuristics runs whenever a thread's count of nodes is this times a square: 0, 100, 400 and so on.
 const FIRST_GAP: u64 = 100;
 /// The most edges that the graphs on the path may have in all, at about 50 bytes each.
 const MOST_KEPT_EDGES: usize = 4 << 20;

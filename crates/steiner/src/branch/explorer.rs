@@ -90,7 +90,7 @@ impl<R: Relaxation> Explorer<R> {
     fn anneal(&mut self, part: &Part, random: &mut Pcg64Mcg, context: &mut dyn Context) -> Option<Member> {
         let (core, stop) = (&self.core, || context.interrupted());
         self.annealing.work += 300 * core.edges().len() as u64 + 1;
-        let start = random_start(core, random.random(), None, &stop)?;
+        let start = random_start(core, random.random(), &stop)?;
         let mut effort = Effort::new(u64::MAX, &stop);
         let tree = anneal(core, start, self.sweeps, random.random(), &mut effort);
         self.annealing.work += effort.spent();

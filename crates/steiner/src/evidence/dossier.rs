@@ -2,13 +2,14 @@
 
 use super::{Trail, failure};
 use crate::Assurance;
+use crate::share::lock;
 use proof::format::{Claim, Ends, PieceId, Record, Step};
 use proof::reduce::Piece;
 use proof::{Outline, Rejection, Summary, frame};
 use search::{Cost, Failure};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 
 /// Presolve cannot be repeated, so its proof is part of the plan, and is as safe from crashes as the plan.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -76,7 +77,7 @@ impl Dossier {
                 "presolve left {refusals} of {attempts} extended reductions undone, for want of a witness"
             );
         }
-        Ok(std::mem::take(&mut *self.evidence()))
+        Ok(std::mem::take(&mut *lock(&self.evidence)))
     }
 
     pub(super) fn count_attempt(&self, has_witness: bool) {
@@ -94,17 +95,13 @@ impl Dossier {
 
     pub(super) fn file_steps(&self, piece: PieceId, steps: Vec<Step>) {
         match frame::encode(&Record::Reductions { piece, steps }) {
-            Ok(bytes) => self.evidence().reductions.extend(bytes),
+            Ok(bytes) => lock(&self.evidence).reductions.extend(bytes),
             Err(error) => self.reject(Rejection(error.to_string())),
         }
     }
 
     pub(super) fn file_summary(&self, piece: PieceId, summary: Summary) {
-        self.evidence().outline.0.insert(piece, summary);
-    }
-
-    fn evidence(&self) -> MutexGuard<'_, Evidence> {
-        self.evidence.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.evidence).outline.0.insert(piece, summary);
     }
 }
 

@@ -2,9 +2,10 @@
 
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::graph::{EdgeId, Graph, Vertex};
+use crate::share::lock;
 use proof::format::{Dual, Literal, Move};
 use search::Decision;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// A shared list of moves. The default takes no notes, and never runs the closure that would make one.
 #[derive(Clone, Default)]
@@ -69,14 +70,14 @@ impl Notes {
     }
 
     fn push(&self, make: impl FnOnce() -> Move) {
-        if self.are_wanted() {
+        if let Some(list) = &self.0 {
             let next = make();
-            self.list().into_iter().for_each(|mut list| list.push(next.clone()));
+            lock(list).push(next);
         }
     }
 
     fn list(&self) -> Option<MutexGuard<'_, Vec<Move>>> {
-        self.0.as_ref().map(|list| list.lock().unwrap_or_else(PoisonError::into_inner))
+        self.0.as_deref().map(lock)
     }
 }
 

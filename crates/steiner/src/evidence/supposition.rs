@@ -1,5 +1,6 @@
 //! A subtree that an optimum is supposed to have, and the exchanges that would improve on it.
 
+use crate::bits::ones;
 use crate::graph::Vertex;
 use proof::format::Case;
 use search::Cost;
@@ -38,7 +39,7 @@ impl Supposition {
                 return Some(self.exchange(dearest, &[[newest, member]]));
             }
             let segment = if self.only_passes(member, &edges_at) { segment } else { 0 };
-            for edge in each(edges_at[member] & !arrival) {
+            for edge in ones(edges_at[member] & !arrival) {
                 let next = if edge == member { self.members[edge].parent } else { edge };
                 ways.push((next, 1 << edge, segment | 1 << edge, dearest));
             }
@@ -53,11 +54,11 @@ impl Supposition {
         for edges in
             (0..size).filter(|&member| self.only_passes(member, &edges_at)).map(|member| edges_at[member])
         {
-            let joined = each(edges).fold(0, |joined, edge| joined | segments[edge]);
-            each(joined).for_each(|edge| segments[edge] = joined);
+            let joined = ones(edges).fold(0, |joined, edge| joined | segments[edge]);
+            ones(joined).for_each(|edge| segments[edge] = joined);
         }
         let closed = (0..size).filter(|&member| self.members[member].is_closed);
-        let arms = closed.map(|centre| each(edges_at[centre]).fold(0, |arms, edge| arms | segments[edge]));
+        let arms = closed.map(|centre| ones(edges_at[centre]).fold(0, |arms, edge| arms | segments[edge]));
         let mut choices: Vec<Set> = arms.collect();
         choices.push(edges_at.iter().fold(0, |all, edges| all | edges));
         choices.sort_unstable();
@@ -92,7 +93,7 @@ impl Supposition {
 
     fn exchange(&self, removed: Set, joins: &[[usize; 2]]) -> Case {
         let vertex = |member: usize| self.members[member].vertex;
-        let remove = each(removed).map(|edge| [self.members[edge].parent, edge].map(vertex)).collect();
+        let remove = ones(removed).map(|edge| [self.members[edge].parent, edge].map(vertex)).collect();
         Case::Exchange { remove, walks: joins.iter().map(|ends| ends.map(vertex).to_vec()).collect() }
     }
 
@@ -110,14 +111,6 @@ impl Supposition {
     }
 
     fn cost_of(&self, edges: Set) -> Cost {
-        each(edges).map(|edge| self.members[edge].cost).sum()
+        ones(edges).map(|edge| self.members[edge].cost).sum()
     }
-}
-
-fn each(mut set: Set) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let lowest = (set != 0).then(|| set.trailing_zeros() as usize);
-        set &= set.wrapping_sub(1);
-        lowest
-    })
 }

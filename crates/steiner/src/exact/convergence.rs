@@ -35,6 +35,7 @@ impl Convergence {
         (now - then).abs() <= SETTLING_SHARE * gap && now - bound <= MOST_LAG * gap
     }
 
+    /// Whether the bound has stopped gaining on `dearest`, the most that a wanted tree may cost.
     pub fn stuck(&self, dearest: Cost) -> bool {
         span(&self.best_bounds, PATIENT_ROUNDS)
             .is_some_and(|(then, now)| now - then <= PATIENT_SHARE * (dearest as f64 - then).max(0.0))

@@ -97,6 +97,7 @@ impl DynamicTree {
             if cost > dearest {
                 break;
             } else if !self.inside[other as usize] {
+                continue;
             } else if self.nodes[vertex as usize].parent == NONE {
                 self.rehang(vertex, other, cost);
             } else {

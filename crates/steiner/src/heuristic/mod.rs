@@ -1,12 +1,12 @@
 //! Ways to find good trees quickly. They prove nothing.
 
-pub mod annealing;
+pub(crate) mod annealing;
 mod dynamic_tree;
 mod insertion;
 mod key_moves;
 mod mergeable_heap;
-pub mod shortest_paths;
-pub mod tree;
+pub(crate) mod shortest_paths;
+mod tree;
 mod voronoi;
 
 use crate::bound::{arc, dual_ascent::Dual};
@@ -60,9 +60,8 @@ pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
 }
 
 /// One locally optimal tree, grown from a random terminal under randomly perturbed costs.
-/// Given a `guide`, it favours that tree's edges (as in Pajor, Uchoa and Werneck 2018).
 /// Returns `None` if the terminals are not connected.
-pub fn random_start(graph: &Graph, seed: u64, guide: Option<&Tree>, stop: &dyn Fn() -> bool) -> Option<Tree> {
+pub fn random_start(graph: &Graph, seed: u64, stop: &dyn Fn() -> bool) -> Option<Tree> {
     if graph.terminals().is_empty() {
         return Some(Tree::default());
     }
@@ -70,12 +69,9 @@ pub fn random_start(graph: &Graph, seed: u64, guide: Option<&Tree>, stop: &dyn F
     let start = graph.terminals()[random.random_range(0..graph.terminals().len())];
     let noise = random.random_range(0.02..0.6f32);
     let factors: Vec<f32> = (0..graph.vertex_count()).map(|_| 1.0 + noise * random.random::<f32>()).collect();
-    let mut discounts = vec![1.0; graph.edges().len()];
-    for &edge in guide.iter().flat_map(|tree| &tree.edges) {
-        discounts[edge as usize] = random.random_range(0.3..1.1f32);
-    }
+
     let tree = shortest_paths::construct(graph, start, |tail, next| {
-        let factor = (factors[tail as usize] + factors[next.vertex as usize]) * discounts[next.edge as usize];
+        let factor = factors[tail as usize] + factors[next.vertex as usize];
         (next.cost as f32 * factor * 64.0) as u64
     })?;
     Some(local_search(graph, tree, stop))

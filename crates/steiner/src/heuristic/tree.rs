@@ -1,5 +1,6 @@
 //! Steiner trees, and the best tree on a given set of vertices.
 
+use crate::disjoint_sets::DisjointSets;
 use crate::graph::{EdgeId, Graph, Vertex};
 use search::Cost;
 
@@ -69,28 +70,4 @@ fn prune(graph: &Graph, mut edges: Vec<EdgeId>) -> Vec<EdgeId> {
     }
     edges.retain(|&edge| graph.edges()[edge as usize].ends.iter().all(|&end| links[end as usize].0 > 0));
     edges
-}
-
-/// Union-find with path halving.
-pub(crate) struct DisjointSets(Vec<u32>);
-
-impl DisjointSets {
-    pub fn new(size: usize) -> Self {
-        Self((0..size as u32).collect())
-    }
-
-    pub fn find(&mut self, mut item: u32) -> u32 {
-        while self.0[item as usize] != item {
-            self.0[item as usize] = self.0[self.0[item as usize] as usize];
-            item = self.0[item as usize];
-        }
-        item
-    }
-
-    /// Merges the second set into the first. False if they were one already.
-    pub fn join(&mut self, items: [u32; 2]) -> bool {
-        let (a, b) = (self.find(items[0]), self.find(items[1]));
-        self.0[b as usize] = a;
-        a != b
-    }
 }

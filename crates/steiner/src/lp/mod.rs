@@ -6,12 +6,12 @@
 mod ascent;
 mod cut_lp;
 pub mod digraph;
-pub mod exact_dual;
+mod exact_dual;
 mod gradient;
 mod matrix;
-pub mod row;
+pub(crate) mod row;
 mod separate;
 mod witness;
 
-pub use ascent::first_cuts;
+pub(crate) use ascent::first_cuts;
 pub use cut_lp::CutLp;

@@ -3,6 +3,7 @@
 
 use super::digraph::{Arc, Digraph};
 use crate::graph::Vertex;
+use search::mix;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -40,7 +41,7 @@ impl Row {
         let plus_count = arcs.len() as u32;
         arcs.extend(minus);
         let mut row = Self { kind, arcs: arcs.into(), plus_count, fingerprint: 0, dual: 0.0, idle: 0 };
-        let sum = |arcs: &[Arc]| arcs.iter().fold(0u64, |sum, &arc| sum.wrapping_add(scramble(arc)));
+        let sum = |arcs: &[Arc]| arcs.iter().fold(0u64, |sum, &arc| sum.wrapping_add(mix(arc.into())));
         row.fingerprint =
             sum(row.plus()).wrapping_sub(sum(row.minus())).wrapping_add_signed(row.least().into());
         row
@@ -79,11 +80,6 @@ impl Row {
             *self = Self { dual: self.dual, idle: self.idle, ..Self::new(self.kind, plus, minus) };
         }
     }
-}
-
-fn scramble(arc: Arc) -> u64 {
-    let mixed = (u64::from(arc) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32)
 }
 
 /// The rows about single vertices that `values` violates by more than `margin`.

@@ -1,7 +1,8 @@
 //! Which of the instance's edges an edge of the working graph stands for.
 
 use crate::graph::EdgeId;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use crate::share::lock;
+use std::sync::Mutex;
 
 /// An edge's name for life. The instance's edges keep their own numbers, and joined edges count on from there.
 pub(crate) type Origin = u32;
@@ -19,7 +20,7 @@ impl History {
 
     /// Names the edge that stands for two others.
     pub fn join(&self, halves: [Origin; 2]) -> Origin {
-        let mut joins = self.joins();
+        let mut joins = lock(&self.joins);
         joins.push(halves);
         self.first_joined + joins.len() as Origin - 1
     }
@@ -28,7 +29,7 @@ impl History {
     pub fn expand(&self, origins: impl IntoIterator<Item = Origin>) -> Vec<EdgeId> {
         let mut pending: Vec<Origin> = origins.into_iter().collect();
         let mut edges = Vec::with_capacity(pending.len());
-        let joins = self.joins();
+        let joins = lock(&self.joins);
         while let Some(origin) = pending.pop() {
             match origin.checked_sub(self.first_joined) {
                 Some(index) => pending.extend(joins[index as usize]),
@@ -36,9 +37,5 @@ impl History {
             }
         }
         edges
-    }
-
-    fn joins(&self) -> MutexGuard<'_, Vec<[Origin; 2]>> {
-        self.joins.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -5,6 +5,7 @@ use super::piece::{BestTree, Piece};
 use crate::bitmap;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
+use crate::share::lock;
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
 use std::sync::mpsc::Sender;
@@ -45,7 +46,7 @@ impl<'a> Progress<'a> {
 
     /// A step on `work` edges has turned the named piece into `pieces`. Returns those that should go on.
     pub fn update(&self, name: u32, work: usize, pieces: Vec<Piece>, is_stopped: bool) -> Vec<Piece> {
-        let mut tally = self.tally();
+        let mut tally = lock(&self.tally);
         tally.forget(name);
         let mut unfinished = Vec::new();
         for mut piece in pieces {
@@ -60,14 +61,10 @@ impl<'a> Progress<'a> {
 
     /// The piece has a better tree or bound, in the middle of a step.
     pub fn refresh(&self, piece: &Piece) {
-        let mut tally = self.tally();
+        let mut tally = lock(&self.tally);
         tally.forget(piece.name);
         tally.enter(piece);
         self.add_up(tally, piece.network.edge_count() / REFRESHES_PER_STEP);
-    }
-
-    fn tally(&self) -> MutexGuard<'_, Tally> {
-        self.tally.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn add_up(&self, mut tally: MutexGuard<Tally>, work: usize) {
@@ -95,7 +92,7 @@ impl<'a> Progress<'a> {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.tally().all_finished()
+        lock(&self.tally).all_finished()
     }
 
     pub fn into_pieces(self) -> Vec<Piece> {

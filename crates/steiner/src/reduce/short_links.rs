@@ -8,8 +8,8 @@
 use super::Run;
 use super::network::Network;
 use super::terminal_distances::{FAR, nearest_terminals};
+use crate::disjoint_sets::DisjointSets;
 use crate::graph::{EdgeId, Vertex};
-use crate::heuristic::tree::DisjointSets;
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
 

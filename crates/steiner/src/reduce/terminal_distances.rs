@@ -3,9 +3,9 @@
 
 use super::network::Network;
 use crate::bottlenecks::Bottlenecks;
+use crate::disjoint_sets::DisjointSets;
 use crate::frontier::Frontier;
 use crate::graph::{Edge, EdgeId, Vertex};
-use crate::heuristic::tree::DisjointSets;
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
 

@@ -14,6 +14,8 @@ use proof::format::{Dual, Table};
 
 /// The potentials' noise is in proportion to the penalty, so finer steps than this would only lengthen proofs.
 const PENALTY_BITS: u32 = 13;
+/// A row of potentials is added up in an `i32`.
+const ROW_SUM_BITS: u32 = 30;
 const MOST_NEAR_PER_VERTEX: usize = 16;
 
 impl Flow {
@@ -60,7 +62,7 @@ impl Flow {
             .iter()
             .enumerate()
             .map(|(commodity, &sink)| (at(sink, commodity) - at(root, commodity)).max(0.0));
-        let scale = Scale::fitting(heights.clone().sum(), 30)
+        let scale = Scale::fitting(heights.clone().sum(), ROW_SUM_BITS)
             .min(Scale::fitting(heights.clone().fold(0.0, f32::max), WholeLanes::BITS))
             .min(Scale::fitting(self.state.penalty, PENALTY_BITS));
         let (factor, mut room) = (scale.factor(), i32::MAX);
@@ -118,6 +120,7 @@ impl Flow {
                     if open { rest + i64::from(row_sums[link.ends[1 - arc] as usize]) } else { CLOSED };
                 is_near |= reduced[arc] < thresholds[link.ends[arc] as usize];
             }
+            // Written always and kept only if near, which spares a branch that cannot be predicted.
             near_links[near] = index;
             near += usize::from(is_near);
         }

@@ -1,6 +1,7 @@
 //! The sets of sinks that survived, indexed so that those disjoint from a new one are found quickly.
 
-use super::{Set, members};
+use super::Set;
+use crate::bits::ones;
 use search::Cost;
 use std::ops::Range;
 
@@ -58,17 +59,17 @@ impl Catalogue {
     pub fn add(&mut self, entry: Entry) {
         let (block, bit) = (self.entries.len() / 64, self.entries.len() % 64);
         self.holders.resize((block + 1) * self.sink_count, 0);
-        members(entry.sinks).for_each(|sink| self.holders[block * self.sink_count + sink] |= 1 << bit);
+        ones(entry.sinks).for_each(|sink| self.holders[block * self.sink_count + sink] |= 1 << bit);
         self.entries.push(entry);
     }
 
     /// The entries that share no sink with `entry` and may share a vertex, and the work that finding them took.
     pub fn partners(&self, entry: &Entry) -> (Vec<Entry>, u64) {
-        let sinks: Vec<usize> = members(entry.sinks).collect();
+        let sinks: Vec<usize> = ones(entry.sinks).collect();
         let (mut partners, mut work) = (vec![], 0);
         for (holders, entries) in self.holders.chunks(self.sink_count).zip(self.entries.chunks(64)) {
             let free = !sinks.iter().fold(0, |clashes, &sink| clashes | holders[sink]);
-            let disjoint = members(free).filter_map(|bit| entries.get(bit));
+            let disjoint = ones(free).filter_map(|bit| entries.get(bit));
             partners.extend(disjoint.filter(|other| other.regions & entry.regions != 0).cloned());
             work += sinks.len() as u64 / 2 + 2 * u64::from(free.count_ones());
         }

@@ -63,14 +63,6 @@ struct Table<'a> {
     work: u64,
 }
 
-fn members(mut set: Set) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let bit = (set != 0).then(|| set.trailing_zeros() as usize)?;
-        set &= set - 1;
-        Some(bit)
-    })
-}
-
 /// Makes `tree` optimal, or returns false if the effort or the memory runs out first.
 pub fn solve(graph: &Graph, digraph: &Digraph, tree: &mut Tree, effort: &mut Effort) -> bool {
     let count = digraph.sinks.len();

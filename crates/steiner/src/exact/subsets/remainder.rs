@@ -3,7 +3,8 @@
 //! The ascent splits each arc's cost into one share for each sink, and what is left over. The rest of a tree
 //! has a path from the root to each vertex that it must reach, so in every share it pays for the farthest.
 
-use super::{Set, members};
+use super::Set;
+use crate::bits::ones;
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
@@ -64,7 +65,7 @@ impl Remainder {
     pub fn look_past(&self, taken: Set, outlook: &mut Outlook) {
         outlook.base = self.total;
         outlook.floors.clear();
-        for share in members(taken) {
+        for share in ones(taken) {
             let sinks = &self.deepest[share];
             let floor = sinks.iter().find(|sink| sink.0 & taken == 0).map_or(0, |sink| sink.1);
             if floor < sinks[0].1 {

@@ -1,6 +1,9 @@
 //! Which vertices of a bag a forest uses, and which of them it joins.
 
+use crate::bits::ones;
+
 pub const MOST_PLACES: usize = 15;
+/// Every place.
 const ONES: u64 = u64::MAX / 15;
 
 /// Four bits for each place in the bag: zero if it is unused, or else one more than its block's first place.
@@ -14,12 +17,8 @@ pub fn places(members: impl IntoIterator<Item = u8>) -> Places {
     members.into_iter().fold(0, |set, place| set | 1 << (4 * place))
 }
 
-pub fn members(mut set: Places) -> impl Iterator<Item = u8> {
-    std::iter::from_fn(move || {
-        let place = (set != 0).then(|| set.trailing_zeros() as u8 / 4)?;
-        set &= set - 1;
-        Some(place)
-    })
+pub fn members(set: Places) -> impl Iterator<Item = u8> {
+    ones(set).map(|bit| bit as u8 / 4)
 }
 
 fn nonzero(labels: u64) -> Places {

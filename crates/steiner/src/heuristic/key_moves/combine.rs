@@ -5,8 +5,9 @@
 //! compete for a place in one spanning tree.
 
 use super::rooted::Rooted;
+use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Graph, Vertex};
-use crate::heuristic::tree::{DisjointSets, Tree};
+use crate::heuristic::Tree;
 use search::Cost;
 use std::cmp::Reverse;
 

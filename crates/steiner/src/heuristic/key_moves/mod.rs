@@ -7,9 +7,10 @@
 mod combine;
 mod rooted;
 
+use super::Tree;
 use super::mergeable_heap::{EMPTY, Heap, Heaps};
-use super::tree::{DisjointSets, Tree};
 use super::voronoi::{NONE, Voronoi};
+use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Graph, Vertex};
 use combine::{Move, combine};
 use rooted::Rooted;

@@ -3,10 +3,11 @@
 
 use super::Verdict;
 use super::prober::Prober;
+use crate::share::lock;
 use rayon::prelude::*;
 use std::ops::Range;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// Verdicts are applied once any thread has passed this many items.
 const ROUND: usize = 128;
@@ -91,8 +92,4 @@ impl Stretches {
 
 fn this_thread() -> usize {
     rayon::current_thread_index().unwrap_or(0)
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
