@@ -4,7 +4,7 @@ The solver was tuned on maps and on SteinLib. A full reading of it gave a list o
 with generated files. Times are real CPU seconds of one thread, single runs on a heavily loaded machine. "Before" is bf72dd8.
 
 **No wrong answer was found.** 5,800 graphs of up to 400 vertices (rings with chords, k-trees, honeycombs, chained
-hypercubes, codes, covers; ties, zeros, and costs up to the limit) were each solved under six mixes of techniques, at least one of them
+hypercubes, codes, covers; ties, zeros, and costs up to the limit) were each run for up to a second under six mixes of techniques, at least one
 verified. 4,700 of them ran with overflow checks on. No bound contradicted another, and nothing panicked.
 38 large files, of up to a million edges, were run for their time and memory, with and without `--verify`.
 
