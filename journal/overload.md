@@ -69,3 +69,16 @@ can check the solution. That is what `bound_spread_ms` shows for this scenario. 
 
 A leaf stops wanting a large file once its job is acknowledged as ended. The gateways and relays keep it. A client that asks such a
 leaf for that job may hear `unavailable` for a few seconds.
+
+## A long history and an empty disk
+
+A peer with an empty disk wants the file of every old job at once, and each event walked and sorted all its downloads. On virtual
+time that cost nothing, so no seed showed it. Now at most 128 downloads are active, and mere copies wait outside that list.
+
+| Old jobs | Seconds of computing to refill one peer of three, before | After |
+|---|---|---|
+| 1,000 | 0.37 | 0.20 |
+| 4,000 | 7.5 | 1.0 |
+| 16,000 | not run | 6.4 |
+
+These are single runs of the simulator's test build, on a loaded machine.

@@ -24,10 +24,14 @@ const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
 /// How much the order of a batch differs from site to site.
 const STAGGER: u32 = 2;
 const MOST_SOURCES: usize = 8;
+/// Beyond this many downloads, those that only make a copy are put aside.
+const MOST_ACTIVE: usize = 128;
 
 #[derive(Default)]
 pub struct Downloads {
     active: BTreeMap<(JobId, BlobId), Download>,
+    /// Every event walks the active ones, and a peer with an empty disk wants the file of every old job at once.
+    put_aside: BTreeMap<(JobId, BlobId), Download>,
 }
 
 struct Download {
@@ -71,7 +75,9 @@ impl Downloads {
 
     /// `source` has a blob that this peer wants.
     pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
-        let download = self.active.entry((job, blob)).or_insert_with(|| Download::new(job, blob, out));
+        let is_put_aside = self.put_aside.contains_key(&(job, blob));
+        let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
+        let download = downloads.entry((job, blob)).or_insert_with(|| Download::new(job, blob, out));
         if source != out.me() && !download.sources.contains(&source) {
             download.sources.truncate(MOST_SOURCES - 1);
             download.sources.push_back(source);
@@ -79,13 +85,17 @@ impl Downloads {
     }
 
     pub fn set_need(&mut self, job: JobId, blob: BlobId, need: Need) {
-        if let Some(download) = self.active.get_mut(&(job, blob)) {
-            download.need = need;
-        }
+        let key = (job, blob);
+        let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };
+        let can_wait =
+            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE;
+        let downloads = if can_wait { &mut self.put_aside } else { &mut self.active };
+        downloads.insert(key, Download { need, ..download });
     }
 
     pub fn cancel(&mut self, job: JobId, blob: BlobId) {
         self.active.remove(&(job, blob));
+        self.put_aside.remove(&(job, blob));
     }
 
     pub fn keep_only(&mut self, job: JobId, blobs: [Option<BlobId>; 2]) {
@@ -121,6 +131,7 @@ impl Downloads {
     pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
         let takes_turns = is_busy && overlay.is_below_gateways(out);
         self.give_up_on_slow_sources(out);
+        self.take_up_more();
         let mut in_flight = BTreeMap::<Site, usize>::new();
         for (source, _) in self.active.values().flat_map(|download| download.in_flight.values()) {
             *in_flight.entry(source.site).or_default() += 1;
@@ -146,6 +157,13 @@ impl Downloads {
                 out.send(source, Body::WantChunk { job, blob, index });
             }
         }
+    }
+
+    /// One that has lost all its sources may never end, so it takes no room.
+    fn take_up_more(&mut self) {
+        let moving = self.active.values().filter(|download| !download.sources.is_empty()).count();
+        let more = std::iter::from_fn(|| self.put_aside.pop_first()).take(MOST_ACTIVE.saturating_sub(moving));
+        self.active.extend(more);
     }
 
     /// A source that is dropped comes back with its next offer, if it is alive. A batch's files share their
@@ -262,6 +280,23 @@ mod tests {
             out.now = wake;
         }
         out.since(start)
+    }
+
+    #[test]
+    fn a_long_history_is_copied_a_few_files_at_a_time() {
+        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
+        let blob = BlobId::of(&[]);
+        for job in (0..1000u32).map(|number| crate::Digest::of(&number.to_le_bytes())) {
+            downloads.offer(job, blob, PeerId::for_test(0, 1), &out);
+            downloads.set_need(job, blob, Need::Copy);
+        }
+        for _ in 0..1000 {
+            downloads.advance(&Overlay::default(), false, &mut out);
+            assert!(downloads.active.len() <= MOST_ACTIVE);
+            let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
+            let (&(job, _), _) = asked.unwrap();
+            assert!(downloads.on_chunk(job, blob, 0, Vec::new(), &mut out).is_some());
+        }
     }
 
     #[test]
