@@ -3,6 +3,8 @@
 mod leaves;
 mod membership;
 mod pace;
+mod stage;
+mod starting;
 
 use crate::world::Physics;
 use protocol::{Site, Timing};

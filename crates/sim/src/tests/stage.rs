@@ -1,0 +1,92 @@
+//! A fleet that a test drives by hand, with no clients, nemesis or checks.
+
+use super::steady;
+use crate::dice::Dice;
+use crate::setup::options;
+use crate::workload::{Library, Subject};
+use crate::world::{Sighting, World};
+use protocol::{BlobId, Event, JobId, Key, Reply, Request, RequestId, Site, Spec, Time};
+use search::synthetic::Synthetic;
+use std::ops::Range;
+use std::time::Duration;
+
+const ASKED: RequestId = RequestId::MAX;
+
+pub fn job(nodes: u64, file_bytes: usize) -> Subject {
+    Subject::synthetic(Synthetic::new(nodes, 2), 1, file_bytes)
+}
+
+pub struct Stage {
+    pub world: World,
+    /// The machines by site, and then by rank. So the first is a gateway.
+    pub ranked: Vec<usize>,
+    /// All that they have done since the last submission.
+    pub log: Vec<(Time, usize, Sighting)>,
+}
+
+impl Stage {
+    /// Peers of one thread, which have met.
+    pub fn new(sites: Site, peers_per_site: usize, node_time: Duration, subjects: Vec<Subject>) -> Self {
+        let mut world = World::new(steady(sites, node_time), Library::new(subjects), Dice::new(1));
+        let homes = (0..sites).flat_map(|site| std::iter::repeat_n(site, peers_per_site));
+        let mut ranked: Vec<usize> = homes.map(|site| world.add_machine(site, 1, vec![0])).collect();
+        ranked.iter().for_each(|&machine| world.boot(machine));
+        ranked.sort_by_key(|&machine| (world.machines[machine].id.site, world.machines[machine].id.rank()));
+        let mut stage = Self { world, ranked, log: Vec::new() };
+        stage.wait(10.0);
+        stage
+    }
+
+    pub fn wait(&mut self, seconds: f64) {
+        self.world.set_alarm(self.world.now() + Duration::from_secs_f64(seconds));
+        while !self.world.advance() {
+            self.keep_log();
+        }
+    }
+
+    fn keep_log(&mut self) {
+        let time = self.world.now();
+        self.log.extend(self.world.sightings.drain(..).map(|(machine, sighting)| (time, machine, sighting)));
+    }
+
+    pub fn ask(&mut self, machine: usize, request: Request) -> Reply {
+        self.world.tell(machine, Event::Request(ASKED, request));
+        loop {
+            let reply = self.world.sightings.iter().find_map(|(_, sighting)| match sighting {
+                Sighting::Replied(ASKED, reply) => Some(reply.clone()),
+                _ => None,
+            });
+            self.keep_log();
+            match reply {
+                Some(reply) => return reply,
+                None => _ = self.world.advance(),
+            }
+        }
+    }
+
+    /// Hands the subjects to one peer at the same instant, and waits for no answer.
+    pub fn submit(&mut self, machine: usize, subjects: Range<usize>) -> Vec<JobId> {
+        let Reply::Ticket(ticket) = self.ask(machine, Request::Ticket) else { panic!("no ticket") };
+        self.log.clear();
+        let submit = |subject| {
+            let (options, file) = (options(subject), self.world.library.subjects[subject].file.clone());
+            let spec = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(&file) };
+            let request = Request::Submit { ticket: ticket.clone(), options, file };
+            self.world.tell(machine, Event::Request(subject as u64, request));
+            spec.id()
+        };
+        subjects.map(submit).collect()
+    }
+
+    pub fn have_stored(&self, machines: &[usize], key: Key) -> usize {
+        machines.iter().filter(|&&machine| self.world.machines[machine].disk.get(key).is_some()).count()
+    }
+
+    /// The sender and the receiver of each piece of a large file. Nothing else makes so long a message.
+    pub fn chunks(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.log.iter().filter_map(|(_, from, sighting)| match sighting {
+            Sighting::Sent { to, message } if message.len() > 30_000 => Some((*from, *to)),
+            _ => None,
+        })
+    }
+}
