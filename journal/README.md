@@ -15,6 +15,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
+| [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |
 
 | The solver | |

@@ -1,0 +1,38 @@
+# A quarter's 40 real files
+
+**The problem.** Batches had been timed as paced trees, whose files are one line and whose presolve is instant. A real quarter is
+the opposite: 40 maps are 16 MB even when compressed, and presolve alone proves them. So `gridwise bench --together` was added, and
+notes in a scratch build showed when each file was submitted, loaded, presolved and acknowledged.
+
+The figures here are real and single runs, from a heavily loaded machine: 40 `fibre` files, 3x3 shaped peers, each held to one core.
+They are about 42 s of work, so 5.3 s is the least that nine cores could take. [The benchmarks](../docs/benchmarks.md) have
+alternating runs from a quiet one.
+
+| What the traces showed | Change |
+|---|---|
+| The client parsed and packed the files one after another, for 0.8 s before it sent the first | In parallel |
+| A new job never waits, and presolve cannot stop. So each peer near the client ran three presolves on its one core, and left nothing for other sites to steal | A presolve keeps its core for 4 s, or less if the waiting file is smaller. The largest file goes first |
+| Every keeper abroad lost patience with its gateway's backlog, and fetched for itself. A full link delivered 25 Mbit/s of new bytes | Patience starts again whenever a file that was ahead arrives |
+| Both other sites fetched the same files in the same order from the first, and the link between them was idle | Each site has its own order, and fetches from the third what that already has |
+| Smallest first starved the largest files until their submissions timed out | A file's place is its arrival plus a time for its size. The client keeps 8 MiB on its way, not 16 files |
+| Each download found out for itself that its source was dead, 2 s at a time | One finds out for all, and in 0.4 s if there is another source at home |
+| The presolves of a dead peer waited 5 s for their leases, with the fleet idle | The [roll call](idle-fleets.md) covers presolves. One that was only slow goes on as a backup, so a mistake loses nothing |
+
+| Seconds | No faults | Four wiping kills |
+|---|---|---|
+| With only the change for dead sources | 10.1, 8.9, 10.0 | 13.4 |
+| And the client, presolve's turn, the places and the roll call | 8.4, 7.6 | |
+| And the links shared out | 6.3, 8.7 | 8.2 |
+| And the largest first | 7.6 | 8.1, 6.8 |
+
+The noise is as large as the last step, which we kept because every slow run ended with one large presolve that had begun late.
+Dead sources were timed apart, on 40 paced jobs of 700 KB with five of twelve peers killed: 19.6, 23.7 and 22.9 s fell to 12.2, 11.8 and 13.1.
+
+**What did not help.**
+
+- **Submitting the largest first**: 7.8 s against 8.4 while the link was the limit, and 7.1 against 6.3 afterwards. The peers choose the order
+  anyway. The client keeps the order that it is given.
+- **Hard jobs in the batch.** With 8 of the 40 from `branching`, the same kills took 19.3 s before and 17.3 s after. The fleet is then never
+  idle, so a dead peer's queue waits for its lease, and large presolves begin late and share their cores with searches.
+
+**A wrong measure.** At first the peers were not held to their cores. Three presolves on one peer then ran on three cores, and hid the second row.
