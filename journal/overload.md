@@ -38,7 +38,7 @@ solutions later. In the first 20 s that was 3.6 MB/s between sites. An outside c
 |---|---|---|---|
 | With only the leaves' late writes | 3.6 MB/s | 6.8% | 27 s |
 | With all three | 0.6 MB/s | not recorded | 29 s |
-| `-batch-planted` at 1a08b2e, whose trees have fixed optima and improve early | 1.4 MB/s | 0.6% | 13.5 s |
+| At 1a08b2e, whose trees had fixed optima and improved early | 1.4 MB/s | 0.6% | 13.5 s |
 
 The workload changed for the last row, so it does not say how much each change bought. On the lossy links, with the same seed,
 the run fell from 183 s to 65 s, and repeated work from 34% to 3%.
