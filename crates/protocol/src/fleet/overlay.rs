@@ -68,6 +68,8 @@ pub struct Overlay {
     gateway_since: Option<Time>,
     /// When a leaf's first relay last told it of the roster.
     relay_heard: Option<Time>,
+    /// When this peer last found that it had stood still.
+    woke: Option<Time>,
     beats: u64,
     last_greeting: Time,
 }
@@ -91,6 +93,7 @@ impl Overlay {
     /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
     pub fn wake_from_pause(&mut self, out: &Outbox) {
         self.gateway_since = self.gateway_since.map(|_| out.now);
+        self.woke = Some(out.now);
     }
 
     pub fn usable(&self, site: Site) -> &[PeerId] {
@@ -116,6 +119,16 @@ impl Overlay {
     pub fn doubts_itself(&self, out: &Outbox) -> bool {
         let lately = self.roster.site(out.me().site).filter(|member| !member.is_lost(out)).count();
         lately > FLAT_SITE && 2 * self.usable(out.me().site).len() < lately
+    }
+
+    /// Whether every other site has gone silent, and the fault is not this peer's own.
+    pub fn is_site_alone(&self, out: &Outbox) -> bool {
+        let mut others = (0..out.config.sites).filter(|&site| site != out.me().site);
+        let has_listened = self.woke.is_none_or(|woke| out.since(woke) > out.timing.fresh());
+        out.config.sites > 1
+            && others.all(|site| self.usable(site).is_empty())
+            && has_listened
+            && !self.doubts_itself(out)
     }
 
     pub fn links(&self) -> impl Iterator<Item = PeerId> {

@@ -173,7 +173,7 @@ impl Job {
             self.show(&self.verdict.clone(), how, out);
             return catching_up;
         }
-        self.expire_waiters(out);
+        self.expire_waiters(overlay, out);
         let mark = self.verdict.mark();
         let duty = self.reading.write_through || (mark.end.is_some() && overlay.place() == 0);
         self.reading.write_through &= !self.reading.has_acknowledged(mark);
@@ -295,11 +295,13 @@ impl Job {
         }
     }
 
-    fn expire_waiters(&mut self, out: &mut Outbox) {
+    fn expire_waiters(&mut self, overlay: &Overlay, out: &mut Outbox) {
         let expired: Vec<Waiter> =
             self.reading.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline)).collect();
         for Waiter { request, submits, .. } in expired {
-            let reply = match self.awaiting_second_site(out).filter(|_| !submits) {
+            // While another site is heard, the poll may only be slow, and others may have shown the job as ended.
+            let is_alone = !submits && overlay.is_site_alone(out);
+            let reply = match self.awaiting_second_site(out).filter(|_| is_alone) {
                 Some(view) => Reply::Job(Box::new(view)),
                 None => Reply::Unavailable(match &out.stats.disk_error {
                     Some(error) => {

@@ -1,5 +1,6 @@
-//! What the protocol does to save time and traffic. No promise rests on it, so the seeds would not miss it.
+//! What the seeds would not miss, such as what the protocol does to save time and traffic.
 
+mod ending;
 mod leaves;
 mod membership;
 mod pace;
