@@ -97,6 +97,11 @@ impl Findings<'_> {
     }
 }
 
+fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
+    values.sort_by(f64::total_cmp);
+    values.get((values.len() as f64 * share) as usize).copied()
+}
+
 /// Returns from a judgement with this message unless the condition holds.
 macro_rules! require {
     ($condition:expr, $($message:tt)+) => {

@@ -1,7 +1,8 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 
-use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Work, prices};
-use super::{Evidence, Findings, require};
+use super::evidence::prices::{self, Surplus};
+use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Work};
+use super::{Evidence, Findings, quantile, require};
 use crate::{Event, Seconds, Status};
 
 const LIMIT: Seconds = 60.0;
@@ -25,16 +26,19 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         return;
     }
     let (timeline, control) = (&evidence.timeline, evidence.control.as_deref());
-    let all_windows = windows(evidence, control);
-    let control_windows = control.map_or(vec![], |control| windows(control, Some(control)));
+    // With no control, every node counts for one.
+    let weights = control.map(|control| prices::weigh(evidence, control)).unwrap_or_default();
+    let (standard, all_windows) = (windows(evidence, &weights.full), windows(evidence, &weights.wary));
+    let control_windows = control.map_or(vec![], |run| windows(run, &prices::weigh(run, run).full));
     for story in evidence.jobs.values().filter(|story| !story.job.load) {
         let Some((began, ended)) = busy_span(evidence, story) else { continue };
         let windows = within(&all_windows, began, ended);
+        let standard = within(&standard, began, ended);
         let upsets = crashes_and_restarts(timeline, began, ended);
         let in_control = control
             .and_then(|control| busy_span(control, control.jobs.get(story.job.name.as_str())?))
             .map_or(&[][..], |(began, ended)| within(&control_windows, began, ended));
-        let Some(usual) = upsets.first().and_then(|&first| usual_rate(windows, first, in_control)) else {
+        let Some(usual) = upsets.first().and_then(|&first| usual_rate(standard, first, in_control)) else {
             continue;
         };
         for &upset in &upsets {
@@ -78,10 +82,8 @@ impl Window {
     }
 }
 
-/// With no control, every node counts for one.
-fn windows(evidence: &Evidence, control: Option<&Evidence>) -> Vec<Window> {
-    let surplus = control.map(|control| prices::surplus(evidence, control)).unwrap_or_default();
-    let seconds = Work::of(evidence.records, &surplus).by_second(&evidence.timeline);
+fn windows(evidence: &Evidence, surplus: &Surplus) -> Vec<Window> {
+    let seconds = Work::of(evidence.records, surplus).by_second(&evidence.timeline);
     let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
         let (nodes, time) =
             seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
@@ -126,8 +128,6 @@ fn usual_rate(windows: &[Window], first_upset: Seconds, in_control: &[Window]) -
     rate_at_quantile(windows, 0.75).into_iter().chain(rate_at_quantile(in_control, 0.5)).reduce(f64::max)
 }
 
-fn rate_at_quantile(windows: &[Window], quantile: f64) -> Option<f64> {
-    let mut rates: Vec<_> = windows.iter().filter_map(|window| window.rate).collect();
-    rates.sort_by(f64::total_cmp);
-    rates.get((rates.len() as f64 * quantile) as usize).copied().filter(|&rate| rate > 0.0)
+fn rate_at_quantile(windows: &[Window], share: f64) -> Option<f64> {
+    quantile(windows.iter().filter_map(|window| window.rate).collect(), share).filter(|&rate| rate > 0.0)
 }

@@ -52,6 +52,20 @@ fn a_cheaper_part_does_not_hide_slow_workers() {
 }
 
 #[test]
+fn nodes_that_come_cheaper_than_in_the_control_do_not_hide_idle_time() {
+    let run = crash_after((200, CHEAP), &[(40, CHEAP), (40, slowed(DEAR, 100, 0.85))]);
+    run.against(control(&[(240, CHEAP), (40, DEAR)])).breaks(&["throughput"]);
+}
+
+#[test]
+fn a_machine_that_is_faster_than_the_controls_is_held_to_its_own_pace() {
+    let (control, fast) = (control(&[(110, CHEAP)]), slowed(CHEAP, 130, 1.0));
+    let run = |late| crash_after((20, fast), &[(90, late)]).against(control.clone());
+    run(fast).holds();
+    run(slowed(fast, 85, 1.0)).breaks(&["throughput"]);
+}
+
+#[test]
 fn a_fleet_that_crashed_at_once_and_never_recovered_cannot_set_its_own_standard() {
     let run = crash_after((1, CHEAP), &[(100, slowed(CHEAP, 85, 1.0))]);
     run.clone().holds();

@@ -2,14 +2,15 @@
 //!
 //! With no fault at all, a node of one part may cost ten times one of another, and a worker's first nodes on a part
 //! cost more than its later ones. So nodes are weighed by what their like cost in the control. The judged run's own
-//! CPU time is never used, so nodes that a crash made dearer earn nothing for it.
+//! CPU time can only lower their weight, so nodes that a crash made dearer earn nothing for it.
 
 use super::{Evidence, File};
+use crate::check::quantile;
 use crate::{Event, Seconds};
 use std::collections::BTreeMap;
 
 /// A search is cut into this many stages of equal work.
-const STAGES: usize = 10;
+const STAGES: usize = 20;
 
 /// For a record of searched nodes, by its index: how many more they count for than their number.
 pub type Surplus = BTreeMap<usize, f64>;
@@ -27,26 +28,37 @@ struct Batch {
 /// CPU seconds for a node of one job: in each part, and at each degree of practice in it.
 struct Prices(BTreeMap<(u32, Option<u32>), f64>);
 
+#[derive(Default)]
+pub struct Weights {
+    /// At the control's prices. These set the standard.
+    pub full: Surplus,
+    /// Less what may be luck or thrashing. These must meet it.
+    pub wary: Surplus,
+}
+
 /// Weighs the nodes of each graph that the control searched too. The control's mean node counts for one.
-pub fn surplus(run: &Evidence, control: &Evidence) -> Surplus {
-    let models = batches(control);
-    let Some(mean) = mean_price(models.values().flatten()) else { return Surplus::new() };
-    let mut surplus = Surplus::new();
+pub fn weigh(run: &Evidence, control: &Evidence) -> Weights {
+    let (models, mut weights) = (batches(control), Weights::default());
+    let Some(mean) = mean_price(models.values().flatten()) else { return weights };
+    let surplus = |batch: &Batch, worth: Seconds| (batch.record, worth / mean - batch.nodes);
     for (name, batches) in batches(run) {
         let Some(model) = models.get(name).filter(|_| control.jobs[name].job == run.jobs[name].job) else {
             continue;
         };
         let prices = Prices::of(model);
-        let usual: Vec<_> = prices.stages(model).iter().map(|stage| prices.premium(stage)).collect();
-        for (index, stage) in prices.stages(&batches).iter().enumerate() {
-            // Workers that change parts more often than the control's did, by the next stage, earn nothing for it.
+        weights.full.extend(batches.iter().map(|batch| surplus(batch, prices.exact(batch))));
+        let stages = prices.stages(&batches);
+        let speed = prices.speed(&stages);
+        let usual = prices.stages(model).map(|stage| prices.premium(&stage));
+        for (index, stage) in stages.iter().enumerate() {
+            // Workers that change parts more often than the control's did, by its next stage, earn nothing for it.
             let allowed = usual[index..].iter().take(2).copied().fold(0.0, f64::max);
-            let credit = (allowed / prices.premium(stage)).min(1.0);
-            let weighed = |batch: &Batch| credit * prices.exact(batch) / mean;
-            surplus.extend(stage.iter().map(|batch| (batch.record, weighed(batch) - batch.nodes)));
+            let share = (allowed / prices.premium(stage)).min(1.0);
+            let earnings = prices.earnings(stage, share, speed);
+            weights.wary.extend(earnings.into_iter().map(|(batch, worth)| surplus(batch, worth)));
         }
     }
-    surplus
+    weights
 }
 
 impl Prices {
@@ -76,6 +88,28 @@ impl Prices {
         let rough: Seconds = batches.iter().map(|batch| self.rough(batch)).sum();
         let exact: Seconds = batches.iter().map(|batch| self.exact(batch)).sum();
         if exact > 0.0 { exact / rough } else { 1.0 }
+    }
+
+    /// The worth of a CPU second of the run: the upper quartile over its stages.
+    fn speed(&self, stages: &[Vec<&Batch>]) -> f64 {
+        let speed = |stage: &Vec<&Batch>| {
+            let cpu: Seconds = stage.iter().map(|batch| batch.cpu).sum();
+            (cpu > 0.0).then(|| stage.iter().map(|batch| self.exact(batch)).sum::<Seconds>() / cpu)
+        };
+        quantile(stages.iter().filter_map(speed).collect(), 0.75).unwrap_or(1.0)
+    }
+
+    /// This share of each batch's price. But no part earns more than its CPU time is worth at that speed: prices are
+    /// means, and a few lucky nodes of a dear part would hide a slow fleet.
+    fn earnings<'a>(&self, stage: &[&'a Batch], share: f64, speed: f64) -> Vec<(&'a Batch, Seconds)> {
+        let price = |batch| share * self.exact(batch);
+        let mut totals = BTreeMap::<u32, (Seconds, Seconds)>::new();
+        for &batch in stage {
+            let (cost, priced) = totals.entry(batch.part).or_default();
+            (*cost, *priced) = (*cost + speed * batch.cpu, *priced + price(batch));
+        }
+        let cap = |(cost, priced): (Seconds, Seconds)| if cost < priced { cost / priced } else { 1.0 };
+        stage.iter().map(|&batch| (batch, price(batch) * cap(totals[&batch.part]))).collect()
     }
 
     fn stages<'a>(&self, batches: &'a [Batch]) -> [Vec<&'a Batch>; STAGES] {
