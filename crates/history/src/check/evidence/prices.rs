@@ -49,11 +49,9 @@ pub fn weigh(run: &Evidence, control: &Evidence) -> Weights {
         weights.full.extend(batches.iter().map(|batch| surplus(batch, prices.exact(batch))));
         let stages = prices.stages(&batches);
         let speed = prices.speed(&stages);
-        let usual = prices.stages(model).map(|stage| prices.premium(&stage));
-        for (index, stage) in stages.iter().enumerate() {
-            // Workers that change parts more often than the control's did, by its next stage, earn nothing for it.
-            let allowed = usual[index..].iter().take(2).copied().fold(0.0, f64::max);
-            let share = (allowed / prices.premium(stage)).min(1.0);
+        for (stage, usual) in stages.iter().zip(&prices.stages(model)) {
+            // Workers that change parts more often than the control's did at this stage earn nothing for it.
+            let share = (prices.premium(usual) / prices.premium(stage)).min(1.0);
             let earnings = prices.earnings(stage, share, speed);
             weights.wary.extend(earnings.into_iter().map(|(batch, worth)| surplus(batch, worth)));
         }
