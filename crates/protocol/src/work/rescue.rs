@@ -158,6 +158,10 @@ impl Scan<'_> {
     }
 }
 
+/// With the greater generation of the two, since a rescuer's claim must beat both.
 fn latest(so_far: Option<Lease>, lease: &Lease) -> Option<Lease> {
-    so_far.filter(|so_far| so_far.expires > lease.expires).or(Some(*lease))
+    let so_far = so_far.unwrap_or(*lease);
+    let mut latest = if so_far.expires > lease.expires { so_far } else { *lease };
+    latest.generation = so_far.generation.max(lease.generation);
+    Some(latest)
 }
