@@ -39,7 +39,7 @@ first gateway. Six machines stayed dead. The others came back after 15 s, seven 
 - **Bound spread** rests on two solutions, both found 0.16 s after the submission, while the job itself was still spreading. The
   machines' clocks agree only within tens of milliseconds. So this run says little about it.
 - **Recovery** was 15.6 s for one death. Its machine's work was rescued at home after 5.5 s, and one subtree that named it was rescued
-  again from another site. Why was not traced. The next worst was 10.6 s.
+  again from another site. [The cause](silent-sites.md) has since been fixed. The next worst was 10.6 s.
 - **Repeated work** includes the partition, and six times as many deaths as the target was set for.
 - **Steals abroad** miss here as in [most long runs](cost-against-size.md).
 

@@ -71,4 +71,4 @@ Every answer was right. The faster build ends before the later kills, and it has
 A batch of 29 real instances from three suites, submitted to one of nine peers under the same kills, took 18.1 s before
 and 10.7 s after, one run each. In the first the fleet stood idle for 6 s.
 
-**Not done.** At a partition each side still takes over all the other's work, and thieves get it before their own side's.
+What happens at a partition has [its own page](silent-sites.md).

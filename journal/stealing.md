@@ -123,3 +123,37 @@ to a neighbour for twice as much, or abroad as before, at most 50 times a second
 The limit stays, since nodes of microseconds would flood the gateways without it. Of these steals 15 to 20% cross sites. Those between a peer's own
 threads are not counted.
 Six real peers of 3 threads, in two runs, proved i320-341 in 3.0 and 3.2 s against 3.7 and 3.8, with all the changes together.
+
+## Short jobs
+
+Jobs of a few seconds were [29 to 78% efficient](real-machines.md). A real trace of i320-341 and simulated replays showed two parts.
+
+- **About half a second is round trips.** Other sites have the plan 0.16 s after presolve, and their first node 0.1 s later. The
+  submission and the acknowledgement take 0.16 s together. This was not changed, and alone keeps a job of two seconds under 85%.
+- **The rest is the tail.** A thief waited 0.1 s at a victim whose task had ended meanwhile, twice over, and one site starved beside a full one.
+
+Simulated, from the first node to the end. The figure is the geometric mean of the efficiency of six cases: four real trees' shapes and a random tree, on 9 to 90 peers.
+
+| | Efficiency |
+|---|---|
+| Before | 0.64 |
+| Younger nodes may go abroad; or thieves wait longer there, or ask more often | 0.64 |
+| A worker's first task also goes [spine first](spines.md) | 0.65. It helps combs, and finds solutions later |
+| No least age at home | 0.65, with up to three times the steals |
+| **A victim that runs dry refuses its waiting thieves** | 0.66 |
+| **...and every hungry peer of a small site asks abroad** | 0.69 |
+| **...and a site without relays goes straight to its lifelines** | 0.72 |
+
+Going straight to the lifelines at 900 peers, after short meals, made four times the steals and gained nothing. Pushing the first subtrees was not built.
+
+Real, on an idle machine with shaped links, commits ff2536e and d7c8acc in turn. Seconds from submission to the answer, as the bench's mean
+over hc7p, i320-341, i320-345, i640-211 and bip42p. Medians and ranges of five runs:
+
+| | Before | After |
+|---|---|---|
+| 27 peers | 2.07 (2.05 to 2.24) | 1.95 (1.89 to 2.04) |
+| 9 peers | 3.51 (3.40 to 3.74) | 3.36 (3.11 to 3.52) |
+| 9 peers, two of them killed and wiped | 4.57 (4.44 to 4.65) | 4.56 (4.01 to 6.72) |
+
+So the real gain is 4 to 6% without faults, half of the simulated one, and none was shown with them. The 6.72 led us to
+[a bug](silent-sites.md#recovery-took-156-s). **The target of 85% is still missed.** About a quarter of nine peers' steals now cross sites.

@@ -165,3 +165,21 @@ fn latest(so_far: Option<Lease>, lease: &Lease) -> Option<Lease> {
     latest.generation = so_far.generation.max(lease.generation);
     Some(latest)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use search::Decision;
+
+    #[test]
+    fn an_orphan_has_the_date_of_its_latest_lease_and_the_generation_of_its_greatest() {
+        let (mut claims, mut out) = (Claims::default(), Outbox::for_test(0, 1));
+        claims.claim(&[], 5, &out);
+        out.now += out.timing.beat;
+        claims.claim(&[Decision::new(7, true)], 0, &out);
+        let mut scan = Scan { claims: &claims, trie: Trie::blank(), stands: &|_| false, orphans: Vec::new() };
+        scan.visit(Trie::blank(), &mut Code::new(), None);
+        let [(_, Some(lease))] = scan.orphans[..] else { panic!("not one orphan") };
+        assert_eq!((lease.expires, lease.generation), (out.now + out.timing.lease(), 5));
+    }
+}
