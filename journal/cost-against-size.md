@@ -39,10 +39,17 @@ with relays and 8 deaths. Workers were 99.99% busy, recovery took 6.0 s and the 
 | Largest ledger, KiB ([plot](plots/every-beat-ledger.svg)) | 10.8 | 11.2 | 11.4 | 11.2 | 10.6 |
 | Fullest disk, KiB | 26.3 | 26.7 | 26.8 | 26.8 | 26.8 |
 | Each beat's busiest link, Mbit | 0.10 | 0.10 | 0.10 | 0.10 | 0.10 |
-| The simulator's memory over its peers, KiB ([plot](plots/every-beat-memory.svg)) | 320 | 326 | 330 | 334 | 348 |
+| The simulator's memory over its peers, KiB, as first measured | 320 | 326 | 330 | 334 | 348 |
+| The same with the gauge mended, at 9842d84 ([plot](plots/every-beat-memory.svg)) | 315 | 323 | 323 | 323 | 332 |
+| What a live peer itself holds on the heap, KiB | 95 | 98 | 99 | 98 | 97 |
 
-Memory is not quite flat: the whole process gained 18 bytes a beat, which is 28 KiB a peer in a day. The simulator's own samples
-are subtracted only roughly, and may be the cause. We did not trace it.
+**The peers do not leak.** At first the process seemed to gain 28 KiB a peer in a day. To trace that we replayed the run with a counting
+allocator, forked it every 2,000 beats, and dropped the copy piece by piece. That gave the last row. Over half of it is ledgers, and the rest does not move.
+
+- **The steady rise was the gauge.** Each sample owned a small list of the links' bytes. The allocator's overhead of 8 bytes on each was not
+  subtracted, and the blocks kept the space between them from being reused. A sample now owns nothing on the heap.
+- **The last fifth has one step.** Near beat 99,000 the heap grows by 1.4 MiB, and most of that is free again at the next look. The
+  allocator keeps it. We did not trace what needed it for that moment.
 
 ## Against size
 
