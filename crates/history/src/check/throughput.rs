@@ -26,21 +26,21 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         return;
     }
     let (timeline, control) = (&evidence.timeline, evidence.control.as_deref());
-    // With no control, every node counts for one.
-    let weights = control.map(|control| prices::weigh(evidence, control)).unwrap_or_default();
-    let (standard, all_windows) = (windows(evidence, &weights.full), windows(evidence, &weights.wary));
-    let control_windows = control.map_or(vec![], |run| windows(run, &prices::weigh(run, run).full));
+    let (weighings, control_weighings) =
+        (weighings(evidence, control), control.map(|run| weighings(run, control)));
     for story in evidence.jobs.values().filter(|story| !story.job.load) {
         let Some((began, ended)) = busy_span(evidence, story) else { continue };
-        let windows = within(&all_windows, began, ended);
-        let standard = within(&standard, began, ended);
         let upsets = crashes_and_restarts(timeline, began, ended);
-        let in_control = control
-            .and_then(|control| busy_span(control, control.jobs.get(story.job.name.as_str())?))
-            .map_or(&[][..], |(began, ended)| within(&control_windows, began, ended));
-        let Some(usual) = upsets.first().and_then(|&first| usual_rate(standard, first, in_control)) else {
-            continue;
+        let control_span = control.and_then(|run| busy_span(run, run.jobs.get(story.job.name.as_str())?));
+        let standard = |way: usize| {
+            let windows = within(&weighings[way], began, ended);
+            let in_control = control_weighings.as_ref().zip(control_span);
+            let in_control =
+                in_control.map_or(&[][..], |(all, (began, ended))| within(&all[way], began, ended));
+            Some((windows, usual_rate(windows, *upsets.first()?, in_control)?))
         };
+        let Some(((priced, usual), (capped, usual_capped))) = standard(0).zip(standard(1)) else { continue };
+        let windows = &worse_of(priced, capped, usual / usual_capped);
         for &upset in &upsets {
             let after = within(windows, upset, upset + LIMIT);
             let recovered = after.iter().find(|window| window.is_good(usual));
@@ -80,6 +80,21 @@ impl Window {
     fn is_good(&self, usual: f64) -> bool {
         self.rate.is_some_and(|rate| rate >= RECOVERED_SHARE * usual)
     }
+}
+
+/// With no control, every node counts for one in both.
+fn weighings(evidence: &Evidence, control: Option<&Evidence>) -> [Vec<Window>; 2] {
+    let surpluses = control.map(|control| prices::weigh(evidence, control)).unwrap_or_default();
+    surpluses.map(|surplus| windows(evidence, &surplus))
+}
+
+/// A window has to be good by both weighings, each against its own standard. `scale` is the ratio of those.
+fn worse_of(first: &[Window], second: &[Window], scale: f64) -> Vec<Window> {
+    let worse = |(one, other): (&Window, &Window)| Window {
+        rate: one.rate.zip(other.rate).map(|(one, other)| one.min(other * scale)),
+        ..*one
+    };
+    first.iter().zip(second).map(worse).collect()
 }
 
 fn windows(evidence: &Evidence, surplus: &Surplus) -> Vec<Window> {

@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 
 /// A search is cut into this many stages of equal work.
 const STAGES: usize = 20;
+/// Even runs with no faults differ by this much in what changes of part cost them at one stage.
+const PREMIUM_SPREAD: f64 = 1.06;
 
 /// For a record of searched nodes, by its index: how many more they count for than their number.
 pub type Surplus = BTreeMap<usize, f64>;
@@ -28,35 +30,29 @@ struct Batch {
 /// CPU seconds for a node of one job: in each part, and at each degree of practice in it.
 struct Prices(BTreeMap<(u32, Option<u32>), f64>);
 
-#[derive(Default)]
-pub struct Weights {
-    /// At the control's prices. These set the standard.
-    pub full: Surplus,
-    /// Less what may be luck or thrashing. These must meet it.
-    pub wary: Surplus,
-}
-
-/// Weighs the nodes of each graph that the control searched too. The control's mean node counts for one.
-pub fn weigh(run: &Evidence, control: &Evidence) -> Weights {
-    let (models, mut weights) = (batches(control), Weights::default());
-    let Some(mean) = mean_price(models.values().flatten()) else { return weights };
+/// Weighs the nodes of each graph that the control searched too, in two ways: at the control's prices, and with those
+/// capped by [`Prices::capped`]. The control's mean node counts for one.
+pub fn weigh(run: &Evidence, control: &Evidence) -> [Surplus; 2] {
+    let (models, [mut priced, mut capped]) = (batches(control), <[Surplus; 2]>::default());
+    let Some(mean) = mean_price(models.values().flatten()) else { return [priced, capped] };
     let surplus = |batch: &Batch, worth: Seconds| (batch.record, worth / mean - batch.nodes);
     for (name, batches) in batches(run) {
         let Some(model) = models.get(name).filter(|_| control.jobs[name].job == run.jobs[name].job) else {
             continue;
         };
         let prices = Prices::of(model);
-        weights.full.extend(batches.iter().map(|batch| surplus(batch, prices.exact(batch))));
         let stages = prices.stages(&batches);
         let speed = prices.speed(&stages);
         for (stage, usual) in stages.iter().zip(&prices.stages(model)) {
-            // Workers that change parts more often than the control's did at this stage earn nothing for it.
-            let share = (prices.premium(usual) / prices.premium(stage)).min(1.0);
-            let earnings = prices.earnings(stage, share, speed);
-            weights.wary.extend(earnings.into_iter().map(|(batch, worth)| surplus(batch, worth)));
+            // Workers that change parts far more often than the control's did at this stage earn nothing for it.
+            let share = (PREMIUM_SPREAD * prices.premium(usual) / prices.premium(stage)).min(1.0);
+            priced.extend(stage.iter().map(|batch| surplus(batch, share * prices.exact(batch))));
+            capped.extend(
+                prices.capped(stage, share, speed).into_iter().map(|(batch, worth)| surplus(batch, worth)),
+            );
         }
     }
-    weights
+    [priced, capped]
 }
 
 impl Prices {
@@ -99,7 +95,7 @@ impl Prices {
 
     /// This share of each batch's price. But no part earns more than its CPU time is worth at that speed: prices are
     /// means, and a few lucky nodes of a dear part would hide a slow fleet.
-    fn earnings<'a>(&self, stage: &[&'a Batch], share: f64, speed: f64) -> Vec<(&'a Batch, Seconds)> {
+    fn capped<'a>(&self, stage: &[&'a Batch], share: f64, speed: f64) -> Vec<(&'a Batch, Seconds)> {
         let price = |batch| share * self.exact(batch);
         let mut totals = BTreeMap::<u32, (Seconds, Seconds)>::new();
         for &batch in stage {
