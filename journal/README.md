@@ -56,6 +56,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
 | [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
+| [weighing-nodes](weighing-nodes.md) | Telling a slow fleet from a graph whose nodes grow dearer |
 | [measuring-a-run](measuring-a-run.md) | A report made from files alone |
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
 | [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |

@@ -138,8 +138,7 @@ the node rate cannot tell a fault from none. Now, while a graph under test is se
 busy in one of the same windows. Idle workers still fail, and scenarios of paced trees alone are judged as before. What is lost: a crash
 that left a graph's workers busy but up to half as fast would pass. That floor is a reviewer's: our first version had none, and also let a
 graph that began later excuse a paced job. All five failed records held under it.
-**It was looser, so it was taken out again** (it is in 63c858c), and that seed still fails. A check as strict would compare with a
-run of the same graph without faults, at the same count of nodes.
+**It was looser, so it was taken out again** (it is in 63c858c). The check now [weighs nodes by a run without faults](weighing-nodes.md).
 
 **Random schedules found what the written ones missed.** A throwaway generator drew links, solution sizes and faults for sites
 of 17 to 30. One of its first twelve runs broke `stays_ended`, with no link cut: at 200 ms and 1% loss, gateways offered 2.5 MB/s to links
