@@ -54,6 +54,10 @@ Of 40 cases, from ten pairs of a run and a control, these many failed. The desig
 | Dearer, because workers keep changing parts, from the last restart on | 7 | 12 | 4 |
 | The same, from 35 to 62 s | 27 | 15 | 14 |
 
+**On records made afterwards it did less well.** A new run of seed 971562566 held at all four sizes, and at 26 cores the old check failed it.
+But two controls judged by each other raised two false alarms in eight cases, and the old check none. Of the 72 planted faults in
+these 12 cases the new check caught 39 and the old 25, four of which only the old one caught.
+
 Two peers were also broken on purpose, and run. One slept 15% of the time (6 peers), and one burned 15% of its CPU time. Both fail the
 new check, and pass the old. Seeds 971562566 and 2069573739 hold on 14 steady cores, but there the old check passes them too: the drift comes
 into the 60 s only with more cores.
@@ -62,7 +66,8 @@ into the 60 s only with more cores.
 
 - **It is looser on one fault: workers that keep changing parts.** That is also what a search does late with no fault, and we found no
   setting that caught 15% of it without false alarms.
-- It still raised one false alarm, against a control whose workers changed parts unusually little.
+- It still raises false alarms: 3 in all 52 cases, against the old check's 7. Each involved the one control that took an eighth less CPU time
+  than the others. We had no idle machine on which to see whether they remain.
 - The same work took 12% more CPU time in one run than in the next, with the machine's other load. That can hide 15%, or raise an alarm.
   Against such a slow control, the peer that burns 15% passed both checks in another run.
 - A run that loses cores to other programs fails, as it did before. Now so does one that has fewer than its control had.
