@@ -1,6 +1,6 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 
-use super::evidence::prices::{self, Surplus};
+use super::evidence::prices::{self, Surplus, Weighings};
 use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Work};
 use super::{Evidence, Findings, quantile, require};
 use crate::{Event, Seconds, Status};
@@ -32,15 +32,12 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         let Some((began, ended)) = busy_span(evidence, story) else { continue };
         let upsets = crashes_and_restarts(timeline, began, ended);
         let control_span = control.and_then(|run| busy_span(run, run.jobs.get(story.job.name.as_str())?));
-        let standard = |way: usize| {
-            let windows = within(&weighings[way], began, ended);
-            let in_control = control_weighings.as_ref().zip(control_span);
-            let in_control =
-                in_control.map_or(&[][..], |(all, (began, ended))| within(&all[way], began, ended));
-            Some((windows, usual_rate(windows, *upsets.first()?, in_control)?))
-        };
-        let Some(((priced, usual), (capped, usual_capped))) = standard(0).zip(standard(1)) else { continue };
-        let windows = &worse_of(priced, capped, usual / usual_capped);
+        let in_control = control_weighings.as_ref().zip(control_span);
+        let in_control = in_control.map(|(all, (from, to))| all.map(|windows| within(windows, from, to)));
+        let in_run = weighings.map(|windows| within(windows, began, ended));
+        let combined =
+            upsets.first().and_then(|&first| combine(&in_run, &in_control.unwrap_or_default(), first));
+        let Some((ref windows, usual)) = combined else { continue };
         for &upset in &upsets {
             let after = within(windows, upset, upset + LIMIT);
             let recovered = after.iter().find(|window| window.is_good(usual));
@@ -82,19 +79,28 @@ impl Window {
     }
 }
 
-/// With no control, every node counts for one in both.
-fn weighings(evidence: &Evidence, control: Option<&Evidence>) -> [Vec<Window>; 2] {
+/// With no control, every node counts for one in all of them.
+fn weighings(evidence: &Evidence, control: Option<&Evidence>) -> Weighings<Vec<Window>> {
     let surpluses = control.map(|control| prices::weigh(evidence, control)).unwrap_or_default();
-    surpluses.map(|surplus| windows(evidence, &surplus))
+    surpluses.map(|surplus| windows(evidence, surplus))
 }
 
-/// A window has to be good by both weighings, each against its own standard. `scale` is the ratio of those.
-fn worse_of(first: &[Window], second: &[Window], scale: f64) -> Vec<Window> {
-    let worse = |(one, other): (&Window, &Window)| Window {
-        rate: one.rate.zip(other.rate).map(|(one, other)| one.min(other * scale)),
-        ..*one
+/// A window has to be good both priced and capped, each against its own standard. If its plain count falls short,
+/// only the wary weighing can make up for that. Returns such windows, and the one standard that they are scaled to.
+fn combine(
+    run: &Weighings<&[Window]>,
+    control: &Weighings<&[Window]>,
+    first_upset: Seconds,
+) -> Option<(Vec<Window>, f64)> {
+    let usual = usual_rate(run.priced, first_upset, control.priced)?;
+    let capped_scale = usual / usual_rate(run.capped, first_upset, control.capped)?;
+    let plain_scale = usual_rate(run.plain, first_upset, &[]).map_or(0.0, |plain| usual / plain);
+    let rate = |index: usize| {
+        let plain_or_wary = (run.plain[index].rate? * plain_scale).max(run.wary[index].rate?);
+        Some(run.priced[index].rate?.min(run.capped[index].rate? * capped_scale).min(plain_or_wary))
     };
-    first.iter().zip(second).map(worse).collect()
+    let windows = run.plain.iter().enumerate().map(|(index, &window)| Window { rate: rate(index), ..window });
+    Some((windows.collect(), usual))
 }
 
 fn windows(evidence: &Evidence, surplus: &Surplus) -> Vec<Window> {

@@ -81,6 +81,15 @@ fn changing_parts_is_allowed_for_only_as_far_as_the_control_did_it() {
 }
 
 #[test]
+fn the_spread_between_controls_does_not_excuse_a_plain_count_that_falls_short() {
+    let [first, second] = SETTLED;
+    let control = control(&[(20, first), (60, second), (10, Pace { rate: 380, ..HOPPING })]);
+    let run = |rate| crash_after((20, first), &[(20, second), (60, Pace { rate, ..HOPPING })]);
+    run(364).against(control.clone()).holds();
+    run(354).against(control).breaks(&["throughput"]);
+}
+
+#[test]
 fn a_control_of_another_job_weighs_nothing() {
     let other = Script::star_with("without", "heuristics").search(30, 0..9, CHEAP).search(80, 0..9, DEAR);
     let run = crash_after((20, CHEAP), &[(10, CHEAP), (80, DEAR)]);

@@ -30,11 +30,30 @@ struct Batch {
 /// CPU seconds for a node of one job: in each part, and at each degree of practice in it.
 struct Prices(BTreeMap<(u32, Option<u32>), f64>);
 
-/// Weighs the nodes of each graph that the control searched too, in two ways: at the control's prices, and with those
-/// capped by [`Prices::capped`]. The control's mean node counts for one.
-pub fn weigh(run: &Evidence, control: &Evidence) -> [Surplus; 2] {
-    let (models, [mut priced, mut capped]) = (batches(control), <[Surplus; 2]>::default());
-    let Some(mean) = mean_price(models.values().flatten()) else { return [priced, capped] };
+/// Four ways to count the same nodes.
+#[derive(Default)]
+pub struct Weighings<T> {
+    /// Every node counts for one.
+    pub plain: T,
+    /// At the control's prices.
+    pub priced: T,
+    /// With those capped by [`Prices::capped`].
+    pub capped: T,
+    /// Likewise, and with no allowance for [`PREMIUM_SPREAD`].
+    pub wary: T,
+}
+
+impl<T> Weighings<T> {
+    pub fn map<'a, U>(&'a self, change: impl Fn(&'a T) -> U) -> Weighings<U> {
+        let [plain, priced, capped, wary] = [&self.plain, &self.priced, &self.capped, &self.wary].map(change);
+        Weighings { plain, priced, capped, wary }
+    }
+}
+
+/// Weighs the nodes of each graph that the control searched too. The control's mean node counts for one.
+pub fn weigh(run: &Evidence, control: &Evidence) -> Weighings<Surplus> {
+    let (models, mut weighings) = (batches(control), Weighings::<Surplus>::default());
+    let Some(mean) = mean_price(models.values().flatten()) else { return weighings };
     let surplus = |batch: &Batch, worth: Seconds| (batch.record, worth / mean - batch.nodes);
     for (name, batches) in batches(run) {
         let Some(model) = models.get(name).filter(|_| control.jobs[name].job == run.jobs[name].job) else {
@@ -45,14 +64,17 @@ pub fn weigh(run: &Evidence, control: &Evidence) -> [Surplus; 2] {
         let speed = prices.speed(&stages);
         for (stage, usual) in stages.iter().zip(&prices.stages(model)) {
             // Workers that change parts far more often than the control's did at this stage earn nothing for it.
-            let share = (PREMIUM_SPREAD * prices.premium(usual) / prices.premium(stage)).min(1.0);
-            priced.extend(stage.iter().map(|batch| surplus(batch, share * prices.exact(batch))));
-            capped.extend(
-                prices.capped(stage, share, speed).into_iter().map(|(batch, worth)| surplus(batch, worth)),
-            );
+            let ratio = prices.premium(usual) / prices.premium(stage);
+            let share = (PREMIUM_SPREAD * ratio).min(1.0);
+            let capped = |share| {
+                prices.capped(stage, share, speed).into_iter().map(|(batch, worth)| surplus(batch, worth))
+            };
+            weighings.priced.extend(stage.iter().map(|batch| surplus(batch, share * prices.exact(batch))));
+            weighings.capped.extend(capped(share));
+            weighings.wary.extend(capped(ratio.min(1.0)));
         }
     }
-    [priced, capped]
+    weighings
 }
 
 impl Prices {
