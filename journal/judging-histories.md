@@ -197,3 +197,27 @@ One of those small runs [broke `stays_ended`](bugs-found.md).
 times the rate and their own seeds, the tree of `lossy-links` had no solutions after 20 s, and that of `thin-links` none after 20 s in one run of four and after 40 s in
 another. That is a lighter test, whereas a false alarm hides nothing. An alarm needs a proof above 1,000,000, and repeated work that the
 prover has not heard of. Of 13 fault scenarios run once or twice, only those two ever ended above it. Both also run a planted tree.
+
+## A fifth review
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `throughput` [weighs a graph's nodes by a control](weighing-nodes.md) | Yes. A run with no fault, on a steady 13 cores, fell from 889 to 603 nodes a CPU second. A crash of nobody, logged at 16 times in turn, failed it at 10 | Stricter on the whole, but **not in every case**, see below |
+| A graph's scenario has the machine to itself | No, but a run and its control need the same cores | Yes. The clients' load, the faults, the seeds and the deadlines are the same |
+| The 900-peer batch has a planted optimum and `lures` | Yes. In all six jobs that raised the alarm, the better solution came from a second visit to a leaf | Stricter on the answer, with more solutions expected in every tenth of a search. A job's last solution falls in its last tenth less often: 10% against 18% |
+| The simulator counts a job as given up only once its cancel is sent | It is a count, not a check | Yes. No other fault test has changed its limits, timing, workload or seed since bf72dd8 |
+
+Slowdowns planted in real records showed two versions of `throughput` to be weaker than the old check. Both were tightened.
+
+- **A slower control.** While no part could earn more than it cost, a control a quarter slower let dearer nodes pass down to 66% of the
+  rate, where the old check failed at 95%. Now that fails at 93%.
+- **Workers that keep changing parts.** The 6% allowed for the spread between controls was added after a false alarm, and hid 20 of the 42
+  such slowdowns, of 15%, that the old check caught. Now a window whose plain count falls short gets no such allowance. It hides 10, and
+  raises 5 alarms in 52 cases with nothing planted, against 3 before and the old check's 7. One of the five is a run with real faults, rescaled to 26 cores.
+
+**What the old check alone still catches.** At most 14 of 312 planted slowdowns, against over 90 that only the new one catches. In four it
+also failed with nothing planted. And if a control's CPU slows by a quarter midway, workers that keep changing parts can pass at 76% of their rate.
+The run that first failed has no trace by parts, so it cannot be judged again.
+
+**A pass may show nothing.** In a run of `real-small`, and one of `real-large` with generated pieces, no crash was followed by 60 s of search
+with every link up. Both checks passed those records at 30% of their rate, and counted nothing as excused.

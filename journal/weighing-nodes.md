@@ -31,7 +31,7 @@ Each option but the first prices nodes by a **control**: the same jobs on the sa
 | A price for each part and degree of practice (54f2cb0) | Flat to about 5%. But a few lucky nodes of a dear part earned twice their cost, and made a good window for a slow fleet |
 | No part earns more than it cost | Looser whenever the control's machine was slower: all that is left is "the CPU was busy" |
 | That cap at the run's own speed, no allowance for more changes of part than the control's, and a standard with neither limit (4d47f22) | On the records that shaped it, it caught all that the old check did, with one false alarm in 28. On new records it raised four in 12, since runs with no faults differ by up to a tenth in what changes of part cost them |
-| **Two weighings, with the cap and without, each against its own standard. Changes of part may cost 6% more than the control's** (7bb6ff9) | Chosen |
+| **Two weighings, with the cap and without, each against its own standard. Changes of part may cost 6% more than the control's** (7bb6ff9) | The figures below. [A review](judging-histories.md#a-fifth-review) then withheld the 6% wherever the plain count falls short |
 
 The 90%, the 60 s, the windows, the faults and the seeds are the same. Without a control the check is the old one.
 
