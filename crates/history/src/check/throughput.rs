@@ -14,6 +14,8 @@ const LAST_PART: Seconds = 20.0;
 /// With fewer windows than this before the first crash, the whole search sets the standard.
 const FEWEST_CALM_WINDOWS: usize = 5;
 
+type Span = (Seconds, Seconds);
+
 #[derive(Clone, Copy)]
 struct Window {
     start: Seconds,
@@ -35,9 +37,10 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         let in_control = control_weighings.as_ref().zip(control_span);
         let in_control = in_control.map(|(all, (from, to))| all.map(|windows| within(windows, from, to)));
         let in_run = weighings.map(|windows| within(windows, began, ended));
-        let combined =
-            upsets.first().and_then(|&first| combine(&in_run, &in_control.unwrap_or_default(), first));
-        let Some((ref windows, usual)) = combined else { continue };
+        let (in_control, Some(&first)) = (in_control.unwrap_or_default(), upsets.first()) else { continue };
+        let Some((ref windows, usual)) = combine(&in_run, &in_control, first) else { continue };
+        let (from, to) = control_span.unwrap_or_default();
+        let same_stage = |time| from + (time - began) * (to - from) / (ended - began);
         for &upset in &upsets {
             let after = within(windows, upset, upset + LIMIT);
             let recovered = after.iter().find(|window| window.is_good(usual));
@@ -49,7 +52,9 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
                 && after.iter().all(|window| window.rate.is_some())
                 && timeline.throughout(upset, upset + LIMIT, |fleet| fleet.cuts.is_empty());
             if had_its_time {
-                findings.judge(&story.job.name, upset, has_recovered(timeline, after, upset, usual));
+                let span = judged_span(timeline, upset);
+                let plain = count_recovers(in_run.plain, span, first, in_control.plain, same_stage);
+                findings.judge(&story.job.name, upset, has_recovered(windows, span, usual).and(plain));
             } else if recovered.is_some() {
                 findings.judge(&story.job.name, upset, Ok(()));
             } else {
@@ -59,12 +64,33 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     }
 }
 
-fn has_recovered(timeline: &Timeline, after: &[Window], upset: Seconds, usual: f64) -> Result<(), String> {
+/// Where the good window has to lie.
+fn judged_span(timeline: &Timeline, upset: Seconds) -> Span {
     // Peers that fail or start together are recorded a moment apart.
-    let last_part = upset + LIMIT - LAST_PART;
     let disturbed_again =
         timeline.changes.iter().any(|change| (upset + WINDOW..=upset + LIMIT).contains(&change.at));
-    let judged = if disturbed_again { after } else { within(after, last_part, upset + LIMIT) };
+    (if disturbed_again { upset } else { upset + LIMIT - LAST_PART }, upset + LIMIT)
+}
+
+/// The plain count of nodes must recover too, unless the control fails that at the same stage with no fault at all.
+fn count_recovers(
+    run: &[Window],
+    span: Span,
+    first_upset: Seconds,
+    control: &[Window],
+    same_stage: impl Fn(Seconds) -> Seconds,
+) -> Result<(), String> {
+    let judge = |windows, span, first| {
+        usual_rate(windows, first, &[]).map_or(Ok(()), |usual| has_recovered(windows, span, usual))
+    };
+    let there = (same_stage(span.0), same_stage(span.1));
+    let control_fails = !within(control, there.0, there.1).is_empty()
+        && judge(control, there, same_stage(first_upset)).is_err();
+    if control_fails { Ok(()) } else { judge(run, span, first_upset) }
+}
+
+fn has_recovered(windows: &[Window], (from, to): Span, usual: f64) -> Result<(), String> {
+    let judged = within(windows, from, to);
     let best = judged.iter().filter_map(|window| window.rate).fold(0.0, f64::max);
     require!(
         judged.iter().any(|window| window.is_good(usual)),
@@ -119,7 +145,7 @@ fn within(windows: &[Window], from: Seconds, to: Seconds) -> &[Window] {
 }
 
 /// From the job's acknowledgement to the tail of its search, when there is too little left for every worker.
-fn busy_span(evidence: &Evidence, story: &Story) -> Option<(Seconds, Seconds)> {
+fn busy_span(evidence: &Evidence, story: &Story) -> Option<Span> {
     let ended = match story.answers.iter().find(|told| told.answer.status.search_is_over()) {
         Some(told) if told.answer.is_without_quorum() => told.returned - SPREAD - QUORUM_WAIT,
         Some(told) => told.returned - SPREAD,

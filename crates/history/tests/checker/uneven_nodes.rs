@@ -35,6 +35,12 @@ fn a_dearer_part_is_no_failure_to_recover() {
 }
 
 #[test]
+fn a_count_that_falls_is_excused_only_where_the_controls_fell_too() {
+    let run = crash_after((20, CHEAP), &[(10, CHEAP), (80, DEAR)]);
+    run.against(control(&[(90, CHEAP), (20, DEAR)])).breaks(&["throughput"]);
+}
+
+#[test]
 fn idle_starved_or_dearer_workers_fail_in_any_part() {
     let control = control(&[(30, CHEAP), (80, DEAR)]);
     let run = |late| crash_after((20, CHEAP), &[(10, CHEAP), (80, late)]).against(control.clone());
