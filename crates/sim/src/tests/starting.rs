@@ -33,3 +33,16 @@ fn an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat() {
     let is_rescue = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Rescued { .. }));
     assert_eq!(fleet.log.iter().filter(|(.., sighting)| is_rescue(sighting)).count(), 1);
 }
+
+#[test]
+fn a_small_file_gets_a_worker_behind_any_number_of_long_presolves() {
+    const HARD: usize = 10;
+    let subjects = (0..HARD).map(|_| job(1, 100_000)).chain([job(1, 0)]).collect();
+    let mut fleet = Stage::new(3, 1, Duration::from_secs(40), subjects);
+    fleet.submit(fleet.ranked[0], 0..HARD);
+    fleet.wait(20.0);
+    let easy = fleet.submit(fleet.ranked[0], HARD..HARD + 1)[0];
+    fleet.wait(41.0);
+    let has_plan = |machine| fleet.world.peer(machine).is_some_and(|peer| peer.ledgers(easy).is_some());
+    assert!(fleet.world.live().any(has_plan));
+}

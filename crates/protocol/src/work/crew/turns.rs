@@ -12,6 +12,7 @@ use std::time::Duration;
 
 /// A presolve has its core to itself for this many slices, unless the job that waits has a smaller file.
 const PRESOLVE_SLICES: f64 = 4.0;
+const MUCH_SMALLER: u32 = 4;
 
 impl Slot {
     /// How long this worker runs before a job with no worker here gets one.
@@ -88,9 +89,21 @@ impl Crew {
         (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
     }
 
+    /// Presolves keep their workers to the end, so the last worker is only for one that looks much easier than all.
+    fn would_block_easy_jobs(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        let presolving = self.slots.values().filter(|slot| slot.is_presolving());
+        let sizes: Vec<u32> =
+            presolving.filter_map(|slot| Some(jobs.get(slot.job)?.spec.file.length)).collect();
+        job.search.is_none()
+            && sizes.len() + 1 >= out.config.most_workers()
+            && sizes.iter().any(|size| size / MUCH_SMALLER < job.spec.file.length)
+    }
+
     /// Returns whether a worker can start on `job`, having stopped another if need be.
     fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
-        let Some(job) = jobs.get(job) else { return false };
+        let Some(job) = jobs.get(job).filter(|job| !self.would_block_easy_jobs(job, jobs, out)) else {
+            return false;
+        };
         let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
         let (threads, has_thread) = (out.config.threads, self.slots.len() < out.config.most_workers());
         let mut has_had_its_turn =
@@ -98,12 +111,13 @@ impl Crew {
         // Presolve cannot stop halfway. Once it has had its turn, the other job runs beside it.
         let in_the_way = self.slots.values().filter(|slot| slot.state == State::Active);
         let in_the_way = in_the_way.filter(|slot| !(slot.is_presolving() && has_had_its_turn(slot))).count();
-        if in_the_way < threads {
+        let will_have_thread = has_thread || self.slots.values().any(|slot| slot.state != State::Active);
+        if in_the_way < threads && will_have_thread {
             return has_thread;
         }
         let mut must_yield = |slot: &Slot| {
-            let can_yield = has_thread && !slot.is_presolving();
-            slot.is_spare || (can_yield && (Some(slot.job) == overserved || has_had_its_turn(slot)))
+            slot.is_spare
+                || (!slot.is_presolving() && (Some(slot.job) == overserved || has_had_its_turn(slot)))
         };
         let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
         match able.min_by_key(|(_, slot)| (!slot.is_spare, slot.since)) {
