@@ -7,13 +7,15 @@ use crate::faults::{Moment, Nemesis};
 use crate::setup::Setup;
 use crate::workload::Library;
 use crate::world::{Sighting, World};
-use protocol::Time;
+use protocol::{Key, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// In the calm phase, some new node is searched or some job is answered at least this often. It is
-/// promise 5's minute, and rule 9's wait for the keepers must fit in it too.
+/// In the calm phase, some new node is searched at least this often. It is promise 5's minute, and rule 9's wait for
+/// the keepers must fit in it too.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
+/// Busy clients may hand a job over late. It still gets rule 9's 30 s, and time for them to ask for the answer.
+const LEAST_FOR_A_JOB: Duration = Duration::from_secs(45);
 
 /// No peer needs this many steps in one beat unless it spins.
 const MOST_STEPS_PER_BEAT: u64 = 50_000;
@@ -136,17 +138,32 @@ impl<'a> Run<'a> {
         self.clients.demand_answers(&self.world);
         let (start, physics) = (self.world.now(), self.world.physics);
         let longest_stall = LONGEST_STALL.max(physics.timing.beat * 60) + physics.node_time * 12;
+        let mut arrivals = vec![None; self.clients.jobs.len()];
         while !self.clients.are_satisfied() {
             self.step()?;
+            let all_are_new = self.open_jobs_are_new(&mut arrivals);
             let deadline = start + 2 * LONGEST_STALL + self.work() * 20;
             let (now, searched) = (self.world.now(), self.last_search);
-            require(now < deadline.min(searched.max(start) + longest_stall), Promise::NoSubtreeLost, || {
+            let is_stalled = now >= searched.max(start) + longest_stall && !all_are_new;
+            require(now < deadline && !is_stalled, Promise::NoSubtreeLost, || {
                 let open = self.clients.jobs.iter().filter(|job| !job.is_settled());
                 let open: Vec<_> = open.map(|job| (job.id, job.latest, &job.unsettled)).collect();
                 format!("waiting since {start:.1?}, last searched at {searched:.1?}, still open: {open:?}")
             })?;
         }
         Ok(())
+    }
+
+    /// Whether every open job reached its first live disk only lately. `arrivals` is when each did.
+    fn open_jobs_are_new(&self, arrivals: &mut [Option<Time>]) -> bool {
+        let (world, mut all_are_new) = (&self.world, true);
+        let is_stored =
+            |id| world.live().any(|machine| world.machines[machine].disk.get(Key::Job(id)).is_some());
+        for (job, arrival) in self.clients.jobs.iter().zip(arrivals).filter(|(job, _)| !job.is_settled()) {
+            *arrival = arrival.or_else(|| job.id.is_some_and(is_stored).then_some(world.now()));
+            all_are_new &= arrival.is_some_and(|arrival| world.now() < arrival + LEAST_FOR_A_JOB);
+        }
+        all_are_new
     }
 
     /// How long the jobs take on one thread.
