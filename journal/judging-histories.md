@@ -221,3 +221,15 @@ The run that first failed has no trace by parts, so it cannot be judged again.
 
 **A pass may show nothing.** In a run of `real-small`, and one of `real-large` with generated pieces, no crash was followed by 60 s of search
 with every link up. Both checks passed those records at 30% of their rate, and counted nothing as excused.
+
+**The last two tightenings were checked by someone who wrote neither.** Three pairs of a run and a control that were recorded after the design was
+chosen were rescaled to 14 and 20 cores, and slowed by 13, 20 or 30% in each of three ways. With nothing planted, all six cases held under every check.
+
+| Check | Of 54 slowdowns, caught | Caught only at bf72dd8 | As strict, wherever that check was right? |
+|---|---|---|---|
+| bf72dd8 | 38 | | |
+| 031cee9, described above | 43 | 4, two of them of 20% | **No** |
+| 93be901: the old check binds too, unless the control fails it at the same stage | 47 | 0 | **Yes** |
+
+The yes also follows from the code: the old verdict is waived only where a run with no fault gets the same one. There, the weighing alone
+decides, with the weaknesses above. With no control, the check is the old one.
