@@ -233,3 +233,35 @@ chosen were rescaled to 14 and 20 cores, and slowed by 13, 20 or 30% in each of 
 
 The yes also follows from the code: the old verdict is waived only where a run with no fault gets the same one. There, the weighing alone
 decides, with the weaknesses above. With no control, the check is the old one.
+
+## The last check
+
+[The promises](../docs/promises.md#the-last-check) have the totals. The check before it, at 1a08b2e with seed 1339083418, broke nothing.
+A first run of the script, at ac42f0c with seed 599291334, was stopped for the fix below, after `real-large` had held.
+
+These schedules were aimed at what had changed since. Each ran once or twice before 8f3b122, and once on it, with this seed.
+
+| Schedule | Seed | At 8f3b122 |
+|---|---|---|
+| `reserve-lost` | 586973069 | Held, with 0.6% repeated |
+| `heals-after-rescue` | 13318133 | Held, with 6.8% repeated |
+| `long-history`, of 2,433 side jobs | 548699954 | Held |
+| `ends-in-silence` | 1010558395 | Held |
+| 16 large real files are sent to one peer, which is lost with its disk, and then gateways and its whole site are | 1769182245 | Held |
+| 36 short jobs end on 150 peers that share 3 cores, while gateways sleep | 27828321 | Held |
+| Easy jobs behind 18 presolves of about 7 s, on three peers | 382688965 | 0.3 s at most. Before, 2.1 s |
+| Easy jobs behind 10 presolves of about 35 s | 641456938 | 0.3 s at most. **Before, 21 s** |
+
+Presolves of 3 s had shown nothing: a peer's workers fill up only once each presolve has outlasted its turn. The ten long ones took 137 s
+after the fix and 81 s before. A peer now runs two at once and not three, which here had spare cores, and the machine was busier too.
+
+`certificate` (1603445110), `four-wiped` (205708073), `three-way-partition` (1768696579), `site-wiped` (1674168234), `paused-site` (1040693236)
+and `broken-links` (1854170396) held as well.
+
+**The simulator's limit on stalls was replaced (482b709), and checked by someone who did not write that.**
+
+- **The old test was wrong.** In seed 356786318 a job's only copy died unacknowledged, and the client sent it again at 40.07 s. The fleet proved it by
+  40.2 s, in presolve, so no node counted as searched. With its keepers dead, rule 9 allowed no answer before 70.17 s. The limit ran out at 69.14.
+- **The new one is as strict for every job that a live disk held when the calm began.** A stall is excused only while every open job first reached
+  a live disk under 45 s ago, and the overall deadline is the same. The 100,000 seeds have the same faults and nodes as before, and 48 more steps.
+- **It would miss one thing:** a peer that took a late job, and put off writing it for under a minute, would gain that time.

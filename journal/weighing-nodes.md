@@ -65,7 +65,7 @@ into the 60 s only with more cores.
 **What is left.**
 
 - **It is looser on one fault: workers that keep changing parts.** That is also what a search does late with no fault, and we found no
-  setting that caught 15% of it without false alarms.
+  setting that caught 15% of it without false alarms. So since 93be901 the old check binds too, unless the control fails it at the same stage.
 - It still raises false alarms: 3 in all 52 cases, against the old check's 7. Each involved the one control that took an eighth less CPU time
   than the others. We had no idle machine on which to see whether they remain.
 - The same work took 12% more CPU time in one run than in the next, with the machine's other load. That can hide 15%, or raise an alarm.
