@@ -14,7 +14,7 @@ by 1 s, with an unproved run counted as the limit. No answer was wrong.
 
 Nine instances on a 3x3 fleet with slow links and kills. The means of three runs were 15.02, 16.95 and 15.97 s, against
 2.97, 2.84 and 2.38 s at c899323, whose jobs often end before the first kill.
-[The benchmarks](../docs/benchmarks.md#the-main-job-baseline-against-1a08b2e) have every run and the command.
+[The benchmarks](../docs/benchmarks.md#the-main-job) have a later comparison, and the command.
 
 ## One thread
 

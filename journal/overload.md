@@ -47,6 +47,9 @@ the run fell from 183 s to 65 s, and repeated work from 34% to 3%.
 one machine carries. Solutions of that time take seconds to spread. Next we would send a leaf at once only the solutions of
 jobs that it is searching.
 
+The one run at 7d94f29 (seed 1903696941) repeated 2.6% and recovered in 20.9 s. Its two slowest solutions were found in the first 18 s, and
+its two slowest recoveries were of deaths in the first 36 s. We did not find why it was worse than the runs before it.
+
 ## A 20 MB file
 
 It crosses each slow link once, and does no harm there. What hurts is afterwards: 900 copies are 18 GB through one machine's
