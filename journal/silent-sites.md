@@ -50,6 +50,14 @@ A peer that had run out of work asked abroad one time in five, whatever the size
 of 300, and [all of a small site](stealing.md#short-jobs). In the simulated run above the share fell from 4.0% to 2.9%.
 With 12 scouts it fell further, but a job of a minute took 1.5 s longer. **Sites of 50 now steal more abroad**: 6 to 7%, against 4 to 5%.
 
+**32 was too few, and it is 60 again.** Paced runs of 900 peers at 7d94f29 had tails of 4.0, 6.7, 7.0 and 13.3 s, against 4.3 to 4.8 before.
+The simulator agreed. Time matters more than the share of steals, so that miss of the full-scale run is **not mended**.
+
+| Simulated: 900 peers, 100 s of work, no faults | Seconds | Tail | Steals abroad |
+|---|---|---|---|
+| 32 of a site ask | 106.9, 105.7, 106.4, 107.5 | 9.9, 7.7, 8.4, 10.5 | 4.0 to 4.6% |
+| **60** | 105.2, 105.9, 105.0 | 6.2, 6.9, 5.0 | 5.4 to 5.6% |
+
 ## Gifts that a dead gateway lost
 
 The record also has rescues of live peers' subtrees, mostly just after a gateway's death. Gifts took either gateway at random, so a

@@ -22,7 +22,9 @@ const RANDOM_TRIES: u32 = 2;
 const ABROAD_GREED: u32 = 5;
 /// A peer whose threads can still feed each other asks at home for this many times.
 const HOME_GREED: u32 = 2;
-/// Of a site's peers that want to ask abroad, about this many do. A large site evens itself out, and needs it less.
+/// About this many of a site's peers do so. With fewer, sites drift apart and the tail is longer.
+const FORAGERS: usize = 60;
+/// Of a starving site's peers, about this many ask abroad at a time.
 const SCOUTS: usize = 32;
 /// Of this many claims drawn at random, the shallowest names the victim.
 const CLAIMS_SAMPLED: usize = 8;
@@ -94,7 +96,7 @@ impl Thief {
             return;
         }
         self.next_forage = out.now + out.timing.beat / 50;
-        if is_scout(overlay, out) {
+        if is_scout(FORAGERS, overlay, out) {
             ask_abroad(ready_jobs(jobs), self.meal * ABROAD_GREED, jobs, overlay, out);
         }
         if let Some(victim) = anyone_at_home(overlay, out).filter(|_| threads > 1) {
@@ -181,7 +183,7 @@ impl Hunger {
         if out.config.sites > 1 && out.is_due(self.next_trip) {
             let beat = out.timing.beat;
             self.next_trip = out.timer((out.since(self.since) / 2).clamp(beat / 6, beat));
-            if is_scout(overlay, out) {
+            if is_scout(SCOUTS, overlay, out) {
                 ask_abroad(self.ready.clone(), Duration::ZERO, jobs, overlay, out);
             }
         }
@@ -192,8 +194,8 @@ fn ready_jobs(jobs: &Jobs) -> Vec<(JobId, Option<Digest>)> {
     jobs.running().filter(|job| job.is_ready()).map(|job| (job.id, job.plan())).collect()
 }
 
-fn is_scout(overlay: &Overlay, out: &mut Outbox) -> bool {
-    out.rng.random_range(0..=overlay.usable(out.me().site).len()) < SCOUTS
+fn is_scout(count: usize, overlay: &Overlay, out: &mut Outbox) -> bool {
+    out.rng.random_range(0..=overlay.usable(out.me().site).len()) < count
 }
 
 fn anyone_at_home(overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
