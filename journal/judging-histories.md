@@ -236,7 +236,21 @@ decides, with the weaknesses above. With no control, the check is the old one.
 
 ## The last check
 
-[The promises](../docs/promises.md#the-last-check) have the totals. The check before it, at 1a08b2e with seed 1339083418, broke nothing.
+At 7b8968f, with seed 1048259092, the whole script held in 1,154 s. [The promises](../docs/promises.md#the-last-check) have the totals.
+It was the first time that the script itself played `reserve-lost`, `heals-after-rescue`, `long-history` and `ends-in-silence`.
+
+- **The script hardly reaches what 7b8968f changed**, which is how many peers of a site of 32 or more steal abroad. So `wide-sites` was
+  written, with 64 a site, and run once. It held, with 1.2% repeated. Its slowest rescue took 17 s, amid three more waves of deaths, where the target for 900 peers is 15.
+- **More was excused than at 8f3b122.** `limits` had 276 cases of `throughput`, against 52: its synthetic jobs stop 20 s after a blackout, before
+  their 60 s are up. Its graph job lasts long enough to be judged, and passed. All 35 of `never_worse` are from `leaves-disks`, which wipes every keeper.
+
+### At 8f3b122
+
+With seed 323716133, the script's 21 scenarios held, with 841 deaths and 1,046,179 cases, and so did the command line. **One of 100,000 simulator
+seeds from 356692076 failed**, as told below. At 482b709 those seeds held, and 100,000 more from 1311100682. Two seeds that once failed `throughput`
+held too, with their controls and without: `real-large` 971562566, on 32 cores and on 22, and `limits` 2069573739.
+
+The check before that, at 1a08b2e with seed 1339083418, broke nothing.
 A first run of the script, at ac42f0c with seed 599291334, was stopped for the fix below, after `real-large` had held.
 
 These schedules were aimed at what had changed since. Each ran once or twice before 8f3b122, and once on it, with this seed.
