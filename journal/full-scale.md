@@ -43,6 +43,27 @@ first gateway. Six machines stayed dead. The others came back after 15 s, seven 
 - **Repeated work** includes the partition, and six times as many deaths as the target was set for.
 - **Steals abroad** miss here as in [most long runs](cost-against-size.md).
 
+[These misses were traced](silent-sites.md), and the scheduler has changed since. The run could not be repeated: in two hours of
+asking, 34 machines was the most on offer, and when the code was final it was seven.
+
+## The final code, on six machines
+
+Real, at commit 7b8968f, one run: 3x17 one-thread peers on six machines of 8 cores, with the same links, clients and side jobs (seed 2475192135).
+In the first 270 s there were 40 power cuts, one every 7 s, each of half a site. The machine came back after 4 s, ten times with empty disks. Site c was
+cut off from 75 to 135 s. **i640-312 was proved at 35,768 in 406 s, and no promise was broken.**
+
+| | |
+|---|---|
+| Deaths of peers; cases judged | 339; 151,000, one of them excused |
+| `busy_fraction`; the median machine's CPU, measured outside it | 0.987; 85%, dead time included |
+| `repeated_fraction`, `cross_site_steal_fraction` | **0.032**, **0.23** |
+| `recovery_seconds_max`, `throughput_recovery_seconds_max`, `tail_seconds` | 11.3, 10.7, 1.0 |
+| `bound_spread_ms` | **619**, for a tree found as the cut healed. The next worst was 206, in the job's first moment |
+
+**The first report said that `two_sites` was broken**, three times within 0.2 s. The fault log was wrong: the cut and its repair had been
+timed on another machine, whose clock was 1.4 s ahead. The traces show all three jobs proved in sites a and b, and reaching c 0.8 s before the logged repair.
+With those two entries moved by the clocks' difference, the same record holds.
+
 ## An earlier run
 
 Real, at commit c485377. **900 peers proved four instances that the public table lists as open in 127 s**, while 36

@@ -32,6 +32,7 @@ Each option but the first prices nodes by a **control**: the same jobs on the sa
 | No part earns more than it cost | Looser whenever the control's machine was slower: all that is left is "the CPU was busy" |
 | That cap at the run's own speed, no allowance for more changes of part than the control's, and a standard with neither limit (4d47f22) | On the records that shaped it, it caught all that the old check did, with one false alarm in 28. On new records it raised four in 12, since runs with no faults differ by up to a tenth in what changes of part cost them |
 | **Two weighings, with the cap and without, each against its own standard. Changes of part may cost 6% more than the control's** (7bb6ff9) | The figures below. [A review](judging-histories.md#a-fifth-review) then withheld the 6% wherever the plain count falls short |
+| **And the old check still binds, unless the control fails it at the same stage** (93be901) | Chosen, since a second review found the last still looser in 4 planted cases of 54. This catches 47 of them, and all 38 that the old check does |
 
 The 90%, the 60 s, the windows, the faults and the seeds are the same. Without a control the check is the old one.
 
@@ -62,7 +63,7 @@ Two peers were also broken on purpose, and run. One slept 15% of the time (6 pee
 new check, and pass the old. Seeds 971562566 and 2069573739 hold on 14 steady cores, but there the old check passes them too: the drift comes
 into the 60 s only with more cores.
 
-**What is left.**
+**What was left at 7bb6ff9.** The last row of the first table closes the first point, wherever the control passes the old check. It can only add false alarms.
 
 - **It is looser on one fault: workers that keep changing parts.** That is also what a search does late with no fault, and we found no
   setting that caught 15% of it without false alarms. So since 93be901 the old check binds too, unless the control fails it at the same stage.
