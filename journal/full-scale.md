@@ -62,7 +62,8 @@ cut off from 75 to 135 s. **i640-312 was proved at 35,768 in 406 s, and no promi
 
 **The first report said that `two_sites` was broken**, three times within 0.2 s. The fault log was wrong: the cut and its repair had been
 timed on another machine, whose clock was 1.4 s ahead. The traces show all three jobs proved in sites a and b, and reaching c 0.8 s before the logged repair.
-With those two entries moved by the clocks' difference, the same record holds.
+With those two entries moved by the clocks' difference, the same record holds. A reviewer found that it also holds for the longest cut that
+the traces allow, 74.7 to 135.6 s, and that site c acknowledged nothing alone. Time a fault on one of the fleet's own machines.
 
 ## An earlier run
 

@@ -4,6 +4,7 @@ use super::namespace;
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 use std::{io, thread};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -45,8 +46,7 @@ impl Site {
 
     /// Makes a loopback address inside the site reachable from outside, under the same name and past any cut.
     pub fn expose(&self, address: SocketAddr) -> Result<()> {
-        let listener =
-            std::net::TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
+        let listener = listen(address).with_context(|| format!("listening on {address}"))?;
         listener.set_nonblocking(true)?;
         self.inside(move || {
             let listener = TcpListener::from_std(listener)?;
@@ -54,13 +54,26 @@ impl Site {
                 loop {
                     match listener.accept().await {
                         Ok((outside, _)) => drop(tokio::spawn(forward(outside, address))),
-                        Err(_) => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
+                        Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
                     }
                 }
             });
             Ok(())
         })?
     }
+}
+
+/// The port was tried when it was claimed. A process that another thread is just starting may still hold that socket.
+fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    for _ in 0..100 {
+        match std::net::TcpListener::bind(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                thread::sleep(Duration::from_millis(10))
+            }
+            outcome => return outcome,
+        }
+    }
+    std::net::TcpListener::bind(address)
 }
 
 async fn forward(mut outside: TcpStream, address: SocketAddr) -> io::Result<()> {
