@@ -134,7 +134,10 @@ class Peer:
         join = ["--join", ",".join([bench.nobody, *(peer.listen for peer in contacts)])] if contacts else []
         with open(f"{self.data}.log", "a") as log:
             command = [bench.binary, *self.command(), *join]
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=bench.folder)
+            environment = os.environ | {"GRIDWISE_ALLOW_SYNTHETIC": "1"}
+            self.process = subprocess.Popen(
+                command, stdout=log, stderr=log, cwd=bench.folder, env=environment
+            )
         return self
 
 

@@ -39,6 +39,8 @@ pub struct Options {
     pub threads: usize,
     /// The most bytes of fragments that it keeps, and the most of one certificate that it collects.
     pub proof_limit: u64,
+    /// Whether clients may submit synthetic trees here. It works on any job that another peer has accepted.
+    pub allow_synthetic: bool,
     pub trace: Option<PathBuf>,
 }
 
@@ -56,8 +58,15 @@ pub fn run(options: Options) -> Result<()> {
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
     let network = join_network(&options, socket, me, &events, shelf.clone(), &host_runtime)?;
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
-    let state =
-        http::State::new(&options.fleet, me, questions, endings.clone(), library.clone(), desk.clone());
+    let state = http::State::new(
+        &options.fleet,
+        me,
+        questions,
+        endings.clone(),
+        library.clone(),
+        desk.clone(),
+        options.allow_synthetic,
+    );
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
     tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");

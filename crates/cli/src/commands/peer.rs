@@ -44,6 +44,10 @@ pub struct Args {
     #[command(flatten)]
     limit: ProofLimit,
 
+    /// Accept SYNTHETIC jobs, which are for tests: one line can ask every peer for any amount of work
+    #[arg(long, env = "GRIDWISE_ALLOW_SYNTHETIC", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_synthetic: bool,
+
     /// Append what the peer does to this file, as JSON lines
     #[arg(long, value_name = "FILE", env = "GRIDWISE_TRACE")]
     trace: Option<PathBuf>,
@@ -64,6 +68,7 @@ pub fn run(args: Args) -> Result<Exit> {
         join: args.join,
         threads: args.threads.count(),
         proof_limit: args.limit.proof_limit,
+        allow_synthetic: args.allow_synthetic,
         trace: args.trace,
     })?;
     Ok(Exit::Done)

@@ -92,6 +92,8 @@ pub struct Fleet {
     host: Ipv4Addr,
     sites: Vec<char>,
     peers: Vec<Option<Child>>,
+    /// For the peers that are started from now on.
+    pub allow_synthetic: bool,
 }
 
 impl Fleet {
@@ -111,7 +113,8 @@ impl Fleet {
         names.dedup();
         desk.run(&format!("init . --sites {}", names.join(","))).exits(0);
         let host = Ipv4Addr::new(127, rand::random_range(1..250), rand::random(), rand::random_range(1..250));
-        Self { desk, host, sites: sites.chars().collect(), peers: sites.chars().map(|_| None).collect() }
+        let peers = sites.chars().map(|_| None).collect();
+        Self { desk, host, sites: sites.chars().collect(), peers, allow_synthetic: true }
     }
 
     pub fn address(&self, peer: usize) -> String {
@@ -142,7 +145,9 @@ impl Fleet {
     pub fn spawn(&mut self, peer: usize, words: &str) {
         let words = format!("{words} --fleet fleet.toml --trace trace-{peer}");
         let log = fs::File::options().create(true).append(true).open(self.desk.path(format!("log-{peer}")));
-        self.peers[peer] = Some(self.desk.command(&words).stderr(log.unwrap()).spawn().unwrap());
+        let mut command = self.desk.command(&words);
+        command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
+        self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
     }
 

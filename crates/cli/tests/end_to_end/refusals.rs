@@ -110,6 +110,23 @@ fn bad_files() {
 }
 
 #[test]
+fn a_synthetic_job_enters_only_where_it_is_allowed_and_then_runs_anywhere() {
+    let mut fleet = Fleet::stopped("abc");
+    fleet.allow_synthetic = false;
+    fleet.spawn(0, &format!("{} --allow-synthetic", fleet.peer_command(0)));
+    (1..3).for_each(|peer| fleet.start(peer));
+    fleet.desk.write("tree", "SYNTHETIC nodes=1001 seed=1 pace_us=2000");
+    fleet.ask_at(&fleet.api(1), "submit tree").complains(4, "--allow-synthetic");
+    assert_eq!(fleet.http(2, "POST /v1/jobs", ENDLESS.as_bytes()).0, 409);
+    assert_eq!(fleet.ask("status").exits(0).stdout, "");
+
+    let answer = fleet.ask_at(&fleet.api(0), "submit tree").exits(0).answer();
+    fleet.kill(0);
+    let result = fleet.ask(&format!("result {} --wait", answer["job"].as_str().unwrap()));
+    assert_eq!(result.exits(0).answer()["nodes"], 1001);
+}
+
+#[test]
 fn oversized_and_slow_uploads() {
     unharmed_by(|fleet| {
         let upload = |headers: String, body: &[u8]| {

@@ -161,6 +161,8 @@ impl Fleet {
         command.args(["--site", &self.site_name(peer), "--threads", &self.layout.threads.to_string()]);
         command.args(["--listen", &machine.listen.to_string(), "--api", &machine.api.to_string()]);
         command.args(["--join", &self.contacts()]).stdout(log.try_clone()?).stderr(log);
+        // Not the flag, which an older `--binary` would not know.
+        command.env("GRIDWISE_ALLOW_SYNTHETIC", "1");
         if let Some(traces) = &self.traces {
             fs::create_dir_all(traces)?;
             command.arg("--trace").arg(traces.join(format!("{peer}.jsonl")));

@@ -46,6 +46,7 @@ pub struct State {
     background: Background,
     /// One permit for each byte of upload that may be in memory.
     upload_room: Arc<Semaphore>,
+    allow_synthetic: bool,
     watch: watch::Watch,
 }
 
@@ -59,6 +60,7 @@ impl State {
         endings: broadcast::Sender<String>,
         library: Arc<Library>,
         desk: Arc<Desk>,
+        allow_synthetic: bool,
     ) -> Arc<Self> {
         Arc::new(Self {
             me,
@@ -71,6 +73,7 @@ impl State {
             desk,
             background: Background::new(),
             upload_room: Arc::new(Semaphore::new(2 * api::MAX_FILE_BYTES)),
+            allow_synthetic,
             watch: watch::Watch::default(),
         })
     }

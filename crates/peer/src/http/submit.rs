@@ -1,7 +1,7 @@
 //! From an upload to an acknowledged job. A file that does not load never becomes one.
 
 use super::{Outcome, Parameters, Shared, State, answer, bad_input, ticket};
-use crate::loader::JobSettings;
+use crate::loader::{JobSettings, Loaded};
 use api::{Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, SubmitParameters, Upload, job_name};
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -43,12 +43,17 @@ pub async fn submit(
 
     let (body, _room) = receive(&state, body).await?;
     let library = state.library.clone();
+    let allow_synthetic = state.allow_synthetic;
     let check = move || {
         let file: Bytes = if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() };
         if file.len() > protocol::MAX_BLOB_BYTES {
             return Err(Upload::too_large());
         }
         let loaded = library.open(&file, &settings)?;
+        // Only here: if workers refused too, a job that one peer accepted would fail on the others.
+        if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
+            return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
+        }
         options.settings = JobSettings { units: loaded.units(), ..settings }.encode();
         if options.name.is_empty() {
             options.name = job_name(loaded.name().unwrap_or("unnamed"));
