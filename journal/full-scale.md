@@ -23,7 +23,7 @@ first gateway. Six machines stayed dead. The others came back after 15 s, seven 
 | `bound_spread_ms` | **162** | at most 100 |
 | `ledger_bytes_max` | 105 KiB | at most 512 KiB |
 | `recovery_seconds_max` | **15.6** | at most 15 |
-| `throughput_recovery_seconds_max` | 6.0 | at most 60 |
+| `throughput_recovery_seconds_max` | [withdrawn](measuring-a-run.md#throughput-has-to-stay-back) | at most 60 |
 | `tail_seconds` | 3.5 | at most 15 |
 | Mbit/s that a site sent to both others, by its peers' count: mean, and peak over 10 s | 1.2, 1.9 | 1 and 5 a link |
 | CPU of the median machine, measured outside it, at 440 s | 100% | |
@@ -57,7 +57,8 @@ cut off from 75 to 135 s. **i640-312 was proved at 35,768 in 406 s, and no promi
 | Deaths of peers; cases judged | 339; 151,000, one of them excused |
 | `busy_fraction`; the median machine's CPU, measured outside it | 0.987; 85%, dead time included |
 | `repeated_fraction`, `cross_site_steal_fraction` | **0.032**, **0.23** |
-| `recovery_seconds_max`, `throughput_recovery_seconds_max`, `tail_seconds` | 11.3, 10.7, 1.0 |
+| `recovery_seconds_max`, `tail_seconds` | 11.3, 1.0 |
+| `throughput_recovery_seconds_max` | [withdrawn](measuring-a-run.md#throughput-has-to-stay-back) |
 | `bound_spread_ms` | **619**, for a tree found as the cut healed. The next worst was 206, in the job's first moment |
 
 **The first report said that `two_sites` was broken**, three times within 0.2 s. The fault log was wrong: the cut and its repair had been
@@ -100,7 +101,7 @@ The second column is the same four files on the same machines straight afterward
 | `bound_spread_ms` | 298† | 562‡ | 100 |
 | `ledger_bytes_max` | 22,547 | 26,421 | 524,288 |
 | `recovery_seconds_max` | 11.4†, inferred | | 15 |
-| `throughput_recovery_seconds_max` | 6.0 | | 60 |
+| `throughput_recovery_seconds_max` | [withdrawn](measuring-a-run.md#throughput-has-to-stay-back) | | 60 |
 | `tail_seconds` | 4.5 | 3.5 | 15; 5 |
 | Mbit/s that a site sent to both others, by its peers' count: usual, and peak over 10 s | 1.4, 11.2 | 1.6, 1.8 | 1 and 5 a link |
 | CPU of the median machine, measured outside it, at 105 s | 99% | | |

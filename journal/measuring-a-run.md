@@ -35,3 +35,20 @@ counted as neither live nor dead, and nothing said so. A logged fault with a mis
 passed over, and the verdict was still that no promise broke. Reading the code found these, not a run. The report now names such
 peers under `troubles`, and refuses such lines. It does not fail the run for a missing trace, since a machine that is gone for good
 takes its trace along. The records of both runs of 900 peers give the same report as before, with no peer named.
+
+## Throughput has to stay back
+
+`throughput_recovery_seconds_max` was the end of the first good 5 s after a crash. Survivors work on for a while, so that is nearly
+always the very first window: with every count frozen from 10 to 70 s after a kill, it read 5.7 s. Each fault's
+`seconds_to_90_percent` had the same flaw. Both now wait for the window from which throughput stays at 90% for a minute, or until the
+next fault (`history/src/recovery.rs`). A dip that is under way at the next fault goes on counting. Whether a run passes is judged as before.
+
+| Record | Before | Now |
+|---|---|---|
+| Scripted: frozen from 10 to 70 s after a kill | 5.9 | 75 |
+| `wide-sites`, seed 1952290247: 192 real peers of commit 1143ff6, paced, on 3 cores, with 65 deaths | 6.0 | 6.0 |
+| The same record with every count frozen for 60 s, while peers still die and restart | 57.5 | 68.3 |
+| The longest `seconds_to_90_percent` in that frozen record | 5.0 | 68.0 |
+
+**Three figures are withdrawn:** the 6.0, 10.7 and 6.0 s of [the runs on separate machines](full-scale.md). They say only that some window
+was good by then. Their records are not at hand, and the runs have not been repeated.

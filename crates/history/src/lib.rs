@@ -9,6 +9,7 @@ mod cost;
 mod fleet;
 mod record;
 mod recorder;
+mod recovery;
 
 pub use answer::{Acknowledged, Answer, Status};
 pub use check::{Verdict, Violation, check, check_with_control};
@@ -16,3 +17,4 @@ pub use clients::{Clients, Workload};
 pub use cost::Cost;
 pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};
 pub use recorder::{Moment, Recorder, Sighting};
+pub use recovery::seconds_to_recover;

@@ -27,7 +27,7 @@ pub struct Verdict {
     pub checked: BTreeMap<&'static str, usize>,
     /// How many more cases each check let pass only because of a documented limit.
     pub excused: BTreeMap<&'static str, usize>,
-    /// The longest wait after a crash or restart until throughput was back, where that could be measured.
+    /// The longest wait after a crash or restart until throughput was back and stayed back, or the search ended.
     pub throughput_recovery_seconds_max: Option<Seconds>,
 }
 

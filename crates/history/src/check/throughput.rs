@@ -3,7 +3,7 @@
 use super::evidence::prices::{self, Surplus, Weighings};
 use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Work};
 use super::{Evidence, Findings, quantile, require};
-use crate::{Event, Seconds, Status};
+use crate::{Event, Seconds, Status, seconds_to_recover};
 
 const LIMIT: Seconds = 60.0;
 const RECOVERED_SHARE: f64 = 0.9;
@@ -43,10 +43,9 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         let same_stage = |time| from + (time - began) * (to - from) / (ended - began);
         for &upset in &upsets {
             let after = within(windows, upset, upset + LIMIT);
-            let recovered = after.iter().find(|window| window.is_good(usual));
-            if let Some(window) = recovered {
+            if let Some(seconds) = wait_after(upset, &upsets, windows, usual) {
                 let longest = &mut findings.verdict.throughput_recovery_seconds_max;
-                *longest = Some(longest.unwrap_or(0.0).max(window.start + WINDOW - upset));
+                *longest = Some(longest.unwrap_or(0.0).max(seconds));
             }
             let had_its_time = upset + LIMIT <= ended
                 && after.iter().all(|window| window.rate.is_some())
@@ -55,13 +54,20 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
                 let span = judged_span(timeline, upset);
                 let plain = count_recovers(in_run.plain, span, first, in_control.plain, same_stage);
                 findings.judge(&story.job.name, upset, has_recovered(windows, span, usual).and(plain));
-            } else if recovered.is_some() {
+            } else if after.iter().any(|window| window.is_good(usual)) {
                 findings.judge(&story.job.name, upset, Ok(()));
             } else {
                 findings.excuse();
             }
         }
     }
+}
+
+/// A blackout ends the wait, and the restart after it begins another.
+fn wait_after(upset: Seconds, upsets: &[Seconds], windows: &[Window], usual: f64) -> Option<Seconds> {
+    let after = within(windows, upset, Seconds::MAX).iter().take_while(|window| window.rate.is_some());
+    let after = after.map(|window| (window.start..window.start + WINDOW, window.is_good(usual)));
+    seconds_to_recover(upset, upsets.iter().copied().find(|&next| next > upset), after)
 }
 
 /// Where the good window has to lie.

@@ -44,3 +44,30 @@ fn a_search_that_ends_first_is_not_counted_as_recovered() {
     assert_eq!((verdict.checked["throughput"], verdict.excused["throughput"]), (0, 1));
     assert_eq!(verdict.throughput_recovery_seconds_max, None);
 }
+
+fn recovery(script: Script) -> f64 {
+    script.ends(optimal()).verdict().throughput_recovery_seconds_max.unwrap()
+}
+
+#[test]
+fn the_gauge_waits_until_throughput_stays_back() {
+    let frozen = |script: Script| script.work(60, 0..6, 0).work(40, 0..6, 100);
+    let seconds = recovery(frozen(calm().kill(6..9).work(10, 0..6, 100)));
+    assert!((74.0..77.0).contains(&seconds), "frozen from 10 to 70 s, and it reads {seconds}");
+    let seconds = recovery(calm().kill(6..9).work(10, 0..6, 100).work(70, 0..6, 0));
+    assert!(seconds > 60.0, "never back, and it reads {seconds}");
+}
+
+#[test]
+fn a_later_crash_does_not_hide_a_dip() {
+    let dipping = calm().kill(8..9).work(10, 0..8, 100).work(30, 0..8, 0);
+    let seconds = recovery(dipping.kill(7..8).work(30, 0..7, 0).work(40, 0..7, 100));
+    assert!((74.0..77.0).contains(&seconds), "{seconds}");
+}
+
+#[test]
+fn the_gauge_blames_a_crash_for_neither_a_later_crashs_dip_nor_the_tail() {
+    let again = calm().kill(8..9).work(40, 0..8, 100).kill(7..8).work(10, 0..7, 0);
+    let seconds = recovery(again.work(30, 0..7, 100).work(14, 0..7, 10));
+    assert!((14.0..17.0).contains(&seconds), "{seconds}");
+}

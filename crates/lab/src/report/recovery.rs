@@ -92,7 +92,7 @@ pub struct Aftermath {
     pub event: String,
     pub throughput_before: Option<f64>,
     pub throughput_after: Option<f64>,
-    /// Until the end of the first 5 s with 90% of the run's median throughput.
+    /// Until throughput is back to 90% of the run's upper quartile, and stays back.
     pub seconds_to_90_percent: Option<Seconds>,
 }
 
@@ -102,7 +102,8 @@ pub fn aftermaths(history: &History, timeline: &Timeline) -> Vec<Aftermath> {
         let starts = starts.take_while(|start| start + WINDOW <= timeline.span.end);
         starts.filter_map(|start| Some((start + WINDOW, timeline.throughput(start..start + WINDOW)?)))
     };
-    let usual = super::percentile(windows_from(timeline.span.start).map(|(_, rate)| rate).collect(), 0.5);
+    // Not the median, or a fleet that stalled for half of the run would set its own standard.
+    let usual = super::percentile(windows_from(timeline.span.start).map(|(_, rate)| rate).collect(), 0.75);
     let is_fault = |event: &Event| {
         use Event::{Cut, Healed, Killed, Paused, Resumed, Started};
         matches!(
@@ -112,14 +113,21 @@ pub fn aftermaths(history: &History, timeline: &Timeline) -> Vec<Aftermath> {
     };
     let faults =
         history.records.iter().filter(|record| timeline.span.contains(&record.at) && is_fault(&record.event));
+    let seconds_to_90_percent = |at: Seconds| {
+        let enough = 0.9 * usual?;
+        let next = faults.clone().map(|fault| fault.at).find(|&next| next > at);
+        history::seconds_to_recover(
+            at,
+            next,
+            windows_from(at).map(|(end, rate)| (end - WINDOW..end, rate >= enough)),
+        )
+    };
     let aftermath = |&history::Record { at, ref event }| Aftermath {
         at: at - timeline.span.start,
         event: evidence::describe(event),
         throughput_before: timeline.throughput(at - WINDOW..at),
         throughput_after: timeline.throughput(at..at + WINDOW),
-        seconds_to_90_percent: usual
-            .and_then(|usual| windows_from(at).find(|&(_, rate)| rate >= 0.9 * usual))
-            .map(|(end, _)| end - at),
+        seconds_to_90_percent: seconds_to_90_percent(at),
     };
-    faults.map(aftermath).collect()
+    faults.clone().map(aftermath).collect()
 }
