@@ -39,3 +39,5 @@
 | The solver ignored its time limit and Ctrl-C for minutes: in the degree tests beside a terminal with very many edges, and under `--verify` on dense graphs and hubs | [Generated shapes](odd-shapes.md) | The cheap tests look at the stop, hubs share an allowance, and the checker adds noise in one pass |
 | The search by dual ascent kept a whole graph for each ancestor, so a large hard file took gigabytes a thread within a minute | [Generated shapes](odd-shapes.md) | It keeps about 200 MB, and rebuilds the rest from the code |
 | A few remote terminals stalled the star and flow bounds, so that easy files went unproved. It cost time, not answers | [Generated shapes](odd-shapes.md) | Their tolls start high, and a part beyond single precision gets another bound |
+| `import` joined lines only at their ends, so the optimum was that of a poorer network than the planner's | Real roads | [Lines are joined where they meet](joining-lines.md), and the plan says what was and was not |
+| `throughput_recovery_seconds_max` was the first good window after a crash, and read 5.7 s for a fleet that then stood still for a minute | Freezing the counts in a record | [It waits until throughput stays back](measuring-a-run.md#throughput-has-to-stay-back) |

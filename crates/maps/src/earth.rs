@@ -14,6 +14,12 @@ pub fn kilometres(from: Position, to: Position) -> f64 {
     MEAN_RADIUS_KM * dot(normal, normal).sqrt().atan2(dot(from, to))
 }
 
+/// For a degree of longitude, and one of latitude.
+pub fn metres_per_degree([_, latitude]: Position) -> [f64; 2] {
+    let north = 1e3 * MEAN_RADIUS_KM.to_radians();
+    [north * latitude.to_radians().cos(), north]
+}
+
 /// The point that joins three places with the least cable, unless that is one of the three.
 ///
 /// This is the Fermat point of the flat triangle between them, lifted to the surface.

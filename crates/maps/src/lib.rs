@@ -7,6 +7,7 @@ mod earth;
 mod export;
 pub mod generate;
 pub mod import;
+mod join;
 mod legend;
 
 pub use export::Atlas;

@@ -14,7 +14,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     towns: PathBuf,
 
-    /// Columns from,to,cost, or GeoJSON lines with a cost
+    /// Columns from,to,cost, or GeoJSON lines with a cost, which are joined where they meet
     #[arg(long, value_name = "FILE")]
     routes: Option<PathBuf>,
 

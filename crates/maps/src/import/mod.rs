@@ -1,6 +1,7 @@
 //! Towns and candidate routes, as CSV or GeoJSON, become an instance file.
 
 mod features;
+mod lines;
 pub(crate) mod network;
 pub(crate) mod propose;
 mod routes;
@@ -46,7 +47,7 @@ pub struct Import<'a> {
 pub struct Imported {
     /// A SteinLib file.
     pub file: String,
-    /// What was read, and whether the routes were only proposed.
+    /// What was read and joined, and whether the routes were only proposed.
     pub remarks: Vec<String>,
     /// Why the towns cannot all be joined.
     pub obstacle: Option<String>,
@@ -55,17 +56,12 @@ pub struct Imported {
 impl Import<'_> {
     pub fn run(&self) -> Result<Imported, ImportError> {
         let mut network = Network::new(towns::read(&Table::read(self.towns, features::Shape::Point)?)?);
-        match self.routes {
-            Routes::Given(source) => {
-                routes::read(&Table::read(source, features::Shape::Line)?, &mut network)?
-            }
-            Routes::BetweenNeighbours => propose::routes(&mut network, false),
-            Routes::WithJunctions => propose::routes(&mut network, true),
-        }
-        let mut notes = Vec::new();
-        if !matches!(self.routes, Routes::Given(_)) {
-            notes.push(propose::CAVEAT.to_owned());
-        }
+        let mut notes = if let Routes::Given(source) = self.routes {
+            routes::read(&Table::read(source, features::Shape::Line)?, &mut network)?
+        } else {
+            propose::routes(&mut network, matches!(self.routes, Routes::WithJunctions));
+            vec![propose::CAVEAT.to_owned()]
+        };
         let remarks = [network.summary()].into_iter().chain(notes.clone()).collect();
         notes.extend(self.attribution.map(str::to_owned));
         Ok(Imported { file: network.file(self.name, &notes), remarks, obstacle: network.obstacle() })

@@ -1,6 +1,7 @@
 //! The routes file.
 
-use super::network::{Network, Route, Town};
+use super::lines::{self, Drawn};
+use super::network::{Network, Route};
 use super::table::{Cell, Column, Dialect, ImportError, Row, Table, quote};
 use crate::earth::{Position, kilometres};
 use std::collections::HashMap;
@@ -10,27 +11,41 @@ pub const FROM: Column = &["from"];
 pub const TO: Column = &["to"];
 pub const COST: Column = &["cost"];
 
-/// A line that names no towns must end this close to one.
-const SNAP_KM: f64 = 0.05;
 const MOST_DECIMAL_PLACES: u32 = 30;
 
-pub fn read(table: &Table, network: &mut Network) -> Result<(), ImportError> {
+/// Returns notes on what was joined, and what was not.
+pub fn read(table: &Table, network: &mut Network) -> Result<Vec<String>, ImportError> {
     table.require(&[FROM, TO, COST])?;
     refuse_grouped_thousands(table)?;
     let (scale, costs) = costs(table)?;
-    let directory = Directory::new(&network.towns);
-    let routes = table.rows.iter().zip(costs).map(|(row, cost)| {
-        let from = directory.find(&table.cell(row, FROM), row.line.first())?;
-        let to = directory.find(&table.cell(row, TO), row.line.last())?;
-        Ok(Route {
-            ends: [from, to],
-            cost,
-            bends: bends(row, [from, to].map(|end| network.towns[end].position)),
-        })
-    });
-    network.routes = routes.collect::<Result<_, _>>()?;
     network.scale = scale;
-    Ok(())
+    let by_id: HashMap<_, _> = network.towns.iter().map(|town| town.id.as_str()).zip(0..).collect();
+    let mut drawn = Vec::new();
+    for (row, cost) in table.rows.iter().zip(costs) {
+        let named = |column| {
+            let id = table.cell(row, column);
+            match (id.text, by_id.get(id.text)) {
+                ("", _) if row.line.is_empty() => Err(id.expected("a town's id")),
+                ("", _) => Ok(None),
+                (text, None) => Err(id.fault(&format!("no town has the id {}", quote(text)))),
+                (_, town) => Ok(town.copied()),
+            }
+        };
+        match [named(FROM)?, named(TO)?] {
+            [Some(from), Some(to)] if row.line.is_empty() => {
+                network.routes.push(Route { ends: [from, to], cost, bends: Vec::new() });
+            }
+            towns => {
+                let course = course(row, towns.map(|town| Some(network.towns[town?].position)));
+                drawn.push(Drawn { feature: row.number, towns, course, cost });
+            }
+        }
+    }
+    if drawn.is_empty() {
+        return Ok(Vec::new());
+    }
+    lines::add(network, drawn, MOST_DECIMAL_PLACES)
+        .map_err(|fault| ImportError(format!("{}: {fault}", table.file)))
 }
 
 /// Between semicolons, `1.250` beside `980` is likely to mean 1250, and a guess would be a wrong plan. Any cost
@@ -90,50 +105,13 @@ fn costs(table: &Table) -> Result<(Scale, Vec<u64>), ImportError> {
     Ok((scale, costs))
 }
 
-/// The line may have been drawn in either direction.
-fn bends(row: &Row, [from, to]: [Position; 2]) -> Vec<Position> {
+/// The line, drawn on to the towns that it names. It may run between them in either direction.
+fn course(row: &Row, [from, to]: [Option<Position>; 2]) -> Vec<Position> {
     let mut line = row.line.clone();
-    if line.first().is_some_and(|&start| kilometres(start, to) < kilometres(start, from)) {
+    if let (Some(&start), Some(from), Some(to)) = (line.first(), from, to)
+        && kilometres(start, to) < kilometres(start, from)
+    {
         line.reverse();
     }
-    line.retain(|&point| point != from && point != to);
-    line
-}
-
-/// Finds a route's end by its id, or else by where its line ends.
-struct Directory<'a> {
-    by_id: HashMap<&'a str, usize>,
-    south_to_north: Vec<(Position, usize)>,
-}
-
-impl<'a> Directory<'a> {
-    fn new(towns: &'a [Town]) -> Self {
-        let mut south_to_north: Vec<_> = towns.iter().map(|town| town.position).zip(0..).collect();
-        south_to_north.sort_by(|left, right| left.0[1].total_cmp(&right.0[1]));
-        Self { by_id: towns.iter().map(|town| town.id.as_str()).zip(0..).collect(), south_to_north }
-    }
-
-    fn find(&self, id: &Cell, end: Option<&Position>) -> Result<usize, ImportError> {
-        match (id.text, end) {
-            ("", None) => Err(id.expected("a town's id")),
-            ("", Some(&end)) => {
-                self.near(end).ok_or_else(|| id.expected("a town's id, or a line that ends at a town"))
-            }
-            (text, _) => self
-                .by_id
-                .get(text)
-                .copied()
-                .ok_or_else(|| id.fault(&format!("no town has the id {}", quote(text)))),
-        }
-    }
-
-    fn near(&self, point: Position) -> Option<usize> {
-        let reach = SNAP_KM / kilometres([0.0, 0.0], [0.0, 1.0]);
-        let [first, last] = [-reach, reach]
-            .map(|offset| self.south_to_north.partition_point(|(town, _)| town[1] < point[1] + offset));
-        let distances =
-            self.south_to_north[first..last].iter().map(|&(town, index)| (kilometres(town, point), index));
-        let (distance, nearest) = distances.min_by(|left, right| left.0.total_cmp(&right.0))?;
-        (distance <= SNAP_KM).then_some(nearest)
-    }
+    from.into_iter().chain(line).chain(to).collect()
 }

@@ -1,0 +1,55 @@
+//! Finds where lines cross without being joined.
+
+use super::index::{Index, spans_date_line};
+use super::{Joined, Piece};
+use crate::earth::Position;
+use geo::line_intersection::{LineIntersection, line_intersection};
+use std::collections::HashSet;
+
+/// Every line may cross every other.
+const MOST: usize = 10_000;
+
+#[derive(Default)]
+pub struct Crossings {
+    /// Two lines, and where they cross.
+    pub found: Vec<([usize; 2], Position)>,
+    /// False if there were too many lines across one another to look at them all.
+    pub is_complete: bool,
+}
+
+pub fn find(joined: &Joined) -> Crossings {
+    let mut segments = Vec::new();
+    for Piece { line, ends: [from, to], bends, .. } in &joined.pieces {
+        let course = || [&joined.nodes[*from]].into_iter().chain(bends).chain([&joined.nodes[*to]]).copied();
+        segments.extend(course().zip(course().skip(1)).map(|(from, to)| ([from, to], *line)));
+    }
+    segments.retain(|&(ends, _)| !spans_date_line(ends));
+    let index = Index::new(segments.iter().map(|&(ends, _)| ends).zip(0..));
+    let (mut crossings, mut seen) = (Crossings::default(), HashSet::new());
+    for (number, &(ends, line)) in segments.iter().enumerate() {
+        let Ok(mut near) = index.within(ends) else { return crossings };
+        near.retain(|&other| other > number);
+        near.sort_unstable();
+        for (other_ends, other_line) in near.into_iter().map(|other: usize| segments[other]) {
+            // A line that passes through another's vertex meets two of its segments.
+            let is_new = |at: &Position| seen.insert((line, other_line, at.map(f64::to_bits)));
+            crossings
+                .found
+                .extend(crossing(ends, other_ends).filter(is_new).map(|at| ([line, other_line], at)));
+            if crossings.found.len() == MOST {
+                return crossings;
+            }
+        }
+    }
+    Crossings { is_complete: true, ..crossings }
+}
+
+fn crossing(one: [Position; 2], other: [Position; 2]) -> Option<Position> {
+    if one.iter().any(|end| other.contains(end)) {
+        return None;
+    }
+    match line_intersection(geo::Line::new(one[0], one[1]), geo::Line::new(other[0], other[1]))? {
+        LineIntersection::SinglePoint { intersection, .. } => Some(intersection.into()),
+        LineIntersection::Collinear { intersection } => Some(intersection.start.into()),
+    }
+}

@@ -1,0 +1,72 @@
+//! An R-tree with a limit on its work. Long lines have large boxes, so a hostile file could make every search
+//! visit every segment.
+
+use crate::earth::{self, Position};
+use rstar::primitives::{GeomWithData, Rectangle};
+use rstar::{AABB, Envelope, RTree, RTreeObject, SelectionFunction};
+use std::cell::Cell;
+
+/// Enough for every pair of 300 towns to have a straight line.
+const FREE_VISITS: usize = 30_000_000;
+/// On average. Real roads need far fewer.
+const VISITS_PER_SEARCH: usize = 500;
+
+/// So much overlaps around here that joining it would take more than linear time or memory.
+#[derive(Debug)]
+pub struct Crowded(pub Position);
+
+type Entry<T> = GeomWithData<Rectangle<Position>, T>;
+
+pub struct Index<T> {
+    tree: RTree<Entry<T>>,
+    visits_left: Cell<usize>,
+}
+
+struct Search<'a> {
+    area: AABB<Position>,
+    visits_left: &'a Cell<usize>,
+}
+
+impl<T: Copy> Index<T> {
+    /// A segment that spans the date line is left out, since its box would be the rest of the world.
+    pub fn new(segments: impl Iterator<Item = ([Position; 2], T)>) -> Self {
+        let segments = segments.filter(|&(ends, _)| !spans_date_line(ends));
+        let entries = segments.map(|([from, to], item)| Entry::new(Rectangle::from_corners(from, to), item));
+        Self { tree: RTree::bulk_load(entries.collect()), visits_left: Cell::new(FREE_VISITS) }
+    }
+
+    /// At least everything within so many metres.
+    pub fn around(&self, centre: Position, metres: f64) -> Result<Vec<T>, Crowded> {
+        let steps = earth::metres_per_degree(centre).map(|per_degree| metres / per_degree);
+        self.within([-1.0, 1.0].map(|sign| [0, 1].map(|axis| centre[axis] + sign * steps[axis])))
+    }
+
+    /// Everything whose box meets the box with these corners.
+    pub fn within(&self, [from, to]: [Position; 2]) -> Result<Vec<T>, Crowded> {
+        self.visits_left.update(|left| left.saturating_add(VISITS_PER_SEARCH));
+        let search = Search { area: AABB::from_corners(from, to), visits_left: &self.visits_left };
+        let found = self.tree.locate_with_selection_function(search).map(|entry| entry.data).collect();
+        if self.visits_left.get() == 0 { Err(Crowded(from)) } else { Ok(found) }
+    }
+}
+
+pub fn spans_date_line([from, to]: [Position; 2]) -> bool {
+    (from[0] - to[0]).abs() > 180.0
+}
+
+impl Search<'_> {
+    fn visit(&self, bounds: &AABB<Position>) -> bool {
+        self.visits_left.update(|left| left.saturating_sub(1));
+        self.area.intersects(bounds)
+    }
+}
+
+impl<T> SelectionFunction<Entry<T>> for Search<'_> {
+    fn should_unpack_parent(&self, bounds: &AABB<Position>) -> bool {
+        self.visit(bounds)
+    }
+
+    fn should_unpack_leaf(&self, entry: &Entry<T>) -> bool {
+        self.visit(&entry.envelope())
+    }
+}

@@ -1,0 +1,252 @@
+//! Finds where lines and points meet.
+
+use super::index::{Crowded, Index};
+use super::{Gap, Line, NEAR_METRES, TOUCH_METRES};
+use crate::earth::{self, Position};
+use disjoint::DisjointSet;
+use geo::LineLocatePoint;
+use std::collections::{HashMap, HashSet};
+
+/// Lines that lie on one another are all cut by all that lies on them. Beyond this many cuts, and one for each
+/// position given, the graph would outgrow its file.
+const FREE_CUTS: usize = 100_000;
+
+/// A distinct position, by its number. Those of the points come first.
+pub type Place = usize;
+
+#[derive(Clone, Copy)]
+pub struct Vertex {
+    pub place: Place,
+    /// Metres from the line's start.
+    pub along: f64,
+}
+
+#[derive(Default)]
+pub struct Meetings {
+    pub positions: Vec<Position>,
+    pub place_of_point: Vec<Place>,
+    pub lines: Vec<Vec<Vertex>>,
+    /// Places that are one node.
+    pub sets: DisjointSet,
+    /// Vertices to be added to each line.
+    pub cuts: Vec<Vec<Vertex>>,
+    pub snaps: Vec<Gap>,
+    pub misses: Vec<Gap>,
+    /// The first point at each place that has one.
+    point_at: Vec<usize>,
+    /// How often lines pass, end at or touch each place.
+    uses: Vec<usize>,
+    /// The lines that each point's place lies on.
+    lies_on: HashSet<(Place, usize)>,
+    cuts_left: usize,
+}
+
+/// A line, and the first vertex of one of its segments.
+type Segment = (usize, usize);
+
+/// The spot on a segment that is nearest to some place.
+struct Foot {
+    line: usize,
+    /// The vertex that it is at, if any.
+    vertex: Option<Place>,
+    position: Position,
+    along: f64,
+    metres: f64,
+}
+
+pub fn find(lines: &[Line], points: &[Position], reach: f64) -> Result<Meetings, Crowded> {
+    let mut meetings = Meetings::new(lines, points);
+    let segments = meetings.lines.iter().enumerate().flat_map(|(line, vertices)| {
+        let ends = |pair: &[Vertex]| [pair[0], pair[1]].map(|vertex| meetings.positions[vertex.place]);
+        vertices.windows(2).map(ends).zip((0..).map(move |start| (line, start)))
+    });
+    let segments = Index::new(segments);
+    let mut probes: Vec<_> = meetings.lines.iter().flat_map(|line| ends(line)).collect();
+    probes.extend(0..meetings.point_at.len());
+    probes.sort_unstable();
+    probes.dedup();
+    let mut misses = Vec::new();
+    for place in probes {
+        misses.extend(meetings.touch(place, &segments)?.map(|foot| (place, foot)));
+    }
+    let mut snapped = meetings.snap_ends(lines, reach)?;
+    for place in 0..meetings.point_at.len() {
+        if meetings.uses[place] == 0
+            && !snapped.contains(&place)
+            && meetings.snap_to_line(place, &segments, reach)?
+        {
+            snapped.insert(place);
+        }
+    }
+    let closed: HashSet<_> = meetings.snaps.iter().map(|gap| (gap.point, gap.line)).collect();
+    meetings.misses.retain(|gap| !closed.contains(&(gap.point, gap.line)));
+    // A road's junction is often near a third road, and its points and loose ends are the ones to doubt.
+    misses.retain(|&(place, _)| place < meetings.point_at.len() || meetings.uses[place] == 1);
+    misses.retain(|(place, _)| !snapped.contains(place));
+    let misses: Vec<_> = misses.iter().map(|(place, foot)| meetings.gap(*place, foot)).collect();
+    meetings.misses.extend(misses);
+    Ok(meetings)
+}
+
+fn ends(line: &[Vertex]) -> [Place; 2] {
+    [line[0].place, line[line.len() - 1].place]
+}
+
+impl Meetings {
+    fn new(lines: &[Line], points: &[Position]) -> Self {
+        let (mut this, mut places) = (Self::default(), HashMap::new());
+        let mut place_of = |this: &mut Self, position: Position| {
+            // Adding zero makes -0 equal to 0.
+            let key = position.map(|degrees| (degrees + 0.0).to_bits());
+            *places.entry(key).or_insert_with(|| this.add_place(position))
+        };
+        for (point, &position) in points.iter().enumerate() {
+            let place = place_of(&mut this, position);
+            this.place_of_point.push(place);
+            this.point_at.resize(this.positions.len(), point);
+        }
+        for line in lines {
+            let mut vertices: Vec<Vertex> = Vec::with_capacity(line.positions.len());
+            for &position in &line.positions {
+                let place = place_of(&mut this, position);
+                let along = match vertices.last() {
+                    Some(last) if last.place == place => continue,
+                    Some(last) => last.along + 1e3 * earth::kilometres(this.positions[last.place], position),
+                    None => 0.0,
+                };
+                vertices.push(Vertex { place, along });
+                this.uses[place] += 1;
+            }
+            this.lines.push(vertices);
+        }
+        this.cuts = vec![Vec::new(); lines.len()];
+        this.cuts_left = FREE_CUTS + points.len() + this.uses.iter().sum::<usize>();
+        this
+    }
+
+    fn add_place(&mut self, position: Position) -> Place {
+        self.positions.push(position);
+        self.uses.push(0);
+        self.sets.add_singleton()
+    }
+
+    /// Joins a place to each line that it lies on. Returns the nearest line that it just misses.
+    fn touch(&mut self, place: Place, segments: &Index<Segment>) -> Result<Option<Foot>, Crowded> {
+        let (mut own, mut neighbours, mut feet) = (HashMap::new(), HashSet::new(), Vec::new());
+        for segment in segments.around(self.positions[place], NEAR_METRES)? {
+            match self.vertices(segment) {
+                [this, other] | [other, this] if this.place == place => {
+                    own.insert(segment.0, this.along);
+                    neighbours.insert(other.place);
+                }
+                _ => feet.push(self.foot(place, segment)),
+            }
+        }
+        // What a place leads to anyway is no meeting, or a short line would be bypassed.
+        feet.retain(|foot| {
+            foot.metres <= NEAR_METRES
+                && !foot.vertex.is_some_and(|vertex| neighbours.contains(&vertex))
+                && own.get(&foot.line).is_none_or(|along| (along - foot.along).abs() > 2.0 * NEAR_METRES)
+        });
+        feet.sort_by(|one, other| one.line.cmp(&other.line).then(one.metres.total_cmp(&other.metres)));
+        feet.dedup_by_key(|foot| foot.line);
+        let (touched, missed): (Vec<_>, Vec<_>) =
+            feet.into_iter().partition(|foot| foot.metres <= TOUCH_METRES);
+        if place < self.point_at.len() {
+            let lines = own.into_keys().chain(touched.iter().map(|foot| foot.line));
+            self.lies_on.extend(lines.map(|line| (place, line)));
+        }
+        touched.iter().try_for_each(|foot| self.attach(place, foot))?;
+        Ok(nearest(missed, |foot| foot.metres))
+    }
+
+    /// Joins ends to points within reach. Returns the places that it joined.
+    fn snap_ends(&mut self, lines: &[Line], reach: f64) -> Result<HashSet<Place>, Crowded> {
+        let points = Index::new((0..self.point_at.len()).map(|place| ([self.positions[place]; 2], place)));
+        let (mut seen, mut gaps, mut has_dead_ends) = (HashSet::new(), Vec::new(), false);
+        for (line, given) in lines.iter().enumerate() {
+            for (end, _) in ends(&self.lines[line]).into_iter().zip(given.may_snap).filter(|&(_, may)| may) {
+                let at = self.positions[end];
+                if !seen.insert(end) {
+                    continue;
+                }
+                let apart = |point: Place| (point, 1e3 * earth::kilometres(self.positions[point], at));
+                let candidates = points.around(at, reach)?.into_iter().map(apart);
+                match nearest(candidates, |&(_, metres)| metres).filter(|&(_, metres)| metres <= reach) {
+                    None => has_dead_ends |= self.uses[end] == 1,
+                    Some((point, _))
+                        if self.lies_on.contains(&(point, line)) || self.sets.is_joined(end, point) => {}
+                    Some((point, metres)) => {
+                        gaps.push((end, point, Gap { line, point: Some(self.point_at[point]), at, metres }));
+                    }
+                }
+            }
+        }
+        let mut snapped = HashSet::new();
+        for (end, point, gap) in gaps {
+            if has_dead_ends || (self.uses[end] > 1 && self.uses[point] > 0) {
+                self.misses.push(gap);
+            } else {
+                self.sets.join(end, point);
+                snapped.extend([end, point]);
+                self.snaps.push(gap);
+            }
+        }
+        Ok(snapped)
+    }
+
+    /// Joins a place to the nearest line, if one is within reach.
+    fn snap_to_line(&mut self, place: Place, segments: &Index<Segment>, reach: f64) -> Result<bool, Crowded> {
+        let near = segments.around(self.positions[place], reach)?;
+        let feet = near.into_iter().map(|segment| self.foot(place, segment));
+        let Some(foot) = nearest(feet, |foot| foot.metres).filter(|foot| foot.metres <= reach) else {
+            return Ok(false);
+        };
+        self.attach(place, &foot)?;
+        self.snaps.push(self.gap(place, &foot));
+        Ok(true)
+    }
+
+    fn attach(&mut self, place: Place, foot: &Foot) -> Result<(), Crowded> {
+        self.cuts_left = self.cuts_left.checked_sub(1).ok_or(Crowded(foot.position))?;
+        let on_line = foot.vertex.unwrap_or_else(|| {
+            let new = if foot.metres <= TOUCH_METRES { place } else { self.add_place(foot.position) };
+            self.cuts[foot.line].push(Vertex { place: new, along: foot.along });
+            new
+        });
+        self.sets.join(place, on_line);
+        self.uses[place] += 1;
+        self.uses[on_line] += 1;
+        Ok(())
+    }
+
+    fn vertices(&self, (line, start): Segment) -> [Vertex; 2] {
+        [start, start + 1].map(|index| self.lines[line][index])
+    }
+
+    /// As GeoJSON has it, a segment is straight in longitude and latitude.
+    fn foot(&self, place: Place, segment: Segment) -> Foot {
+        let (centre, vertices) = (self.positions[place], self.vertices(segment));
+        let [from, to] = vertices.map(|vertex| self.positions[vertex.place]);
+        let scale = earth::metres_per_degree(centre);
+        let flat = |position: Position| [0, 1].map(|axis| (position[axis] - centre[axis]) * scale[axis]);
+        let share = geo::Line::new(flat(from), flat(to)).line_locate_point(&geo::Point::new(0.0, 0.0));
+        let between = |from: f64, to: f64| from + share.unwrap_or(0.0) * (to - from);
+        let position = [0, 1].map(|axis| between(from[axis], to[axis]));
+        let along = between(vertices[0].along, vertices[1].along);
+        let off = |vertex: &Vertex| (vertex.along - along).abs();
+        let vertex = nearest(vertices, off).filter(|vertex| off(vertex) <= TOUCH_METRES);
+        let [east, north] = flat(position);
+        let (line, vertex) = (segment.0, vertex.map(|vertex| vertex.place));
+        Foot { line, vertex, position, along, metres: east.hypot(north) }
+    }
+
+    fn gap(&self, place: Place, foot: &Foot) -> Gap {
+        let point = self.point_at.get(place).copied();
+        Gap { line: foot.line, point, at: self.positions[place], metres: foot.metres }
+    }
+}
+
+fn nearest<T>(items: impl IntoIterator<Item = T>, metres: impl Fn(&T) -> f64) -> Option<T> {
+    items.into_iter().min_by(|one, other| metres(one).total_cmp(&metres(other)))
+}
