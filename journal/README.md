@@ -38,6 +38,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | Proofs | |
 |---|---|
 | [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |
+| [small-certificates](small-certificates.md) | A record must be long enough for the memory and time that it asks for |
 | [collecting-proofs](collecting-proofs.md) | Fragments stay out of the protocol, and gaps are searched again |
 
 | The peer and its users | |

@@ -41,3 +41,4 @@
 | A few remote terminals stalled the star and flow bounds, so that easy files went unproved. It cost time, not answers | [Generated shapes](odd-shapes.md) | Their tolls start high, and a part beyond single precision gets another bound |
 | `import` joined lines only at their ends, so the optimum was that of a poorer network than the planner's | Real roads | [Lines are joined where they meet](joining-lines.md), and the plan says what was and was not |
 | `throughput_recovery_seconds_max` was the first good window after a crash, and read 5.7 s for a fleet that then stood still for a minute | Freezing the counts in a record | [It waits until throughput stays back](measuring-a-run.md#throughput-has-to-stay-back) |
+| A certificate of 2 KB aborted the checker, and [others](small-certificates.md) took it much memory or time. Without a certificate, `check` called a false `optimal` valid | Trying it as a user would | A record must be long enough for what it holds. `check` says what it has not checked. proof: `bombs` |

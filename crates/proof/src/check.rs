@@ -5,7 +5,7 @@ use crate::format::{Claim, Literal, Move, PieceId, Record, Step};
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem, Search};
-use crate::{Cost, Instance, Outline, Rejection, Verdict, frame};
+use crate::{Cost, Instance, Outline, Rejection, Verdict, allowance, frame};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
@@ -28,7 +28,7 @@ struct Part {
 
 pub fn check(instance: &Instance, certificate: &mut dyn Read, threads: usize) -> Verdict<Proved> {
     frame::read_magic(certificate)?;
-    let mut records = Records { input: certificate, count: 0 };
+    let mut records = Records { input: certificate, count: 0, unspent: 0 };
     let Some(Record::Claim(claim)) = records.next_decoded()? else {
         return Err(rejection!("the certificate does not start with a claim"));
     };
@@ -53,6 +53,8 @@ pub fn check(instance: &Instance, certificate: &mut dyn Read, threads: usize) ->
 struct Records<'a> {
     input: &'a mut dyn Read,
     count: u64,
+    /// Bytes of the decoded records that their own passes did not need.
+    unspent: u64,
 }
 
 impl Records<'_> {
@@ -62,9 +64,11 @@ impl Records<'_> {
     }
 
     fn next_decoded(&mut self) -> Verdict<Option<Record>> {
-        self.next_packed()?
-            .map(|packed| frame::decode(&packed).map_err(|why| why.at(self.place())))
-            .transpose()
+        let Some(packed) = self.next_packed()? else { return Ok(None) };
+        let record = frame::decode(&packed).map_err(|why| why.at(self.place()))?;
+        let bytes = self.unspent + packed.len() as u64;
+        self.unspent = allowance::spend(bytes, &record).map_err(|why| why.at(self.place()))?;
+        Ok(Some(record))
     }
 
     fn place(&self) -> String {
@@ -105,7 +109,11 @@ fn follow(
     }
     while let Some(packed) = records.next_packed()? {
         let (parts, place) = (parts.clone(), records.place());
-        let check = move || check_fragment(&parts, frame::decode(&packed)?);
+        let check = move || {
+            let record = frame::decode(&packed)?;
+            allowance::spend(packed.len() as u64, &record)?;
+            check_fragment(&parts, record)
+        };
         submit(Box::new(move || check().map_err(|why| why.at(place))))?;
     }
     Ok((Outline(pieces.iter().map(|(&id, piece)| (id, piece.summary())).collect()), parts))
@@ -147,7 +155,7 @@ fn refuted_by(part: &Part, moves: &[Move]) -> Verdict<Vec<Vec<Literal>>> {
     let mut codes = Vec::new();
     for (index, next) in moves.iter().enumerate() {
         if *next == Move::Retract && !search.is_refuted() {
-            codes.extend(search.refuted_codes());
+            codes.extend(search.refuted_children());
         }
         search.make(next).map_err(|why| why.at(format_args!("move {index}")))?;
     }

@@ -1,5 +1,6 @@
 //! What a certificate says. The order of fields and variants is the wire format.
 
+use crate::allowance::items;
 use crate::{Cost, Vertex};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -17,11 +18,13 @@ pub enum Record {
     /// The next steps on one piece.
     Reductions {
         piece: PieceId,
+        #[serde(with = "items")]
         steps: Vec<Step>,
     },
     /// Some of the search of a piece, starting from its root. Fragments come in any order and may overlap.
     Fragment {
         piece: PieceId,
+        #[serde(with = "items")]
         moves: Vec<Move>,
     },
 }
@@ -40,9 +43,18 @@ pub struct Claim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Deletes an edge. The cases cover every tree that has it.
-    Delete { edge: Ends, cases: Vec<Case> },
+    Delete {
+        edge: Ends,
+        #[serde(with = "items")]
+        cases: Vec<Case>,
+    },
     /// Replaces a non-terminal by edges between these pairs of its neighbours. The cases cover every tree.
-    Bypass { vertex: Vertex, pairs: Vec<Ends>, cases: Vec<Case> },
+    Bypass {
+        vertex: Vertex,
+        pairs: Vec<Ends>,
+        #[serde(with = "items")]
+        cases: Vec<Case>,
+    },
     /// Pays for an edge and merges its second end into its first.
     ///
     /// Unless the edge is free, `side` is a sorted set of vertices that no other edge leaves for less than the
@@ -55,9 +67,19 @@ pub enum Step {
     /// Moves these vertices, which edges leave only from `gate`, to a new piece that numbers them in this order.
     Detach { piece: PieceId, gate: Vertex, vertices: Vec<Vertex> },
     /// Deletes edges and adds terminals. The moves show that an optimum below `cap` agrees with that.
-    Prune { cap: Cost, moves: Vec<Move>, edges: Vec<Ends>, terminals: Vec<Vertex> },
+    Prune {
+        cap: Cost,
+        #[serde(with = "items")]
+        moves: Vec<Move>,
+        edges: Vec<Ends>,
+        terminals: Vec<Vertex>,
+    },
     /// The moves show that no tree of the piece costs less than `cap`.
-    Close { cap: Cost, moves: Vec<Move> },
+    Close {
+        cap: Cost,
+        #[serde(with = "items")]
+        moves: Vec<Move>,
+    },
     /// Drops any earlier noise, and then breaks ties: each cost gains `shift` low bits, which hold its noise.
     Perturb { shift: u32, noise: Vec<(Ends, Cost)> },
 }
@@ -68,7 +90,11 @@ pub enum Case {
     /// Followed by the cases in which the tree has the edge, and then by those in which it does not.
     Split(Ends),
     /// The tree can lose these edges and be mended along these walks, at no extra cost.
-    Exchange { remove: Vec<Ends>, walks: Vec<Vec<Vertex>> },
+    Exchange {
+        remove: Vec<Ends>,
+        #[serde(with = "items")]
+        walks: Vec<Vec<Vertex>>,
+    },
     /// The tree has at most two edges at the vertex that is being bypassed, and two only as a listed pair.
     Passes,
 }
@@ -104,6 +130,7 @@ pub enum Move {
 pub struct Dual {
     pub root: Vertex,
     pub scale: u64,
+    #[serde(with = "items")]
     pub layers: Vec<Layer>,
     pub table: Table,
     /// Prices on entering a vertex, which a tree does at most once.

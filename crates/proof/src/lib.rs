@@ -5,6 +5,7 @@
 //!
 //! This crate shares no code with the solver. It evaluates witnesses in integers, and never looks for one.
 
+mod allowance;
 mod check;
 pub mod format;
 pub mod frame;

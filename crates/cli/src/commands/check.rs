@@ -10,7 +10,7 @@ use steiner::{Instance, Settings};
 
 /// Check that an answer is a tree of the file, joins its terminals and costs what it says
 ///
-/// With a certificate, check too that no tree costs less.
+/// Only a certificate shows that no tree costs less. Without one, `optimal` and the lower bound are not checked.
 #[derive(clap::Args)]
 pub struct Args {
     /// The instance
@@ -26,6 +26,28 @@ pub struct Args {
 
     #[command(flatten)]
     threads: Threads,
+
+    /// Print the finding as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Finding {
+    verdict: Verdict,
+    /// False unless nothing that the answer claims is left to its word.
+    optimality_checked: bool,
+    message: String,
+}
+
+/// What was shown, whatever the answer's status says.
+#[derive(Clone, Copy, PartialEq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Optimal,
+    Infeasible,
+    Feasible,
+    Wrong,
 }
 
 /// The part of an answer that can be checked. Another solver's answer may have no more.
@@ -47,25 +69,33 @@ pub fn run(args: Args) -> Result<Exit> {
     let claim = read_claim(&args.answer, &name).with_context(|| args.answer.display().to_string())?;
     let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
     let proof = args.certificate.as_ref().map(open).transpose()?;
-    let verdict = judge(&instance, &claim).and_then(|finding| {
-        let Some(proof) = proof else { return Ok(finding) };
-        let tree = claim.cost.as_ref().zip(claim.edges.as_deref());
+    let tree = claim.cost.as_ref().zip(claim.edges.as_deref());
+    let checked = judge(&instance, &claim).and_then(|shown| {
+        let Some(proof) = proof else {
+            let unchecked = "Optimality was not checked, nor the lower bound: that takes a --certificate";
+            return Ok(match tree {
+                Some(_) => (Verdict::Feasible, format!("{shown}. {unchecked}")),
+                None => (Verdict::Infeasible, shown),
+            });
+        };
         certificate::check(&bytes, tree, proof, args.threads.count())?;
-        Ok(format!(
-            "{finding}, and the certificate proves {}",
-            if tree.is_some() { "it optimal" } else { "it" }
-        ))
+        Ok(match tree {
+            Some(_) => (Verdict::Optimal, format!("{shown}, and the certificate proves it optimal")),
+            None => (Verdict::Infeasible, format!("{shown}, and the certificate proves it")),
+        })
     });
+    let (verdict, message) = checked.unwrap_or_else(|fault| (Verdict::Wrong, format!("{fault:#}")));
     match verdict {
-        Ok(finding) => {
-            show::line(format!("valid: {finding}"))?;
-            Ok(Exit::Done)
-        }
-        Err(fault) => {
-            eprintln!("wrong: {fault:#}");
-            Ok(Exit::CheckFailed)
-        }
+        Verdict::Wrong => eprintln!("wrong: {message}"),
+        _ if args.json => {}
+        Verdict::Feasible => show::line(format!("valid tree: {message}"))?,
+        Verdict::Optimal | Verdict::Infeasible => show::line(format!("valid: {message}"))?,
     }
+    if args.json {
+        let optimality_checked = matches!(verdict, Verdict::Optimal | Verdict::Infeasible);
+        show::json(&Finding { verdict, optimality_checked, message })?;
+    }
+    Ok(if verdict == Verdict::Wrong { Exit::CheckFailed } else { Exit::Done })
 }
 
 fn read_claim(path: &Path, name: &str) -> Result<Claim> {

@@ -59,6 +59,29 @@ fn the_check_catches_wrong_answers() {
 }
 
 #[test]
+fn the_check_says_what_it_has_not_checked() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    let finding = |flags: &str, code| {
+        let finding = desk.run(&format!("check path.gr answer.json --json {flags}")).exits(code).answer();
+        json!([finding["verdict"], finding["optimality_checked"]])
+    };
+    let dear = json!({"status": "optimal", "cost": 0.35, "lower_bound": 0.35, "edges": [[1, 3, 0.35]]});
+    desk.write("answer.json", dear.to_string());
+    assert!(desk.run("check path.gr answer.json").exits(0).stdout.contains("Optimality was not checked"));
+    assert_eq!(finding("", 0), json!(["feasible", false]));
+
+    let solved = desk.run("solve path.gr --json --certificate proof").exits(0);
+    assert_eq!(finding("--certificate proof", 1), json!(["wrong", false]));
+    desk.write("answer.json", solved.stdout);
+    assert_eq!(finding("--certificate proof", 0), json!(["optimal", true]));
+
+    desk.write("path.gr", PATH_OF_THREE.replace("Nodes 3", "Nodes 4").replace("T 3", "T 4"));
+    desk.write("answer.json", r#"{"status": "infeasible"}"#);
+    assert_eq!(finding("", 0), json!(["infeasible", true]));
+}
+
+#[test]
 fn bad_input_names_the_file_and_the_line() {
     let desk = Desk::new();
     for (from, to, line) in [("E 2 3", "E 2 9", 5), ("0.35", "-1", 6), ("Nodes 3", "Nodes 99999999999", 2)] {

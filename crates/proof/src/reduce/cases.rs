@@ -15,7 +15,7 @@ const MAX_ASSUMPTIONS: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal<'a> {
     Avoid(Ends),
-    /// Use the vertex only as a stop between one of these pairs of its neighbours.
+    /// Use the vertex only as a stop between one of these pairs of its neighbours: sorted, lower end first.
     PassThrough(Vertex, &'a [Ends]),
 }
 
@@ -58,9 +58,9 @@ impl Piece {
         match (case, goal) {
             (Case::Exchange { remove, walks }, _) => self.check_exchange(goal, assumed, remove, walks),
             (Case::Passes, Goal::PassThrough(vertex, pairs)) => {
-                match self.possible_edges(vertex, assumed).collect::<Vec<_>>()[..] {
+                match self.possible_edges(vertex, assumed).take(3).collect::<Vec<_>>()[..] {
                     [] | [_] => Ok(()),
-                    [[_, a], [_, b]] if pairs.iter().any(|&pair| same(pair, [a, b])) => Ok(()),
+                    [[_, a], [_, b]] if pairs.binary_search(&[a.min(b), a.max(b)]).is_ok() => Ok(()),
                     _ => Err(rejection!("the tree may use the vertex in another way")),
                 }
             }
@@ -96,7 +96,10 @@ impl Piece {
         }
         let stays =
             |&end: &Vertex| self.graph.is_terminal(end) || !self.possible_edges(end, assumed).all(is_removed);
-        let ports: Vec<Vertex> = remove.iter().flatten().copied().filter(stays).collect();
+        let mut ports = remove.concat();
+        ports.sort_unstable();
+        ports.dedup();
+        ports.retain(stays);
         ensure!(are_joined(&ports, &joins), "the walks do not mend the tree");
         let reaches_goal = matches!(goal, Goal::Avoid(edge) if is_removed(edge));
         let settles_tie = spent == saved && reaches_goal && !is_doubtful;

@@ -172,7 +172,9 @@ impl Piece {
 
     fn bypass(&mut self, vertex: Vertex, pairs: &[Ends], cases: &[Case]) -> Verdict {
         ensure!(!self.graph.is_terminal(vertex), "it is a terminal");
-        self.check_cases(Goal::PassThrough(vertex, pairs), cases)?;
+        let mut sorted: Vec<Ends> = pairs.iter().map(|&[a, b]| [a.min(b), a.max(b)]).collect();
+        sorted.sort_unstable();
+        self.check_cases(Goal::PassThrough(vertex, &sorted), cases)?;
         for &[a, b] in pairs {
             ensure!(a != b, "a pair is a loop");
             self.graph

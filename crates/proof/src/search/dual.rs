@@ -134,6 +134,10 @@ impl Prices {
             self.bound += unit * (at(sink) - at(root));
         }
         for (arc, (tail, head, _)) in node.arcs().enumerate().filter(|&(arc, _)| node.is_open[arc]) {
+            // Two rows that are not listed cost the certificate nothing, so they must cost no time.
+            if std::ptr::eq(rows[head as usize], rows[tail as usize]) {
+                continue;
+            }
             let pairs = rows[head as usize].iter().zip(rows[tail as usize]);
             let climbs: u64 = pairs.map(|(&high, &low)| u64::from(high.saturating_sub(low))).sum();
             self.reduced[arc] -= unit * Scaled::from(climbs);

@@ -12,7 +12,7 @@ pub use coverage::Coverage;
 use crate::format::{Dual, Ends, Literal, Move};
 use crate::rejection::{ensure, rejection};
 use crate::{Cost, Verdict, Vertex};
-use node::Node;
+use node::{Node, Packed};
 use std::sync::Arc;
 
 pub const MAX_DEPTH: usize = 1 << 14;
@@ -64,7 +64,7 @@ struct Frame {
     /// The tree costs at least this if it is here.
     bound: Cost,
     /// What is left of the graph, if the node has had a dual, with the number of facts that went into it.
-    node: Option<(Node, usize)>,
+    node: Option<(Packed, usize)>,
 }
 
 impl Search {
@@ -124,9 +124,18 @@ impl Search {
         codes
     }
 
+    /// The codes of the current node's refuted children.
+    pub fn refuted_children(&self) -> impl Iterator<Item = Vec<Literal>> {
+        let learned = &self.facts[self.current.first_fact + self.depth().min(1)..];
+        learned.iter().map(|fact| {
+            let path = self.above.iter().chain([&self.current]).skip(1);
+            path.map(|frame| self.facts[frame.first_fact]).chain([fact.opposite()]).collect()
+        })
+    }
+
     /// Checks that the tree, if it is in the current node, has none of the edges and all of the vertices.
-    pub(crate) fn confirm(&mut self, edges: &[Ends], vertices: &[Vertex]) -> Verdict {
-        let mut node = self.take_node();
+    pub(crate) fn confirm(&self, edges: &[Ends], vertices: &[Vertex]) -> Verdict {
+        let mut node = self.node();
         node.drop_dead_ends(&self.problem);
         if let Some(edge) = edges.iter().find(|&&edge| node.may_have(edge)) {
             return Err(rejection!("edge {edge:?} is not ruled out"));
@@ -148,7 +157,7 @@ impl Search {
         let child = std::mem::replace(&mut self.current, parent);
         let assumption = self.facts[child.first_fact];
         self.facts.truncate(child.first_fact);
-        if child.bound >= self.target {
+        if child.bound >= self.target && !self.is_refuted() {
             if self.facts[self.current.first_fact..].contains(&assumption) {
                 self.current.bound = Cost::MAX;
             }
@@ -159,18 +168,20 @@ impl Search {
 
     fn apply(&mut self, dual: &Dual) -> Verdict {
         if !self.is_refuted() {
-            let mut node = self.take_node();
+            let mut node = self.node();
             let bound = dual::apply(&self.problem, &mut node, dual, self.target)?;
             self.current.bound = self.current.bound.max(bound);
-            self.current.node = Some((node, self.facts.len()));
+            self.current.node = Some((node.pack(&self.problem), self.facts.len()));
         }
         Ok(())
     }
 
-    fn take_node(&mut self) -> Node {
-        let inherited = || self.above.iter().rev().find_map(|frame| frame.node.clone());
-        let known = self.current.node.take().or_else(inherited);
-        let (mut node, applied) = known.unwrap_or_else(|| (Node::new(&self.problem), 0));
+    fn node(&self) -> Node {
+        let known = self.above.iter().chain([&self.current]).rev().find_map(|frame| frame.node.as_ref());
+        let (mut node, applied) = match known {
+            Some((packed, applied)) => (packed.unpack(&self.problem), *applied),
+            None => (Node::new(&self.problem), 0),
+        };
         node.restrict(&self.facts[applied..]);
         node
     }

@@ -5,15 +5,62 @@ use crate::format::{Ends, Literal};
 use crate::rejection::ensure;
 use crate::{Cost, Verdict, Vertex};
 
-#[derive(Clone)]
 pub(super) struct Node {
     /// In the problem's order. Arc `2 * e + d` runs along edge `e` from its end `d`.
     edges: Vec<(Ends, Cost)>,
+    /// The place of each among the problem's edges.
+    places: Vec<u32>,
     /// For each arc, whether the tree may have it when it is directed away from `root`.
     pub is_open: Vec<bool>,
     root: Option<Vertex>,
     pub is_required: Vec<bool>,
     pub is_excluded: Vec<bool>,
+}
+
+/// A node as bits, since a deep search keeps one for each ancestor.
+pub(super) struct Packed {
+    /// By the problem's own numbers.
+    open: Bits,
+    root: Option<Vertex>,
+    required: Bits,
+    excluded: Bits,
+}
+
+struct Bits(Vec<u64>);
+
+impl Bits {
+    fn new(length: usize, flags: impl Iterator<Item = (usize, bool)>) -> Self {
+        let mut words = vec![0; length.div_ceil(64)];
+        flags.for_each(|(index, flag)| words[index / 64] |= u64::from(flag) << (index % 64));
+        Self(words)
+    }
+
+    fn has(&self, index: usize) -> bool {
+        self.0[index / 64] >> (index % 64) & 1 == 1
+    }
+}
+
+impl Packed {
+    pub fn unpack(&self, problem: &Problem) -> Node {
+        let mut places = Vec::new();
+        for (first, &word) in (0..).step_by(32).zip(&self.open.0) {
+            let mut edges = (word | word >> 1) & 0x5555_5555_5555_5555;
+            while edges != 0 {
+                places.push(first + edges.trailing_zeros() / 2);
+                edges &= edges - 1;
+            }
+        }
+        let arcs = |&place: &u32| [0, 1].map(|end| self.open.has(2 * place as usize + end));
+        let vertices = |bits: &Bits| (0..problem.is_terminal.len()).map(|vertex| bits.has(vertex)).collect();
+        Node {
+            edges: places.iter().map(|&place| problem.edges[place as usize]).collect(),
+            is_open: places.iter().map(arcs).collect::<Vec<_>>().into_flattened(),
+            places,
+            root: self.root,
+            is_required: vertices(&self.required),
+            is_excluded: vertices(&self.excluded),
+        }
+    }
 }
 
 /// The arcs into each vertex, open or not, with their tails. The opposite of an arc is `arc ^ 1`.
@@ -33,10 +80,23 @@ impl Node {
     pub fn new(problem: &Problem) -> Self {
         Self {
             edges: problem.edges.clone(),
+            places: (0..problem.edges.len() as u32).collect(),
             is_open: vec![true; 2 * problem.edges.len()],
             root: None,
             is_required: problem.is_terminal.clone(),
             is_excluded: vec![false; problem.is_terminal.len()],
+        }
+    }
+
+    pub fn pack(&self, problem: &Problem) -> Packed {
+        let arcs = self.is_open.iter().enumerate();
+        let arcs = arcs.map(|(arc, &is_open)| (2 * self.places[arc / 2] as usize + arc % 2, is_open));
+        let vertices = |flags: &[bool]| Bits::new(flags.len(), flags.iter().copied().enumerate());
+        Packed {
+            open: Bits::new(2 * problem.edges.len(), arcs),
+            root: self.root,
+            required: vertices(&self.is_required),
+            excluded: vertices(&self.is_excluded),
         }
     }
 
@@ -73,11 +133,13 @@ impl Node {
             let (ends, _) = self.edges[edge];
             let open = [self.is_open[2 * edge], self.is_open[2 * edge + 1]];
             self.edges[kept] = self.edges[edge];
+            self.places[kept] = self.places[edge];
             self.is_open[2 * kept..2 * kept + 2].copy_from_slice(&open);
             kept +=
                 usize::from(open != [false; 2] && ends.iter().all(|&end| !self.is_excluded[end as usize]));
         }
         self.edges.truncate(kept);
+        self.places.truncate(kept);
         self.is_open.truncate(2 * kept);
     }
 

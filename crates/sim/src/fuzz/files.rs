@@ -104,6 +104,8 @@ pub(super) fn certificates(dice: &mut Dice) -> u64 {
         let plain = zstd::decode_all(&records[which][..]).expect("a fresh record unpacks");
         records[which] =
             zstd::bulk::compress(&mutate(&plain, &plain, VARINTS, dice), 1).expect("bytes compress");
+        // Or the mutant might be refused for its length alone.
+        frame::pad(&mut records[which], 4 * plain.len());
         let framed =
             records.iter().flat_map(|record| [&(record.len() as u32).to_le_bytes(), &record[..]].concat());
         let certificate: Vec<u8> = frame::MAGIC.iter().copied().chain(framed).collect();

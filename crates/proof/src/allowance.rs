@@ -1,0 +1,102 @@
+//! What a record may ask of the checker, for each byte that it takes in the certificate.
+//!
+//! Compression hides any amount of work in a few bytes, and so does a one-byte step that visits the whole graph.
+//! A record must therefore be long enough for what it holds. The writer pads one that is not, so the limits
+//! can be tight and still never refuse an honest proof.
+
+use crate::Verdict;
+use crate::format::{Move, Record, Step};
+use crate::rejection::rejection;
+
+/// Unpacked bytes for each stored byte. Real records have up to 4.
+pub const PLAIN_PER_BYTE: u64 = 16;
+/// Steps, cases, walks, moves and layers for each stored byte. One may unpack from a byte, and fill a hundred.
+pub const ITEMS_PER_BYTE: u64 = 2;
+/// Stored bytes for each pass over a piece's whole graph.
+const BYTES_PER_PASS: u64 = 16;
+/// A bound can refute a node, whose code is then kept. So it takes one more byte for so many levels of depth.
+const LEVELS_PER_BYTE: u64 = 8;
+
+/// What is left of so many stored bytes after the record's passes.
+pub fn spend(bytes: u64, record: &Record) -> Verdict<u64> {
+    let left = bytes.checked_sub(for_passes(record));
+    left.ok_or_else(|| rejection!("it holds more passes over the graph than {bytes} bytes may"))
+}
+
+/// The least length of the record, as far as its passes go.
+pub fn for_passes(record: &Record) -> u64 {
+    let of_step = |step: &Step| match step {
+        Step::Survey | Step::Perturb { .. } => BYTES_PER_PASS,
+        Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
+        // These visit only the vertices that they list, and their edges.
+        Step::Delete { .. }
+        | Step::Bypass { .. }
+        | Step::Contract { .. }
+        | Step::Renumber { .. }
+        | Step::Detach { .. } => 0,
+    };
+    match record {
+        Record::Claim(_) => 0,
+        Record::Reductions { steps, .. } => steps.iter().map(of_step).sum(),
+        Record::Fragment { moves, .. } => for_moves(moves),
+    }
+}
+
+fn for_moves(moves: &[Move]) -> u64 {
+    let (mut depth, mut bytes) = (0u64, 0);
+    for next in moves {
+        match next {
+            Move::Assume(_) => depth += 1,
+            Move::Retract => depth = depth.saturating_sub(1),
+            Move::Bound(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
+        }
+    }
+    bytes
+}
+
+/// For `#[serde(with)]`: counts a list's items as it is written or read, so that reading can stop in time.
+pub mod items {
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use std::cell::Cell;
+    use std::marker::PhantomData;
+
+    thread_local! {
+        /// How many more may be read. Serde has no other way to carry state into a derived reader.
+        static LEFT: Cell<u64> = const { Cell::new(u64::MAX) };
+    }
+
+    /// Also returns how many items `work` wrote or read, which is `limit` if that stopped it.
+    pub fn counting<T>(limit: u64, work: impl FnOnce() -> T) -> (T, u64) {
+        LEFT.set(limit);
+        (work(), limit - LEFT.replace(u64::MAX))
+    }
+
+    pub fn serialize<T: Serialize, S: Serializer>(list: &[T], output: S) -> Result<S::Ok, S::Error> {
+        LEFT.set(LEFT.get().saturating_sub(list.len() as u64));
+        list.serialize(output)
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(input: D) -> Result<Vec<T>, D::Error> {
+        input.deserialize_seq(List(PhantomData))
+    }
+
+    struct List<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for List<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a list")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::with_capacity(input.size_hint().unwrap_or(0).min(LEFT.get() as usize));
+            while let Some(item) = input.next_element()? {
+                LEFT.set(LEFT.get().checked_sub(1).ok_or_else(|| A::Error::custom("too many items"))?);
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Small certificates that ask for much memory or time. Each is refused or stays cheap, and honest ones never suffer.
+
+use gridwise_proof::format::{Case, Claim, Dual, Literal, Move, Record, Step};
+use gridwise_proof::{Instance, Proved, Verdict, check, frame};
+use peak_alloc::PeakAlloc;
+use std::sync::{Arc, Mutex};
+
+#[global_allocator]
+static HEAP: PeakAlloc = PeakAlloc;
+
+const VERTICES: u32 = 20_000;
+
+/// Checks the records behind a true claim about a long path, and returns the most megabytes that it took.
+/// They prove nothing, so at best the verdict is that something is missing.
+fn refusal(records: impl FnOnce() -> Vec<u8>) -> (String, usize) {
+    static ALONE: Mutex<()> = Mutex::new(());
+    let _alone = ALONE.lock();
+    let edges = (1..VERTICES).map(|vertex| (vertex - 1, vertex, 1)).collect();
+    let terminals = vec![0, VERTICES - 1];
+    let case = oracle::Case { vertices: VERTICES as usize, edges, terminals, decimals: 0 };
+    let instance = Instance::parse(case.stp().as_bytes()).unwrap();
+    let tree = Some((1..VERTICES).map(|vertex| [vertex - 1, vertex]).collect());
+    let claim = Claim { file_hash: instance.hash(), tree, targets: vec![(0, VERTICES.into())] };
+    let certificate =
+        [&frame::MAGIC[..], &frame::encode(&Record::Claim(claim)).unwrap(), &records()].concat();
+    HEAP.reset_peak_usage();
+    let before = HEAP.current_usage();
+    let verdict: Verdict<Proved> = check(&instance, &mut &certificate[..], 1);
+    (verdict.unwrap_err().0, (HEAP.peak_usage() - before) >> 20)
+}
+
+#[track_caller]
+fn assert_refused(reason: &str, megabytes: usize, records: impl FnOnce() -> Vec<u8>) {
+    let (why, taken) = refusal(records);
+    assert!(why.contains(reason) && taken <= megabytes, "{taken} MB: {why:.200}");
+}
+
+fn framed(packed: &[u8]) -> Vec<u8> {
+    [&(packed.len() as u32).to_le_bytes(), packed].concat()
+}
+
+/// As an attacker writes it: about `length` bytes, whatever it holds.
+fn forged(plain: &[u8], length: usize) -> Vec<u8> {
+    let mut packed = zstd::bulk::compress(plain, 3).unwrap();
+    frame::pad(&mut packed, length);
+    framed(&packed)
+}
+
+fn plain(record: &Record) -> Vec<u8> {
+    postcard::to_stdvec(record).unwrap()
+}
+
+fn surveys(count: usize) -> Vec<u8> {
+    [postcard::to_stdvec(&(1u8, 0u8, count)).unwrap(), vec![3; count]].concat()
+}
+
+fn assume(vertex: u32, inside: bool) -> Move {
+    Move::Assume(Literal { vertex, inside })
+}
+
+fn bound() -> Move {
+    Move::Bound(Arc::new(Dual { scale: 1, ..Dual::default() }))
+}
+
+#[test]
+fn a_record_that_unpacks_hugely() {
+    assert_refused("unpacked bytes", 8, || forged(&surveys(60 << 20), 0));
+}
+
+#[test]
+fn bytes_that_become_large_items() {
+    assert_refused("items", 32, || forged(&surveys(1_500_000), 100_000));
+    assert_refused("items", 32, || {
+        let delete = Step::Delete { edge: [0, 1], cases: vec![Case::Passes; 1_500_000] };
+        forged(&plain(&Record::Reductions { piece: 0, steps: vec![delete] }), 100_000)
+    });
+}
+
+#[test]
+fn stated_sizes() {
+    assert_refused("malformed", 8, || forged(&postcard::to_stdvec(&(1u8, 0u8, u64::MAX >> 1)).unwrap(), 0));
+    assert_refused("cut short", 8, || (1u32 << 30).to_le_bytes().to_vec());
+    // An empty frame with a window of 128 MiB.
+    assert_refused("too much memory", 8, || framed(&[0x28, 0xb5, 0x2f, 0xfd, 0, 17 << 3, 1, 0, 0]));
+}
+
+#[test]
+fn many_passes_over_the_graph() {
+    assert_refused("passes", 8, || forged(&surveys(10_000), 10_000));
+    assert_refused("passes", 8, || {
+        let fragment = |moves| forged(&plain(&Record::Fragment { piece: 0, moves }), 2000);
+        [fragment(Vec::new()), fragment(vec![bound(); 2000])].concat()
+    });
+}
+
+#[test]
+fn a_graph_for_each_ancestor() {
+    assert_refused("no fragment refutes", 16, || {
+        let moves = (1..400).flat_map(|vertex| [assume(vertex, true), bound()]).collect();
+        frame::encode(&Record::Fragment { piece: 0, moves }).unwrap()
+    });
+}
+
+#[test]
+fn refuted_nodes_that_are_listed_at_each_return() {
+    assert_refused("no fragment refutes", 8, || {
+        let mut moves: Vec<Move> = (1..1000).map(|vertex| assume(vertex, true)).collect();
+        moves.extend((1000..1010).flat_map(|vertex| [assume(vertex, false), bound(), Move::Retract]));
+        moves.extend((0..2000).flat_map(|_| [assume(1, true), Move::Retract]));
+        frame::encode(&Record::Fragment { piece: 0, moves }).unwrap()
+    });
+}
+
+#[test]
+fn whatever_is_written_can_be_read() {
+    refusal(|| {
+        let deep = (0..5000).flat_map(|_| [assume(1, true), bound()]).collect();
+        let walks = vec![Case::Exchange { remove: Vec::new(), walks: vec![Vec::new(); 100_000] }];
+        let steps = [
+            vec![Step::Survey; 100_000],
+            vec![Step::Renumber { vertices: vec![0; 1 << 20] }],
+            vec![Step::Delete { edge: [0, 1], cases: walks }],
+            vec![Step::Close { cap: 1, moves: deep }],
+        ];
+        let few = (0..8).map(|count| vec![Step::Survey; count]);
+        for record in steps.into_iter().chain(few).map(|steps| Record::Reductions { piece: 0, steps }) {
+            assert!(frame::decode(&frame::encode(&record).unwrap()[4..]).unwrap() == record);
+        }
+        Vec::new()
+    });
+}
