@@ -59,6 +59,12 @@ class Lab:
             os.kill(self.pids[peer], number)
 
 
+@pytest.fixture(autouse=True)
+def saved_runs(tmp_path, monkeypatch):
+    monkeypatch.setenv("GRIDWISE_SAVE_DIR", str(tmp_path / "saved"))
+    return tmp_path / "saved"
+
+
 @pytest.fixture
 def lab(tmp_path):
     command = [

@@ -33,7 +33,7 @@ fn size(text: &str) -> Result<u64, &'static str> {
     bytes.ok_or("expected a number of bytes, such as 500M or 2T")
 }
 
-/// A certificate in the making. Its start is known only at the end, so the fragments wait in a nameless file.
+/// A certificate in the making. Its start is known only at the end, so the fragments wait in another file.
 pub struct Draft {
     path: PathBuf,
     fragments: File,
@@ -41,19 +41,21 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(path: &Path, limit: u64) -> Result<Self> {
-        let directory = std::path::absolute(path)?.parent().unwrap_or(path).to_owned();
-        let fragments = tempfile::tempfile_in(directory).with_context(|| path.display().to_string())?;
+    pub fn new(path: &Path, fragments: File, limit: u64) -> Result<Self> {
         Ok(Self { path: path.to_owned(), archive: Archive::new(fragments.try_clone()?, limit), fragments })
     }
 
-    pub fn finish(mut self, preamble: Option<Vec<u8>>) -> Result<()> {
+    pub fn finish(&self, preamble: Option<Vec<u8>>) -> Result<()> {
         self.archive.trouble().map_or(Ok(()), Err)?;
         let preamble = preamble.context("the search did not finish")?;
         let mut output = File::create(&self.path).with_context(|| self.path.display().to_string())?;
         output.write_all(&preamble)?;
-        self.fragments.rewind()?;
-        std::io::copy(&mut self.fragments, &mut output)?;
+        (&self.fragments).rewind()?;
+        std::io::copy(&mut &self.fragments, &mut output)?;
+        // The saved run is deleted next. A pipe or a device cannot be synced.
+        if output.metadata()?.is_file() {
+            output.sync_all()?;
+        }
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ mod output;
 mod plan_files;
 mod progress;
 mod remote;
+mod saves;
 mod seen;
 mod show;
 

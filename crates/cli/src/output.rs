@@ -28,3 +28,9 @@ fn file_id(path: &Path) -> Option<(u64, u64)> {
         .filter(|metadata| metadata.is_file())
         .map(|metadata| (metadata.dev(), metadata.ino()))
 }
+
+/// Where Gridwise keeps one kind of file for this user: under the XDG `variable`, or else at `default` in the home.
+pub fn user_directory(variable: &str, default: &str) -> Option<PathBuf> {
+    let chosen = std::env::var_os(variable).filter(|path| !path.is_empty()).map(PathBuf::from);
+    Some(chosen.or_else(|| Some(std::env::home_dir()?.join(default)))?.join("gridwise"))
+}

@@ -2,8 +2,8 @@
 //! later command at another peer shows a worse one. Losing it loses only that extra care.
 
 use api::{Answer, Decimal, Status};
+use std::fs;
 use std::path::PathBuf;
-use std::{env, fs};
 
 pub fn recall(job: &str) -> Option<Decimal> {
     // Without its newline, the number may have been cut short.
@@ -27,6 +27,5 @@ pub fn is_job_id(text: &str) -> bool {
 }
 
 fn directory() -> Option<PathBuf> {
-    let cache = env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
-    Some(cache.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("gridwise/seen"))
+    Some(crate::output::user_directory("XDG_CACHE_HOME", ".cache")?.join("seen"))
 }

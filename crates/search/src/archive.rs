@@ -58,6 +58,18 @@ impl Archive {
         self.shelves().covered.get(part).cloned().unwrap_or_default()
     }
 
+    /// How many bytes it has written whole, and what those cover of each part.
+    pub(crate) fn contents(&self) -> (u64, Vec<Trie>) {
+        let shelves = self.shelves();
+        (shelves.written, shelves.covered.clone())
+    }
+
+    /// For an output that holds an earlier archive's [contents](Self::contents) already.
+    pub(crate) fn restore(&self, written: u64, covered: Vec<Trie>) {
+        let mut shelves = self.shelves();
+        (shelves.written, shelves.covered) = (written, covered);
+    }
+
     pub fn trouble(&self) -> Option<ArchiveError> {
         self.shelves().trouble.clone()
     }
@@ -70,13 +82,16 @@ impl Archive {
 impl Shelves {
     fn keep(&mut self, part: usize, fragment: &Fragment) -> Result<(), ArchiveError> {
         self.covered.resize(self.covered.len().max(part + 1), Trie::default());
-        if self.covered[part].merge(&fragment.finished) {
-            self.written += fragment.bytes.len() as u64;
-            if self.written > self.limit {
+        let mut covered = self.covered[part].clone();
+        if covered.merge(&fragment.finished) {
+            let written = self.written + fragment.bytes.len() as u64;
+            if written > self.limit {
                 return Err(ArchiveError::Full(self.limit));
             }
-            let written = self.output.write_all(&fragment.bytes);
-            written.map_err(|error| ArchiveError::Unwritable(error.to_string()))?;
+            self.output
+                .write_all(&fragment.bytes)
+                .map_err(|error| ArchiveError::Unwritable(error.to_string()))?;
+            (self.written, self.covered[part]) = (written, covered);
         }
         Ok(())
     }

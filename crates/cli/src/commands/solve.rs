@@ -3,14 +3,15 @@ use crate::exit::Exit;
 use crate::input::{Input, Solving, Threads};
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
+use crate::saves::{Saves, Saving};
 use crate::{logging, output, show};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use api::{Answer, Assurance, Status};
 use indicatif::MultiProgress;
 use peer::loader::gap;
-use search::local::{Options, Outcome, Progress};
-use search::{Failure, Solution};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use search::local::{Options, Outcome, Progress, Run};
+use search::{ArchiveError, Failure, Solution};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,6 +20,7 @@ use std::time::Instant;
 /// Prove an instance's optimum on this machine
 ///
 /// At the time limit or on Ctrl-C it prints the best tree so far and a valid lower bound.
+/// After that, or after a crash, --resume continues the run.
 #[derive(clap::Args)]
 pub struct Args {
     /// A SteinLib .stp or PACE .gr file
@@ -40,6 +42,9 @@ pub struct Args {
     #[command(flatten)]
     limit: ProofLimit,
 
+    #[command(flatten)]
+    saving: Saving,
+
     /// Seeds the heuristics
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -55,21 +60,38 @@ pub fn run(args: Args) -> Result<Exit> {
     logging::show_remarks();
     output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.file])?;
     let mut settings = args.solving.settings();
-    let draft = args.certificate.as_ref().map(|path| Draft::new(path, args.limit.proof_limit)).transpose()?;
-    if draft.is_some() {
+    if args.certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
     let input = Input::read(&args.file, settings.solver()?)?;
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
 
-    let id = blake3::hash(&input.bytes).to_hex()[..32].to_owned();
-    let mut run = Run { id, input, started, assurance: settings.assurance };
-    let answer = run.solve(&args, draft, &interrupted).unwrap_or_else(|Failure(failure)| Answer {
-        failure: Some(failure),
-        ..run.answer(Status::Failed, Progress::default())
+    let hash = blake3::hash(&input.bytes);
+    let (mut saves, mut checkpoint) = Saves::open(&args.saving, hash, &settings, started)?;
+    let draft = args.certificate.as_ref().map(|path| {
+        let fragments =
+            saves.fragments(path, checkpoint.as_mut()).with_context(|| path.display().to_string())?;
+        Draft::new(path, fragments, args.limit.proof_limit)
     });
-    args.plan_files.deliver(atlas.as_ref(), &answer, args.json)?;
-    Ok(Exit::after(answer.status))
+    let draft = draft.transpose()?;
+    let instance = input.loaded.instance();
+    let mut run = Run::new(&*instance, draft.as_ref().map(|draft| &draft.archive));
+    if let Some(checkpoint) = checkpoint {
+        run = run.restore(checkpoint).context("cannot continue the saved run")?;
+    }
+
+    let id = hash.to_hex()[..32].to_owned();
+    let mut job = Job { id, input, started, saves, assurance: settings.assurance, is_done: false };
+    let answer = job.solve(&args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|Failure(failure)| {
+        Answer { failure: Some(failure), ..job.answer(Status::Failed, Progress::default()) }
+    });
+    let delivered = args.plan_files.deliver(atlas.as_ref(), &answer, args.json);
+    if job.is_done && answer.status.is_proved() && delivered.is_ok() {
+        job.saves.discard();
+    } else {
+        job.saves.keep();
+    }
+    delivered.map(|()| Exit::after(answer.status))
 }
 
 /// A second signal does no more than the first, since `timeout` and shells often send two.
@@ -77,21 +99,27 @@ fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     let interrupted = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(SIGTERM, interrupted.clone())?;
     signal_hook::flag::register(SIGINT, interrupted.clone())?;
+    // Once caught, a limit on file sizes is an error of one save, like a full disk.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     Ok(interrupted)
 }
 
-struct Run {
+struct Job {
     id: String,
     input: Input,
     started: Instant,
+    saves: Saves,
     assurance: Assurance,
+    /// Whether continuing could add nothing.
+    is_done: bool,
 }
 
-impl Run {
+impl Job {
     fn solve(
         &mut self,
         args: &Args,
-        draft: Option<Draft>,
+        run: &Run,
+        draft: Option<&Draft>,
         interrupted: &AtomicBool,
     ) -> Result<Answer, Failure> {
         let options = Options {
@@ -103,21 +131,24 @@ impl Run {
         let mut last = Progress::default();
         let watch = |progress| {
             last = progress;
+            self.saves.save_if_due(run);
             let answer = self.answer(Status::Running, progress);
             line.update(show::summary(&answer));
             let is_close =
                 args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
             !is_close && !interrupted.load(Ordering::Relaxed)
         };
-        let instance = self.input.loaded.instance();
-        let (outcome, preamble) = match &draft {
-            Some(draft) => search::local::certify(&*instance, &options, &draft.archive, watch)?,
-            None => (search::local::solve(&*instance, &options, watch)?, None),
-        };
+        let (outcome, preamble) = run.finish(&options, watch)?;
         drop(line);
+        self.is_done = !matches!(outcome, Outcome::Stopped { .. });
         if let Some(Err(error)) = draft.map(|draft| draft.finish(preamble)) {
             eprintln!("no certificate: {error:#}");
             self.assurance = Assurance::Verify;
+            // A proof that is over its limit is not left on the disk.
+            self.is_done &= matches!(error.downcast_ref(), Some(ArchiveError::Full(_)));
+        }
+        if !self.is_done {
+            self.saves.save(run);
         }
         let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
         self.conclude(outcome, stopped, last)
@@ -156,7 +187,7 @@ impl Run {
             lower_bound: Some(units.format(progress.lower_bound)),
             edges: None,
             nodes: progress.nodes,
-            seconds: self.started.elapsed().as_micros() as f64 / 1e6,
+            seconds: self.saves.elapsed().as_micros() as f64 / 1e6,
             gap: progress.best.map(|cost| gap(cost, progress.lower_bound)),
             share_done: progress.share_done,
             priority: 0,

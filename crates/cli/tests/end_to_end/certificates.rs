@@ -7,12 +7,17 @@ use std::fs;
 const CHECK: &str = "check job.stp answer.json --certificate proof";
 
 /// Its terminals are every other corner. Bounds are weak on it, so the search has to branch.
-fn hypercube() -> String {
-    let corners = 0..64u32;
-    let edges = corners.clone().flat_map(|from| (0..6).map(move |bit| (from, from ^ 1 << bit, 1)));
+pub fn hypercube(dimension: u32) -> String {
+    let corners = 0..1u32 << dimension;
+    let edges = corners.clone().flat_map(|from| (0..dimension).map(move |bit| (from, from ^ 1 << bit, 1)));
     let terminals = corners.filter(|corner| corner.count_ones() % 2 == 0).collect();
-    Case { vertices: 64, edges: edges.filter(|(from, to, _)| from < to).collect(), terminals, decimals: 0 }
-        .stp()
+    Case {
+        vertices: 1 << dimension,
+        edges: edges.filter(|(from, to, _)| from < to).collect(),
+        terminals,
+        decimals: 0,
+    }
+    .stp()
 }
 
 #[test]
@@ -49,7 +54,7 @@ fn reductions_without_a_witness_are_counted_aloud() {
 #[test]
 fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
     let desk = Desk::new();
-    desk.write("job.stp", hypercube());
+    desk.write("job.stp", hypercube(6));
     let solved =
         desk.run("solve job.stp --json --certificate proof --proof-limit 100").complains(0, "outgrew");
     assert_eq!((&solved.answer()["cost"], &solved.answer()["assurance"]), (&39.into(), &"verify".into()));
@@ -59,7 +64,7 @@ fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
 #[test]
 fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
     let mut fleet = Fleet::of("abc");
-    fleet.desk.write("job.stp", hypercube());
+    fleet.desk.write("job.stp", hypercube(6));
     let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
     let job = answer["job"].as_str().unwrap();
     let certify_at = |fleet: &Fleet, peer| {
@@ -87,7 +92,7 @@ fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
 #[test]
 fn a_forgotten_job_takes_its_certificate_along() {
     let fleet = Fleet::of("a");
-    fleet.desk.write("job.stp", hypercube());
+    fleet.desk.write("job.stp", hypercube(6));
     let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
     let job = answer["job"].as_str().unwrap();
     fleet.ask("result job --certificate proof").exits(0);
@@ -102,7 +107,7 @@ fn a_forgotten_job_takes_its_certificate_along() {
 fn a_fleet_says_why_it_has_no_certificate() {
     let mut fleet = Fleet::stopped("a");
     fleet.spawn(0, &format!("{} --proof-limit 100", fleet.peer_command(0)));
-    fleet.desk.write("job.stp", hypercube());
+    fleet.desk.write("job.stp", hypercube(6));
     for (assurance, reason) in [("verify", "without --certify"), ("certify", "outgrew")] {
         let answer = fleet.ask(&format!("submit job.stp --{assurance} --wait")).exits(0).answer();
         assert_eq!((&answer["cost"], &answer["assurance"]), (&39.into(), &assurance.into()));

@@ -46,7 +46,10 @@ impl Desk {
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_gridwise"));
         command.args(words.split_whitespace()).current_dir(self.0.path());
-        command.env_clear().env("XDG_CACHE_HOME", self.path("cache"));
+        command
+            .env_clear()
+            .env("XDG_CACHE_HOME", self.path("cache"))
+            .env("XDG_STATE_HOME", self.path("state"));
         command
     }
 

@@ -8,4 +8,5 @@ mod http;
 mod jobs;
 mod planning;
 mod refusals;
+mod saves;
 mod solve;

@@ -30,6 +30,8 @@ pub fn alone(bench: &Bench, file: &Path, dir: &Path) -> Result<Attempt> {
     let mut solve = bench.binary.command("solve");
     solve.arg(file).args(["--json", "--threads", &bench.threads.to_string()]);
     solve.args(["--time-limit", &bench.time_limit.as_secs_f64().to_string()]);
+    // Not the flag, which an older `--binary` would not know.
+    solve.env("GRIDWISE_NO_SAVE", "1");
     time(solve, dir, bench.time_limit + GRACE, |_| Ok(()))
 }
 

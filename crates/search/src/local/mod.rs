@@ -1,8 +1,10 @@
 //! Solves an instance on this machine's threads, with the same walks and ledgers as a fleet.
 
+mod checkpoint;
 mod pool;
 mod proving;
 
+pub use checkpoint::Checkpoint;
 pub use proving::{certify, fill_gaps, search_gaps};
 
 use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
@@ -54,48 +56,33 @@ pub fn solve(
     options: &Options,
     watch: impl FnMut(Progress) -> bool,
 ) -> Result<Outcome, Failure> {
-    supervise(&Run::new(instance, None), options, watch)
+    Run::new(instance, None).finish(options, watch).map(|(outcome, _)| outcome)
 }
 
 pub(crate) fn panicked() -> Failure {
     Failure("the solver panicked".into())
 }
 
-fn supervise(
-    run: &Run,
-    options: &Options,
-    mut watch: impl FnMut(Progress) -> bool,
-) -> Result<Outcome, Failure> {
-    let started = Instant::now();
-    thread::scope(|scope| {
-        let (sender, receiver) = channel();
-        let solver = spawn(scope, move || sender.send(run.solve(options)))?;
-        loop {
-            match receiver.recv_timeout(WATCH_EVERY) {
-                Ok(outcome) => return outcome,
-                Err(RecvTimeoutError::Disconnected) => {
-                    // A panic that is not collected here would be raised again by the scope.
-                    let _panic = solver.join();
-                    return Err(panicked());
-                }
-                Err(RecvTimeoutError::Timeout) => {}
-            }
-            if !watch(run.progress()) || options.time_limit.is_some_and(|limit| started.elapsed() >= limit) {
-                run.stop.store(true, Ordering::Relaxed);
-            }
-        }
-    })
-}
-
-struct Run<'a> {
+/// One solve, which can be [saved](Run::checkpoint) as it goes and [continued](Run::restore) by another process.
+pub struct Run<'a> {
     instance: &'a dyn Instance,
+    /// The caller wants no more.
+    halted: AtomicBool,
+    /// Ends the current pool's threads. A pool sets it too, when it is done.
     stop: AtomicBool,
     early: Mutex<Early>,
     archive: Option<&'a Archive>,
-    searching: OnceLock<(Arc<dyn Plan>, Pool<'a>)>,
+    searching: OnceLock<Searching<'a>>,
 }
 
-/// What presolve has said of the whole instance.
+struct Searching<'a> {
+    plan: Arc<dyn Plan>,
+    /// `None` if presolve was cut short. Such a plan is valid, but may be far harder than the whole one.
+    bytes: Option<Vec<u8>>,
+    pool: Pool<'a>,
+}
+
+/// What presolve, or an earlier process, has said of the whole instance.
 #[derive(Default)]
 struct Early {
     best: Option<Arc<Solution>>,
@@ -103,9 +90,11 @@ struct Early {
 }
 
 impl<'a> Run<'a> {
-    fn new(instance: &'a dyn Instance, archive: Option<&'a Archive>) -> Self {
+    /// With an archive, it makes a certificate too.
+    pub fn new(instance: &'a dyn Instance, archive: Option<&'a Archive>) -> Self {
         Self {
             instance,
+            halted: AtomicBool::new(false),
             stop: AtomicBool::new(false),
             early: Mutex::default(),
             archive,
@@ -113,15 +102,55 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Like [`solve`]. If the outcome is a proof and the archive holds all of it, a certificate's preamble comes too.
+    pub fn finish(
+        &self,
+        options: &Options,
+        mut watch: impl FnMut(Progress) -> bool,
+    ) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
+        let started = Instant::now();
+        let work = || {
+            let outcome = self.solve(options)?;
+            self.preamble(&outcome, options.threads).map(|preamble| (outcome, preamble))
+        };
+        thread::scope(|scope| {
+            let (sender, receiver) = channel();
+            let solver = spawn(scope, move || sender.send(work()))?;
+            loop {
+                match receiver.recv_timeout(WATCH_EVERY) {
+                    Ok(outcome) => return outcome,
+                    Err(RecvTimeoutError::Disconnected) => {
+                        // A panic that is not collected here would be raised again by the scope.
+                        let _panic = solver.join();
+                        return Err(panicked());
+                    }
+                    Err(RecvTimeoutError::Timeout) => {}
+                }
+                let is_wanted = watch(self.progress()) && !self.interrupted();
+                if !is_wanted || options.time_limit.is_some_and(|limit| started.elapsed() >= limit) {
+                    self.halted.store(true, Ordering::Relaxed);
+                    self.stop.store(true, Ordering::Relaxed);
+                }
+            }
+        })
+    }
+
     fn solve(&self, options: &Options) -> Result<Outcome, Failure> {
         let threads = options.threads.max(1);
-        let plan = match self.instance.presolve(threads, options.seed, &mut &*self)? {
-            Presolved::Infeasible => return Ok(Outcome::Infeasible),
-            Presolved::Plan(bytes) => self.instance.open(&bytes)?,
+        let Searching { plan, pool, .. } = match self.searching.get() {
+            Some(restored) => restored,
+            None => {
+                let Presolved::Plan(bytes) = self.instance.presolve(threads, options.seed, &mut &*self)?
+                else {
+                    return Ok(Outcome::Infeasible);
+                };
+                let is_whole = !self.interrupted();
+                let plan = self.instance.open(&bytes)?;
+                let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
+                let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
+                self.searching.get_or_init(|| Searching { plan, bytes: is_whole.then_some(bytes), pool })
+            }
         };
-        let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
-        let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
-        let (plan, pool) = self.searching.get_or_init(|| (plan, pool));
         pool.search(threads, options.seed, &self.stop)?;
 
         let ledgers = pool.ledgers();
@@ -140,8 +169,8 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn progress(&self) -> Progress {
-        let standing = self.searching.get().map(|(_, pool)| pool.standing());
+    pub fn progress(&self) -> Progress {
+        let standing = self.searching.get().map(|searching| searching.pool.standing());
         let early = lock(&self.early);
         let costs =
             [early.best.as_ref().map(|best| best.cost), standing.map(|standing| standing.upper_bound)];
@@ -177,7 +206,7 @@ impl Context for &Run<'_> {
     }
 
     fn interrupted(&self) -> bool {
-        self.stop.load(Ordering::Relaxed)
+        self.halted.load(Ordering::Relaxed)
     }
 }
 

@@ -1,9 +1,9 @@
 //! Solving with a certificate, and mending one that has gaps.
 
 use super::pool::Pool;
-use super::{Options, Outcome, Progress, Run, panicked, spawn, supervise};
+use super::{Options, Outcome, Progress, Run, Searching, panicked, spawn};
 use crate::{Archive, Cost, Failure, Instance, Ledger, Plan, Trie};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 /// Like [`super::solve`], but fills the archive too. If the outcome is a proof and the archive has no trouble, the
@@ -14,16 +14,26 @@ pub fn certify(
     archive: &Archive,
     watch: impl FnMut(Progress) -> bool,
 ) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
-    let run = Run::new(instance, Some(archive));
-    let outcome = supervise(&run, options, watch)?;
-    let preamble = match (&outcome, run.searching.get()) {
-        (Outcome::Infeasible, _) => Some(instance.certify_infeasible()?),
-        (Outcome::Optimal { .. }, Some((plan, pool))) => {
-            fill_gaps(instance, &**plan, pool.ledgers(), archive, options.threads)?
+    Run::new(instance, Some(archive)).finish(options, watch)
+}
+
+impl Run<'_> {
+    /// A restored run's ledgers are ahead of its archive, so there may be gaps to fill.
+    pub(super) fn preamble(&self, outcome: &Outcome, threads: usize) -> Result<Option<Vec<u8>>, Failure> {
+        match (outcome, self.archive, self.searching.get()) {
+            (Outcome::Infeasible, Some(_), _) => self.instance.certify_infeasible().map(Some),
+            (Outcome::Optimal { .. }, Some(archive), Some(Searching { plan, pool, .. })) => fill_gaps_until(
+                self.instance,
+                &**plan,
+                pool.ledgers(),
+                archive,
+                threads,
+                &self.halted,
+                &self.stop,
+            ),
+            _ => Ok(None),
         }
-        _ => None,
-    };
-    Ok((outcome, preamble))
+    }
 }
 
 /// Searches again whatever the archive does not cover. Returns the certificate's preamble, unless the archive
@@ -31,21 +41,49 @@ pub fn certify(
 pub fn fill_gaps(
     instance: &dyn Instance,
     plan: &dyn Plan,
-    mut ledgers: Vec<Ledger>,
+    ledgers: Vec<Ledger>,
     archive: &Archive,
     threads: usize,
 ) -> Result<Option<Vec<u8>>, Failure> {
+    fill_gaps_until(
+        instance,
+        plan,
+        ledgers,
+        archive,
+        threads,
+        &AtomicBool::new(false),
+        &AtomicBool::new(false),
+    )
+}
+
+/// Gives up once `halted` is set. Setting `stop` as well cuts the current round short.
+fn fill_gaps_until(
+    instance: &dyn Instance,
+    plan: &dyn Plan,
+    mut ledgers: Vec<Ledger>,
+    archive: &Archive,
+    threads: usize,
+    halted: &AtomicBool,
+    stop: &AtomicBool,
+) -> Result<Option<Vec<u8>>, Failure> {
     let covered = || (0..plan.parts().len()).map(|part| archive.covered(part)).collect::<Vec<Trie>>();
+    let mut last = None;
     while archive.trouble().is_none() {
-        let before = covered();
-        ledgers = search_gaps(plan, &ledgers, archive, threads, &AtomicBool::new(false))?;
-        if before.iter().all(Trie::is_finished) {
+        let now = covered();
+        let is_whole = now.iter().all(Trie::is_finished);
+        if !is_whole && halted.load(Relaxed) {
+            break;
+        }
+        if last.as_ref() == Some(&now) {
+            return Err(Failure("the search gives no proof".into()));
+        }
+        stop.store(false, Relaxed);
+        ledgers = search_gaps(plan, &ledgers, archive, threads, stop)?;
+        if is_whole {
             let optima: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
             return plan.preamble(&optima, &crate::assemble(instance, plan, &ledgers)?.bytes).map(Some);
         }
-        if covered() == before && archive.trouble().is_none() {
-            return Err(Failure("the search gives no proof".into()));
-        }
+        last = Some(now);
     }
     Ok(None)
 }

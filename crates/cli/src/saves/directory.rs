@@ -1,0 +1,107 @@
+//! The directory of saved runs: which of them a run may continue, and which are no longer needed.
+//!
+//! Each run has a folder of its own, so a run that starts afresh never overwrites a longer one.
+
+use super::folder::{Folder, Hash, Header, Locked};
+use anyhow::{Result, ensure};
+use std::cell::OnceCell;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// In the default directory, which nobody asked for, runs are deleted so long after their last save.
+pub const KEPT_DAYS: u64 = 30;
+
+/// The directory, as seen by the runs of one file under one set of settings.
+pub struct Directory {
+    path: PathBuf,
+    pub expires: bool,
+    file: Hash,
+    settings: Hash,
+    build: OnceCell<Hash>,
+}
+
+impl Directory {
+    pub fn new(chosen: Option<PathBuf>, file: Hash, settings: Hash) -> Option<Self> {
+        let default =
+            || Some(crate::output::user_directory("XDG_STATE_HOME", ".local/state")?.join("solves"));
+        let expires = chosen.is_none();
+        Some(Self { path: chosen.or_else(default)?, expires, file, settings, build: OnceCell::new() })
+    }
+
+    pub fn create(&self) -> Result<Locked> {
+        Locked::create(&self.path, &self.prefix())
+    }
+
+    pub fn header(&self, proof: Hash, nodes: u64, elapsed: Duration) -> Result<Header> {
+        Ok(Header { file: self.file, settings: self.settings, build: self.build()?, proof, nodes, elapsed })
+    }
+
+    /// An error says why this run cannot continue that one. A folder's name is only a hint.
+    pub fn read(&self, folder: &Folder) -> Result<(Header, Vec<u8>)> {
+        let (header, checkpoint) = folder.read()?;
+        ensure!(header.file == self.file, "it is of another file");
+        ensure!(header.settings == self.settings, "it had other settings, such as --verify or --certificate");
+        ensure!(header.build == self.build()?, "another build of gridwise saved it");
+        Ok((header, checkpoint))
+    }
+
+    /// The runs that can be continued, the furthest last.
+    pub fn usable(&self) -> Vec<(Folder, Header)> {
+        let read = |folder| self.read(&folder).ok().map(|(header, _)| (folder, header));
+        let mut runs: Vec<_> = self.named(&self.prefix()).filter_map(read).collect();
+        runs.sort_by_key(|(_, header)| (header.nodes, header.elapsed));
+        runs
+    }
+
+    /// The file's other runs, each with the reason.
+    pub fn unusable(&self) -> Vec<(Folder, anyhow::Error)> {
+        let fault = |folder| self.read(&folder).err().map(|fault| (folder, fault));
+        self.named(&short(&self.file)).filter(Folder::has_state).filter_map(fault).collect()
+    }
+
+    /// Deletes the runs that another has overtaken, that never saved, or that have expired.
+    /// One that cannot be read may be good for another build, and stays.
+    pub fn tidy(&self) {
+        let overtaken = self.usable().into_iter().rev().skip(1).map(|(folder, _)| folder);
+        let empty = self.named(&self.prefix()).filter(|folder| !folder.has_state());
+        let has_expired = |folder: &Folder| self.expires && folder.age().as_secs() > KEPT_DAYS * 24 * 3600;
+        remove_idle(overtaken.chain(empty).chain(self.named("").filter(has_expired)));
+    }
+
+    /// Deletes all the runs, since their work is done.
+    pub fn clear(&self) {
+        remove_idle(self.named(&self.prefix()));
+    }
+
+    fn prefix(&self) -> String {
+        format!("{}-{}-", short(&self.file), short(&self.settings))
+    }
+
+    fn named(&self, prefix: &str) -> impl Iterator<Item = Folder> + use<> {
+        let prefix = prefix.to_owned();
+        let folders =
+            fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| Folder(entry.path()));
+        folders.filter(move |folder| folder.name().starts_with(&prefix))
+    }
+
+    /// Another build may read a plan, or break ties, in another way (rule 3), whatever its version says.
+    fn build(&self) -> io::Result<Hash> {
+        if let Some(&build) = self.build.get() {
+            return Ok(build);
+        }
+        // This link still leads to the running build after an upgrade has replaced the file.
+        let program = File::open("/proc/self/exe").or_else(|_| File::open(std::env::current_exe()?))?;
+        let build = blake3::Hasher::new().update_reader(program)?.finalize().into();
+        Ok(*self.build.get_or_init(|| build))
+    }
+}
+
+fn remove_idle(folders: impl Iterator<Item = Folder>) {
+    folders.filter_map(|folder| folder.lock().ok()).for_each(Locked::remove);
+}
+
+fn short(hash: &Hash) -> String {
+    blake3::Hash::from(*hash).to_hex()[..12].to_owned()
+}

@@ -1,0 +1,207 @@
+//! Saves a local solve as it goes, so that `--resume` can continue it. Trouble with saving never stops a search.
+
+mod directory;
+mod folder;
+mod fragments;
+
+use anyhow::{Context, Result, ensure};
+use directory::{Directory, KEPT_DAYS};
+use folder::{Header, Locked};
+use fragments::Fragments;
+use peer::loader::JobSettings;
+use search::local::{Checkpoint, Run};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// Between saves lies a tenth of the time so far, within these limits. A shorter solve writes nothing.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Saving {
+    /// Continue the furthest saved run of this file with these settings, if there is one
+    #[arg(long)]
+    resume: bool,
+
+    /// Where unfinished runs are saved [default: ~/.local/state/gridwise/solves, for 30 days]
+    #[arg(long, value_name = "DIR", env = "GRIDWISE_SAVE_DIR")]
+    save_dir: Option<PathBuf>,
+
+    /// Save nothing, and leave saved runs alone
+    #[arg(long, env = "GRIDWISE_NO_SAVE", value_parser = clap::builder::BoolishValueParser::new())]
+    no_save: bool,
+}
+
+pub struct Saves {
+    /// `None` if nothing is to be saved.
+    directory: Option<Directory>,
+    /// Made when it is first needed, unless the run is a continued one.
+    own: Option<Locked>,
+    /// What the last process saved, if this one continues it.
+    earlier: Option<Header>,
+    fragments: Option<Fragments>,
+    started: Instant,
+    due: Instant,
+    is_failing: bool,
+}
+
+impl Saves {
+    /// Also returns the checkpoint to start from, which is only ever there on request.
+    pub fn open(
+        flags: &Saving,
+        file: blake3::Hash,
+        settings: &JobSettings,
+        started: Instant,
+    ) -> Result<(Self, Option<Checkpoint>)> {
+        let mut settings = settings.clone();
+        settings.without.sort();
+        settings.without.dedup();
+        let settings = blake3::hash(settings.encode().as_bytes());
+        let directory = Directory::new(flags.save_dir.clone(), file.into(), settings.into());
+        let directory = directory.filter(|_| !flags.no_save);
+        ensure!(
+            directory.is_some() || !flags.resume,
+            "--resume needs a --save-dir, and cannot go with --no-save"
+        );
+        let due = started + SHORTEST_PAUSE;
+        let mut saves =
+            Self { directory, own: None, earlier: None, fragments: None, started, due, is_failing: false };
+        let checkpoint = saves.look_back(flags.resume)?;
+        Ok((saves, checkpoint))
+    }
+
+    fn look_back(&mut self, resume: bool) -> Result<Option<Checkpoint>> {
+        let Some(directory) = &self.directory else { return Ok(None) };
+        let extent =
+            |header: &Header| format!("{} nodes in {:.0} s", header.nodes, header.elapsed.as_secs_f64());
+        match directory.usable().pop() {
+            Some((folder, _)) if resume => {
+                let place = folder.0.display().to_string();
+                let own = folder.lock().with_context(|| format!("cannot continue {place}"))?;
+                // Again, since its process may have saved once more before it let go.
+                let (header, checkpoint) = directory.read(&own.folder).context(place)?;
+                say(format!("continuing the saved run, which searched {}", extent(&header)));
+                (self.own, self.earlier) = (Some(own), Some(header));
+                return Ok(Some(postcard::from_bytes(&checkpoint)?));
+            }
+            Some((_, header)) => {
+                say(format!(
+                    "starting afresh. An earlier run searched {}: --resume would continue it",
+                    extent(&header)
+                ));
+            }
+            None if resume => {
+                for (folder, fault) in directory.unusable() {
+                    say(format!("cannot continue {}: {fault:#}", folder.0.display()));
+                }
+                say("starting afresh, with no saved run to continue");
+            }
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// The file to append a certificate's fragments to. It holds all those that the checkpoint then relies on.
+    pub fn fragments(&mut self, certificate: &Path, checkpoint: Option<&mut Checkpoint>) -> Result<File> {
+        if self.directory.is_none() {
+            return Ok(tempfile::tempfile_in(
+                std::path::absolute(certificate)?.parent().unwrap_or(certificate),
+            )?);
+        }
+        let mut fragments = None;
+        if let (Some(checkpoint), Some(own), Some(earlier)) = (checkpoint, &self.own, &self.earlier) {
+            let reopen = |path| Fragments::reopen(path, checkpoint.proof_bytes(), earlier.proof);
+            fragments = own.folder.fragments().and_then(reopen);
+            if fragments.is_none() && checkpoint.proof_bytes() > 0 {
+                say("the saved part of the certificate is lost or damaged, and will be searched again");
+                checkpoint.forget_proof();
+            }
+        }
+        let fragments = fragments.map_or_else(|| Fragments::create(certificate), Ok)?;
+        // Linked at once, so that a crash before the first save strands nothing. That save will tell of any trouble.
+        let _ = self.own().map(|own| own.adopt_fragments(&fragments.path));
+        Ok(self.fragments.insert(fragments).appender()?)
+    }
+
+    /// The time taken, with that of the processes that this one continues.
+    pub fn elapsed(&self) -> Duration {
+        self.started.elapsed() + self.earlier.map_or(Duration::ZERO, |earlier| earlier.elapsed)
+    }
+
+    pub fn save_if_due(&mut self, run: &Run) {
+        if Instant::now() >= self.due {
+            self.save(run);
+        }
+    }
+
+    pub fn save(&mut self, run: &Run) {
+        let outcome = self.write(run);
+        if let (Err(error), false) = (&outcome, self.is_failing) {
+            say(format!("cannot save the run (see --save-dir): {error:#}"));
+        }
+        self.is_failing = outcome.is_err();
+        self.due = Instant::now() + (self.started.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+    }
+
+    /// Makes the folder if there is none yet, or if someone has deleted it.
+    fn own(&mut self) -> Result<&Locked> {
+        let directory = self.directory.as_ref().context("there is nowhere to save")?;
+        let own = self.own.take().filter(|own| own.folder.0.is_dir());
+        Ok(self.own.insert(own.map_or_else(|| directory.create(), Ok)?))
+    }
+
+    fn write(&mut self, run: &Run) -> Result<()> {
+        if self.directory.is_some() {
+            self.own()?;
+        }
+        let elapsed = self.elapsed();
+        let (Some(directory), Some(own)) = (&self.directory, &self.own) else { return Ok(()) };
+        let (nodes, checkpoint) = (run.progress().nodes, run.checkpoint());
+        let mut proof = Default::default();
+        if let Some(fragments) = &mut self.fragments {
+            proof = fragments.sync(checkpoint.proof_bytes())?;
+            own.adopt_fragments(&fragments.path)?;
+        }
+        own.write(&directory.header(proof, nodes, elapsed)?, &checkpoint)?;
+        directory.tidy();
+        Ok(())
+    }
+
+    /// Says how to go on, if that can be done.
+    pub fn keep(self) {
+        if let Some((own, directory)) =
+            self.own.as_ref().filter(|own| own.folder.has_state()).zip(self.directory.as_ref())
+        {
+            let term = if directory.expires { format!(" for {KEPT_DAYS} days") } else { String::new() };
+            let place = own.folder.0.display();
+            say(format!(
+                "to continue, run the same command with --resume. The run is saved{term} in {place}"
+            ));
+        }
+    }
+
+    /// For when the user has all that the run was for.
+    pub fn discard(mut self) {
+        self.own.take().into_iter().for_each(Locked::remove);
+        self.directory.iter().for_each(Directory::clear);
+    }
+}
+
+impl Drop for Saves {
+    /// Leaves nothing that cannot be continued.
+    fn drop(&mut self) {
+        self.own.take_if(|own| !own.folder.has_state()).into_iter().for_each(Locked::remove);
+        let linked = self.own.as_ref().and_then(|own| own.folder.fragments());
+        if let Some(fragments) =
+            self.fragments.take().filter(|fragments| Some(&fragments.path) != linked.as_ref())
+        {
+            let _ = fs::remove_file(fragments.path);
+        }
+    }
+}
+
+fn say(text: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{text}");
+}

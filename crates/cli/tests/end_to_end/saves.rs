@@ -1,0 +1,210 @@
+//! Continuing a local solve after a stop or a crash.
+
+use crate::certificates::hypercube;
+use crate::harness::{Desk, ENDLESS, Ran, eventually};
+use crate::solve::PATH_OF_THREE;
+use rustix::process::{Pid, Signal, kill_process};
+use search::synthetic::Synthetic;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Child, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+const SOLVE: &str = "solve job --json --threads 2";
+
+/// A solve in the background, which is killed when it is dropped.
+struct Running(Child);
+
+impl Running {
+    fn start(desk: &Desk, flags: &str) -> Self {
+        let mut command = desk.command(&format!("{SOLVE} {flags}"));
+        Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn desk_with(file: &str) -> Desk {
+    let desk = Desk::new();
+    desk.write("job", file);
+    desk
+}
+
+fn solve(desk: &Desk, flags: &str) -> Ran {
+    desk.run(&format!("{SOLVE} {flags}"))
+}
+
+fn nodes(ran: &Ran) -> u64 {
+    ran.answer()["nodes"].as_u64().unwrap()
+}
+
+fn folders(desk: &Desk) -> Vec<PathBuf> {
+    let entries = fs::read_dir(desk.path("state/gridwise/solves")).into_iter().flatten();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Leaves one saved run that has searched at least so many nodes, and returns how many.
+fn search_at_least(desk: &Desk, flags: &str, least: u64) -> u64 {
+    let searched =
+        |limit: f64| nodes(&solve(desk, &format!("{flags} --resume --time-limit {limit}")).exits(3));
+    (0..40).map(|round| searched(0.05 * 1.2f64.powi(round))).find(|&nodes| nodes >= least).unwrap()
+}
+
+#[test]
+fn a_run_that_nobody_planned_to_continue_survives_a_kill() {
+    let desk = desk_with(ENDLESS);
+    let running = Running::start(&desk, "");
+    eventually("a save", || folders(&desk).iter().any(|folder| folder.join("state").exists()));
+    solve(&desk, "--resume").complains(2, "another process is using it");
+    drop(running);
+    let continued = solve(&desk, "--resume --time-limit 0").complains(3, "continuing the saved run");
+    assert!(
+        !continued.stderr.contains("searched 0 nodes") && continued.answer()["seconds"].as_f64() > Some(2.0)
+    );
+}
+
+/// A stop starts a save, so these kills fall before it, in it and after it.
+#[test]
+fn kills_at_many_moments_lose_no_saved_node() {
+    let desk = desk_with("SYNTHETIC nodes=60001 seed=3 pace_us=500 lures=50 plan_bytes=2000000");
+    let mut known = search_at_least(&desk, "", 1);
+    for moment in 0..20 {
+        let running = Running::start(&desk, "--resume");
+        sleep(Duration::from_millis(200));
+        kill_process(Pid::from_child(&running.0), Signal::INT).unwrap();
+        sleep(Duration::from_millis(3 * moment));
+        drop(running);
+        let looked = solve(&desk, "--resume --time-limit 0");
+        assert!(looked.stderr.contains("continuing") && nodes(&looked) >= known, "{}", looked.stderr);
+        known = nodes(&looked);
+    }
+    let answer = desk.run("solve job --json --threads 16 --resume").exits(0).answer();
+    assert_eq!((&answer["cost"], &answer["nodes"]), (&Synthetic::OPTIMUM.into(), &60_001.into()));
+    assert!(folders(&desk).is_empty());
+}
+
+#[test]
+fn a_run_is_continued_only_on_request_and_a_fresh_one_does_not_destroy_it() {
+    let desk = desk_with(ENDLESS);
+    let saved = search_at_least(&desk, "", 1500);
+    for _ in 0..3 {
+        let fresh = solve(&desk, "--time-limit 0").complains(3, "--resume would continue it");
+        assert!(nodes(&fresh) < saved && fresh.stderr.contains("the same command with --resume"));
+    }
+    assert!(!solve(&desk, "--time-limit 0 --no-save").exits(3).stderr.contains("resume"));
+    assert!(nodes(&solve(&desk, "--time-limit 0 --resume")) >= saved);
+    assert_eq!(folders(&desk).len(), 1);
+}
+
+#[test]
+fn torn_and_foreign_saves_are_passed_over() {
+    let desk = desk_with(ENDLESS);
+    search_at_least(&desk, "", 1);
+    let state = folders(&desk)[0].join("state");
+    let whole = fs::read(&state).unwrap();
+    let is_passed_over = |flags: &str, reason: &str| {
+        let before = folders(&desk);
+        let ran = solve(&desk, &format!("--resume --time-limit 0 {flags}")).complains(3, reason);
+        assert!(ran.stderr.contains("starting afresh"), "{}", ran.stderr);
+        let made = folders(&desk).into_iter().filter(|folder| !before.contains(folder));
+        made.for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    };
+    is_passed_over("--without heuristics", "other settings");
+    for place in (0..6).map(|sixth| sixth * (whole.len() - 1) / 5) {
+        let mut flipped = whole.clone();
+        flipped[place] ^= 1;
+        for damaged in [&whole[..place], &flipped] {
+            fs::write(&state, damaged).unwrap();
+            is_passed_over("", "damaged");
+        }
+    }
+
+    let other = desk_with(&ENDLESS.replace("seed=1", "seed=2"));
+    search_at_least(&other, "", 1);
+    fs::copy(folders(&other)[0].join("state"), &state).unwrap();
+    is_passed_over("", "another file");
+
+    // The build's hash follows the magic, the checksum, and the hashes of the file and the settings.
+    let mut rebuilt = whole.clone();
+    rebuilt[16 + 3 * 32] ^= 1;
+    let checksum = blake3::hash(&rebuilt[48..]);
+    rebuilt[16..48].copy_from_slice(checksum.as_bytes());
+    fs::write(&state, rebuilt).unwrap();
+    is_passed_over("", "another build");
+}
+
+/// However fast the solver is, this leaves a saved search: its certificate meets a full disk.
+fn save_a_certified_search(desk: &Desk) {
+    std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
+    solve(desk, "--certificate full").complains(0, "the same command with --resume");
+    fs::remove_file(desk.path("full")).unwrap();
+}
+
+#[test]
+fn unchecked_work_never_counts_as_verified() {
+    let desk = desk_with(&hypercube(10));
+    solve(&desk, "--time-limit 0").exits(3);
+    for flag in ["--verify", "--certificate proof"] {
+        let checked = solve(&desk, &format!("{flag} --resume --time-limit 0"));
+        assert!(checked.complains(3, "other settings").stderr.contains("starting afresh"));
+    }
+}
+
+#[test]
+fn a_continued_run_has_a_whole_certificate_whatever_became_of_its_fragments() {
+    type Harm = fn(&PathBuf);
+    let harms: [(Harm, bool); 3] = [
+        (|log| File::options().append(true).open(log).unwrap().write_all(b"torn").unwrap(), false),
+        (|log| File::options().write(true).open(log).unwrap().write_all(b"rot").unwrap(), true),
+        (|log| fs::remove_file(log).unwrap(), true),
+    ];
+    for (harm, is_lost) in harms {
+        let desk = desk_with(&hypercube(6));
+        save_a_certified_search(&desk);
+        let log = fs::read_link(folders(&desk)[0].join("fragments")).unwrap();
+        harm(&log);
+        let solved = solve(&desk, "--certificate proof --resume").complains(0, "continuing");
+        assert_eq!(solved.stderr.contains("lost or damaged"), is_lost);
+        assert_eq!(
+            (&solved.answer()["cost"], &solved.answer()["assurance"]),
+            (&39.into(), &"certify".into())
+        );
+        desk.write("answer.json", solved.stdout);
+        desk.run("check job answer.json --certificate proof").exits(0);
+        assert!(folders(&desk).is_empty());
+        assert_eq!(
+            fs::read_dir(desk.path("")).unwrap().count(),
+            ["job", "answer.json", "proof", "state"].len()
+        );
+    }
+}
+
+#[test]
+fn a_short_solve_writes_nothing_and_a_failed_save_costs_no_answer() {
+    let desk = desk_with(PATH_OF_THREE);
+    solve(&desk, "").exits(0);
+    assert!(folders(&desk).is_empty());
+    desk.write("job", ENDLESS);
+    let ran = solve(&desk, "--time-limit 0 --save-dir job/impossible").complains(3, "cannot save");
+    assert!(ran.answer()["cost"].is_u64() && !ran.stderr.contains("--resume"));
+}
+
+#[test]
+fn old_runs_expire_only_in_the_default_directory() {
+    let desk = desk_with(ENDLESS);
+    search_at_least(&desk, "", 1);
+    let old = folders(&desk).remove(0);
+    File::open(&old).unwrap().set_modified(SystemTime::now() - Duration::from_secs(31 * 24 * 3600)).unwrap();
+    desk.write("job", ENDLESS.replace("seed=1", "seed=2"));
+    solve(&desk, "--time-limit 0 --save-dir state/gridwise/solves").exits(3);
+    assert!(old.exists());
+    solve(&desk, "--time-limit 0").exits(3);
+    assert!(!old.exists());
+}

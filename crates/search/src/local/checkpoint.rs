@@ -1,0 +1,95 @@
+//! All that another process needs to carry on with a [`Run`]. Where it is kept is the caller's business.
+
+use super::pool::Pool;
+use super::{Run, Searching, lock};
+use crate::{Context, Cost, Failure, Ledger, Solution, Trie};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// It holds only for the instance, the settings and the solver that made it. Solutions are checked again,
+/// but the plan and the finished codes are believed, so it must be kept from damage and mix-ups (rule 7).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    best: Option<Solution>,
+    lower_bound: Cost,
+    /// Ledgers never travel without their plan (rule 3). Until presolve is done there are neither.
+    #[serde(with = "serde_bytes")]
+    plan: Option<Vec<u8>>,
+    parts: Vec<Part>,
+    proof_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Part {
+    best: Solution,
+    /// Two tries: the ledger's, and the archive's.
+    finished: Vec<u8>,
+    covered: Vec<u8>,
+}
+
+impl Checkpoint {
+    /// It relies on so many of the bytes that the archive wrote. The restored archive must write on from there.
+    pub fn proof_bytes(&self) -> u64 {
+        self.proof_bytes
+    }
+
+    /// For when those bytes are lost. What they proved will be searched again.
+    pub fn forget_proof(&mut self) {
+        self.proof_bytes = 0;
+        self.parts.iter_mut().for_each(|part| part.covered = Trie::default().to_bytes());
+    }
+}
+
+impl Run<'_> {
+    /// May be called at any moment, and holds up no search.
+    pub fn checkpoint(&self) -> Checkpoint {
+        let lower_bound = self.progress().lower_bound;
+        let best = lock(&self.early).best.as_deref().cloned();
+        let mut checkpoint = Checkpoint { best, lower_bound, plan: None, parts: Vec::new(), proof_bytes: 0 };
+        let Some(Searching { plan, bytes, pool }) = self.searching.get() else { return checkpoint };
+        // The archive first, so that the solutions are as good as those of its fragments' authors (rule 2).
+        let (proof_bytes, covered) = self.archive.map(|archive| archive.contents()).unwrap_or_default();
+        let ledgers = pool.ledgers();
+        let found = crate::assemble(self.instance, &**plan, &ledgers).ok();
+        checkpoint.best = checkpoint.best.into_iter().chain(found).min_by_key(|solution| solution.cost);
+        if bytes.is_none() {
+            return checkpoint;
+        }
+        let part = |(index, ledger): (usize, &Ledger)| Part {
+            best: Solution::clone(ledger.best()),
+            finished: ledger.trie().to_bytes(),
+            covered: covered.get(index).unwrap_or(Trie::blank()).to_bytes(),
+        };
+        let parts = ledgers.iter().enumerate().map(part).collect();
+        Checkpoint { plan: bytes.clone(), parts, proof_bytes, ..checkpoint }
+    }
+
+    /// Makes a new run start where the checkpoint was taken.
+    pub fn restore(self, checkpoint: Checkpoint) -> Result<Self, Failure> {
+        let misfit = || Failure("the saved search does not fit its plan".into());
+        if let Some(best) = checkpoint.best {
+            (&self).offer(best);
+        }
+        (&self).raise_bound(checkpoint.lower_bound);
+        let Some(bytes) = checkpoint.plan else { return Ok(self) };
+        let plan = self.instance.open(&bytes)?;
+        if plan.parts().len() != checkpoint.parts.len() {
+            return Err(misfit());
+        }
+        let (mut ledgers, mut covered) = (Vec::new(), Vec::new());
+        for (problem, part) in plan.parts().iter().zip(checkpoint.parts) {
+            let (mut ledger, cutoff) = (Ledger::new(problem.clone()), part.best.cost);
+            ledger.offer(&Arc::new(part.best));
+            ledger
+                .merge(&Trie::from_bytes(&part.finished).ok_or_else(misfit)?, cutoff)
+                .map_err(|_| misfit())?;
+            ledgers.push(ledger);
+            covered.push(Trie::from_bytes(&part.covered).ok_or_else(misfit)?);
+        }
+        if let Some(archive) = self.archive {
+            archive.restore(checkpoint.proof_bytes, covered);
+        }
+        let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
+        Ok(Self { searching: Searching { plan, bytes: Some(bytes), pool }.into(), ..self })
+    }
+}
