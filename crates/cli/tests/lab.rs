@@ -16,6 +16,7 @@ const SCENARIOS: &[&str] = &[
     "paused-site",
     "old-disk",
     "lone-survivor",
+    "sick-peers",
 ];
 
 fn gridwise(arguments: &str) -> Command {

@@ -4,47 +4,49 @@ use search::Failure;
 use search::local::WORKER_STACK_BYTES;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::mpsc::{Sender, channel};
 use tokio::sync::{Semaphore, oneshot};
 
 const AT_ONCE: usize = 4;
 
-/// Each piece of work gets a thread of its own, so an idle peer keeps none.
+type Work = Box<dyn FnOnce() + Send>;
+
+/// Each piece of work gets a thread of its own, so an idle peer keeps only one.
 #[derive(Clone)]
-pub struct Background(Arc<Semaphore>);
+pub struct Background {
+    turns: Arc<Semaphore>,
+    /// For when the machine has no more threads to give. A peer that cannot read jobs cannot pass their news on.
+    standby: Sender<Work>,
+}
 
 impl Background {
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(AT_ONCE)))
+        Self { turns: Arc::new(Semaphore::new(AT_ONCE)), standby: thread().unwrap_or_else(|| channel().0) }
     }
 
-    /// Fails only if the work panics.
+    /// Fails only if the work panics, or the process never had a thread for it.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Failure> {
-        let turn = self.0.clone().acquire_owned().await;
+        let turn = self.turns.clone().acquire_owned().await;
         let (sender, outcome) = oneshot::channel();
-        let hand_over = thread().await;
+        let hand_over = thread().unwrap_or_else(|| self.standby.clone());
         let _ = hand_over.send(Box::new(move || {
             let _ = sender.send(catching(work));
             drop(turn);
         }));
-        outcome.await.map_err(|_| Failure("a thread vanished".into()))?
+        drop(hand_over);
+        outcome.await.map_err(|_| Failure("cannot start a thread".into()))?
     }
 }
 
-/// A machine that is out of threads has to wait. That must not fail a job for the whole fleet.
-async fn thread() -> oneshot::Sender<Box<dyn FnOnce() + Send>> {
-    loop {
-        let (sender, work) = oneshot::channel::<Box<dyn FnOnce() + Send>>();
-        let builder = std::thread::Builder::new().name("background".into()).stack_size(WORKER_STACK_BYTES);
-        match builder.spawn(move || work.blocking_recv().map(|work| work())) {
-            Ok(_) => return sender,
-            Err(error) => tracing::warn!(%error, "cannot start a thread"),
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
+/// It ends when nothing more can be sent to it.
+fn thread() -> Option<Sender<Work>> {
+    let (sender, queue) = channel::<Work>();
+    let builder = std::thread::Builder::new().name("background".into()).stack_size(WORKER_STACK_BYTES);
+    let spawned = builder.spawn(move || queue.into_iter().for_each(|work| work()));
+    spawned.inspect_err(|error| tracing::warn!(%error, "cannot start a thread")).ok().map(|_| sender)
 }
 
 /// Turns a panic into a failure.

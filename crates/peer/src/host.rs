@@ -1,5 +1,6 @@
 //! The loop that feeds the protocol its events and the time, and carries out its effects.
 
+use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::loader::Library;
 use crate::network::Network;
@@ -42,6 +43,7 @@ pub struct Host {
     pub network: Arc<Network>,
     pub disk: Arc<Queue>,
     pub workers: Workers,
+    pub worklog: Arc<Worklog>,
     pub desk: Arc<Desk>,
     pub library: Arc<Library>,
     pub background: Background,
@@ -164,10 +166,11 @@ impl Host {
     fn start_chore(&self, chore: Chore) {
         let (background, library, events) =
             (self.background.clone(), self.library.clone(), self.events.clone());
-        let chore = Arc::new(chore);
+        let (chore, worklog) = (Arc::new(chore), self.worklog.clone());
         tokio::spawn(async move {
             let running = chore.clone();
-            let done = background.run(move || running.run(&*library)).await;
+            let done =
+                background.run(move || worklog.during(running.assignment(), || running.run(&*library))).await;
             let _ = events.send(Event::ChoreDone(done.unwrap_or_else(|failure| chore.failed(failure)))).await;
         });
     }

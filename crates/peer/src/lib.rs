@@ -5,6 +5,7 @@
 //! syncing happen on other threads, so that neither of the two ever waits.
 
 mod address;
+mod autopsy;
 mod background;
 mod contacts;
 mod fleet_file;
@@ -14,6 +15,7 @@ pub mod loader;
 pub mod network;
 mod process;
 mod proofs;
+mod sickness;
 pub mod store;
 mod trace;
 mod workers;

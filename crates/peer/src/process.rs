@@ -1,11 +1,13 @@
 //! Starts a peer's threads, and stops them on a signal.
 
 use crate::address::{advertised, resolve};
+use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::host::{Callers, Host};
 use crate::loader::Library;
 use crate::network::Network;
 use crate::proofs::{Desk, Shelf};
+use crate::sickness::Sickness;
 use crate::store::{Queue, Store};
 use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
@@ -42,12 +44,15 @@ pub struct Options {
     /// Whether clients may submit synthetic trees here. It works on any job that another peer has accepted.
     pub allow_synthetic: bool,
     pub trace: Option<PathBuf>,
+    /// Where the lab says that this peer is sick.
+    pub fault_file: Option<PathBuf>,
 }
 
 /// Runs a peer until SIGTERM or Ctrl-C.
 pub fn run(options: Options) -> Result<()> {
     let site = options.fleet.site_named(&options.site)?;
     let (store, records) = Store::open(&options.data, &options.fleet.id)?;
+    let (worklog, deaths) = Worklog::open(&options.data);
     let (socket, me) = listen(&options, site)?;
 
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
@@ -67,6 +72,7 @@ pub fn run(options: Options) -> Result<()> {
         desk.clone(),
         options.allow_synthetic,
     );
+    api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
     tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
@@ -74,8 +80,17 @@ pub fn run(options: Options) -> Result<()> {
     let config = config(&options, me);
     let booted = Instant::now();
     let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
-    let workers = Workers::spawn(config.most_workers(), events.clone(), booted, shelf, trace.clone())
-        .context("cannot start threads")?;
+    let sickness = Sickness(options.fault_file.clone());
+    let workers = Workers::spawn(
+        config.most_workers(),
+        events.clone(),
+        booted,
+        shelf,
+        trace.clone(),
+        &worklog,
+        sickness,
+    )
+    .context("cannot start threads")?;
     if let Some(trace) = &trace {
         trace.record(Mark::Boot { peer: me, boot: config.boot(), threads: options.threads });
     }
@@ -84,12 +99,15 @@ pub fn run(options: Options) -> Result<()> {
     let leave = events.clone();
     // Tries are walked recursively, so the protocol needs as deep a stack as a search.
     std::thread::Builder::new().name("protocol".into()).stack_size(WORKER_STACK_BYTES).spawn(move || {
+        let mut peer = Peer::boot(config, booted.elapsed(), records);
+        peer.handle(booted.elapsed(), Event::Died(deaths));
         let host = Host {
-            peer: Peer::boot(config, booted.elapsed(), records),
+            peer,
             booted,
             network,
             disk: Queue::new(store, events.clone()),
             workers,
+            worklog,
             desk,
             library,
             background: Background::new(),

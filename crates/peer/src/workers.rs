@@ -1,7 +1,9 @@
 //! The search threads.
 
+use crate::autopsy::Worklog;
 use crate::background::catching;
 use crate::proofs::Shelf;
+use crate::sickness::Sickness;
 use crate::trace::{Meter, Trace};
 use protocol::{Event, Exhibit, Line, Order, Report, Task, Time, Worker, WorkerId};
 use search::local::WORKER_STACK_BYTES;
@@ -25,6 +27,7 @@ pub struct Workers {
     events: mpsc::Sender<Event>,
     booted: Instant,
     shelf: Arc<Shelf>,
+    sickness: Sickness,
 }
 
 struct ThreadLine {
@@ -34,6 +37,7 @@ struct ThreadLine {
     booted: Instant,
     shelf: Arc<Shelf>,
     meter: Option<Meter>,
+    sickness: Sickness,
 }
 
 impl Workers {
@@ -43,12 +47,14 @@ impl Workers {
         booted: Instant,
         shelf: Arc<Shelf>,
         trace: Option<Arc<Trace>>,
+        worklog: &Arc<Worklog>,
+        sickness: Sickness,
     ) -> std::io::Result<Self> {
         let spawn = |number| {
             let (thread, tasks) = channel();
-            let trace = trace.clone();
+            let (trace, worklog) = (trace.clone(), worklog.clone());
             let builder = std::thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
-            builder.spawn(move || serve(number, &tasks, trace)).map(|_| thread)
+            builder.spawn(move || serve(number, &tasks, trace, &worklog)).map(|_| thread)
         };
         Ok(Self {
             idle: (0..count).map(spawn).collect::<Result<_, _>>()?,
@@ -56,6 +62,7 @@ impl Workers {
             events,
             booted,
             shelf,
+            sickness,
         })
     }
 
@@ -71,6 +78,7 @@ impl Workers {
                 booted: self.booted,
                 shelf: self.shelf.clone(),
                 meter: None,
+                sickness: self.sickness.clone(),
             },
         ));
         self.running.insert(id, (thread, sender));
@@ -95,15 +103,20 @@ pub fn be_nice() {
     }
 }
 
-fn serve(number: usize, tasks: &Receiver<(Task, ThreadLine)>, trace: Option<Arc<Trace>>) {
+fn serve(number: usize, tasks: &Receiver<(Task, ThreadLine)>, trace: Option<Arc<Trace>>, worklog: &Worklog) {
     be_nice();
     while let Ok(first) = tasks.recv() {
         let mut worker = Worker::default();
         let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok());
         for (task, mut line) in std::iter::once(first).chain(more) {
             line.meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
+            let assignment = task.assignment();
             worker.start(task);
-            if let Err(failure) = catching(|| while worker.step(&line) {}) {
+            let work = || {
+                line.sickness.strike();
+                while worker.step(&line) {}
+            };
+            if let Err(failure) = worklog.during(assignment, || catching(work)) {
                 worker = Worker::default();
                 line.report(Report::Ended(Err(failure)));
             }
@@ -125,6 +138,9 @@ impl Line for ThreadLine {
     }
 
     fn report(&self, report: Report) {
+        if matches!(report, Report::Progress(_)) {
+            self.sickness.strike();
+        }
         if let Some(meter) = &self.meter {
             meter.count(&report);
         }

@@ -1,6 +1,7 @@
 //! Decoding that is too slow for the protocol's thread.
 
-use crate::{BlobId, Bytes, JobId};
+use crate::work::Activity;
+use crate::{Assignment, BlobId, Bytes, JobId};
 use search::{Failure, Instance, Plan};
 use std::sync::Arc;
 
@@ -30,6 +31,10 @@ pub(crate) enum Output {
 }
 
 impl Chore {
+    pub fn assignment(&self) -> Assignment {
+        Assignment { job: self.job, activity: Activity::Load, nodes: 0 }
+    }
+
     pub fn run(&self, loader: &dyn Loader) -> ChoreDone {
         let output = match &self.input {
             Input::File { bytes, settings } => loader.load(bytes, settings).map(Output::Instance),

@@ -1,6 +1,6 @@
 //! The contract between a peer and whatever hosts it: a process or the simulator.
 
-use crate::{Chore, ChoreDone, JobId, Key, Order, PeerId, Reply, Report, Request, Task};
+use crate::{Chore, ChoreDone, Death, JobId, Key, Order, PeerId, Reply, Report, Request, Task};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -37,6 +37,8 @@ pub enum Event {
     /// A worker's reports arrive in the order that it made them.
     Report(WorkerId, Report),
     ChoreDone(ChoreDone),
+    /// Straight after the boot: how the last few processes ended, oldest first, if they all died of their work.
+    Died(Vec<Death>),
     /// One more address to join by, from a name that resolved late or has moved.
     Contact(SocketAddr),
     /// The process is about to stop: publish all progress and hand the work on. See [`Peer::has_left`].
@@ -126,6 +128,9 @@ pub struct Stats {
     pub steals: u64,
     pub steals_across_sites: u64,
     pub rescued: u64,
+    /// Failures of this peer's own work.
+    #[serde(default)]
+    pub setbacks: u64,
     pub messages_sent: u64,
     pub bytes_sent: u64,
     pub bytes_sent_across_sites: u64,

@@ -34,6 +34,7 @@ pub use peer::Peer;
 pub use record::Key;
 pub use spec::{BlobId, JobOptions, Spec, Ticket};
 pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
+pub use work::{Assignment, Death};
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;

@@ -3,7 +3,7 @@
 use crate::fleet::{Attachment, RosterEntry};
 use crate::job::{Catalog, Outlook, PlanOffer};
 use crate::register::{KeeperState, Mark, Verdict};
-use crate::work::{Subtree, WireLease};
+use crate::work::{SetbackReport, Subtree, WireLease};
 use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,7 @@ pub enum Body {
     NoLongerHungry,
     /// Asks for fresh claims on these jobs, and their ledgers.
     RollCall(Vec<JobId>),
+    Setbacks(SetbackReport),
 }
 
 impl Body {

@@ -2,9 +2,12 @@
 
 use crate::fleet::Routes;
 use crate::message::{Body, Envelope};
-use crate::{Bytes, Config, Effect, Key, Lane, Note, PeerId, Stats, Time, Timing, WriteId, codec};
+use crate::{
+    Assignment, Bytes, Config, Effect, Key, Lane, Note, PeerId, Stats, Time, Timing, WriteId, codec,
+};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use search::Failure;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,6 +24,10 @@ pub struct Outbox {
     pub effects: Vec<Effect>,
     /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
     pub to_self: VecDeque<Body>,
+    /// This peer's own, on their way to [`Setbacks`](crate::work::Setbacks).
+    pub failures: Vec<(Assignment, Failure)>,
+    /// Whether this peer has failed to load a running job, so that others should take its roles.
+    pub is_unfit: bool,
     pub routes: Routes,
     /// Who brought the last message from abroad.
     pub last_bearer: Option<PeerId>,
@@ -38,6 +45,8 @@ impl Outbox {
             stats: Stats { threads: config.threads, ..Stats::default() },
             effects: Vec::new(),
             to_self: VecDeque::new(),
+            failures: Vec::new(),
+            is_unfit: false,
             routes: Routes::default(),
             last_bearer: None,
             next_tick: now,

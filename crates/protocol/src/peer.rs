@@ -6,7 +6,7 @@ use crate::message::{Body, Envelope};
 use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
 use crate::requests::Requests;
-use crate::work::{Crew, Giver, RollCall, Thief, rescue, share_fleet};
+use crate::work::{Crew, Giver, RollCall, Setbacks, Thief, rescue, share_fleet};
 use crate::{
     BlobId, Bytes, Config, Effect, Event, Glance, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec,
 };
@@ -27,6 +27,7 @@ pub struct Peer {
     thief: Thief,
     giver: Giver,
     roll_call: RollCall,
+    setbacks: Setbacks,
     requests: Requests,
     next_beat: Time,
     has_left: bool,
@@ -54,6 +55,7 @@ impl Peer {
             thief,
             giver,
             roll_call,
+            setbacks: Setbacks::default(),
             requests,
             next_beat,
             has_left: false,
@@ -74,7 +76,13 @@ impl Peer {
                     job.on_read(key, bytes, out);
                 }
             }
-            Event::Report(worker, report) => crew.on_report(worker, report, jobs, overlay, out),
+            Event::Report(worker, report) => {
+                if report.is_success() {
+                    self.setbacks.on_success();
+                }
+                crew.on_report(worker, report, jobs, overlay, out);
+            }
+            Event::Died(deaths) => self.setbacks.on_deaths(deaths, out),
             Event::ChoreDone(done) => {
                 if let Some(job) = jobs.wake(done.job) {
                     job.on_chore_done(done.output, out);
@@ -188,6 +196,7 @@ impl Peer {
         downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
         self.roll_call.advance(self.thief.hungry_since(), crew, jobs, overlay, out);
         crew.release_reserve_if_starving(self.thief.hungry_since(), jobs, out);
+        self.setbacks.advance(on_beat, crew, jobs, overlay, out);
         crew.review(jobs, out);
         crew.schedule(jobs, out);
         self.giver.feed(crew, jobs, out);
@@ -248,6 +257,7 @@ impl Peer {
             Body::NoLongerHungry => self.giver.forget(from),
             Body::Gift(gift) => self.thief.on_gift(from, gift, crew, jobs, out),
             Body::RollCall(about) => self.roll_call.on_call(from, &about, crew, jobs, overlay, out),
+            Body::Setbacks(report) => self.setbacks.on_report(from, report, jobs, overlay, out),
             Body::NothingToGive => self.thief.on_refusal(from, out),
             body => self.receive_about_job(from, body),
         }

@@ -17,7 +17,7 @@ pub struct Solution {
     pub bytes: Vec<u8>,
 }
 
-/// The solver cannot go on, for instance because one of its own checks failed. It ends the job, loudly.
+/// The solver cannot go on, for instance because one of its own checks failed. A fleet tries the work elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Failure(pub String);

@@ -2,7 +2,7 @@
 
 use crate::clients::Errand;
 use crate::dice::Dice;
-use crate::faults::{Fault, keeper_trial, random_faults, split_brain};
+use crate::faults::{Fault, keeper_trial, random_faults, sick_peers, split_brain};
 use crate::workload::Subject;
 use crate::world::Physics;
 use protocol::{JobOptions, Site, Time, Timing};
@@ -34,6 +34,14 @@ enum Theme {
 }
 
 impl Setup {
+    /// One run in four has sick peers on top of its other faults.
+    pub fn with_sick_peers(mut self, mut dice: Dice) -> Self {
+        if dice.percent(25) {
+            self.faults.extend(sick_peers(self.machines.len(), self.calm_at, &mut dice));
+        }
+        self
+    }
+
     pub fn random(dice: &mut Dice) -> Self {
         let theme =
             dice.pick(&[[Theme::Anything; 5].as_slice(), &[Theme::Keepers, Theme::SplitBrain]].concat());

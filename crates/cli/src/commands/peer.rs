@@ -52,6 +52,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE", env = "GRIDWISE_TRACE")]
     trace: Option<PathBuf>,
 
+    /// For the lab: workers fail for as long as this file says `panics` or `memory`
+    #[arg(long, value_name = "FILE", env = "GRIDWISE_FAULT_FILE", hide = true)]
+    fault_file: Option<PathBuf>,
+
     #[command(flatten)]
     logging: Logging,
 }
@@ -70,6 +74,7 @@ pub fn run(args: Args) -> Result<Exit> {
         proof_limit: args.limit.proof_limit,
         allow_synthetic: args.allow_synthetic,
         trace: args.trace,
+        fault_file: args.fault_file,
     })?;
     Ok(Exit::Done)
 }

@@ -9,4 +9,5 @@ mod jobs;
 mod planning;
 mod refusals;
 mod saves;
+mod sick;
 mod solve;

@@ -3,9 +3,11 @@
 mod machine;
 mod ports;
 mod roles;
+mod sickness;
 
 pub use machine::Machine;
 pub use roles::Role;
+pub use sickness::Symptom;
 
 use crate::network::{Network, Shape, site_name};
 use crate::process::{self, Binary};
@@ -163,6 +165,7 @@ impl Fleet {
         command.args(["--join", &self.contacts()]).stdout(log.try_clone()?).stderr(log);
         // Not the flag, which an older `--binary` would not know.
         command.env("GRIDWISE_ALLOW_SYNTHETIC", "1");
+        command.env("GRIDWISE_FAULT_FILE", machine.sickness_file());
         if let Some(traces) = &self.traces {
             fs::create_dir_all(traces)?;
             command.arg("--trace").arg(traces.join(format!("{peer}.jsonl")));

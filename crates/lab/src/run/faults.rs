@@ -197,6 +197,11 @@ impl<'a> Script<'a> {
                 self.backed_up = Some(stage.recorder.now());
                 machines.try_for_each(|machine| machine.back_up())?;
             }
+            Action::Sicken(symptom) => {
+                machines.try_for_each(|machine| machine.set_sickness(symptom))?;
+                let state = symptom.map_or("cured".into(), |symptom| format!("sick: {symptom:?}"));
+                stage.record(Event::Note { text: format!("peers {peers:?} are {state}") });
+            }
             Action::Restore => {
                 let to = self.backed_up.context("there is nothing to restore before a `back up`")?;
                 machines.try_for_each(|machine| machine.restore())?;
@@ -213,7 +218,8 @@ impl<'a> Script<'a> {
             Action::Start => machine.pid().is_none(),
             Action::Pause => machine.is_running(),
             Action::Resume => machine.pid().is_some() && !machine.is_running(),
-            Action::Wipe | Action::BackUp | Action::Restore => true,
+            Action::Sicken(None) => machine.has_been_sick(),
+            Action::Wipe | Action::BackUp | Action::Restore | Action::Sicken(_) => true,
         }
     }
 

@@ -3,19 +3,27 @@
 use crate::evidence::{Sample, Usage};
 use crate::fleet::Fleet;
 use history::{Event, Recorder};
+use nix::sys::signal::Signal;
 use nix::unistd::{SysconfVar, sysconf};
 use std::collections::HashMap;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 /// Runs until `stop` hangs up. Also returns what is known of peers that died with no fault aimed at them.
+/// A sick peer that aborts is started again, as a supervisor would.
 pub fn watch(fleet: &Fleet, recorder: &Recorder, stop: Receiver<()>) -> (Vec<Sample>, Vec<String>) {
     let (mut samples, mut crashes, mut cpu_by_pid) = (Vec::new(), Vec::new(), HashMap::new());
     while stop.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
         for (peer, machine) in fleet.machines.iter().enumerate() {
             if let Some(status) = machine.reap() {
                 recorder.record(Event::Killed { peers: vec![peer] });
-                crashes.push(format!("peer {peer} died by itself ({status}): {}", machine.last_words()));
+                if machine.has_been_sick() && status.signal() == Some(Signal::SIGABRT as i32) {
+                    recorder.record(super::faults::started(fleet, peer));
+                    crashes.extend(fleet.start(peer).err().map(|error| format!("{error:#}")));
+                } else {
+                    crashes.push(format!("peer {peer} died by itself ({status}): {}", machine.last_words()));
+                }
             }
         }
         let links = fleet.network.links().iter().map(|link| link.traffic()).collect();

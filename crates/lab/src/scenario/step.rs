@@ -1,6 +1,6 @@
 //! The steps of a fault script, each a short sentence such as `pick 2 of site b` or `until ended`.
 
-use crate::fleet::{Layout, Role};
+use crate::fleet::{Layout, Role, Symptom};
 use crate::network::site_name;
 use anyhow::{Context, Result, bail, ensure};
 use history::{Moment, Status};
@@ -42,6 +42,8 @@ pub enum Action {
     Wipe,
     BackUp,
     Restore,
+    /// `None` is the cure.
+    Sicken(Option<Symptom>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -92,6 +94,10 @@ impl Step {
             ["wipe"] => Self::Act(Action::Wipe),
             ["back", "up"] => Self::Act(Action::BackUp),
             ["restore"] => Self::Act(Action::Restore),
+            ["sicken", "panics"] => Self::Act(Action::Sicken(Some(Symptom::Panics))),
+            ["sicken", "threads"] => Self::Act(Action::Sicken(Some(Symptom::NoThreads))),
+            ["sicken", "memory"] => Self::Act(Action::Sicken(Some(Symptom::NoMemory))),
+            ["cure"] => Self::Act(Action::Sicken(None)),
             ["cut", from, "to", to] => Self::Cut(vec![(site(from)?, site(to)?)]),
             ["cut", one, other] => Self::Cut(vec![(site(one)?, site(other)?), (site(other)?, site(one)?)]),
             ["confine", "clients"] => Self::ConfineClients,

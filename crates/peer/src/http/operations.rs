@@ -66,6 +66,7 @@ pub async fn metrics(state: Shared) -> Outcome<impl IntoResponse> {
         ("steals", "Requests for work that got some", stats.steals),
         ("steals_across_sites", "Steals from another site", stats.steals_across_sites),
         ("rescued_subtrees", "Orphaned subtrees taken up", stats.rescued),
+        ("setbacks", "Errors, panics and deaths at this peer's own work", stats.setbacks),
         ("sent_messages", "Messages sent", stats.messages_sent),
         ("sent_bytes", "Bytes of messages sent", stats.bytes_sent),
         ("sent_across_sites_bytes", "Bytes of messages sent to other sites", stats.bytes_sent_across_sites),

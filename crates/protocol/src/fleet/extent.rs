@@ -4,7 +4,7 @@
 //! first members of each site, from which a peer can derive every role.
 
 use super::role::{FLAT_SITE, GATEWAYS};
-use super::roster::Member;
+use super::roster::{Member, in_order_of_roles};
 use super::{Roster, RosterEntry};
 use crate::outbox::Outbox;
 use crate::{PeerId, Site};
@@ -70,6 +70,6 @@ impl Roster {
         let at_home = (GATEWAYS + size.isqrt() + SPARE_RELAYS).max(FLAT_SITE + 1);
         let length = if is_small || site == out.me().site { at_home } else { FRONT_ABROAD };
         let belongs = move |member: &&Member| member.is_fresh(out) || (is_small && !member.is_lost(out));
-        self.site(site).filter(belongs).take(length)
+        in_order_of_roles(self.site(site).filter(belongs)).take(length)
     }
 }

@@ -27,6 +27,7 @@ pub struct Member {
     heard: Time,
     threads: u16,
     busy: u16,
+    is_unfit: bool,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
     /// What this peer last told its own children, and how often it will yet repeat that.
@@ -45,6 +46,7 @@ pub struct RosterEntry {
     is_alive: bool,
     threads: u16,
     busy: u16,
+    is_unfit: bool,
 }
 
 /// Whom some entries came from.
@@ -77,7 +79,15 @@ impl Roster {
 
     /// Adds addresses from the disk, as long silent.
     pub fn remember(&mut self, peers: Vec<PeerId>, out: &Outbox) {
-        let entry = |peer| RosterEntry { peer, incarnation: 0, age: 0, is_alive: false, threads: 0, busy: 0 };
+        let entry = |peer| RosterEntry {
+            peer,
+            incarnation: 0,
+            age: 0,
+            is_alive: false,
+            threads: 0,
+            busy: 0,
+            is_unfit: false,
+        };
         let peers = peers.into_iter().filter(|peer| peer.site < out.config.sites);
         self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
     }
@@ -92,6 +102,7 @@ impl Roster {
             is_alive: true,
             threads,
             busy,
+            is_unfit: out.is_unfit,
         };
         self.update([Member::new(entry, out.now)].into_iter(), Teller::Other, out);
     }
@@ -179,11 +190,13 @@ impl Roster {
         self.members.iter()
     }
 
-    /// The members of a site that may hold a role, in order of rank.
+    /// The members of a site that may hold a role, in that order.
     pub fn present(&self, site: Site, out: &Outbox) -> impl Iterator<Item = &Member> {
         let is_vouched_for = self.vouching(out);
         let is_home = site == out.me().site;
-        self.site(site).filter(move |member| (is_home && is_vouched_for(member)) || member.is_fresh(out))
+        in_order_of_roles(
+            self.site(site).filter(|member| (is_home && is_vouched_for(member)) || member.is_fresh(out)),
+        )
     }
 
     /// A vouch runs out in the end, in case the news of a death was missed.
@@ -221,10 +234,31 @@ impl Roster {
     }
 }
 
+/// By rank, as they come. A peer that cannot load a job cannot pass its ledgers on (rule 2), so it comes last.
+pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
+    let mut members: Vec<&Member> = members.collect();
+    members.sort_by_key(|member| member.is_unfit);
+    members.into_iter()
+}
+
 impl Member {
-    fn new(RosterEntry { peer, incarnation, is_alive, threads, busy, .. }: RosterEntry, heard: Time) -> Self {
+    fn new(
+        RosterEntry { peer, incarnation, is_alive, threads, busy, is_unfit, .. }: RosterEntry,
+        heard: Time,
+    ) -> Self {
         let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), is_alive, false, 0);
-        Self { peer, incarnation, rank, heard, threads, busy, is_vouched_for, was_alive, tellings_left }
+        Self {
+            peer,
+            incarnation,
+            rank,
+            heard,
+            threads,
+            busy,
+            is_unfit,
+            is_vouched_for,
+            was_alive,
+            tellings_left,
+        }
     }
 
     pub fn place(&self) -> (Site, u64) {
@@ -238,7 +272,7 @@ impl Member {
         }
         let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
         let has_arrived = is_back || self.incarnation != told.incarnation;
-        if has_arrived {
+        if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
             self.tellings_left = TELLINGS;
         }
         (self.incarnation, self.heard, self.threads, self.busy) =
@@ -272,9 +306,9 @@ impl Member {
     }
 
     pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
-        let Self { peer, incarnation, threads, busy, .. } = *self;
+        let Self { peer, incarnation, threads, busy, is_unfit, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
-        RosterEntry { peer, incarnation, age, is_alive, threads, busy }
+        RosterEntry { peer, incarnation, age, is_alive, threads, busy, is_unfit }
     }
 }
 
@@ -292,6 +326,7 @@ mod tests {
             is_alive: age < 70,
             threads: 1,
             busy: 0,
+            is_unfit: false,
         };
         roster.merge(&[entry], teller, out);
     }

@@ -168,7 +168,9 @@ impl Job {
         }
         if out.now >= file.instance_needed_until {
             file.instance = None;
-        } else if let (Some(bytes), None, false) = (&file.bytes, &file.instance, file.loading) {
+        } else if let (Some(bytes), None, false) = (&file.bytes, &file.instance, file.loading)
+            && !self.quarantine.unloaded
+        {
             file.loading = true;
             let input = Input::File { bytes: bytes.clone(), settings: self.spec.options.settings.clone() };
             out.effects.push(Effect::Chore(Chore { job: self.id, input }));

@@ -24,7 +24,7 @@ pub use save::JobRecord;
 use crate::fleet::Overlay;
 use crate::outbox::{EPOCH, Outbox};
 use crate::register::{End, EndKind, Keeper, Mark, Verdict};
-use crate::work::{Claims, Subtree};
+use crate::work::{Activity, Claims, Quarantine, Subtree};
 use crate::{Acknowledged, Digest, Glance, JobId, JobView, Note, Spec, Status, Time};
 use ::search::{Cost, Failure, Instance, Solution, Standing, Trie};
 use std::sync::Arc;
@@ -45,6 +45,7 @@ pub struct Job {
     /// Whether other peers' ledgers or claims have come in since this peer's workers were last reviewed.
     pub disturbed: bool,
     pub submitted: Time,
+    pub quarantine: Quarantine,
     keeper: Keeper,
     reading: acknowledge::Reading,
     adoption: plan::Adoption,
@@ -76,6 +77,7 @@ impl Job {
             last_served: Time::ZERO,
             disturbed: false,
             submitted: out.now,
+            quarantine: Quarantine::default(),
             keeper: Keeper::new(&spec.ticket, origin == Origin::Disk { had_its_votes: true }, out),
             reading: Default::default(),
             adoption: Default::default(),
@@ -92,12 +94,15 @@ impl Job {
 
     /// Whether this peer could start a worker on it.
     pub fn is_ready(&self) -> bool {
-        self.is_running() && self.file.instance.is_some()
+        self.is_running() && self.file.instance.is_some() && !self.quarantine.resting
     }
 
-    /// Whether it is ready, and no plan or verdict is on its way that would make new work on it a waste.
+    /// Whether it is loaded, and no plan or verdict is on its way that would make new work on it a waste.
     pub fn is_up_to_date(&self) -> bool {
-        self.is_ready() && !self.awaits_plan() && !self.is_said_to_have_ended()
+        self.is_running()
+            && self.file.instance.is_some()
+            && !self.awaits_plan()
+            && !self.is_said_to_have_ended()
     }
 
     pub fn plan(&self) -> Option<Digest> {
@@ -211,6 +216,7 @@ impl Job {
         self.reading.write_through = true;
     }
 
+    /// Sets the job aside for the whole fleet. One peer's trouble is never reason enough (rule 11).
     pub fn fail(&mut self, failure: Failure, out: &mut Outbox) {
         out.note(Note::trouble(self.id, &failure));
         self.end(EndKind::Failed, Some(failure.0), out);
@@ -219,7 +225,7 @@ impl Job {
     /// The only way to `optimal`: every part's root is finished (rule 5).
     fn conclude_if_proved(&mut self, out: &mut Outbox) {
         let (Some(search), Some(instance)) = (&self.search, self.file.instance.clone()) else { return };
-        if !search.is_finished() {
+        if !search.is_finished() || self.quarantine.resting {
             return;
         }
         match search.assemble(&*instance) {
@@ -228,9 +234,10 @@ impl Job {
                 self.end(EndKind::Optimal, None, out);
             }
             Ok(best) => {
-                self.fail(Failure(format!("proved {}, but holds a cheaper solution", best.cost)), out)
+                let failure = Failure(format!("proved {}, but holds a cheaper solution", best.cost));
+                self.set_back(Activity::Conclude, failure, out);
             }
-            Err(failure) => self.fail(failure, out),
+            Err(failure) => self.set_back(Activity::Conclude, failure, out),
         }
     }
 
@@ -265,6 +272,10 @@ impl Job {
         let mut standing = self.search.as_ref().map(Search::standing).unwrap_or_default();
         standing.lower_bound = standing.lower_bound.max(self.presolve_bound);
         standing
+    }
+
+    pub fn nodes(&self) -> u64 {
+        self.standing().nodes
     }
 
     pub fn glance(&self, out: &Outbox) -> Glance {

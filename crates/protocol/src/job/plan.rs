@@ -7,6 +7,7 @@ use super::save::Checkpoint;
 use super::{Downloads, Job, Search};
 use crate::chore::{Chore, Input, Output};
 use crate::outbox::Outbox;
+use crate::work::Activity;
 use crate::{BlobId, Bytes, Effect, Key, MAX_BLOB_BYTES, PeerId, Time};
 use search::{Failure, Plan};
 use serde::{Deserialize, Serialize};
@@ -89,9 +90,13 @@ impl Job {
             }
             Ok(Output::Plan(id, bytes, plan)) => {
                 self.adoption.opening = false;
+                self.adoption.bytes.take_if(|(held, _)| *held == id);
                 self.adopt(id, bytes, plan, out);
             }
-            Err(failure) => self.fail(failure, out),
+            Err(failure) => {
+                (self.file.loading, self.adoption.opening) = (false, false);
+                self.set_back(Activity::Load, failure, out);
+            }
         }
     }
 
@@ -133,8 +138,8 @@ impl Job {
         });
         let downloading = adoption.wanted.filter(|_| !in_hand).map(|(wanted, _)| wanted.id);
         downloads.keep_only(self.id, [Some(self.spec.file), downloading]);
-        if let (Some(instance), false) = (&self.file.instance, adoption.opening)
-            && let Some((id, bytes)) = adoption.bytes.take()
+        if let (Some(instance), false) = (&self.file.instance, adoption.opening || self.quarantine.unloaded)
+            && let Some((id, bytes)) = adoption.bytes.clone()
         {
             adoption.opening = true;
             let input = Input::Plan { id, bytes, instance: instance.clone() };

@@ -1,6 +1,7 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
-use crate::{BlobId, Bytes, Digest, JobId, MAX_BLOB_BYTES, Time};
+use super::Activity;
+use crate::{Assignment, BlobId, Bytes, Digest, JobId, MAX_BLOB_BYTES, Time};
 use search::{
     Code, Context, Cost, Cursor, Failure, Fragment, Instance, Plan, Presolved, Problem, Solution, Step, Trie,
     Walk,
@@ -13,10 +14,23 @@ pub struct Task {
     pub(crate) job: JobId,
     pub(crate) work: Work,
     pub(crate) best: Option<Arc<Solution>>,
+    /// How far the job's search had come.
+    pub(crate) nodes: u64,
     pub(crate) report_every: Duration,
 }
 
 impl Task {
+    pub fn assignment(&self) -> Assignment {
+        let activity = match &self.work {
+            Work::Presolve { .. } => Activity::Presolve,
+            Work::Search { plan: (plan, _), part, code, .. } => {
+                Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
+            }
+            Work::Improve { .. } => Activity::Search,
+        };
+        Assignment { job: self.job, activity, nodes: self.nodes }
+    }
+
     /// The job and the part, if it is a search.
     pub fn searches(&self) -> Option<(JobId, u32)> {
         match self.work {
@@ -53,6 +67,16 @@ pub enum Report {
     Alive,
     /// The task is over, and this is its last report. A host whose worker panics reports a failure.
     Ended(Result<Ending, Failure>),
+}
+
+impl Report {
+    /// Whether it shows that this machine can get work done.
+    pub(crate) fn is_success(&self) -> bool {
+        match self {
+            Self::Progress(progress) | Self::Ended(Ok(Ending::Searched(progress))) => progress.nodes > 0,
+            other => matches!(other, Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible))),
+        }
+    }
 }
 
 pub enum Ending {
@@ -123,7 +147,7 @@ struct Inbox {
 }
 
 impl Worker {
-    pub fn start(&mut self, Task { job, work, best, report_every }: Task) {
+    pub fn start(&mut self, Task { job, work, best, report_every, .. }: Task) {
         let inbox = Inbox { best: RefCell::new(best), report_every, ..Inbox::default() };
         self.task = Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0 });
     }
@@ -164,6 +188,7 @@ impl Worker {
                 }
             }
         };
+        self.cursor.take_if(|_| ending.is_err());
         line.report(Report::Ended(ending));
         self.task = None;
         false

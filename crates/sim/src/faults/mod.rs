@@ -4,9 +4,9 @@ mod nemesis;
 mod schedule;
 
 pub(crate) use nemesis::Nemesis;
-pub(crate) use schedule::{keeper_trial, random_faults, split_brain};
+pub(crate) use schedule::{keeper_trial, random_faults, sick_peers, split_brain};
 
-use crate::world::{Damage, Weather};
+use crate::world::{Damage, Sickness, Weather};
 use protocol::Time;
 use std::time::Duration;
 
@@ -69,6 +69,8 @@ pub(crate) enum Harm {
         slowdown: u32,
     },
     FullDisk,
+    /// One machine is always spared, so no job may fail.
+    Sick(Sickness),
     Clock {
         jump: Duration,
         percent: u32,

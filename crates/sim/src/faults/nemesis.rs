@@ -99,6 +99,7 @@ impl Nemesis {
         world.network.heal();
         for machine in 0..world.machines.len() {
             world.machines[machine].disk.full_until = Time::ZERO;
+            world.machines[machine].sickness = None;
             world.restore_speed(machine);
             world.upset_clock(machine, Duration::ZERO, 100);
             world.resume(machine);
@@ -135,6 +136,8 @@ impl Nemesis {
             Harm::Pause => world.pause(victim),
             Harm::Straggle { slowdown } => world.machines[victim].slowdown = slowdown,
             Harm::FullDisk => world.machines[victim].disk.full_until = until,
+            Harm::Sick(_) if victim == self.contact => {}
+            Harm::Sick(sickness) => world.machines[victim].sickness = Some(sickness),
             Harm::Clock { jump, percent } => world.upset_clock(victim, jump, percent),
             Harm::Weather(_) | Harm::Partition { .. } => {}
         }
@@ -151,6 +154,7 @@ impl Nemesis {
                 }
             }
             Harm::Pause => world.resume(victim),
+            Harm::Sick(_) => world.machines[victim].sickness = None,
             Harm::Straggle { .. } => world.restore_speed(victim),
             Harm::Clock { .. } => world.upset_clock(victim, Duration::ZERO, 100),
             Harm::Weather(_) => world.network.weather = Weather::default(),

@@ -2,7 +2,7 @@
 
 use super::{Cut, Fault, Harm, Moment, Trigger, Victims};
 use crate::dice::Dice;
-use crate::world::{Damage, Weather};
+use crate::world::{Damage, Sickness, Symptom, Weather};
 use protocol::Time;
 use std::time::Duration;
 
@@ -116,6 +116,27 @@ pub(crate) fn split_brain(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
         (start < calm_at).then_some(Fault { trigger, victims: Victims::Share(40), harm, lasts })
     });
     split.collect()
+}
+
+/// Rule 11. Fewer than eight machines fall sick, since as many in a row would speak for a large fleet.
+pub(crate) fn sick_peers(machines: usize, calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
+    let count = dice.within(1..=7);
+    let fault = |_| {
+        let symptom =
+            dice.pick(&[Symptom::Panics, Symptom::NoThreads, Symptom::NoMemory, Symptom::NoMemoryToLoad]);
+        let trigger = match dice.below(3) {
+            0 => Trigger::At(Time::ZERO),
+            1 => Trigger::At(dice.up_to(calm_at)),
+            _ => Trigger::On { moment: dice.pick(MOMENTS), skip: dice.below(4), delay: Duration::ZERO },
+        };
+        Fault {
+            trigger,
+            victims: if machines <= 8 && dice.percent(30) { Victims::AllButOne } else { Victims::Target },
+            harm: Harm::Sick(Sickness { symptom, percent: dice.pick(&[100, 100, 30, 3]), job: None }),
+            lasts: if dice.percent(50) { calm_at } else { dice.up_to(calm_at) },
+        }
+    };
+    (0..count).map(fault).collect()
 }
 
 fn some(dice: &mut Dice) -> Victims {

@@ -4,6 +4,7 @@ mod ending;
 mod leaves;
 mod membership;
 mod pace;
+mod sick;
 mod stage;
 mod starting;
 

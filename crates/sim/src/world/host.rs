@@ -38,12 +38,14 @@ impl World {
         machine.process = Some(Process { peer, leaving: false, threads, backlog: None, tick_due: None });
         self.sightings.push((index, Sighting::Booted));
         self.carry_out_effects(index);
+        self.tell_of_deaths(index);
     }
 
     pub fn crash(&mut self, index: usize, damage: Damage) {
         let (now, machine) = (self.now(), &mut self.machines[index]);
+        machine.life += 1;
+        machine.deaths.clear();
         if machine.process.take().is_some() {
-            machine.life += 1;
             self.sightings.push((index, Sighting::Stopped));
         }
         let landed = machine.disk.cut_power(now, &mut self.dice);
@@ -109,6 +111,11 @@ impl World {
                 return self.step(machine, thread);
             }
             Input::Step { .. } => return,
+            Input::Chore(chore) => {
+                let failure = self.fall_ill(machine, &chore.assignment(), true);
+                let done = failure.map_or_else(|| chore.run(&self.library), |failure| chore.failed(failure));
+                return self.tell(machine, Event::ChoreDone(done));
+            }
         }
         self.sightings.push((machine, Sighting::Acted));
         self.carry_out_effects(machine);
@@ -153,7 +160,7 @@ impl World {
                 Effect::Order(worker, order) => self.order(machine, worker, order),
                 Effect::Chore(chore) => {
                     let delay = self.dice.up_to(REACTION * 4) * self.machines[machine].slowdown;
-                    self.schedule(machine, delay, Input::Event(Event::ChoreDone(chore.run(&self.library))));
+                    self.schedule(machine, delay, Input::Chore(chore));
                 }
                 Effect::Note(note) => self.sightings.push((machine, Sighting::Noted(note))),
             }
@@ -206,6 +213,7 @@ impl World {
         };
         let thread = &mut self.threads(machine)[index];
         thread.task = Some(worker);
+        thread.assignment = Some(task.assignment());
         thread.ending = false;
         thread.wire.orders.get_mut().clear();
         thread.worker.start(task);
@@ -245,6 +253,13 @@ impl World {
     fn step(&mut self, machine: usize, index: usize) {
         let thread = &mut self.threads(machine)[index];
         if thread.wire.reports.get_mut().is_empty() {
+            if let Some(work) = thread.assignment.clone()
+                && let Some(failure) = self.fall_ill(machine, &work, false)
+            {
+                let Some(thread) = self.threads(machine).get_mut(index) else { return };
+                thread.fail(failure);
+                return self.deliver_reports(machine, index);
+            }
             let (meter, local) = (self.library.meter.clone(), self.time_at(machine));
             let (nodes, repeated) = (meter.nodes(), meter.repeated());
             let deaf_polls =

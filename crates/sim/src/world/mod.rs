@@ -8,18 +8,20 @@ mod clock;
 mod disk;
 mod host;
 mod network;
+mod sickness;
 mod thread;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use disk::Damage;
 pub(crate) use network::{Partition, Weather};
+pub(crate) use sickness::{Sickness, Symptom};
 
 use crate::dice::Dice;
 use crate::workload::Library;
 use clock::Clock;
 use disk::Disk;
 use network::Network;
-use protocol::{Bytes, Event, Key, Note, Peer, PeerId, Reply, RequestId, Site, Time, Timing};
+use protocol::{Bytes, Chore, Death, Event, Key, Note, Peer, PeerId, Reply, RequestId, Site, Time, Timing};
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -46,6 +48,9 @@ pub(crate) struct Machine {
     pub process: Option<Process>,
     /// Everything that the machine does takes this many times as long.
     pub slowdown: u32,
+    pub sickness: Option<Sickness>,
+    /// Of its last processes, as far back as each died of its work.
+    deaths: Vec<Death>,
     pub join: Vec<usize>,
     /// What rescues call its latest life.
     pub boot: u32,
@@ -66,6 +71,7 @@ pub(crate) struct Process {
 /// Something that a process must attend to.
 enum Input {
     Event(Event),
+    Chore(Chore),
     Tick,
     Step { thread: usize, turn: u64 },
 }
@@ -74,6 +80,7 @@ enum Happening {
     Arrival { from: usize, life: u32, to: usize, message: Bytes },
     Input { machine: usize, life: u32, input: Input },
     DiskDone { machine: usize, life: u32, key: Key },
+    Restart { machine: usize, life: u32 },
     Alarm,
 }
 
@@ -145,6 +152,8 @@ impl World {
             disk,
             process: None,
             slowdown: 1,
+            sickness: None,
+            deaths: Vec::new(),
             join,
             boot: 0,
             clock,
@@ -198,6 +207,9 @@ impl World {
             }
             Some(Happening::DiskDone { machine, life, key }) if self.machines[machine].life == life => {
                 self.complete_disk_operation(machine, key);
+            }
+            Some(Happening::Restart { machine, life }) if self.machines[machine].life == life => {
+                self.boot(machine)
             }
             Some(_) => {}
         }

@@ -1,6 +1,7 @@
 //! A search thread: the real [`Worker`], stepped one node at a time.
 
-use protocol::{Line, Order, Report, Time, Worker, WorkerId};
+use protocol::{Assignment, Line, Order, Report, Time, Worker, WorkerId};
+use search::Failure;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
@@ -8,6 +9,7 @@ use std::collections::VecDeque;
 pub(crate) struct Thread {
     pub worker: Worker,
     pub task: Option<WorkerId>,
+    pub assignment: Option<Assignment>,
     pub wire: Wire,
     /// The task's last report has been made, though perhaps not yet delivered.
     pub ending: bool,
@@ -25,6 +27,12 @@ pub(crate) struct Wire {
 }
 
 impl Thread {
+    /// As after a panic.
+    pub fn fail(&mut self, failure: Failure) {
+        (self.worker, self.ending) = (Worker::default(), true);
+        self.wire.report(Report::Ended(Err(failure)));
+    }
+
     pub fn step(&mut self, now: Time, deaf_polls: usize) {
         self.wire.now = now;
         self.wire.deaf_polls.set(deaf_polls);

@@ -39,6 +39,8 @@ struct Slot {
     own_nodes: u64,
     state: State,
     is_spare: bool,
+    /// No other job may start beside it.
+    is_alone: bool,
     since: Time,
     heard: Time,
     /// When it was told to share, and a node of what age, if it has not yet.

@@ -6,7 +6,7 @@ use crate::job::{Job, Jobs};
 use crate::message::PartId;
 use crate::outbox::Outbox;
 use crate::register::EndKind;
-use crate::work::Subtree;
+use crate::work::{Activity, Subtree};
 use crate::{Effect, Ending, Order, PeerId, Progress, Report, WorkerId};
 use search::{Code, Solution, Trie};
 use std::sync::Arc;
@@ -88,7 +88,19 @@ impl Crew {
             (Report::Ended(Ok(Ending::Nothing)), None) if slot.state == State::Stopping => {
                 self.queue.push(job, Subtree::default(), slot.generation, out);
             }
-            (Report::Ended(Err(failure)), _) => job.fail(failure, out),
+            (Report::Ended(Err(failure)), _) => {
+                if !slot.is_spare && slot.state != State::Dismissed {
+                    self.queue.push(job, slot.subtree.clone(), slot.generation, out);
+                }
+                let activity = match part {
+                    None => Activity::Presolve,
+                    Some(_) if slot.is_spare => Activity::Search,
+                    Some(PartId { plan, part, .. }) => {
+                        Activity::Subtree { plan, part, code: slot.subtree.code.clone() }
+                    }
+                };
+                job.set_back(activity, failure, out);
+            }
             (Report::Ended(Ok(Ending::Nothing)) | Report::Alive, _) => {}
         }
     }

@@ -12,10 +12,16 @@ use search::Code;
 const HEURISTIC_ROUNDS: usize = 2;
 
 impl Crew {
+    /// Spare work is not worth a risk, or a second suspect.
+    fn may_start_spare(&self, job: &Job) -> bool {
+        job.is_ready() && !job.quarantine.alone && self.slots.values().all(|slot| !slot.is_alone)
+    }
+
     /// Runs heuristics on free threads, while a plan's search is too young to have nodes for them.
     pub fn improve_while_idle(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         jobs.for_each_running(|job| {
             while !self.leaving
+                && self.may_start_spare(job)
                 && self.slots.len() < out.config.threads
                 && out.since(job.watched_since) < out.timing.lease()
                 && let Some(search) = &mut job.search
@@ -44,6 +50,7 @@ impl Crew {
             let draw = usize::from(u16::from_le_bytes([job.id.0[2], job.id.0[3]]));
             job.search.is_none()
                 && job.is_up_to_date()
+                && self.may_start_spare(job)
                 && draw.checked_rem(home.len()).is_some_and(|place| home[place] == me)
                 && self.slots.values().all(|slot| slot.job != job.id)
         };

@@ -37,8 +37,7 @@ impl Crew {
     pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.promote_backups(jobs, out);
         while !self.leaving
-            && let Some(job) =
-                self.most_deserving_first(jobs).into_iter().find(|&job| self.make_room(job, jobs, out))
+            && let Some(job) = self.next_job(jobs, out)
             && let Some(job) = jobs.wake(job)
         {
             if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
@@ -51,6 +50,35 @@ impl Crew {
         while wanted > 0 && self.ask_to_share(|_| true, Duration::ZERO, out) {
             wanted -= 1;
         }
+    }
+
+    /// The most deserving job that a worker can start on.
+    fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
+        for id in self.most_deserving_first(jobs) {
+            // Those behind it wait too, or its turn might never come.
+            if !self.part_from_suspects(jobs.get(id)?, jobs, out) {
+                return None;
+            }
+            if self.make_room(id, jobs, out) {
+                return Some(id);
+            }
+        }
+        None
+    }
+
+    /// A job that must run alone takes turns for the whole peer. Returns whether no worker is in `job`'s way.
+    fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
+        let is_in_the_way = |slot: &Slot| slot.job != job.id && (slot.is_alone || job.quarantine.alone);
+        for (&worker, slot) in &mut self.slots {
+            if !is_in_the_way(slot) || slot.state != State::Active || slot.is_presolving() {
+                continue;
+            } else if slot.is_spare {
+                slot.stop(worker, Order::Abort, State::Dismissed, out);
+            } else if out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)) {
+                slot.stop(worker, Order::Yield, State::Stopping, out);
+            }
+        }
+        !self.slots.values().any(|slot| is_in_the_way(slot) && slot.state != State::Dismissed)
     }
 
     /// Evens out the threads among the jobs held here. It runs once a beat.
@@ -173,6 +201,7 @@ impl Crew {
             own_nodes: 0,
             state,
             is_spare,
+            is_alone: job.quarantine.alone,
             since,
             heard,
             asked: None,
@@ -181,7 +210,7 @@ impl Crew {
         self.slots.insert(self.last_worker, slot);
         out.effects.push(Effect::Start(
             self.last_worker,
-            Task { job: job.id, work, best, report_every: out.timing.beat },
+            Task { job: job.id, work, best, nodes: job.nodes(), report_every: out.timing.beat },
         ));
     }
 }

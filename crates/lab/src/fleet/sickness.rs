@@ -1,0 +1,56 @@
+//! Peers that are up, and fail at their work.
+
+use super::Machine;
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use std::fs;
+use std::path::PathBuf;
+
+/// Room for the heap to grow, but not for the stack of one more solver's thread.
+const ADDRESS_SPACE_LEFT: u64 = 48 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Symptom {
+    Panics,
+    /// Until the process ends.
+    NoThreads,
+    /// An allocation fails in every task, and that aborts the process.
+    NoMemory,
+}
+
+impl Machine {
+    /// The peer does what it says. A cure leaves it empty.
+    pub(super) fn sickness_file(&self) -> PathBuf {
+        self.log.with_extension("sick")
+    }
+
+    /// Such a peer may die by itself, and is then started again.
+    pub fn has_been_sick(&self) -> bool {
+        self.sickness_file().exists()
+    }
+
+    /// `None` cures it.
+    pub fn set_sickness(&self, symptom: Option<Symptom>) -> Result<()> {
+        let word = match symptom {
+            Some(Symptom::Panics) => "panics",
+            Some(Symptom::NoMemory) => "memory",
+            Some(Symptom::NoThreads) | None => "",
+        };
+        fs::write(self.sickness_file(), word)?;
+        let Some(pid) = self.pid() else { return Ok(()) };
+        // A process that has just died has no size.
+        let Some(size) = address_space(pid) else { return Ok(()) };
+        let usual = getrlimit(Resource::As);
+        let current =
+            if symptom == Some(Symptom::NoThreads) { Some(size + ADDRESS_SPACE_LEFT) } else { usual.current };
+        prlimit(Pid::from_raw(pid as i32), Resource::As, Rlimit { current, ..usual })
+            .map(drop)
+            .context("limiting a peer's address space")
+    }
+}
+
+fn address_space(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmSize:"))?.split_whitespace().next()?;
+    Some(kib.parse::<u64>().ok()? << 10)
+}
