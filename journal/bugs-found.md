@@ -42,3 +42,5 @@
 | `import` joined lines only at their ends, so the optimum was that of a poorer network than the planner's | Real roads | [Lines are joined where they meet](joining-lines.md), and the plan says what was and was not |
 | `throughput_recovery_seconds_max` was the first good window after a crash, and read 5.7 s for a fleet that then stood still for a minute | Freezing the counts in a record | [It waits until throughput stays back](measuring-a-run.md#throughput-has-to-stay-back) |
 | A certificate of 2 KB aborted the checker, and [others](small-certificates.md) took it much memory or time. Without a certificate, `check` called a false `optimal` valid | Trying it as a user would | A record must be long enough for what it holds. `check` says what it has not checked. proof: `bombs` |
+| Python rounded floats to 15 digits of the sum of all weights, and still said `optimal`. One penalty of 1e15 turned 2.6 into 2.8 | Trying it as a user would | [Only the solver rounds, only if a tree does not fit, and the answer says so](large-costs.md) |
+| The cut LP's duals can run away, to 1e24. The bound used them all, but its witness held only 64 bits for each sink, so the checker rejected a right answer | `proofs/dear.rs`, seed 1, on two threads | The bound uses no more than the witness can hold |

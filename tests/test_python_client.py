@@ -8,6 +8,7 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from fractions import Fraction
 
 import networkx as nx
 import pytest
@@ -18,6 +19,8 @@ import gridwise
 WEIGHTS = {
     "integers": lambda draw: draw.randrange(5),
     "floats": lambda draw: draw.random() * 1000,
+    "floats of any size": lambda draw: draw.random() * 10.0 ** draw.randrange(-20, 12),
+    "fractions": lambda draw: Fraction(draw.randrange(100), 21),
     "decimals": lambda draw: 10**12 + Decimal(draw.randrange(100)) / 1000,
 }
 
@@ -42,15 +45,25 @@ def cost(tree):
     return sum(weight for *_, weight in tree.edges(data="weight"))
 
 
+def exactly(graph):
+    """With each float as the decimal that it prints as."""
+    copy = graph.copy()
+    for *_, data in copy.edges(data=True):
+        data["weight"] = Fraction(str(data["weight"]))
+    return copy
+
+
 def assert_optimal(tree, graph, terminals):
-    assert nx.is_tree(tree) and set(terminals) <= set(tree) and tree.graph["status"] == "optimal"
+    """Exactly, or else the answer says why not, and its bound holds and is very close."""
+    assert nx.is_tree(tree) and set(terminals) <= set(tree) and cost(tree) == tree.graph["cost"]
     assert all(graph.edges[start, end] == data for start, end, data in tree.edges(data=True))
-    optimum = brute_force(graph, terminals)
-    assert (
-        cost(tree)
-        == tree.graph["cost"]
-        == (pytest.approx(optimum) if isinstance(optimum, float) else optimum)
-    )
+    optimum, bound = brute_force(exactly(graph), terminals), tree.graph["lower_bound"]
+    if tree.graph["status"] == "optimal":
+        assert cost(exactly(tree)) == optimum and bound == cost(tree)
+    else:
+        assert tree.graph["status"] == "optimal_rounded" and tree.graph["rounded"] is not None
+        assert isinstance(cost(tree), (float, Fraction))
+        assert cost(tree) * (1 - 1e-12) <= bound <= optimum
 
 
 def hard_case():
@@ -64,6 +77,29 @@ def test_local_trees_match_brute_force(kind):
     for seed in range(15):
         graph, terminals = random_case(seed, WEIGHTS[kind])
         assert_optimal(gridwise.solve(graph, terminals), graph, terminals)
+
+
+def weighted(*edges):
+    return nx.Graph([(start, end, {"weight": weight}) for start, end, weight in edges])
+
+
+@pytest.mark.parametrize("penalty", [1e15, 1e300, 10**40, float("inf")])
+def test_a_penalty_elsewhere_rounds_nothing(penalty):
+    tree = gridwise.solve(weighted((0, 1, 1.4), (1, 2, 1.4), (0, 2, 2.6), (2, 3, penalty)), [0, 2])
+    assert tree.graph == {"status": "optimal", "cost": 2.6, "lower_bound": 2.6, "rounded": None}
+
+
+def test_a_rounded_answer_says_so_and_is_in_the_graphs_own_weights():
+    tree = gridwise.solve(weighted((0, 1, 1.75), (1, 2, 1.75), (0, 2, 3.25)), [0, 2], round=0)
+    assert tree.graph == {"status": "optimal_rounded", "cost": 3.5, "lower_bound": 2, "rounded": 0}
+
+
+def test_a_weight_that_no_edge_has_is_an_error():
+    roads = nx.Graph([(0, 1, {"length": 5})])
+    for graph, weight in [(roads, "lenght"), (roads, "weight"), (nx.path_graph(2), "length")]:
+        with pytest.raises(ValueError, match="no edge has"):
+            gridwise.solve(graph, [0, 1], weight)
+    assert gridwise.solve(roads, [0, 1], None).graph["cost"] == 1
 
 
 def test_multigraphs_keep_their_keys_and_attributes():
@@ -85,6 +121,7 @@ def test_one_terminal_or_none_needs_no_edges():
     "graph, error",
     [
         (nx.empty_graph(2), gridwise.Infeasible),
+        (nx.Graph([(0, 1, {"weight": float("inf")})]), gridwise.Infeasible),
         (nx.empty_graph(1), nx.NodeNotFound),
         (nx.DiGraph([(0, 1)]), nx.NetworkXNotImplemented),
         (nx.Graph([(0, 1, {"weight": -1})]), ValueError),

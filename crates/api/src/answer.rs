@@ -29,6 +29,24 @@ pub struct Answer {
     pub assurance: Assurance,
     /// Why the job failed.
     pub failure: Option<String>,
+    /// Only if some cost was rounded for the search. All that is above is still in the file's own numbers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rounded: Option<Rounded>,
+}
+
+impl Answer {
+    /// What a later read passes as `seen`: the cost that the search lowers.
+    pub fn seen(&self) -> Option<&Decimal> {
+        self.rounded.as_ref().map_or(&self.cost, |rounded| &rounded.cost).as_ref()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Rounded {
+    /// Each cost was rounded down to this many.
+    pub decimals: u32,
+    /// The tree's cost after that.
+    pub cost: Option<Decimal>,
 }
 
 pub type Edge = (u32, u32, Decimal);
@@ -41,6 +59,8 @@ pub enum Status {
     /// The search is over, but no second site has stored the answer.
     AwaitingSecondSite,
     Optimal,
+    /// Optimal for the rounded costs. For the file's own, the optimum is between the lower bound and the cost.
+    OptimalRounded,
     Infeasible,
     /// Stopped unproved, at the job's time limit or gap.
     TimeLimit,
@@ -55,7 +75,7 @@ impl Status {
     }
 
     pub fn is_proved(self) -> bool {
-        matches!(self, Self::Optimal | Self::Infeasible)
+        matches!(self, Self::Optimal | Self::OptimalRounded | Self::Infeasible)
     }
 }
 

@@ -37,6 +37,8 @@ pub struct SubmitParameters {
     pub gap: Option<f64>,
     /// Techniques to switch off, with commas.
     pub without: Option<String>,
+    /// Search with costs rounded down to this many decimals. `auto` rounds only a file that does not fit as it is.
+    pub round: Option<String>,
     #[param(inline)]
     pub assurance: Option<Assurance>,
 }
@@ -58,7 +60,7 @@ pub enum Assurance {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ReadParameters {
-    /// The best cost that this client was ever told. It is never told a worse one.
+    /// The best cost that this client was ever told, or `rounded.cost` if the job has one. It is never told a worse one.
     pub seen: Option<String>,
     /// Seconds, 60 at most. The reply comes the moment that the job ends, or after that long.
     pub wait: Option<f64>,

@@ -98,19 +98,24 @@ async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Re
 }
 
 /// Checks that the tree is optimal, or with no tree that there is none. Only the checker's own code decides.
+/// With `decimals`, that and the tree's cost are for costs rounded down to so many.
 pub fn check(
     file: &[u8],
+    decimals: Option<u32>,
     tree: Option<(&Decimal, &[Edge])>,
     certificate: File,
     threads: usize,
 ) -> Result<()> {
-    let instance = proof::Instance::parse(file)?;
+    let instance = proof::Instance::parse_rounded(file, decimals)?;
     let mut claimed = Proved::Infeasible;
     if let Some((stated, edges)) = tree {
         let ends: Vec<_> =
             edges.iter().map(|&(from, to, _)| [from, to].map(|end| end.wrapping_sub(1))).collect();
         let cost = instance.parse_cost(stated.as_str())?;
-        ensure!(instance.cost_of(&ends)? == cost, "the tree could cost less than {stated} by parallel edges");
+        ensure!(
+            instance.cost_of(&ends)? == cost,
+            "by the checker's reading of the file, the tree does not cost {stated}"
+        );
         claimed = Proved::Optimum(cost);
     }
     let proved =

@@ -7,6 +7,7 @@ use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 use steiner::Settings;
+use steiner::format::Rounding;
 
 /// What `solve` and `submit` share.
 #[derive(clap::Args)]
@@ -23,6 +24,12 @@ pub struct Solving {
     #[arg(long, value_name = "TECHNIQUES", value_delimiter = ',')]
     pub without: Vec<String>,
 
+    /// Search with costs rounded down to this many decimals. `auto` rounds only a file that does not fit as it is
+    ///
+    /// The answer says so. Its cost and its lower bound are still for the file's own costs.
+    #[arg(long, value_name = "DECIMALS")]
+    pub round: Option<String>,
+
     /// Check every step of the search as it goes
     #[arg(long)]
     pub verify: bool,
@@ -31,7 +38,12 @@ pub struct Solving {
 impl Solving {
     pub fn settings(&self) -> JobSettings {
         let assurance = if self.verify { Assurance::Verify } else { Assurance::Plain };
-        JobSettings { without: self.without.clone(), assurance, ..JobSettings::default() }
+        JobSettings {
+            without: self.without.clone(),
+            assurance,
+            round: self.round.clone(),
+            ..JobSettings::default()
+        }
     }
 }
 
@@ -66,6 +78,13 @@ impl Input {
         };
         read().with_context(|| path.display().to_string())
     }
+}
+
+/// For a file that is read only for its own numbers and its map, however its job was rounded.
+pub fn any_rounding() -> Settings {
+    let mut settings = Settings::default();
+    settings.rounding = Some(Rounding::Auto);
+    settings
 }
 
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {

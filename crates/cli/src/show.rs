@@ -32,9 +32,11 @@ pub fn summary(answer: &Answer) -> String {
     }
     let mut parts = vec![answer.status.to_string()];
     parts.extend(answer.cost.as_ref().map(|cost| format!("cost {cost}")));
-    if !answer.status.is_proved() {
+    if !matches!(answer.status, Status::Optimal | Status::Infeasible) {
         parts.extend(answer.lower_bound.as_ref().map(|bound| format!("lower bound {bound}")));
         parts.extend(answer.gap.map(|gap| format!("gap {}", percent(gap))));
+    }
+    if !answer.status.is_proved() {
         parts.push(format!("about {:.0}% done", (answer.share_done * 100.0).floor()));
     }
     parts.push(format!("{} node{}", answer.nodes, if answer.nodes == 1 { "" } else { "s" }));
@@ -49,11 +51,15 @@ pub fn summary(answer: &Answer) -> String {
 }
 
 fn caveat(answer: &Answer) -> Option<String> {
-    answer.failure.clone().or(match answer.acknowledged {
+    let rounded = answer.rounded.as_ref();
+    let rounded =
+        rounded.map(|rounded| format!("searched with costs rounded down to {} decimals", rounded.decimals));
+    let other = answer.failure.clone().or(match answer.acknowledged {
         Some(Acknowledged::ByOneSite) => Some("stored at this fleet's one site".into()),
         Some(Acknowledged::WithoutQuorum) => Some("stored at two sites, without a quorum".into()),
         Some(Acknowledged::ByQuorum) | None => None,
-    })
+    });
+    rounded.into_iter().chain(other).reduce(|first, second| format!("{first}, {second}"))
 }
 
 /// Rounded up, so that an open gap never reads as none.

@@ -2,7 +2,7 @@
 
 use crate::earth::{self, Position};
 use crate::legend::{self, Entry};
-use api::{Answer, Decimal, Edge, Status};
+use api::{Answer, Decimal, Edge, Rounded, Status};
 use serde::Serialize;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -40,6 +40,8 @@ struct FeatureCollection<'a> {
     status: Status,
     cost: &'a Option<Decimal>,
     lower_bound: &'a Option<Decimal>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rounded: &'a Option<Rounded>,
     geographic: bool,
     notes: &'a [String],
     features: Vec<Feature<'a>>,
@@ -96,7 +98,7 @@ impl Atlas {
             Entry::Town(vertex, id, name) => drop(self.towns.insert(vertex, Town { id, name, serve: false })),
             Entry::Bends(number, bends) => {
                 if let Some(edge) = self.instance.graph().edges().get(number.wrapping_sub(1)) {
-                    let cost = self.instance.format_cost(edge.cost);
+                    let cost = self.instance.stated_cost(number as u32 - 1).to_string();
                     self.bends.insert((edge.ends[0] + 1, edge.ends[1] + 1, cost), bends);
                 }
             }
@@ -134,6 +136,7 @@ impl Atlas {
             status: answer.status,
             cost: &answer.cost,
             lower_bound: &answer.lower_bound,
+            rounded: &answer.rounded,
             geographic: self.is_geographic,
             notes: &self.notes,
             features: cables.chain(towns).collect(),

@@ -23,8 +23,9 @@ impl Case {
             }
             let mut components = Components::new(self.vertices);
             let usable = edges.iter().filter(|edge| present[edge.0 as usize] && present[edge.1 as usize]);
-            let cost = usable.filter(|edge| components.join(edge.0, edge.1)).map(|edge| edge.2).sum();
-            components.connects(&self.terminals).then_some(cost)
+            let forest = usable.filter(|edge| components.join(edge.0, edge.1));
+            let cost: u128 = forest.map(|edge| u128::from(edge.2)).sum();
+            u64::try_from(cost).ok().filter(|_| components.connects(&self.terminals))
         };
         (0..1u64 << others.len()).filter_map(forest_cost).min()
     }

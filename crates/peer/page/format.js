@@ -12,6 +12,11 @@ const STATUSES = {
     "The search is over. Its answer is final once a second site has stored it.",
   ],
   optimal: ["Optimal", "good", "Proved: no tree over these routes costs less."],
+  optimal_rounded: [
+    "Optimal if rounded",
+    "wary",
+    "Proved for the rounded costs. A cheaper tree may exist, but none below the lower bound.",
+  ],
   infeasible: ["No plan", "bad", "Proved: these routes cannot join all the towns."],
   time_limit: ["Unproved", "wary", "Stopped at its time limit or gap. A cheaper tree may exist."],
   cancelled: ["Cancelled", "plain", "Stopped by hand. A cheaper tree may exist."],

@@ -74,7 +74,8 @@ export function showJob(job, absence) {
 
 function showFigures(job) {
   const { answer } = job;
-  const meaning = [format.status(job).meaning, answer?.failure, ACKNOWLEDGEMENTS[answer?.acknowledged]];
+  const rounded = answer?.rounded && `The search rounds costs down to ${answer.rounded.decimals} decimals.`;
+  const meaning = [format.status(job).meaning, rounded, answer?.failure, ACKNOWLEDGEMENTS[answer?.acknowledged]];
   const texts = {
     "#job-name": job.name,
     "#job-id": job.job,
@@ -91,7 +92,8 @@ function showFigures(job) {
   format.showStatus(find("#job-status"), job);
   find("#share-done").value = answer?.share_done ?? 0;
   find("#outlook").hidden = !format.isSearching(answer) || !!job.doubt;
-  find("[data-download=proof]").hidden = answer?.assurance !== "certify" || answer.status !== "optimal";
+  const hasProof = answer?.assurance === "certify" && ["optimal", "optimal_rounded"].includes(answer.status);
+  find("[data-download=proof]").hidden = !hasProof;
   find("#cancel").hidden = !format.isSearching(answer);
 }
 

@@ -1,7 +1,7 @@
 //! The kinds of file that Gridwise solves. Nothing else in this crate knows what a problem is.
 
 use crate::lock;
-use api::{Assurance, Decimal, Edge, Upload};
+use api::{Answer, Assurance, Decimal, Rounded, Status, Upload};
 use protocol::Digest;
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Solution};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use steiner::Settings;
-use steiner::format::Scale;
+use steiner::format::{Amount, Scale};
 
 /// Parsed files are kept up to this many, and up to this size as text. The newest is always kept.
 const KEPT_FILES: usize = 64;
@@ -56,6 +56,14 @@ impl Loaded {
         }
     }
 
+    /// How many decimals were kept, if any cost had more.
+    pub fn rounded_to(&self) -> Option<u32> {
+        match self {
+            Self::Steiner(instance) => instance.rounded_to(),
+            Self::Synthetic(_) => None,
+        }
+    }
+
     /// `file` is what this was parsed from.
     pub fn atlas(&self, file: &[u8]) -> Result<maps::Atlas, Failure> {
         match self {
@@ -64,13 +72,28 @@ impl Loaded {
         }
     }
 
-    /// `None` unless the solution is valid, and costs what it says.
-    pub fn edges(&self, solution: &Solution) -> Option<Vec<Edge>> {
+    /// Gives an answer its tree, in the file's own numbers. After rounding, that decides its cost, its gap and
+    /// whether it is optimal (rule 12). `None` unless the solution is valid, and costs what it says.
+    pub fn with_tree(&self, mut answer: Answer, solution: &Solution) -> Option<Answer> {
         self.instance().cost_of(&solution.bytes).filter(|&cost| cost == solution.cost)?;
-        let Self::Steiner(instance) = self else { return Some(Vec::new()) };
-        let edges = instance.edges_of(&solution.bytes)?.into_iter();
-        Some(edges.map(|(from, to, cost)| (from, to, self.units().format(cost))).collect())
+        let Self::Steiner(instance) = self else { return Some(Answer { edges: Some(Vec::new()), ..answer }) };
+        let edges = instance.stated_edges_of(&solution.bytes)?;
+        if let Some(decimals) = instance.rounded_to() {
+            let cost: Amount = edges.iter().map(|(.., cost)| cost).sum();
+            let bound = Amount::parse(answer.lower_bound.as_ref()?.as_str())?;
+            if answer.status == Status::Optimal && cost != bound {
+                answer.status = Status::OptimalRounded;
+            }
+            (answer.cost, answer.gap) = (Some(json_number(&cost)), Some(cost.share_above(&bound)));
+            answer.rounded = Some(Rounded { decimals, cost: Some(self.units().format(solution.cost)) });
+        }
+        let edges = edges.iter().map(|(from, to, cost)| (*from, *to, json_number(cost)));
+        Some(Answer { edges: Some(edges.collect()), ..answer })
     }
+}
+
+fn json_number(cost: impl ToString) -> Decimal {
+    cost.to_string().parse().expect("a formatted cost is a JSON number")
 }
 
 /// How many decimal places of the file one unit of cost stands for.
@@ -79,11 +102,16 @@ pub struct Units(u32);
 
 impl Units {
     pub fn format(self, cost: Cost) -> Decimal {
-        Scale { places: self.0 }.format(cost).parse().expect("a formatted cost is a JSON number")
+        json_number(Scale { places: self.0 }.format(cost))
     }
 
     pub fn parse(self, text: &str) -> Option<Cost> {
         Scale { places: self.0 }.parse(text)
+    }
+
+    /// Drops what is less than a unit.
+    pub fn parse_rounded(self, text: &str) -> Option<Cost> {
+        Scale { places: self.0 }.parse_rounded(text)
     }
 }
 
@@ -98,6 +126,10 @@ pub struct JobSettings {
     /// Techniques, by name.
     pub without: Vec<String>,
     pub assurance: Assurance,
+    /// As the user asked: a number of decimals, or `auto`.
+    pub round: Option<String>,
+    /// What came of that. See [`Loaded::rounded_to`].
+    pub rounded_to: Option<u32>,
     /// With these, a peer can print a job's costs before it has the file.
     pub units: Units,
 }
@@ -112,11 +144,12 @@ impl JobSettings {
     }
 
     pub fn solver(&self) -> Result<Settings, Failure> {
-        let settings = Settings::default().with_assurance(match self.assurance {
+        let mut settings = Settings::default().with_assurance(match self.assurance {
             Assurance::Plain => steiner::Assurance::Plain,
             Assurance::Verify => steiner::Assurance::Verify,
             Assurance::Certify => steiner::Assurance::Certify,
         });
+        settings.rounding = self.round.as_deref().map(str::parse).transpose().map_err(Failure)?;
         settings.without_named(&self.without).map_err(|error| Failure(error.to_string()))
     }
 }

@@ -6,7 +6,7 @@ use crate::sets::Sets;
 use crate::{Cost, MAX_COST, Verdict, Vertex};
 
 const MAX_VERTICES: usize = 5_000_000;
-const MAX_PLACES: i64 = 30;
+const MAX_PLACES: i64 = 400;
 const IGNORED_SECTIONS: &[&str] =
     &["comment", "comments", "coordinates", "tree", "treedecomposition", "drawing", "presolve", "solutions"];
 
@@ -19,21 +19,26 @@ pub struct Instance {
     places: i64,
 }
 
-/// The digits, and the power of ten that they are multiplied by.
-type Number = (u64, i64);
+/// The digits, perhaps with a point that means nothing, and the power of ten that they are multiplied by.
+type Number<'a> = (&'a str, i64);
 
 #[derive(Default)]
-struct Listing {
+struct Listing<'a> {
     section: Option<String>,
     vertex_count: Option<usize>,
     edge_count: Option<usize>,
     terminal_count: Option<usize>,
-    edges: Vec<(Ends, Number)>,
+    edges: Vec<(Ends, Number<'a>)>,
     terminals: Vec<Vertex>,
 }
 
 impl Instance {
     pub fn parse(file: &[u8]) -> Verdict<Self> {
+        Self::parse_rounded(file, None)
+    }
+
+    /// With every cost rounded down to this many decimals. No tree of the file costs less than the optimum then.
+    pub fn parse_rounded(file: &[u8], decimals: Option<u32>) -> Verdict<Self> {
         let text = String::from_utf8_lossy(file).to_ascii_lowercase();
         let text = text.trim_start_matches('\u{feff}').trim_ascii_end();
         let mut listing = Listing::default();
@@ -46,7 +51,7 @@ impl Instance {
             }
             listing.read(&words).map_err(|why| why.at(format_args!("line {} of the file", index + 1)))?;
         }
-        listing.finish(blake3::hash(file).into()).map_err(|why| why.at("the file"))
+        listing.finish(blake3::hash(file).into(), decimals).map_err(|why| why.at("the file"))
     }
 
     pub fn hash(&self) -> [u8; 32] {
@@ -55,7 +60,11 @@ impl Instance {
 
     /// Reads a cost that is written in the file's units.
     pub fn parse_cost(&self, text: &str) -> Verdict<Cost> {
-        in_units(number(&text.to_ascii_lowercase())?, self.places)
+        let text = text.to_ascii_lowercase();
+        let number = number(&text)?;
+        let cost = in_units(&number, self.places);
+        ensure!(-number.1 <= self.places && cost < MAX_COST, "a cost does not fit the file's units");
+        Ok(cost)
     }
 
     /// The cost of edges that form one tree with all the terminals.
@@ -70,6 +79,7 @@ impl Instance {
             ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
             members.push(a);
             total += self.edges[index].1;
+            ensure!(total < MAX_COST, "the tree costs too much");
         }
         ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
         Ok(total)
@@ -84,8 +94,8 @@ impl Instance {
     }
 }
 
-impl Listing {
-    fn read(&mut self, words: &[&str]) -> Verdict {
+impl<'a> Listing<'a> {
+    fn read(&mut self, words: &[&'a str]) -> Verdict {
         match (self.section.as_deref(), words) {
             (_, []) | (None, ["33d32945", ..]) => {}
             (None, ["section", name, ..]) => self.section = Some((*name).to_owned()),
@@ -101,7 +111,7 @@ impl Listing {
         Ok(())
     }
 
-    fn finish(self, hash: [u8; 32]) -> Verdict<Instance> {
+    fn finish(self, hash: [u8; 32], decimals: Option<u32>) -> Verdict<Instance> {
         let vertex_count = self.vertex_count.filter(|&count| count <= MAX_VERTICES);
         let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
         ensure!(self.section.is_none(), "a section does not end");
@@ -110,12 +120,11 @@ impl Listing {
         let mut named = self.edges.iter().flat_map(|(ends, _)| ends).chain(&self.terminals);
         ensure!(named.all(|&vertex| (vertex as usize) < vertex_count), "a vertex is out of range");
 
-        let places = self.edges.iter().fold(0, |places, &(_, (_, power))| places.max(-power));
+        let places = self.edges.iter().fold(0, |places, (_, (_, power))| places.max(-power));
         ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
-        let scaled = |&([a, b], cost): &(Ends, Number)| Ok(([a.min(b), a.max(b)], in_units(cost, places)?));
-        let mut edges = self.edges.iter().map(scaled).collect::<Verdict<Vec<_>>>()?;
-        let total: u128 = edges.iter().map(|&(_, cost)| u128::from(cost)).sum();
-        ensure!(total <= MAX_COST.into(), "the costs add up to too much");
+        let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
+        let scaled = |([a, b], cost): (Ends, Number)| ([a.min(b), a.max(b)], in_units(&cost, places));
+        let mut edges: Vec<_> = self.edges.into_iter().map(scaled).collect();
         edges.retain(|([a, b], _)| a != b);
         edges.sort_unstable();
         edges.dedup_by_key(|&mut (ends, _)| ends);
@@ -134,8 +143,8 @@ fn vertex(word: &str) -> Verdict<Vertex> {
 }
 
 /// Reads `12`, `0.50` or `1.5e3`, and leaves no trailing zero in the digits.
-fn number(word: &str) -> Verdict<Number> {
-    let malformed = || rejection!("a cost is malformed, negative or too large");
+fn number(word: &str) -> Verdict<Number<'_>> {
+    let malformed = || rejection!("a cost is malformed or negative");
     let (mantissa, exponent) = word.split_once('e').unwrap_or((word, "0"));
     let exponent: i32 = exponent.parse().map_err(|_| malformed())?;
     let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
@@ -145,17 +154,20 @@ fn number(word: &str) -> Verdict<Number> {
         return Err(malformed());
     }
     match digits.trim_end_matches('0') {
-        "" => Ok((0, 0)),
+        "" => Ok(("", 0)),
         _ if mantissa.starts_with('-') => Err(malformed()),
         kept => {
             let power = i64::from(exponent) + whole.len() as i64 - kept.len() as i64;
-            Ok((kept.parse().map_err(|_| malformed())?, power))
+            Ok((unsigned.trim_end_matches(['0', '.']), power))
         }
     }
 }
 
-fn in_units((digits, power): Number, places: i64) -> Verdict<Cost> {
-    let factor = u32::try_from(power + places).ok().and_then(|power| 10u128.checked_pow(power));
-    let units = factor.and_then(|factor| Cost::try_from(factor.checked_mul(digits.into())?).ok());
-    units.ok_or_else(|| rejection!("a cost does not fit the file's units"))
+/// Rounded down, and [`MAX_COST`] at most.
+fn in_units((digits, power): &Number, places: i64) -> Cost {
+    // Twenty zeros take any cost but 0 past the cap.
+    let digits = digits.bytes().filter(u8::is_ascii_digit);
+    let length = digits.clone().count() as i64 + (power + places).min(20);
+    let kept = digits.chain(std::iter::repeat(b'0')).take(length.max(0) as usize);
+    kept.fold(0, |units, digit| MAX_COST.min(10 * units + Cost::from(digit - b'0')))
 }

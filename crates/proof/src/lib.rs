@@ -24,8 +24,10 @@ pub use rejection::{Rejection, Verdict};
 /// The file's vertex `n` is vertex `n - 1`, until a step numbers the vertices afresh.
 pub type Vertex = u32;
 
-/// Counted in the file's finest decimal place.
+/// Counted in the file's finest decimal place, or in the one that its costs are rounded down to.
 pub type Cost = u64;
 
 /// No edge, scale or sum of fixed costs may exceed this, so that no bound overflows 128 bits.
+///
+/// Only a tree that costs less can be proved optimal, so a dearer edge may be counted as costing this.
 pub const MAX_COST: Cost = 1 << 60;

@@ -31,7 +31,7 @@ fn what_might_change_the_problem_is_refused() {
         ("E 1 2 5", "E 1 2 -5"),
         ("E 1 2 5", "E 1 3 5"),
         ("E 1 2 5", "E 0 2 5"),
-        ("E 1 2 5", "E 1 2 5e30"),
+        ("E 1 2 5", "E 1 2 5e-401"),
         ("E 1 2 5", "E 1 2 5 7"),
         ("Edges 1", "Edges 2"),
         ("T 1", "Root 1\nT 1"),
@@ -40,4 +40,18 @@ fn what_might_change_the_problem_is_refused() {
     ] {
         assert!(Instance::parse(good.replace(from, to).as_bytes()).is_err(), "{to}");
     }
+}
+
+#[test]
+fn only_the_tree_has_to_fit_and_rounding_is_down() {
+    let file = "SECTION Graph\nNodes 3\nEdges 3\nE 1 2 10.99\nE 2 3 .0199999999999999999999999e2\nE 1 3 5e30\nEND\n\
+                SECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\n";
+    let cost =
+        |decimals, tree: &[_]| Instance::parse_rounded(file.as_bytes(), decimals).unwrap().cost_of(tree).ok();
+    let path = [[0, 1], [1, 2]];
+    assert_eq!(
+        [Some(0), Some(3), None].map(|decimals| cost(decimals, &path)),
+        [Some(11), Some(12_989), None]
+    );
+    assert_eq!(cost(Some(0), &[[0, 2]]), None);
 }

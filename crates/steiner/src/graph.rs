@@ -5,6 +5,16 @@ use search::Cost;
 pub type Vertex = u32;
 pub type EdgeId = u32;
 
+/// More than the optimum of any file that is accepted, so nothing that costs this much is optimal.
+///
+/// An edge or a tree that costs more is counted as costing this. All the edges together have no limit, so any sum
+/// over a path or a tree that may not be optimal must use [`capped_sum`], or otherwise stop short of overflow.
+pub const TOO_DEAR: Cost = proof::MAX_COST;
+
+pub fn capped_sum(costs: impl IntoIterator<Item = Cost>) -> Cost {
+    costs.into_iter().fold(0, Cost::saturating_add).min(TOO_DEAR)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Edge {
     pub ends: [Vertex; 2],

@@ -2,8 +2,8 @@
 
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Dossier;
-use crate::format::{self, ParseError, Scale};
-use crate::graph::{Graph, Vertex};
+use crate::format::{self, Amount, Costs, ParseError, Scale};
+use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, bitmap, plan, reduce};
 use search::{Context, Cost, Failure, Presolved};
 use std::sync::Arc;
@@ -11,11 +11,15 @@ use std::sync::Arc;
 /// An edge in the file's own vertex numbers: from, to and cost.
 pub type FileEdge = (u32, u32, Cost);
 
-/// Costs count in the file's finest decimal place. Its solutions do not depend on any plan.
+/// The same with its cost as the file states it, before any rounding.
+pub type StatedEdge = (u32, u32, Amount);
+
+/// Costs count in the file's finest decimal place, or in the one that they were rounded down to.
+/// Its solutions do not depend on any plan.
 pub struct Instance {
     name: Option<String>,
     graph: Arc<Graph>,
-    scale: Scale,
+    costs: Costs,
     coordinates: Vec<(Vertex, [f64; 2])>,
     settings: Settings,
     /// Kept only for the checker, which reads it for itself.
@@ -26,21 +30,21 @@ pub struct Instance {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WrongAnswer {
     #[error("the file has no edge between {from} and {to} that costs {cost}")]
-    NoSuchEdge { from: u32, to: u32, cost: String },
+    NoSuchEdge { from: u32, to: u32, cost: Amount },
     #[error("the edge between {from} and {to} closes a cycle")]
     Cycle { from: u32, to: u32 },
     #[error("vertex {0} is not connected to the rest of the tree")]
     Disconnected(u32),
     #[error("the edges cost {actual}, not {stated}")]
-    WrongCost { stated: String, actual: String },
+    WrongCost { stated: Amount, actual: Amount },
 }
 
 impl Instance {
     /// Reads a SteinLib `.stp` or PACE `.gr` file.
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
-        let format::File { name, graph, scale, coordinates } = format::parse(bytes)?;
+        let format::File { name, graph, costs, coordinates } = format::parse(bytes, settings.rounding)?;
         let file = (settings.assurance != Assurance::Plain).then(|| bytes.to_vec());
-        Ok(Self { name, graph: Arc::new(graph), scale, coordinates, settings, file })
+        Ok(Self { name, graph: Arc::new(graph), costs, coordinates, settings, file })
     }
 
     /// The name in the file's comment.
@@ -61,32 +65,53 @@ impl Instance {
 
     /// A solution's edges in the file's order, or `None` if the bytes are not a solution.
     pub fn edges_of(&self, solution: &[u8]) -> Option<Vec<FileEdge>> {
+        self.list(solution, |edge| self.graph.edges()[edge as usize].cost)
+    }
+
+    /// The same, at the file's own costs.
+    pub fn stated_edges_of(&self, solution: &[u8]) -> Option<Vec<StatedEdge>> {
+        self.list(solution, |edge| self.stated_cost(edge))
+    }
+
+    fn list<T>(&self, solution: &[u8], cost: impl Fn(EdgeId) -> T) -> Option<Vec<(u32, u32, T)>> {
         let mut edges = bitmap::tree_of(&self.graph, solution)?.edges;
         edges.sort_unstable();
-        let edges = edges.into_iter().map(|edge| self.graph.edges()[edge as usize]);
-        Some(edges.map(|edge| (edge.ends[0] + 1, edge.ends[1] + 1, edge.cost)).collect())
+        let entry = |edge: EdgeId| {
+            let [from, to] = self.graph.edges()[edge as usize].ends;
+            (from + 1, to + 1, cost(edge))
+        };
+        Some(edges.into_iter().map(entry).collect())
+    }
+
+    pub fn stated_cost(&self, edge: EdgeId) -> Amount {
+        self.costs.stated(&self.graph, edge)
     }
 
     pub fn scale(&self) -> Scale {
-        self.scale
+        self.costs.scale
+    }
+
+    /// How many decimals were kept, if any cost had more.
+    pub fn rounded_to(&self) -> Option<u32> {
+        self.costs.is_rounded.then_some(self.scale().places)
     }
 
     /// In the file's units, exactly, and valid as a JSON number.
     pub fn format_cost(&self, cost: Cost) -> String {
-        self.scale.format(cost)
+        self.scale().format(cost)
     }
 
     /// The inverse of [`Instance::format_cost`]. `None` for a number that no tree of this file could cost.
     pub fn parse_cost(&self, text: &str) -> Option<Cost> {
-        self.scale.parse(text)
+        self.scale().parse(text)
     }
 
     /// Checks that the edges are the file's, form one tree that holds every terminal, and add up to `cost`.
-    pub fn check(&self, edges: &[FileEdge], cost: Cost) -> Result<(), WrongAnswer> {
+    pub fn check(&self, edges: &[StatedEdge], cost: &Amount) -> Result<(), WrongAnswer> {
         let mut sets = DisjointSets::new(self.graph.vertex_count());
-        for &(from, to, cost) in edges {
-            if !self.has_edge((from, to, cost)) {
-                return Err(WrongAnswer::NoSuchEdge { from, to, cost: self.format_cost(cost) });
+        for &(from, to, ref cost) in edges {
+            if !self.has_edge(from, to, cost) {
+                return Err(WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() });
             }
             if !sets.join([from - 1, to - 1]) {
                 return Err(WrongAnswer::Cycle { from, to });
@@ -96,12 +121,9 @@ impl Instance {
         if let Some(stray) = first_stray(&mut sets, members) {
             return Err(WrongAnswer::Disconnected(stray + 1));
         }
-        match edges.iter().map(|&(.., cost)| cost).sum() {
-            actual if actual == cost => Ok(()),
-            actual => Err(WrongAnswer::WrongCost {
-                stated: self.format_cost(cost),
-                actual: self.format_cost(actual),
-            }),
+        match edges.iter().map(|(.., cost)| cost).sum() {
+            actual if actual == *cost => Ok(()),
+            actual => Err(WrongAnswer::WrongCost { stated: cost.clone(), actual }),
         }
     }
 
@@ -115,17 +137,23 @@ impl Instance {
     }
 
     fn dossier(&self) -> Result<Option<Arc<Dossier>>, Failure> {
-        self.file.as_ref().map(|file| Dossier::open(file, self.settings.assurance)).transpose()
+        self.file
+            .as_ref()
+            .map(|file| Dossier::open(file, self.rounded_to(), self.settings.assurance))
+            .transpose()
     }
 
-    fn has_edge(&self, (from, to, cost): FileEdge) -> bool {
+    fn has_edge(&self, from: u32, to: u32, cost: &Amount) -> bool {
         let known = |vertex: u32| (1..=self.graph.vertex_count()).contains(&(vertex as usize));
         if !known(from) || !known(to) {
             return false;
         }
         let mut ends = [from - 1, to - 1];
         ends.sort_by_key(|&end| self.graph.neighbours(end).len());
-        self.graph.neighbours(ends[0]).iter().any(|next| next.vertex == ends[1] && next.cost == cost)
+        self.graph
+            .neighbours(ends[0])
+            .iter()
+            .any(|next| next.vertex == ends[1] && self.stated_cost(next.edge) == *cost)
     }
 }
 
@@ -137,7 +165,7 @@ fn first_stray(sets: &mut DisjointSets, mut vertices: impl Iterator<Item = Verte
 
 impl search::Instance for Instance {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
-        bitmap::tree_of(&self.graph, solution).map(|tree| tree.cost)
+        bitmap::tree_of(&self.graph, solution).map(|tree| tree.cost).filter(|&cost| cost < TOO_DEAR)
     }
 
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {

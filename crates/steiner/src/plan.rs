@@ -2,8 +2,8 @@
 
 use crate::branch::Part;
 use crate::evidence::{Auditor, Evidence};
-use crate::graph::{Edge, EdgeId, Graph, Vertex};
-use crate::heuristic::Tree;
+use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::heuristic::{self, Tree};
 use crate::{Assurance, Settings, bitmap};
 use proof::format::PieceId;
 use search::{Cost, Failure, Problem};
@@ -94,9 +94,8 @@ impl PartBlueprint {
 
     /// What [`Part`] relies on.
     fn is_searchable(&self) -> bool {
-        let total = self.edges.iter().fold(0, |total: Cost, edge| total.saturating_add(edge.cost));
-        let is_proper = |edge: &Edge| edge.cost > 0 && edge.ends[0] != edge.ends[1];
-        total <= Cost::MAX / 8 && self.edges.iter().all(is_proper) && !self.terminals.is_empty() && {
+        let is_proper = |edge: &Edge| (1..=TOO_DEAR).contains(&edge.cost) && edge.ends[0] != edge.ends[1];
+        self.edges.iter().all(is_proper) && !self.terminals.is_empty() && {
             let graph = Graph::new(self.vertex_count as usize, self.edges.clone(), self.terminals.clone());
             Tree::spanning(&graph, &vec![true; graph.vertex_count()]).is_some()
         }
@@ -167,11 +166,15 @@ impl search::Plan for Plan {
     }
 
     fn assemble(&self, solutions: &[&[u8]]) -> Vec<u8> {
-        let mut edges = self.fixed.clone();
+        let (mut edges, mut cost) = (self.fixed.clone(), self.fixed_cost);
         for ((part, origins), solution) in self.parts.iter().zip(solutions) {
-            edges.extend(part.edges_of(solution).into_iter().flat_map(|edge| &origins[edge as usize]));
+            let tree = Tree::new(part.graph(), part.edges_of(solution));
+            cost = capped_sum([cost, tree.cost]);
+            edges.extend(tree.edges.into_iter().flat_map(|edge| &origins[edge as usize]));
         }
-        bitmap::pack(&bitmap::reached(&self.graph, &edges))
+        // The parts' first trees may be too dear to be counted. The tree that the file was accepted for is not.
+        let quick = (cost == TOO_DEAR).then(|| heuristic::quick_tree(&self.graph)).flatten();
+        bitmap::pack(&bitmap::reached(&self.graph, &quick.map_or(edges, |tree| tree.edges)))
     }
 
     fn confirm(&self, optima: &[Cost], cost: Cost) -> Result<(), Failure> {

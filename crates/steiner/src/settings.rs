@@ -1,5 +1,6 @@
 //! What the solver may use, and how much evidence it must give.
 
+use crate::format::Rounding;
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -122,6 +123,7 @@ pub struct Settings {
     /// One bit for each technique.
     switched_off: u64,
     pub assurance: Assurance,
+    pub rounding: Option<Rounding>,
 }
 
 impl Settings {

@@ -1,6 +1,8 @@
 //! Awkward shapes with awkward costs, too large for brute force. Every run must agree with every other, and
 //! one of them has the checker behind it.
 
+use gridwise_steiner::graph::{Edge, Graph, TOO_DEAR};
+use gridwise_steiner::heuristic::quick_tree;
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
 use rand::seq::{IndexedRandom, index::sample};
@@ -11,7 +13,7 @@ use search::local::{self, Options, Outcome};
 use std::fmt::Write;
 use std::time::Duration;
 
-/// The most that a file's costs may add up to.
+/// What a file's costs add up to, before any are inflated.
 const LIMIT: Cost = 1 << 58;
 
 type Ends = (usize, usize);
@@ -82,7 +84,22 @@ fn costs(terminal_ends: &[Cost], random: &mut Random) -> Vec<Cost> {
     costs
 }
 
-fn file(random: &mut Random) -> String {
+/// Scales the costs until a tree only just fits, and puts a penalty on some of the edges outside it.
+fn inflate(costs: &mut [Cost], ends: &[Ends], vertices: usize, terminals: &[usize], random: &mut Random) {
+    let edges = ends.iter().zip(&*costs).map(|(&(a, b), &cost)| Edge { ends: [a as u32, b as u32], cost });
+    let terminals = terminals.iter().map(|&terminal| terminal as u32).collect();
+    let tree = quick_tree(&Graph::new(vertices, edges.collect(), terminals)).unwrap();
+    let factor = TOO_DEAR / 10 * 8 / tree.cost.max(1);
+    let (share, penalty) = (*[0.0, 0.2, 0.9].choose(random).unwrap(), TOO_DEAR >> random.random_range(0..5));
+    for (edge, cost) in (0..).zip(costs) {
+        let is_penalised = !tree.edges.contains(&edge) && random.random_bool(share);
+        *cost = cost
+            .saturating_mul(factor)
+            .saturating_add(random.random_range(0..3) + Cost::from(is_penalised) * penalty);
+    }
+}
+
+fn file(is_inflated: bool, random: &mut Random) -> String {
     let most = *[40, 120, 300, 900].choose(random).unwrap();
     let vertices = random.random_range(8..most);
     let count = random.random_range(2..=vertices / 2);
@@ -105,7 +122,12 @@ fn file(random: &mut Random) -> String {
     let terminal_ends: Vec<_> = edges.iter().map(|&(a, b)| is_terminal(a) + is_terminal(b)).collect();
     let exponent = *["", "", "e-3", "e-17"].choose(random).unwrap();
     let mut text = format!("SECTION Graph\nNodes {vertices}\nEdges {}\n", edges.len());
-    for ((from, to), cost) in edges.iter().zip(costs(&terminal_ends, random)) {
+    let mut costs = costs(&terminal_ends, random);
+    if is_inflated {
+        terminals.truncate(*[3, 8, 20, most].choose(random).unwrap());
+        inflate(&mut costs, &edges, vertices, &terminals, random);
+    }
+    for ((from, to), cost) in edges.iter().zip(costs) {
         writeln!(text, "E {} {} {cost}{exponent}", from + 1, to + 1).unwrap();
     }
     writeln!(text, "END\nSECTION Terminals\nTerminals {}", terminals.len()).unwrap();
@@ -121,13 +143,16 @@ fn bounds(file: &str, settings: Settings, options: &Options) -> Result<[Cost; 2]
         Outcome::Stopped { best, lower_bound, .. } => (lower_bound, best),
         Outcome::Infeasible => panic!("every shape is connected"),
     };
-    assert_eq!(instance.check(&instance.edges_of(&best.bytes).unwrap(), best.cost), Ok(()));
+    assert_eq!(
+        instance.check(&instance.stated_edges_of(&best.bytes).unwrap(), &instance.scale().amount(best.cost)),
+        Ok(())
+    );
     Ok([lower, best.cost])
 }
 
-fn all_runs_agree(seed: u64) {
+fn all_runs_agree(seed: u64, is_inflated: bool) {
     let mut random = Random::seed_from_u64(seed);
-    let file = file(&mut random);
+    let file = file(is_inflated, &mut random);
     let mut mixes = vec![Settings::default(), Settings::default().with_assurance(Assurance::Verify)];
     for share_off in [0.15, 0.4] {
         mixes.push(
@@ -149,7 +174,12 @@ fn all_runs_agree(seed: u64) {
 
 #[test]
 fn every_mix_of_techniques_agrees_with_the_checker() {
-    (0..100).for_each(all_runs_agree);
+    (0..100).for_each(|seed| all_runs_agree(seed, false));
+}
+
+#[test]
+fn they_agree_where_only_a_trees_cost_fits() {
+    (0..100).for_each(|seed| all_runs_agree(seed, true));
 }
 
 /// The degree tests eat the path from one end, and each bite brings up the hub again. That once took minutes.

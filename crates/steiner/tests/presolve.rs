@@ -53,7 +53,8 @@ fn agrees_with_brute_force(seed: u64, settings: Settings) {
     );
     if let Some(best) = best {
         let edges = instance.edges_of(&best.bytes).unwrap();
-        assert_eq!(instance.check(&edges, best.cost), Ok(()));
+        let stated = instance.stated_edges_of(&best.bytes).unwrap();
+        assert_eq!(instance.check(&stated, &instance.scale().amount(best.cost)), Ok(()));
         let edges: Vec<_> =
             edges.into_iter().map(|(from, to, cost)| (from, to, in_case_units(cost))).collect();
         assert_eq!(case.check_tree(&edges), Ok(in_case_units(best.cost)));
@@ -195,8 +196,13 @@ fn surplus_parts_are_glued_together() {
 #[test]
 fn wrong_answers_are_named() {
     let instance = Instance::parse(chain_of_squares(1).stp().as_bytes(), Settings::default()).unwrap();
-    let check = |edges: &[_], cost| instance.check(edges, cost).unwrap_err();
-    assert_eq!(instance.check(&[(2, 1, 1), (2, 4, 2)], 3), Ok(()));
+    let amount = |cost| instance.scale().amount(cost);
+    let verdict = |edges: &[(u32, u32, u64)], cost| {
+        let edges: Vec<_> = edges.iter().map(|&(from, to, cost)| (from, to, amount(cost))).collect();
+        instance.check(&edges, &amount(cost))
+    };
+    let check = |edges: &[_], cost| verdict(edges, cost).unwrap_err();
+    assert_eq!(verdict(&[(2, 1, 1), (2, 4, 2)], 3), Ok(()));
     assert!(matches!(check(&[(1, 2, 1), (2, 4, 1)], 2), WrongAnswer::NoSuchEdge { .. }));
     assert!(matches!(check(&[(0, 9, 1)], 1), WrongAnswer::NoSuchEdge { .. }));
     assert!(matches!(check(&[(1, 2, 1), (2, 1, 1)], 2), WrongAnswer::Cycle { .. }));

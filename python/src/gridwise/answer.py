@@ -5,6 +5,11 @@ from decimal import Decimal
 from typing import TypedDict, cast
 
 
+class Rounded(TypedDict):
+    decimals: int
+    cost: Decimal | int | None
+
+
 class Answer(TypedDict):
     job: str
     status: str
@@ -12,8 +17,9 @@ class Answer(TypedDict):
     lower_bound: Decimal | int | None
     edges: list[tuple[int, int, Decimal | int]] | None
     failure: str | None
+    rounded: Rounded | None
 
 
 def parse_answer(text: bytes) -> Answer:
     """Costs may have more digits than a float."""
-    return cast(Answer, json.loads(text, parse_float=Decimal))
+    return cast(Answer, {"rounded": None, **json.loads(text, parse_float=Decimal)})

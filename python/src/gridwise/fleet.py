@@ -70,10 +70,10 @@ class Fleet:
         self._patience = 10 if patience is None else patience
         self._patience_while_waiting = 600 if patience is None else patience
 
-    def run(self, instance: bytes, name: str, limits: Mapping[str, float]) -> Answer:
+    def run(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
         """Submits a SteinLib file and waits for the job to end. Ctrl-C cancels it."""
         ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]
-        target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **limits})
+        target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **options})
         seconds = len(instance) / SLOWEST_BYTES_PER_SECOND
         answer = parse_answer(self._ask("POST", target, self._patience, seconds, instance))
         try:
@@ -88,8 +88,8 @@ class Fleet:
     def _wait(self, answer: Answer) -> Answer:
         seen = {}
         while answer["status"] in OPEN_STATUSES:
-            if answer["cost"] is not None:
-                seen["seen"] = answer["cost"]
+            if (cost := (answer["rounded"] or answer)["cost"]) is not None:
+                seen["seen"] = cost
             target = f"/v1/jobs/{answer['job']}?" + urlencode(
                 {"wait": WAIT_SECONDS, "edges": "ended", **seen}
             )

@@ -18,9 +18,9 @@ class Local:
     binary: str | Path = field(default_factory=lambda: os.environ.get("GRIDWISE_BINARY", "gridwise"))
     threads: int | None = None
 
-    def run(self, instance: bytes, name: str, limits: Mapping[str, float]) -> Answer:
+    def run(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
         """Solves a SteinLib file."""
-        options = {**limits} if self.threads is None else {**limits, "threads": self.threads}
+        options = options if self.threads is None else {**options, "threads": self.threads}
         flags = [f"--{option.replace('_', '-')}={value}" for option, value in options.items()]
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "graph.stp")

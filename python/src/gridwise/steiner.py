@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Hashable, Iterable, Sequence
-from decimal import Decimal
-from numbers import Integral
 from typing import Any, NamedTuple, TypeVar
 
 import networkx as nx
@@ -12,11 +11,9 @@ import networkx as nx
 from .errors import GridwiseError, Infeasible
 from .fleet import Fleet
 from .local import Local
+from .weights import as_decimal, bound_like, is_decimal, value
 
 Node = TypeVar("Node", bound=Hashable)
-
-# The solver adds integers exactly. Floats are rounded to this many digits of their total, so that it can.
-FLOAT_DIGITS = 15
 
 
 class Edge(NamedTuple):
@@ -28,19 +25,30 @@ class Edge(NamedTuple):
 def solve(
     graph: nx.Graph[Node],
     terminals: Iterable[Node],
-    weight: str = "weight",
+    weight: str | None = "weight",
     *,
     on: Fleet | Local | None = None,
     time_limit: float | None = None,
     gap: float | None = None,
+    round: int | str | None = None,
 ) -> nx.Graph[Node]:
     """Returns a cheapest tree that joins the terminals.
 
     It is called like `networkx.approximation.steiner_tree`: an edge without the `weight` attribute weighs 1,
-    multigraphs work, and the tree keeps its nodes' and edges' attributes. Integers and decimals are exact.
+    multigraphs work, and the tree keeps its nodes' and edges' attributes. A weight of `inf` forbids an edge.
+    A `weight` that no edge has is an error, unless it is the default and the edges have no attributes at all.
+    With `weight=None` every edge weighs 1.
 
-    `tree.graph` holds `status`, `cost` and `lower_bound`. The status is `"optimal"`, unless the search stopped
-    at `time_limit` (seconds) or `gap` (a share, such as 0.01); then it is `"time_limit"`.
+    Integers and decimals are exact. So are floats, as they print, while a tree's cost fits in 18 digits. Beyond
+    that they are rounded down for the search, to about 17 digits of a tree's cost. `round` names the number of
+    decimals instead, for weights of any type.
+
+    `tree.graph` holds `status`, and `cost` and `lower_bound` in the graph's own weights. Its `rounded` is the
+    number of decimals kept, or None if no weight was rounded. The status is one of:
+
+    - `"optimal"`: no tree costs less.
+    - `"optimal_rounded"`: that holds for the rounded weights. The true optimum is between the bound and the cost.
+    - `"time_limit"`: the search stopped at `time_limit` (seconds) or `gap` (a share, such as 0.01).
 
     Raises `Infeasible` if no tree exists, and `Unavailable` if the fleet cannot be reached.
     """
@@ -53,36 +61,55 @@ def solve(
             raise nx.NodeNotFound(f"terminal {terminal!r} is not in the graph")
     edges = _cheapest_edges(graph, weight, numbers)
     instance = _instance(len(numbers), edges, [numbers[terminal] for terminal in required])
-    limits = {key: value for key, value in [("time_limit", time_limit), ("gap", gap)] if value is not None}
+    if round is None and not all(is_decimal(edge.weight) for edge in edges.values()):
+        round = "auto"
+    wanted: dict[str, float | str | None] = {"time_limit": time_limit, "gap": gap, "round": round}
+    options = {key: option for key, option in wanted.items() if option is not None}
     name = "".join(letter if letter.isprintable() else " " for letter in str(graph.name or "graph")[:50])
-    answer = (on or Local()).run(instance, name, limits)
+    answer = (on or Local()).run(instance, name, options)
 
     if answer["status"] == "infeasible":
         raise Infeasible("no tree joins the terminals")
-    if answer["edges"] is None or answer["status"] not in ("optimal", "time_limit"):
+    if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
         raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
     chosen = [edges[min(start, end), max(start, end)] for start, end, _ in answer["edges"]]
     tree = graph.edge_subgraph(edge.name for edge in chosen).copy()
     tree.add_nodes_from((terminal, graph.nodes[terminal]) for terminal in required)
     # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
-    cost: Any = sum(data.get(weight, 1) for *_, data in tree.edges(data=True))
-    lower_bound = cost if answer["status"] == "optimal" else type(cost)(answer["lower_bound"] or 0)
-    tree.graph.update(status=answer["status"], cost=cost, lower_bound=lower_bound)
+    cost: Any = sum(_weight_of(data, weight) for *_, data in tree.edges(data=True))
+    status, bound = answer["status"], answer["lower_bound"] or 0
+    # The file holds only the first digits of a fraction.
+    if status == "optimal" and sum(value(edge.weight) for edge in chosen) != value(bound):
+        status = "optimal_rounded"
+    tree.graph.update(
+        status=status,
+        cost=cost,
+        lower_bound=cost if status == "optimal" else bound_like(cost, bound),
+        rounded=answer["rounded"] and answer["rounded"]["decimals"],
+    )
     return tree
 
 
+def _weight_of(data: dict[str, Any], weight: str | None) -> Any:
+    return 1 if weight is None else data.get(weight, 1)
+
+
 def _cheapest_edges(
-    graph: nx.Graph[Node], weight: str, numbers: dict[Node, int]
+    graph: nx.Graph[Node], weight: str | None, numbers: dict[Node, int]
 ) -> dict[tuple[int, int], Edge]:
-    """By the numbers of their ends, the lower first."""
+    """By the numbers of their ends, the lower first. Forbidden edges are left out."""
     listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
+    attributes = {key for *_, data in graph.edges(data=True) for key in data}
+    if listed and weight not in (None, *attributes) and (attributes or weight != "weight"):
+        choices = ", ".join([*sorted(map(repr, attributes)), "None"])
+        raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
     edges: dict[tuple[int, int], Edge] = {}
     for name in listed:
-        edge = Edge(graph.edges[name].get(weight, 1), name)
-        if not 0 <= edge.weight < float("inf"):
-            raise ValueError(
-                f"edge {name!r} has the weight {edge.weight!r}; it must be finite, and not negative"
-            )
+        edge = Edge(_weight_of(graph.edges[name], weight), name)
+        if edge.weight != edge.weight or edge.weight < 0:
+            raise ValueError(f"edge {name!r} has the weight {edge.weight!r}; it must be zero or more")
+        if edge.weight == math.inf:
+            continue
         start, end = sorted(numbers[node] for node in name[:2])
         if (start, end) not in edges or edge.weight < edges[start, end].weight:
             edges[start, end] = edge
@@ -90,23 +117,11 @@ def _cheapest_edges(
 
 
 def _instance(vertices: int, edges: dict[tuple[int, int], Edge], terminals: Sequence[int]) -> bytes:
-    costs = _costs([edge.weight for edge in edges.values()])
     lines = [
         *["SECTION Graph", f"Nodes {vertices}", f"Edges {len(edges)}"],
-        *(f"E {start} {end} {cost}" for (start, end), cost in zip(edges, costs)),
+        *(f"E {start} {end} {as_decimal(edge.weight)}" for (start, end), edge in edges.items()),
         *["END", "SECTION Terminals", f"Terminals {len(terminals)}"],
         *(f"T {terminal}" for terminal in terminals),
         *["END", "EOF"],
     ]
     return "\n".join(lines).encode()
-
-
-def _costs(weights: Sequence[Any]) -> list[str]:
-    places = max(0, FLOAT_DIGITS - 1 - Decimal(sum(map(float, weights))).adjusted())
-
-    def cost(weight: Any) -> str:
-        if isinstance(weight, Decimal):
-            return str(weight)
-        return str(int(weight)) if isinstance(weight, Integral) else f"{float(weight):.{places}f}"
-
-    return [cost(weight) for weight in weights]

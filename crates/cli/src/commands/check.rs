@@ -1,12 +1,13 @@
 use crate::exit::Exit;
-use crate::input::{Input, Threads};
+use crate::input::{self, Input, Threads};
 use crate::{certificate, show};
 use anyhow::{Context, Result, bail, ensure};
-use api::{Decimal, Edge, Status};
+use api::{Decimal, Edge, Rounded, Status};
 use peer::loader::Loaded;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use steiner::{Instance, Settings};
+use steiner::Instance;
+use steiner::format::Amount;
 
 /// Check that an answer is a tree of the file, joins its terminals and costs what it says
 ///
@@ -45,6 +46,7 @@ struct Finding {
 #[serde(rename_all = "snake_case")]
 enum Verdict {
     Optimal,
+    OptimalRounded,
     Infeasible,
     Feasible,
     Wrong,
@@ -58,18 +60,22 @@ struct Claim {
     cost: Option<Decimal>,
     lower_bound: Option<Decimal>,
     edges: Option<Vec<Edge>>,
+    rounded: Option<Rounded>,
 }
 
 pub fn run(args: Args) -> Result<Exit> {
     let Input { loaded: Loaded::Steiner(instance), bytes, name } =
-        Input::read(&args.file, Settings::default())?
+        Input::read(&args.file, input::any_rounding())?
     else {
         bail!("{}: a synthetic tree has no edges to check", args.file.display());
     };
     let claim = read_claim(&args.answer, &name).with_context(|| args.answer.display().to_string())?;
     let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
     let proof = args.certificate.as_ref().map(open).transpose()?;
-    let tree = claim.cost.as_ref().zip(claim.edges.as_deref());
+    // After rounding a certificate proves the lower bound, which need not be the tree's cost.
+    let decimals = claim.rounded.as_ref().map(|rounded| rounded.decimals);
+    let bound = claim.lower_bound.as_ref().filter(|_| decimals.is_some()).or(claim.cost.as_ref());
+    let tree = bound.zip(claim.edges.as_deref());
     let checked = judge(&instance, &claim).and_then(|shown| {
         let Some(proof) = proof else {
             let unchecked = "Optimality was not checked, nor the lower bound: that takes a --certificate";
@@ -78,21 +84,25 @@ pub fn run(args: Args) -> Result<Exit> {
                 None => (Verdict::Infeasible, shown),
             });
         };
-        certificate::check(&bytes, tree, proof, args.threads.count())?;
-        Ok(match tree {
-            Some(_) => (Verdict::Optimal, format!("{shown}, and the certificate proves it optimal")),
-            None => (Verdict::Infeasible, format!("{shown}, and the certificate proves it")),
-        })
+        certificate::check(&bytes, decimals, tree, proof, args.threads.count())?;
+        let (verdict, proved) = match tree {
+            Some(_) if bound == claim.cost.as_ref() => (Verdict::Optimal, "it optimal".into()),
+            Some((bound, _)) => (Verdict::OptimalRounded, format!("that no tree costs less than {bound}")),
+            None => (Verdict::Infeasible, "it".into()),
+        };
+        Ok((verdict, format!("{shown}, and the certificate proves {proved}")))
     });
     let (verdict, message) = checked.unwrap_or_else(|fault| (Verdict::Wrong, format!("{fault:#}")));
     match verdict {
         Verdict::Wrong => eprintln!("wrong: {message}"),
         _ if args.json => {}
         Verdict::Feasible => show::line(format!("valid tree: {message}"))?,
-        Verdict::Optimal | Verdict::Infeasible => show::line(format!("valid: {message}"))?,
+        Verdict::Optimal | Verdict::OptimalRounded | Verdict::Infeasible => {
+            show::line(format!("valid: {message}"))?
+        }
     }
     if args.json {
-        let optimality_checked = matches!(verdict, Verdict::Optimal | Verdict::Infeasible);
+        let optimality_checked = !matches!(verdict, Verdict::Feasible | Verdict::Wrong);
         show::json(&Finding { verdict, optimality_checked, message })?;
     }
     Ok(if verdict == Verdict::Wrong { Exit::CheckFailed } else { Exit::Done })
@@ -116,16 +126,16 @@ fn judge(instance: &Instance, claim: &Claim) -> Result<String> {
         return Ok("the terminals cannot be joined".into());
     }
     let (Some(stated), Some(edges)) = (&claim.cost, &claim.edges) else { bail!("the answer has no tree") };
-    let units = |cost: &Decimal| {
-        instance.parse_cost(cost.as_str()).with_context(|| format!("nothing in the file can cost {cost}"))
+    let amount = |cost: &Decimal| {
+        Amount::parse(cost.as_str()).with_context(|| format!("nothing in the file can cost {cost}"))
     };
     let edges =
-        edges.iter().map(|(from, to, cost)| Ok((*from, *to, units(cost)?))).collect::<Result<Vec<_>>>()?;
-    let cost = units(stated)?;
-    instance.check(&edges, cost)?;
+        edges.iter().map(|(from, to, cost)| Ok((*from, *to, amount(cost)?))).collect::<Result<Vec<_>>>()?;
+    let cost = amount(stated)?;
+    instance.check(&edges, &cost)?;
     if let Some(bound) = &claim.lower_bound {
-        ensure!(units(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
-        let is_closed = units(bound)? == cost;
+        ensure!(amount(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
+        let is_closed = amount(bound)? == cost;
         ensure!(
             is_closed || claim.status != Some(Status::Optimal),
             "it says optimal, with a lower bound of {bound}"

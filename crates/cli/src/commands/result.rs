@@ -37,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let mut atlas = None;
         if args.plan_files.are_wanted() {
             let file = session.client.file(&job).await?;
-            atlas = args.plan_files.atlas(&file, &Loaded::parse(&file, Default::default())?)?;
+            atlas = args.plan_files.atlas(&file, &Loaded::parse(&file, crate::input::any_rounding())?)?;
         }
         if !args.wait {
             return Ok((session.read(&job, Edges::Always).await?, atlas));

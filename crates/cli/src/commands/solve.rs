@@ -6,7 +6,7 @@ use crate::progress::Line;
 use crate::saves::{Saves, Saving};
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
-use api::{Answer, Assurance, Status};
+use api::{Answer, Assurance, Rounded, Status};
 use indicatif::MultiProgress;
 use peer::loader::gap;
 use search::local::{Options, Outcome, Progress, Run};
@@ -173,8 +173,7 @@ impl Job {
     }
 
     fn with_tree(&self, answer: Answer, best: &Solution) -> Result<Answer, Failure> {
-        let edges = self.input.loaded.edges(best).ok_or(Failure("the solver's tree is not valid".into()))?;
-        Ok(Answer { edges: Some(edges), ..answer })
+        self.input.loaded.with_tree(answer, best).ok_or(Failure("the solver's tree is not valid".into()))
     }
 
     fn answer(&self, status: Status, progress: Progress) -> Answer {
@@ -194,6 +193,7 @@ impl Job {
             acknowledged: None,
             assurance: self.assurance,
             failure: None,
+            rounded: self.input.loaded.rounded_to().map(|decimals| Rounded { decimals, cost: None }),
         }
     }
 }

@@ -119,6 +119,7 @@ async fn see_through(
         time_limit: args.solving.time_limit.map(|limit| limit.as_secs_f64()),
         gap: args.solving.gap,
         without: Some(args.solving.without.join(",")),
+        round: args.solving.round.clone(),
         assurance: Some(args.settings().assurance),
     };
     let turn =

@@ -11,7 +11,7 @@ fn ok((status, body): (u16, String)) -> Value {
 }
 
 /// Any peer may be unavailable for a moment.
-fn insist(fleet: &Fleet, peer: usize, line: &str, body: &[u8]) -> (u16, String) {
+pub fn insist(fleet: &Fleet, peer: usize, line: &str, body: &[u8]) -> (u16, String) {
     let mut reply = (503, String::new());
     eventually(line, || {
         reply = fleet.http(peer, line, body);

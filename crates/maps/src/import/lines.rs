@@ -4,7 +4,7 @@ use super::network::{Network, Route};
 use super::table::quote;
 use crate::earth::Position;
 use crate::join::{self, Crowded, Gap, Joined, Line};
-use steiner::format::MAX_TOTAL_COST;
+use steiner::graph::TOO_DEAR;
 
 /// A line's end and a town are joined across a gap of up to this.
 const REACH_METRES: f64 = 50.0;
@@ -50,7 +50,7 @@ fn refine_costs(network: &mut Network, drawn: &mut [Drawn], most_places: u32) {
     let costs: Vec<_> = stated.chain(drawn.iter_mut().map(|line| &mut line.cost)).collect();
     let total: u128 = costs.iter().map(|cost| u128::from(**cost)).sum();
     let fits = |&places: &u32| {
-        network.scale.places + places <= most_places && total * 10u128.pow(places) <= MAX_TOTAL_COST.into()
+        network.scale.places + places <= most_places && total * 10u128.pow(places) < TOO_DEAR.into()
     };
     let places = (1..=FINER_PLACES).rfind(fits).unwrap_or(0);
     costs.into_iter().for_each(|cost| *cost *= 10u64.pow(places));

@@ -5,7 +5,7 @@ use super::network::{Network, Route};
 use super::table::{Cell, Column, Dialect, ImportError, Row, Table, quote};
 use crate::earth::{Position, kilometres};
 use std::collections::HashMap;
-use steiner::format::{MAX_TOTAL_COST, Scale};
+use steiner::format::Scale;
 
 pub const FROM: Column = &["from"];
 pub const TO: Column = &["to"];
@@ -86,20 +86,17 @@ fn costs(table: &Table) -> Result<(Scale, Vec<u64>), ImportError> {
         }
     }
     let (scale, finest_row) = finest;
-    let mut room = MAX_TOTAL_COST;
     let mut costs = Vec::new();
     for row in &table.rows {
         let cell = table.cell(row, COST);
-        let cost =
-            scale.parse(&cell.number()?).filter(|&cost| cost <= room).ok_or_else(|| match scale.places {
-                0 => cell.fault("the costs up to here are too large to add up exactly"),
-                places => {
-                    let fault =
-                        format!("with {places} decimal places the costs cannot be added exactly; round them");
-                    table.fault(finest_row, COST[0], &fault)
-                }
-            })?;
-        room -= cost;
+        let cost = scale.parse(&cell.number()?).ok_or_else(|| match scale.places {
+            0 => cell.fault("the costs up to here are too large to add up exactly"),
+            places => {
+                let fault =
+                    format!("with {places} decimal places the costs cannot be added exactly; round them");
+                table.fault(finest_row, COST[0], &fault)
+            }
+        })?;
         costs.push(cost);
     }
     Ok((scale, costs))

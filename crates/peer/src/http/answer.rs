@@ -2,11 +2,9 @@
 
 use super::{Outcome, State, bad_input};
 use crate::loader::{JobSettings, gap};
-use api::{Answer, Edge, Edges, ErrorKind};
+use api::{Answer, Edges, ErrorKind, Rounded};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
-use search::Solution;
-use std::sync::Arc;
 
 pub async fn view(state: &State, request: Request) -> Outcome<JobView> {
     match state.ask(request).await? {
@@ -32,18 +30,13 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     // A forgotten job has lost its options.
     let settings = settings(&view.options).unwrap_or_default();
     let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
-    let assurance = settings.assurance;
-    let edges = match view.best.clone().filter(|_| with_edges && view.status != Status::Forgotten) {
-        Some(best) => Some(edges(state, view.job, settings, best).await?),
-        None => None,
-    };
-    Ok(Json(Answer {
+    let answer = Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
         status: status(view.status),
         cost: cost.map(|cost| units.format(cost)),
         lower_bound: (view.status != Status::Infeasible).then(|| units.format(view.lower_bound)),
-        edges,
+        edges: None,
         nodes: view.nodes,
         seconds: view.elapsed.as_micros() as f64 / 1e6,
         gap: cost.map(|cost| gap(cost, view.lower_bound)),
@@ -54,18 +47,20 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
             Acknowledged::ByQuorum => api::Acknowledged::ByQuorum,
             Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
         }),
-        assurance,
+        assurance: settings.assurance,
         failure: view.failure.clone(),
-    }))
-}
-
-async fn edges(state: &State, job: JobId, settings: JobSettings, best: Arc<Solution>) -> Outcome<Vec<Edge>> {
-    let (file, library) = (packed_file(state, job).await?, state.library.clone());
-    let list = move || {
-        let edges = library.open(&file, &settings)?.edges(&best);
-        edges.ok_or_else(|| ErrorKind::Unavailable.because("this peer's copy of the solution is not valid"))
+        rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
     };
-    state.offload(list).await
+    // After rounding, only the tree itself says what it costs in the file's own numbers.
+    let needs_tree = (with_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
+    let Some(best) = view.best.clone().filter(|_| needs_tree) else { return Ok(Json(answer)) };
+    let (file, library) = (packed_file(state, view.job).await?, state.library.clone());
+    let add_tree = move || {
+        let answer = library.open(&file, &settings)?.with_tree(answer, &best);
+        answer.ok_or_else(|| ErrorKind::Unavailable.because("this peer's copy of the solution is not valid"))
+    };
+    let answer = state.offload(add_tree).await?;
+    Ok(Json(Answer { edges: answer.edges.filter(|_| with_edges), ..answer }))
 }
 
 fn status(status: Status) -> api::Status {

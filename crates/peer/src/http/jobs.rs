@@ -2,6 +2,7 @@
 
 use super::answer::{describe, packed_file, settings, view};
 use super::{JobPath, Outcome, Parameters, Shared, State, bad_input};
+use crate::loader::JobSettings;
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters, Upload};
 use axum::Json;
 use protocol::{JobId, JobView, Request, Status};
@@ -69,7 +70,9 @@ async fn ending(endings: &mut Receiver<String>, job: JobId) {
 /// protocol is asked again only if that view is worse than what the client has seen.
 async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
     if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
-        let seen = settings(&latest.options)?.units.parse(seen);
+        let JobSettings { units, rounded_to, .. } = settings(&latest.options)?;
+        // A client that knows nothing of rounding sends the cost in the file's own numbers, which is no lower.
+        let seen = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
         let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
         let is_behind = |view: &JobView| match &view.best {
             Some(best) => best.cost > seen,

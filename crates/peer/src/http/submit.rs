@@ -37,7 +37,8 @@ pub async fn submit(
     };
     let without = parameters.without.iter().flat_map(|names| names.split_terminator(',')).map(str::to_owned);
     let assurance = parameters.assurance.unwrap_or_default();
-    let mut settings = JobSettings { without: without.collect(), assurance, ..JobSettings::default() };
+    let round = parameters.round.clone();
+    let mut settings = JobSettings { without: without.collect(), assurance, round, ..JobSettings::default() };
     settings.without.sort();
     settings.without.dedup();
 
@@ -54,7 +55,8 @@ pub async fn submit(
         if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
             return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
         }
-        options.settings = JobSettings { units: loaded.units(), ..settings }.encode();
+        options.settings =
+            JobSettings { units: loaded.units(), rounded_to: loaded.rounded_to(), ..settings }.encode();
         if options.name.is_empty() {
             options.name = job_name(loaded.name().unwrap_or("unnamed"));
         }

@@ -143,7 +143,7 @@ impl Piece {
     fn perturb(&mut self, shift: u32, noise: &[(Ends, Cost)]) -> Verdict {
         let (before, most) = (self.shift, MAX_COST.checked_shr(shift).unwrap_or(0));
         ensure!(
-            most > 0 && self.graph.edges().all(|(_, cost)| cost >> before < most),
+            most > 0 && self.graph.edges().all(|(_, cost)| shift == 0 || cost >> before < most),
             "the shift is too large"
         );
         ensure!(
@@ -177,8 +177,9 @@ impl Piece {
         self.check_cases(Goal::PassThrough(vertex, &sorted), cases)?;
         for &[a, b] in pairs {
             ensure!(a != b, "a pair is a loop");
-            self.graph
-                .offer([a, b], self.graph.existing([a, vertex])? + self.graph.existing([vertex, b])?)?;
+            let cost = self.graph.existing([a, vertex])? + self.graph.existing([vertex, b])?;
+            // With noise even an optimal tree may cost more than the cap.
+            self.graph.offer([a, b], if self.shift == 0 { cost.min(MAX_COST) } else { cost })?;
         }
         self.graph.isolate(vertex);
         if cases != [Case::Passes] {

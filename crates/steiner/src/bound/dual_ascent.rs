@@ -3,7 +3,7 @@
 
 use super::arc;
 use crate::evidence::{Notes, Raises};
-use crate::graph::{Graph, Vertex};
+use crate::graph::{Graph, TOO_DEAR, Vertex};
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -56,6 +56,7 @@ pub fn noted_dual_ascent(
         match ascent.grow(terminal, limit) {
             Growth::Joined => ascent.active[terminal as usize] = false,
             Growth::Paused(size) => queue.push(Reverse((size, terminal))),
+            Growth::TooDear => break,
             Growth::Isolated => {
                 notes.cut_off(root);
                 return None;
@@ -74,6 +75,8 @@ enum Growth {
     /// The cut has this many arcs, which is over the limit.
     Paused(usize),
     Isolated,
+    /// The bound has passed every cutoff, and to go on might overflow.
+    TooDear,
 }
 
 /// What the current turn knows of a vertex. Reduced costs are only brought up to date when the turn ends.
@@ -146,6 +149,8 @@ impl<'a> Ascent<'a> {
                 break Growth::Joined;
             } else if self.cut_size == 0 {
                 break Growth::Isolated;
+            } else if self.dual.bound + self.level >= TOO_DEAR {
+                break Growth::TooDear;
             } else if self.cut_size > limit {
                 break Growth::Paused(self.cut_size);
             }

@@ -34,8 +34,8 @@ pub(crate) struct Dossier {
 
 impl Dossier {
     /// The chain starts from the checker's own reading of the file.
-    pub fn open(file: &[u8], assurance: Assurance) -> Result<Arc<Self>, Failure> {
-        let file = proof::Instance::parse(file).map_err(failure)?;
+    pub fn open(file: &[u8], decimals: Option<u32>, assurance: Assurance) -> Result<Arc<Self>, Failure> {
+        let file = proof::Instance::parse_rounded(file, decimals).map_err(failure)?;
         let evidence = Mutex::new(Evidence { file_hash: file.hash(), ..Evidence::default() });
         Ok(Arc::new(Self {
             keeps_steps: assurance == Assurance::Certify,

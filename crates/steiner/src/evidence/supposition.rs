@@ -111,6 +111,6 @@ impl Supposition {
     }
 
     fn cost_of(&self, edges: Set) -> Cost {
-        ones(edges).map(|edge| self.members[edge].cost).sum()
+        ones(edges).map(|edge| self.members[edge].cost).fold(0, Cost::saturating_add)
     }
 }

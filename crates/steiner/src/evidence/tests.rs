@@ -70,7 +70,7 @@ fn a_false_reduction_fails_presolve_and_is_named() {
     let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
     let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
     let after = |reduce: fn(&mut Trail)| {
-        let dossier = Dossier::open(case.stp().as_bytes(), Assurance::Verify).unwrap();
+        let dossier = Dossier::open(case.stp().as_bytes(), None, Assurance::Verify).unwrap();
         reduce(&mut dossier.first_trail());
         dossier.conclude().err().map(|failure| failure.0).unwrap_or_default()
     };

@@ -81,7 +81,7 @@ impl Walker {
                 continue;
             }
             for &(vertex, cost) in graph.links(from.vertex) {
-                let next = Reached { vertex, distance: distance + cost, previous: place };
+                let next = Reached { vertex, distance: distance.saturating_add(cost), previous: place };
                 if next.distance > radius
                     || avoid
                         .is_some_and(|edge| edge == [from.vertex, vertex] || edge == [vertex, from.vertex])

@@ -6,7 +6,7 @@
 
 use super::Incumbent;
 use crate::effort::Effort;
-use crate::graph::Graph;
+use crate::graph::{Graph, TOO_DEAR};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
 use crate::{Assurance, Settings, Technique, bitmap, reduce};
@@ -74,6 +74,8 @@ impl Rounding {
         best: &Tree,
         effort: &mut Effort,
     ) -> Option<Tree> {
+        // Presolve needs a graph whose optimum fits.
+        (best.cost < TOO_DEAR).then_some(())?;
         let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
         best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
         let support = graph.with_edges((0..).zip(kept).filter_map(|(edge, kept)| kept.then_some(edge)));

@@ -1,26 +1,30 @@
 //! Decimal costs, kept exact by counting in the file's finest decimal place.
 
+use bigdecimal::BigDecimal;
 use search::Cost;
+use std::fmt;
 
-const MAX_PLACES: u32 = 30;
+/// The most digits on either side of the point. Every float fits.
+pub const MAX_PLACES: u32 = 400;
 
-/// `digits` divided by ten to the power of `places`, with no more places than it needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Decimal {
-    pub digits: u64,
-    pub places: u32,
+/// A number as a file has it: its digits times ten to `power`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Decimal<'a> {
+    /// It may hold a point, which means nothing, and does not end in a zero.
+    mantissa: &'a [u8],
+    power: i32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum BadDecimal {
     Malformed,
     Negative,
-    Overflow,
+    TooLong,
 }
 
-impl Decimal {
+impl<'a> Decimal<'a> {
     /// Reads forms such as `12`, `+0.50` and `1.5e3`.
-    pub fn parse(text: &[u8]) -> Result<Self, BadDecimal> {
+    pub fn parse(text: &'a [u8]) -> Result<Self, BadDecimal> {
         let (negative, text) = split_sign(text);
         let (number, exponent) = match text.iter().position(|byte| byte.eq_ignore_ascii_case(&b'e')) {
             Some(at) => (&text[..at], parse_exponent(&text[at + 1..])?),
@@ -34,27 +38,70 @@ impl Decimal {
         if all().next().is_none() || !all().all(u8::is_ascii_digit) {
             return Err(BadDecimal::Malformed);
         }
-        let trailing_zeros = all().rev().take_while(|&&byte| byte == b'0').count();
-        let significant = whole.len() + fraction.len() - trailing_zeros;
-        if significant == 0 {
-            return Ok(Self { digits: 0, places: 0 });
-        }
+        let counts = |byte: &u8| !matches!(byte, b'0' | b'.');
+        let Some((first, last)) = number.iter().position(counts).zip(number.iter().rposition(counts)) else {
+            return Ok(Self { mantissa: &[], power: 0 });
+        };
         if negative {
             return Err(BadDecimal::Negative);
         }
-        let power = exponent + trailing_zeros as i64 - fraction.len() as i64;
-        digits_value(all().take(significant))
-            .and_then(|digits| Self::times_power_of_ten(digits, power))
-            .ok_or(BadDecimal::Overflow)
+        let power_at = |at: usize| exponent + whole.len() as i64 - at as i64 - i64::from(at < whole.len());
+        if power_at(first) >= MAX_PLACES.into() || -power_at(last) > MAX_PLACES.into() {
+            return Err(BadDecimal::TooLong);
+        }
+        Ok(Self { mantissa: &number[first..=last], power: power_at(last) as i32 })
     }
 
-    fn times_power_of_ten(digits: u64, power: i64) -> Option<Self> {
-        let size = u32::try_from(power.unsigned_abs()).ok()?;
-        if power < 0 {
-            (size <= MAX_PLACES).then_some(Self { digits, places: size })
-        } else {
-            Some(Self { digits: digits.checked_mul(10u64.checked_pow(size)?)?, places: 0 })
-        }
+    /// How many decimal places it needs.
+    pub fn places(self) -> u32 {
+        self.power.min(0).unsigned_abs()
+    }
+
+    /// In the scale's units, rounded down. `None` if that overflows.
+    pub fn units(self, scale: Scale) -> Option<Cost> {
+        let dropped = self.places().saturating_sub(scale.places) as usize;
+        let kept = digits_value(self.digits().take(self.digits().count().saturating_sub(dropped)))?;
+        let zeros = scale.places.saturating_add_signed(self.power);
+        if kept == 0 { Some(0) } else { kept.checked_mul(10u64.checked_pow(zeros)?) }
+    }
+
+    pub fn amount(self) -> Amount {
+        let digits: Vec<u8> = self.digits().map(|digit| digit - b'0').collect();
+        let digits = bigdecimal::num_bigint::BigUint::from_radix_be(&digits, 10).unwrap_or_default();
+        Amount(BigDecimal::new(digits.into(), (-self.power).into()))
+    }
+
+    fn digits(self) -> impl Iterator<Item = &'a u8> {
+        self.mantissa.iter().filter(|&&byte| byte != b'.')
+    }
+}
+
+/// A cost in the user's own numbers, with every digit. It prints as a JSON number with no trailing zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Amount(BigDecimal);
+
+impl Amount {
+    /// `None` unless a file could have it as a cost.
+    pub fn parse(text: &str) -> Option<Self> {
+        Decimal::parse(text.as_bytes()).ok().map(Decimal::amount)
+    }
+
+    /// By what share of itself it exceeds `bound`.
+    pub fn share_above(&self, bound: &Self) -> f64 {
+        let share = (self > bound).then(|| (&self.0 - &bound.0) / &self.0);
+        share.as_ref().and_then(bigdecimal::ToPrimitive::to_f64).unwrap_or(0.0)
+    }
+}
+
+impl<'a> std::iter::Sum<&'a Amount> for Amount {
+    fn sum<I: Iterator<Item = &'a Amount>>(amounts: I) -> Self {
+        Self(amounts.map(|amount| &amount.0).sum())
+    }
+}
+
+impl fmt::Display for Amount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0.normalized().to_plain_string())
     }
 }
 
@@ -77,7 +124,7 @@ fn parse_exponent(text: &[u8]) -> Result<i64, BadDecimal> {
         return Err(BadDecimal::Malformed);
     }
     let size = digits_value(digits.iter()).and_then(|size| i32::try_from(size).ok());
-    let size = i64::from(size.ok_or(BadDecimal::Overflow)?);
+    let size = i64::from(size.ok_or(BadDecimal::TooLong)?);
     Ok(if negative { -size } else { size })
 }
 
@@ -88,16 +135,18 @@ pub struct Scale {
 }
 
 impl Scale {
-    pub(super) fn units_of(self, decimal: Decimal) -> Option<Cost> {
-        if decimal.digits == 0 {
-            return Some(0);
-        }
-        decimal.digits.checked_mul(10u64.checked_pow(self.places.checked_sub(decimal.places)?)?)
-    }
-
     /// `None` unless the text is a whole number of units.
     pub fn parse(self, text: &str) -> Option<Cost> {
-        self.units_of(Decimal::parse(text.as_bytes()).ok()?)
+        Decimal::parse(text.as_bytes()).ok().filter(|decimal| decimal.places() <= self.places)?.units(self)
+    }
+
+    /// The whole units in the text.
+    pub fn parse_rounded(self, text: &str) -> Option<Cost> {
+        Decimal::parse(text.as_bytes()).ok()?.units(self)
+    }
+
+    pub fn amount(self, cost: Cost) -> Amount {
+        Amount(BigDecimal::new(cost.into(), self.places.into()))
     }
 
     /// Exact, with no trailing zeros, and valid as a JSON number.

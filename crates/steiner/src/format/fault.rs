@@ -27,8 +27,13 @@ pub enum Fault {
     OutOfRange { vertex: u64, vertices: u64 },
     #[error("the cost is negative")]
     NegativeCost,
-    #[error("cost overflow: counted in their finest decimal place, all costs must add up to at most 2^58")]
+    #[error("cost overflow: a tree costs 2^60 or more, and this is its dearest edge. Use a larger unit")]
     Overflow,
+    #[error(
+        "cost overflow: counted in {places} decimal places, as this cost needs, a tree costs 2^60 or more. \
+         `--round {fitting}` would fit, and so would `--round auto`"
+    )]
+    TooFine { places: u32, fitting: u32 },
     #[error("unsupported variant: only plain undirected Steiner trees are solved, and this file has {0}")]
     Variant(&'static str),
 }

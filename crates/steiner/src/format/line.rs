@@ -1,7 +1,7 @@
 //! The words of one line.
 
 use super::Fault;
-use super::decimal::{BadDecimal, Decimal, digits_value};
+use super::decimal::{BadDecimal, Decimal, MAX_PLACES, digits_value};
 
 /// An error quotes no more of a word than this.
 const QUOTED_BYTES: usize = 32;
@@ -40,12 +40,14 @@ impl<'a> Line<'a> {
         }
     }
 
-    pub fn cost(&mut self) -> Result<Decimal, Fault> {
+    pub fn cost(&mut self) -> Result<Decimal<'a>, Fault> {
         let word = self.word();
         Decimal::parse(word.unwrap_or_default()).map_err(|bad| match bad {
             BadDecimal::Malformed => unexpected("a cost", word),
             BadDecimal::Negative => Fault::NegativeCost,
-            BadDecimal::Overflow => Fault::Overflow,
+            BadDecimal::TooLong => {
+                Fault::TooLarge { what: "digits on one side of a cost's point", limit: MAX_PLACES.into() }
+            }
         })
     }
 

@@ -1,5 +1,6 @@
 //! Reads SteinLib `.stp` and PACE `.gr` files. The second is a subset of the first, so one parser does both.
 
+mod costs;
 mod decimal;
 mod fault;
 mod line;
@@ -7,25 +8,22 @@ mod stp;
 #[cfg(test)]
 mod tests;
 
-pub use decimal::Scale;
+pub use costs::{Costs, Rounding};
+pub use decimal::{Amount, Scale};
 pub use fault::{Fault, ParseError};
 pub use stp::parse;
 
 use crate::graph::{Graph, Vertex};
-use search::Cost;
 
 pub const MAX_VERTICES: u64 = 5_000_000;
 pub const MAX_EDGES: u64 = 20_000_000;
-
-/// The most that all scaled costs may add up to. The spare bits keep sums of distances from overflowing.
-pub const MAX_TOTAL_COST: Cost = 1 << 58;
 
 /// What a file says. Vertex `n` of the file is vertex `n - 1` of the graph, and edges keep the file's order.
 #[derive(Debug)]
 pub struct File {
     pub name: Option<String>,
     pub graph: Graph,
-    pub scale: Scale,
+    pub costs: Costs,
     /// Sorted by vertex. Not every vertex need have any.
     pub coordinates: Vec<(Vertex, [f64; 2])>,
 }

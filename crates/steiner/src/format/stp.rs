@@ -1,10 +1,9 @@
 //! The sections of a file. Memory follows what the file holds, never what it declares.
 
-use super::decimal::Decimal;
+use super::costs::{StatedEdge, StatedGraph};
 use super::line::{Line, unexpected};
-use super::{Fault, File, MAX_EDGES, MAX_TOTAL_COST, MAX_VERTICES, ParseError, Scale};
-use crate::graph::{Edge, Graph, Vertex};
-use search::Cost;
+use super::{Fault, File, MAX_EDGES, MAX_VERTICES, ParseError, Rounding};
+use crate::graph::Vertex;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 const MAX_NAME_LETTERS: usize = 200;
@@ -40,7 +39,7 @@ enum Section {
 type Located<T> = (usize, T);
 
 #[derive(Default)]
-struct Parser {
+struct Parser<'a> {
     line: usize,
     section: Option<Section>,
     has_graph: bool,
@@ -49,12 +48,12 @@ struct Parser {
     vertex_count: Option<u64>,
     edge_count: Option<u64>,
     terminal_count: Option<u64>,
-    edges: Vec<Located<([Vertex; 2], Decimal)>>,
+    edges: Vec<StatedEdge<'a>>,
     terminals: Vec<Located<u64>>,
     coordinates: Vec<Located<(u64, [f64; 2])>>,
 }
 
-pub fn parse(bytes: &[u8]) -> Result<File, ParseError> {
+pub fn parse(bytes: &[u8], rounding: Option<Rounding>) -> Result<File, ParseError> {
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
     let line_end = if bytes.contains(&b'\n') { b'\n' } else { b'\r' };
     let mut parser = Parser::default();
@@ -67,7 +66,7 @@ pub fn parse(bytes: &[u8]) -> Result<File, ParseError> {
         }
         parser.read(keyword, &mut line).map_err(|fault| ParseError { line: parser.line, fault })?;
     }
-    parser.finish()
+    parser.finish(rounding)
 }
 
 fn is(word: &[u8], keyword: &str) -> bool {
@@ -98,8 +97,8 @@ fn in_range(vertex: u64, vertices: u64) -> Result<Vertex, Fault> {
     }
 }
 
-impl Parser {
-    fn read(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+impl<'a> Parser<'a> {
+    fn read(&mut self, keyword: &[u8], line: &mut Line<'a>) -> Result<(), Fault> {
         match self.section {
             None if is(keyword, "33d32945") => Ok(()),
             None if is(keyword, "section") => self.open_section(line),
@@ -163,7 +162,7 @@ impl Parser {
         Ok(())
     }
 
-    fn read_graph(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+    fn read_graph(&mut self, keyword: &[u8], line: &mut Line<'a>) -> Result<(), Fault> {
         if is(keyword, "e") {
             self.read_edge(line)
         } else if is(keyword, "nodes") {
@@ -175,14 +174,14 @@ impl Parser {
         }
     }
 
-    fn read_edge(&mut self, line: &mut Line) -> Result<(), Fault> {
+    fn read_edge(&mut self, line: &mut Line<'a>) -> Result<(), Fault> {
         let vertices = self.vertex_count.ok_or(Fault::Missing("the Nodes line"))?;
         if self.edges.len() as u64 == MAX_EDGES {
             return Err(Fault::TooLarge { what: "edges", limit: MAX_EDGES });
         }
         let from = in_range(line.integer("a vertex")?, vertices)?;
         let to = in_range(line.integer("a vertex")?, vertices)?;
-        self.edges.push((self.line, ([from, to], line.cost()?)));
+        self.edges.push(StatedEdge { line: self.line, ends: [from, to], cost: line.cost()? });
         line.end()
     }
 
@@ -209,7 +208,7 @@ impl Parser {
         Ok(())
     }
 
-    fn finish(self) -> Result<File, ParseError> {
+    fn finish(self, rounding: Option<Rounding>) -> Result<File, ParseError> {
         let at_end = |fault| ParseError { line: self.line, fault };
         if self.section.is_some() {
             return Err(at_end(Fault::Truncated));
@@ -224,21 +223,8 @@ impl Parser {
         let places = self.coordinates.iter().map(|&(line, (vertex, at))| Ok((checked(line, vertex)?, at)));
         let mut coordinates = places.collect::<Result<Vec<_>, _>>()?;
         coordinates.sort_by_key(|&(vertex, _)| vertex);
-        let (scale, edges) = self.scaled_edges()?;
-        let graph = Graph::new(vertices as usize, edges, terminals);
-        Ok(File { name: self.name, graph, scale, coordinates })
-    }
-
-    fn scaled_edges(&self) -> Result<(Scale, Vec<Edge>), ParseError> {
-        let scale = Scale { places: self.edges.iter().map(|(_, (_, cost))| cost.places).max().unwrap_or(0) };
-        let mut total: Cost = 0;
-        let mut edges = Vec::with_capacity(self.edges.len());
-        for &(line, (ends, decimal)) in &self.edges {
-            let cost = scale.units_of(decimal).filter(|&cost| cost <= MAX_TOTAL_COST - total);
-            let cost = cost.ok_or(ParseError { line, fault: Fault::Overflow })?;
-            total += cost;
-            edges.push(Edge { ends, cost });
-        }
-        Ok((scale, edges))
+        let stated = StatedGraph { vertices: vertices as usize, edges: self.edges, terminals };
+        let (graph, costs) = stated.in_integers(rounding)?;
+        Ok(File { name: self.name, graph, costs, coordinates })
     }
 }

@@ -1,8 +1,13 @@
 use super::*;
 use proptest::prelude::*;
+use search::Cost;
 
 const PLAIN: &str = "SECTION Graph\nNodes 3\nEdges 2\nE 1 2 4\nE 2 3 5\nEND\n\
                      SECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\nEOF\n";
+
+fn parse(bytes: &[u8]) -> Result<File, ParseError> {
+    super::parse(bytes, None)
+}
 
 fn costs(file: &File) -> Vec<Cost> {
     file.graph.edges().iter().map(|edge| edge.cost).collect()
@@ -21,9 +26,11 @@ fn each_fault_is_named_with_its_line() {
         ("E 2 3 5", "E 2 3 NaN", 5, "expected a cost"),
         ("E 2 3 5", "E 2 3", 5, "expected a cost"),
         ("E 2 3 5", "E 2 3 5 6", 5, "expected the end of the line"),
-        ("E 2 3 5", "E 2 3 288230376151711741", 5, "overflow"),
-        ("E 2 3 5", "E 2 3 1e400", 5, "overflow"),
-        ("E 2 3 5", "E 2 3 1e-20", 4, "overflow"),
+        ("E 2 3 5", "E 2 3 1152921504606846972", 5, "overflow"),
+        ("E 2 3 5", "E 2 3 1e399", 5, "overflow"),
+        ("E 2 3 5", "E 2 3 1e400", 5, "too many digits"),
+        ("E 2 3 5", "E 2 3 1e-401", 5, "too many digits"),
+        ("E 2 3 5", "E 2 3 1e-20", 5, "`--round 16` would fit"),
         ("E 2 3 5", "A 2 3 5", 5, "directed arcs"),
         ("T 1", "TP 1 7", 9, "prizes"),
         ("T 1", "Root 1", 9, "a root"),
@@ -65,8 +72,11 @@ fn harmless_oddities_are_accepted() {
 fn decimals_are_exact() {
     let file = parse(PLAIN.replace("2 4", "2 0.10").replace("3 5", "3 2.0025e1").as_bytes()).unwrap();
     assert_eq!(costs(&file), [100, 20_025]);
-    assert_eq!([0, 100, 3_000, 20_125].map(|cost| file.scale.format(cost)), ["0", "0.1", "3", "20.125"]);
-    assert_eq!(file.scale.parse("0.0001"), None);
+    assert_eq!(
+        [0, 100, 3_000, 20_125].map(|cost| file.costs.scale.format(cost)),
+        ["0", "0.1", "3", "20.125"]
+    );
+    assert_eq!(file.costs.scale.parse("0.0001"), None);
 }
 
 proptest! {
@@ -74,6 +84,8 @@ proptest! {
     fn a_cost_survives_printing(cost: Cost, places in 0u32..25) {
         let scale = Scale { places };
         prop_assert_eq!(scale.parse(&scale.format(cost)), Some(cost));
+        prop_assert_eq!(scale.amount(cost).to_string(), scale.format(cost));
+        prop_assert_eq!(Amount::parse(&scale.format(cost)), Some(scale.amount(cost)));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 use super::Tree;
 use super::dynamic_tree::DynamicTree;
 use crate::effort::Effort;
-use crate::graph::{Graph, Vertex};
+use crate::graph::{Graph, TOO_DEAR, Vertex, capped_sum};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
@@ -15,9 +15,8 @@ const COLD: f32 = 0.08;
 
 /// The best tree seen in `sweeps` tries at each vertex, starting from `start`.
 pub(crate) fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, effort: &mut Effort) -> Tree {
-    let Some(dearest) = start.edges.iter().map(|&edge| graph.edges()[edge as usize].cost).max() else {
-        return start;
-    };
+    let dearest = start.edges.iter().map(|&edge| graph.edges()[edge as usize].cost).max();
+    let Some(dearest) = dearest.filter(|_| start.cost < TOO_DEAR) else { return start };
     let is_movable = |&vertex: &Vertex| !graph.is_terminal(vertex) && graph.neighbours(vertex).len() > 1;
     let movable: Vec<Vertex> = (0..graph.vertex_count() as Vertex).filter(is_movable).collect();
     let mut random = Pcg64Mcg::seed_from_u64(seed);
@@ -32,7 +31,7 @@ pub(crate) fn anneal(graph: &Graph, start: Tree, sweeps: usize, seed: u64, effor
                 return Tree::spanning(graph, &best).unwrap_or(start);
             }
             let before = tree.cost;
-            let limit = before.saturating_add((-temperature * (1.0 - random.random::<f32>()).ln()) as Cost);
+            let limit = capped_sum([before, (-temperature * (1.0 - random.random::<f32>()).ln()) as Cost]);
             try_move(graph, &mut tree, vertex, limit, dearest);
             tree.commit();
             climbs += usize::from(tree.cost > before);

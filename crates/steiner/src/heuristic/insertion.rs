@@ -42,16 +42,16 @@ pub fn improve(graph: &Graph, tree: &Tree) -> Option<Tree> {
 
 /// What is saved by a vertex with these edges into the tree, given by place and cost, in order.
 fn gain(bottlenecks: &Bottlenecks, links: &[(u32, Cost)]) -> Option<Cost> {
-    let (mut added, mut removed) = (links[0].1, 0);
+    let (mut added, mut removed) = (u128::from(links[0].1), 0);
     // The dearest edge on the path from the new vertex to the last neighbour seen.
     let mut dearest = links[0].1;
     for pair in links.windows(2) {
         let (around, direct) = (dearest.max(bottlenecks.between_places(pair[0].0, pair[1].0)), pair[1].1);
         if direct < around {
-            added += direct;
-            removed += around;
+            added += u128::from(direct);
+            removed += u128::from(around);
         }
         dearest = around.min(direct);
     }
-    removed.checked_sub(added).filter(|&gain| gain > 0)
+    Cost::try_from(removed.checked_sub(added)?).ok().filter(|&gain| gain > 0)
 }

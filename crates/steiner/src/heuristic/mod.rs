@@ -10,7 +10,7 @@ mod tree;
 mod voronoi;
 
 use crate::bound::{arc, dual_ascent::Dual};
-use crate::graph::Graph;
+use crate::graph::{Graph, TOO_DEAR};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 pub use tree::Tree;
@@ -45,11 +45,17 @@ pub fn one_round(graph: &Graph, tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
 
 fn improve(graph: &Graph, tree: &Tree, moves: Moves, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let changed = match moves {
-        _ if tree.edges.is_empty() => None,
+        _ if tree.edges.is_empty() || tree.cost == TOO_DEAR => None,
         Moves::KeyPaths => key_moves::improve(graph, tree, stop),
         Moves::Insertions => insertion::improve(graph, tree),
     };
     changed.filter(|better| better.cost < tree.cost)
+}
+
+/// Always the same tree, at about twice the optimum or less. `None` if the terminals are not connected.
+pub fn quick_tree(graph: &Graph) -> Option<Tree> {
+    let Some(&start) = graph.terminals().first() else { return Some(Tree::default()) };
+    shortest_paths::construct(graph, start, |_, next| next.cost)
 }
 
 /// A shortest-path tree that prefers the arcs which `dual` has paid for.

@@ -1,19 +1,20 @@
 //! Steiner trees, and the best tree on a given set of vertices.
 
 use crate::disjoint_sets::DisjointSets;
-use crate::graph::{EdgeId, Graph, Vertex};
+use crate::graph::{EdgeId, Graph, Vertex, capped_sum};
 use search::Cost;
 
 /// A tree that joins all terminals.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tree {
+    /// At most [`TOO_DEAR`](crate::graph::TOO_DEAR).
     pub cost: Cost,
     pub edges: Vec<EdgeId>,
 }
 
 impl Tree {
     pub fn new(graph: &Graph, edges: Vec<EdgeId>) -> Self {
-        Self { cost: edges.iter().map(|&edge| graph.edges()[edge as usize].cost).sum(), edges }
+        Self { cost: capped_sum(edges.iter().map(|&edge| graph.edges()[edge as usize].cost)), edges }
     }
 
     /// A minimum spanning tree of the `chosen` vertices, less the branches that hold no terminal.

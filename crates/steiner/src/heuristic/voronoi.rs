@@ -1,7 +1,7 @@
 //! The nearest tree vertex of every vertex, with a quick repair for when some tree vertices are taken away.
 
 use crate::frontier::Frontier;
-use crate::graph::{Graph, Vertex};
+use crate::graph::{Graph, Vertex, capped_sum};
 use search::Cost;
 
 pub const NONE: Vertex = Vertex::MAX;
@@ -103,7 +103,7 @@ impl<'a> Voronoi<'a> {
                 continue;
             }
             for next in self.graph.neighbours(vertex) {
-                let distance = reached + next.cost;
+                let distance = capped_sum([reached, next.cost]);
                 if distance < self.labels[next.vertex as usize].distance.min(radius) {
                     self.labels[next.vertex as usize] = Label { distance, base, previous: vertex };
                     self.queue.push(distance, next.vertex);

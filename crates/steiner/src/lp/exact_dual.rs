@@ -24,9 +24,16 @@ impl ExactDual {
     /// once, so it pays at least for the cheapest way in, even if that is now negative.
     pub fn new(graph: &Graph, digraph: &Digraph, rows: &[Row], cutoff: Cost) -> Self {
         let shift = cutoff.leading_zeros().saturating_sub(4).min(24);
-        let multiplier = |row: &Row| match row.kind {
-            Kind::Single(_) => 0,
-            _ => (row.dual * f64::from(1 << shift)) as u64,
+        // The duals can run away. A witness holds each sink's total in 64 bits, so the bound may use no more.
+        let mut room = vec![u64::MAX; graph.vertex_count()];
+        let multiplier = |row: &Row| match (row.kind, (row.dual * f64::from(1 << shift)) as u64) {
+            (Kind::Single(_), _) => 0,
+            (Kind::Cut(sink), wanted) => {
+                let taken = wanted.min(room[sink as usize]);
+                room[sink as usize] -= taken;
+                taken
+            }
+            (_, wanted) => wanted,
         };
         let multipliers: Vec<u64> = rows.iter().map(multiplier).collect();
         let mut left: Vec<i128> =
@@ -43,10 +50,9 @@ impl ExactDual {
         for vertex in digraph.vertices() {
             let arcs = || digraph.incoming(vertex).map(|link| link.1 as usize);
             let cheapest = arcs().map(|arc| left[arc]).min().unwrap_or(0);
-            let entry = if digraph.required[vertex as usize] { cheapest } else { cheapest.min(0) };
+            let entry = cheapest.min(if digraph.required[vertex as usize] { i64::MAX.into() } else { 0 });
             scaled_bound += entry;
-            entries
-                .extend((entry != 0).then(|| (vertex, entry.clamp(i64::MIN.into(), i64::MAX.into()) as i64)));
+            entries.extend((entry != 0).then(|| (vertex, entry.max(i64::MIN.into()) as i64)));
             arcs().for_each(|arc| reduced[arc] = (left[arc] - entry).try_into().unwrap_or(u64::MAX));
         }
         Self { shift, scaled_bound, reduced, multipliers, entries }

@@ -3,7 +3,7 @@
 use super::history::History;
 use super::piece::{BestTree, Piece};
 use crate::bitmap;
-use crate::graph::Graph;
+use crate::graph::{Graph, TOO_DEAR, capped_sum};
 use crate::heuristic::Tree;
 use crate::share::lock;
 use search::{Cost, Solution};
@@ -82,8 +82,10 @@ impl<'a> Progress<'a> {
 
     /// `tree` is a tree of the whole instance, as [`Tree::spanning`] makes them.
     pub fn offer(&self, tree: &Tree) {
-        let bytes = bitmap::pack(&tree.vertices(self.graph));
-        self.tell(News::Solution(Solution { cost: tree.cost, bytes }));
+        if tree.cost < TOO_DEAR {
+            let bytes = bitmap::pack(&tree.vertices(self.graph));
+            self.tell(News::Solution(Solution { cost: tree.cost, bytes }));
+        }
     }
 
     fn tell(&self, news: News) {
@@ -122,7 +124,7 @@ impl Tally {
     /// A tree for every piece, if they all have one and together beat what was offered before.
     fn better_trees(&mut self) -> Option<Vec<Arc<BestTree>>> {
         let trees: Vec<_> = self.standings.values().map(|(best, _)| best.clone()).collect::<Option<_>>()?;
-        let cost = trees.iter().map(|best| best.cost).sum();
+        let cost = capped_sum(trees.iter().map(|best| best.cost));
         self.offered.is_none_or(|offered| cost < offered).then(|| {
             self.offered = Some(cost);
             trees

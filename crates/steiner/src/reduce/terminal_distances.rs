@@ -9,7 +9,7 @@ use crate::graph::{Edge, EdgeId, Vertex};
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
 
-/// Beyond every real distance, yet a few can be added without overflow.
+/// Beyond every distance in an optimal tree, yet a few can be added without overflow.
 pub(super) const FAR: Cost = 1 << 61;
 const NEAREST: usize = 3;
 const NONE: u32 = u32::MAX;
@@ -46,7 +46,7 @@ impl TerminalDistances {
         let joins = network.edges().filter_map(|(crossing, wire)| {
             let (a, b) = (nearest[wire.ends[0] as usize][0], nearest[wire.ends[1] as usize][0]);
             let (length, terminals) = (a.distance + wire.cost + b.distance, [a.terminal, b.terminal]);
-            (a.terminal != b.terminal).then_some(Join { length, terminals, crossing })
+            (a.terminal != b.terminal && length < FAR).then_some(Join { length, terminals, crossing })
         });
         let joins = joins.collect();
         Self::spanning(network, nearest, joins)

@@ -1,6 +1,7 @@
 //! Certificates, from the solver to the checker, against brute force.
 
 mod attack;
+mod dear;
 mod mutation;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
@@ -62,7 +63,7 @@ fn every_answer_is_certified_with_any_mix_of_techniques() {
     }
 }
 
-/// A random graph that is too large for brute force, with costs from ties to the most that a file may have.
+/// A random graph that is too large for brute force, with costs from ties to very large.
 fn larger(seed: u64) -> Case {
     let mut random = Pcg64Mcg::seed_from_u64(seed);
     let vertices = random.random_range(30..70u32);

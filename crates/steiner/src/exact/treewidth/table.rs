@@ -3,6 +3,7 @@
 use super::partition::{Partition, Places, members};
 use super::represent::Basis;
 use crate::effort::Effort;
+use crate::graph::capped_sum;
 use rustc_hash::FxHashMap;
 use search::Cost;
 
@@ -90,7 +91,7 @@ fn join(states: &[State], shared: Places, table: &Table, effort: &mut Effort) ->
         for (index, used, links, cost) in partners {
             let partition =
                 links.iter().fold(state.partition.with(*used), |joined, &(a, b)| joined.joined(a, b));
-            let new = State { partition, cost: state.cost + cost, from: [earlier, *index] };
+            let new = State { partition, cost: capped_sum([state.cost, *cost]), from: [earlier, *index] };
             best.entry(partition)
                 .and_modify(|old| *old = if new.cost < old.cost { new } else { *old })
                 .or_insert(new);

@@ -5,7 +5,7 @@
 
 use super::subtree::{Subtree, Table};
 use crate::bound::{arc, dual_ascent::Dual, reduced_cost::Detours};
-use crate::graph::{Graph, Neighbour, Vertex};
+use crate::graph::{Graph, Neighbour, Vertex, capped_sum};
 use crate::reduce::network::Network;
 use search::Cost;
 
@@ -33,7 +33,7 @@ impl ReducedCosts {
             let new = arc(bypass.edge, from.vertex, to.vertex);
             if new >= known_arcs {
                 let halves = [arc(from.edge, from.vertex, vertex), arc(to.edge, vertex, to.vertex)];
-                self.reduced[new] = self.reduced[halves[0]] + self.reduced[halves[1]];
+                self.reduced[new] = capped_sum(halves.map(|half| self.reduced[half]));
             }
         }
     }

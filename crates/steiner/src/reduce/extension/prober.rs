@@ -122,7 +122,7 @@ impl Prober {
             if distance.implied < link.cost.max(way.first_stretch).max(way.longest_later_stretch) {
                 return;
             }
-            may_go_alone &= distance.implied >= link.cost + way.first_stretch;
+            may_go_alone &= distance.implied >= link.cost.saturating_add(way.first_stretch);
             self.onward[self.listed].distances[index] = distance;
         }
         let onward = &mut self.onward[self.listed];

@@ -73,5 +73,5 @@ fn spans_for_less(count: usize, budget: Cost, distance: impl Fn(usize, usize) ->
         newest = point;
         outside[nearest] = outside[left - 1];
     }
-    total < u128::from(budget + profit)
+    total < u128::from(budget) + u128::from(profit)
 }

@@ -9,7 +9,7 @@ mod ties;
 
 use super::history::{History, Origin};
 use crate::evidence::Trail;
-use crate::graph::{EdgeId, Graph, Neighbour, Vertex};
+use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -197,7 +197,7 @@ impl Network {
             return;
         }
         for &[first, second] in pairs {
-            let (ends, cost) = ([first.vertex, second.vertex], first.cost + second.cost);
+            let (ends, cost) = ([first.vertex, second.vertex], capped_sum([first.cost, second.cost]));
             if self.make_room(ends, cost)
                 && let (Some(a), Some(b)) = (self.edge(first.edge), self.edge(second.edge))
             {

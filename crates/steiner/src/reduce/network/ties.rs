@@ -5,7 +5,7 @@
 //! noise in each pass gives every edge a new chance to lose.
 
 use super::{Network, Wire};
-use crate::format::MAX_TOTAL_COST;
+use crate::graph::TOO_DEAR;
 use rand::Rng;
 use search::Cost;
 
@@ -16,7 +16,7 @@ impl Network {
     /// optimal then was optimal before. If the costs leave no room for noise, it runs on them as they are.
     pub fn with_ties_broken(&mut self, random: &mut impl Rng, reduce: impl FnOnce(&mut Self)) {
         let total = self.edges().fold(1, |total: Cost, (_, wire)| total.saturating_add(wire.cost));
-        let shift = (MAX_TOTAL_COST / total).checked_ilog2().unwrap_or(0);
+        let shift = (TOO_DEAR / 4 / total).checked_ilog2().unwrap_or(0);
         // Few edges get much noise, and so lose nearly every tie that they are in.
         let most = (1 << shift) / (2 * self.edge_count as Cost + 1);
         let in_tree: Vec<_> = self.nodes.iter().map(|node| node.in_tree).collect();

@@ -1,0 +1,84 @@
+//! Costs that are too large or too fine, from the file to `check` (rule 12).
+
+use crate::harness::{Desk, Fleet};
+use crate::http::insist;
+use oracle::Case;
+
+const CHECK: &str = "check job.stp answer.json --certificate proof";
+
+/// Two ways from 1 to 3, a short one and one through 2, and a needless edge that no integer type holds.
+fn triangle([first, second, direct]: [&str; 3]) -> String {
+    format!(
+        "SECTION Graph\nNodes 4\nEdges 4\nE 1 2 {first}\nE 2 3 {second}\nE 1 3 {direct}\nE 3 4 1e60\nEND\n\
+         SECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\nEOF\n"
+    )
+}
+
+/// Rounded to whole numbers, the way through 2 looks the cheaper. It is not.
+const MISLEADING: [&str; 3] = ["1.9", "1.9000000000000000000000001", "3.1"];
+const ROUNDED: &str = r#""status":"optimal_rounded","cost":3.8000000000000000000000001,"lower_bound":2,"#;
+
+/// A complete graph. Each edge is cheaper than the tree, and together they pass 2^64 many times over.
+fn dense() -> Case {
+    let pairs = (0..30u32).flat_map(|to| (0..to).map(move |from| (from, to)));
+    let cost = |from: u32, to: u32| (1 << 57) * u64::from(1 + (from + to + 1) % 2) + u64::from(from * to % 7);
+    let edges = pairs.map(|(from, to)| (from, to, cost(from, to))).collect();
+    Case { vertices: 30, edges, terminals: vec![0, 2, 4, 6], decimals: 16 }
+}
+
+#[test]
+fn a_rounded_answer_says_so_and_holds_for_the_files_own_costs() {
+    let desk = Desk::new();
+    desk.write("job.stp", triangle(MISLEADING));
+    desk.run("solve job.stp").complains(2, "line 5: cost overflow").complains(2, "`--round 16` would fit");
+    desk.run("solve job.stp --round many").complains(2, "a number of decimals");
+    assert!(desk.run("solve job.stp --round 0").exits(0).stdout.contains("rounded down to 0 decimals"));
+
+    let solved = desk.run("solve job.stp --round 0 --json --certificate proof").exits(0);
+    assert!(solved.stdout.contains(ROUNDED), "{}", solved.stdout);
+    assert_eq!(solved.answer()["rounded"], serde_json::json!({"decimals": 0, "cost": 2}));
+    desk.write("answer.json", &solved.stdout);
+    assert!(desk.run(CHECK).exits(0).stdout.contains("no tree costs less than 2"));
+    for (from, to) in [("optimal_rounded", "optimal"), ("bound\":2", "bound\":3"), ("3.80", "3.70")] {
+        desk.write("answer.json", solved.stdout.replace(from, to));
+        desk.run(CHECK).exits(1);
+    }
+
+    // The tree meets the bound, so it is optimal for the file's own costs too.
+    let solved = desk.run("solve job.stp --round auto --json --certificate proof").exits(0);
+    assert!(
+        solved.stdout.contains(r#""status":"optimal","cost":3.1,"lower_bound":3.1,"#),
+        "{}",
+        solved.stdout
+    );
+    assert_eq!(solved.answer()["rounded"]["decimals"], 16);
+    desk.write("answer.json", solved.stdout);
+    assert!(desk.run(CHECK).exits(0).stdout.contains("proves it optimal"));
+
+    desk.write("job.stp", triangle(["1.4", "1.4", "2.6"]));
+    let answer = desk.run("solve job.stp --round 3 --json").exits(0).answer();
+    assert!(answer["cost"] == 2.6 && answer.get("rounded").is_none(), "{answer}");
+    desk.write("job.stp", triangle(["2e18", "1", "3e18"]));
+    desk.run("solve job.stp --round 0").complains(2, "Use a larger unit");
+}
+
+#[test]
+fn a_fleet_takes_dear_and_rounded_costs() {
+    let fleet = Fleet::of("abc");
+    for (file, flags) in [(dense().stp(), "--without presolve"), (triangle(MISLEADING), "--round 0")] {
+        fleet.desk.write("job.stp", file);
+        let submitted = fleet.ask(&format!("submit job.stp --wait --certify {flags}")).exits(0).answer();
+        let job = submitted["job"].as_str().unwrap();
+        let result = fleet.ask(&format!("result {job} --certificate proof --csv plan.csv")).exits(0);
+        fleet.desk.write("answer.json", &result.stdout);
+        fleet.desk.run(CHECK).exits(0);
+        if submitted.get("rounded").is_none() {
+            let cost = dense().format_cost(dense().optimum().unwrap());
+            assert!(result.stdout.contains(&format!(r#""optimal","cost":{cost},"#)), "{}", result.stdout);
+            continue;
+        }
+        assert!(result.stdout.contains(ROUNDED), "{}", result.stdout);
+        let (_, brief) = insist(&fleet, 1, &format!("GET /v1/jobs/{job}?edges=false&seen=3.8"), b"");
+        assert!(brief.contains(&format!(r#"{ROUNDED}"edges":null"#)), "{brief}");
+    }
+}

@@ -1,0 +1,70 @@
+# Large costs, and rounding
+
+## The problem
+
+The solver counts in 64-bit integers. It stayed clear of overflow by one rule: all of a file's costs add up to at most
+2^58. That refused a file for one penalty on an edge that no good tree uses. It also refused GeoSteiner's
+`R25K01EFST`, whose 16 decimals put even the optimum, at 9.9e17 units, past the limit.
+
+The Python package met the rule by rounding floats to 15 digits of their sum, and then said `optimal`. On the streets
+of Coquimbo (19,784 edges, with lengths computed as floats), a penalty of 1e12 on 2,000 edges *outside the optimal tree*
+changed the answer:
+
+| Terminals | No penalty | With it, before | With it, now |
+|---|---|---|---|
+| 30 | 58,763.296 | 58,765.092, "optimal" | 58,763.296 |
+| 300 | 159,426.524 | 159,429.151, "optimal" | 159,426.524 |
+| 3,000 | 463,218.997 | 463,224.609, "optimal" | 463,218.997 |
+
+## What has to fit
+
+| Option | |
+|---|---|
+| Drop the edges that are dearer than a known tree, and keep the rule | Not enough. Cheaper edges can still add up to any amount |
+| 128-bit costs | Not built. Every distance and adjacency list grows, for all files, and `1e300` still does not fit |
+| **Cap every edge and every tree at 2^60, and accept a file if a quick tree costs less** | Chosen |
+
+Nothing that costs as much as the cap is optimal, so counting it as exactly the cap changes no optimum. That holds
+again after every reduction, and the checker caps alike. A shortest-path tree decides whether a file is accepted, and is
+only sought if the costs add up to the cap. `R25K01EFST` then solves to 98.9612133389429435, in 3.5 s on three cores
+with overflow checks on.
+
+The price is a rule for whoever writes a sum: see `TOO_DEAR` in `steiner/src/graph.rs`. Most sums needed nothing, since
+they are bounded by the optimum or already stop at a cutoff. These did:
+
+- a tree's cost, the sum of the pieces' trees, the edge that replaces a vertex, and the treewidth program's tables;
+- dual ascent in a node whose own optimum is past the cap, which now stops there;
+- local search and annealing, which leave a tree at the cap alone, and their distances;
+- vertices too far away to have a nearest terminal, and the sums of extended reductions and their witnesses;
+- a whole solution from parts whose first trees are at the cap. The quick tree stands in for it.
+
+The checker may not cap while costs carry [noise](breaking-ties.md), since then an optimal tree may pass the cap too.
+
+`proofs/dear.rs` scales small cases to just under the cap, adds webs of dear edges, and holds plain runs and certificates
+against brute force. `extremes.rs` does the same to larger shapes, against the checker. Run for 25,000 and 3,500 seeds
+with overflow checks on, they found no wrong answer and no overflow. They did find [one rejected proof](bugs-found.md),
+from duals that ran away. One file, with a tree at 0.8 of the cap, was refused because the quick tree was dearer.
+
+## Rounding
+
+**Down, not to the nearest.** Then every bound and every certificate for the rounded costs holds for the true ones as it
+stands. Rounding to the nearest would need a correction for a number of edges that nobody knows, and a new rule in the checker.
+
+**A status of its own.** `optimal` with a flag beside it would be read as `optimal` by every script that exists.
+
+**How many digits `auto` keeps.** We guessed that the bounds, which start from floats, would be slow to close a gap of
+one part in 10^18. Twelve `fibre` and `classic` files got random 25-decimal costs, and were solved on one thread, once each:
+
+| Digits of the tree's cost | 9 | 12 | 15 | 18 |
+|---|---|---|---|---|
+| Seconds in all | 15.1 | 13.1 | 15.2 | 11.1 |
+| Largest gap in the true costs | 3e-5 | 3e-8 | 3e-11 | 3e-14 |
+
+The guess was wrong, so `auto` keeps 17, the most that leaves room for a dearer quick tree.
+
+**Not built: closing that last gap.** Solve again with the tree's own edges rounded up and the others down. If the tree
+is still optimal, it is so for the true costs. That doubles the time to gain 1e-13, and fails whenever two trees tie.
+
+**What stays open.** A fleet keeps the tree that is best after rounding. Its true cost can therefore rise, by less than
+the rounding of its edges, as the search goes on. Keeping the best in true costs would take a second order on solutions
+in the keepers' verdict.

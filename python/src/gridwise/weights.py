@@ -1,0 +1,40 @@
+"""Python's numbers as a file's costs, and back. Nothing here rounds unnoticed."""
+
+import math
+from decimal import ROUND_FLOOR, Context, Decimal
+from fractions import Fraction
+from numbers import Integral, Rational
+from typing import Any
+
+# A third has no decimal form. This is far more than the solver keeps.
+FRACTIONS = Context(prec=60, rounding=ROUND_FLOOR)
+
+
+def is_decimal(weight: Any) -> bool:
+    """Whether the caller chose its digits, and so expects all of them to count."""
+    return isinstance(weight, (Integral, Decimal))
+
+
+def as_decimal(weight: Any) -> Decimal:
+    """A float stands for the decimal that it prints as. The result is never more than the weight's value."""
+    if isinstance(weight, Decimal):
+        return weight
+    if isinstance(weight, Integral):
+        return Decimal(int(weight))
+    if isinstance(weight, Rational):
+        return FRACTIONS.divide(int(weight.numerator), int(weight.denominator))
+    return Decimal(repr(float(weight)))
+
+
+def value(weight: Any) -> Fraction:
+    return weight if isinstance(weight, Fraction) else Fraction(as_decimal(weight))
+
+
+def bound_like(cost: Any, bound: Decimal | int) -> Any:
+    """The bound in the type of the cost, and above neither of the two."""
+    if isinstance(cost, (Decimal, Fraction)):
+        return min(cost, type(cost)(bound))
+    if isinstance(cost, Integral) and bound == int(bound):
+        return int(bound)
+    nearest = float(bound)
+    return min(cost, nearest if nearest <= bound else math.nextafter(nearest, 0))
