@@ -47,6 +47,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [transport](transport.md) | A QUIC stream for each message |
 | [store](store.md) | One file a key, against an embedded database |
 | [joining-lines](joining-lines.md) | Where drawn routes meet, and what a piece of one costs |
+| [saved-runs](saved-runs.md) | A local solve is always saved, and continued only on request |
 | [maps](maps.md) | Where towns' names live, and which routes to propose |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |

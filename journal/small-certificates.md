@@ -27,5 +27,8 @@ table with no rows, and the facts learned under a refuted node. Stated lengths o
 **A wrong guess.** Passes were first charged to each record alone. That refused 2 of the 30 proofs, made before there was padding, whose tiny
 pieces have records of 35 bytes. Presolve's records now share their bytes, and all 30 pass.
 
+**Cost.** `check` on one thread, before and after, median of 5: `bipe2u` 0.192 and 0.194 s, `G101` 0.445 and 0.449 s. A proof of `hc7p`, of 324 MB, took
+4.3 and 4.7 s in one run on three threads.
+
 **What remains.** A pass costs as much as its piece, so time can still reach the certificate's length, over 16, times the
 graph's size. An honest proof's time has the same form.

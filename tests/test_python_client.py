@@ -134,6 +134,12 @@ def test_what_has_no_tree_raises(graph, error):
         gridwise.solve(graph, [0, 1])
 
 
+def test_a_stopped_search_is_continued_on_request(saved_runs):
+    for resume, runs in [(False, 1), (True, 1), (False, 2)]:
+        gridwise.solve(*hard_case(), on=gridwise.Local(threads=1, resume=resume), time_limit=0.1)
+        assert len(list(saved_runs.iterdir())) == runs
+
+
 def test_a_stopped_search_is_not_called_optimal():
     tree = gridwise.solve(*hard_case(), on=gridwise.Local(threads=1), time_limit=1)
     assert tree.graph["status"] == "time_limit" and tree.graph["lower_bound"] < tree.graph["cost"] == len(

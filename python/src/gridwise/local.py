@@ -13,15 +13,21 @@ from .errors import GridwiseError
 
 @dataclass(frozen=True)
 class Local:
-    """`binary` is `$GRIDWISE_BINARY`, or else `gridwise` on the PATH. The default is to use every core."""
+    """`binary` is `$GRIDWISE_BINARY`, or else `gridwise` on the PATH. The default is to use every core.
+
+    With `resume`, it continues a solve of the same graph that was stopped or that crashed, if there was one.
+    """
 
     binary: str | Path = field(default_factory=lambda: os.environ.get("GRIDWISE_BINARY", "gridwise"))
     threads: int | None = None
+    resume: bool = False
 
     def run(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
         """Solves a SteinLib file."""
         options = options if self.threads is None else {**options, "threads": self.threads}
         flags = [f"--{option.replace('_', '-')}={value}" for option, value in options.items()]
+        if self.resume:
+            flags.append("--resume")
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "graph.stp")
             file.write_bytes(instance)
