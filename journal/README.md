@@ -12,6 +12,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [membership](membership.md) | What the roster costs when hundreds boot or restart, and what an idle peer costs |
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
 | [excerpts](excerpts.md) | Leaves hold only their own paths |
+| [catching-up](catching-up.md) | A peer pulls what it lacks, and is ready once it has it |
 | [silent-sites](silent-sites.md) | A silent site's work is claimed at once, and searched last |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |

@@ -44,3 +44,6 @@
 | A certificate of 2 KB aborted the checker, and [others](small-certificates.md) took it much memory or time. Without a certificate, `check` called a false `optimal` valid | Trying it as a user would | A record must be long enough for what it holds. `check` says what it has not checked. proof: `bombs` |
 | Python rounded floats to 15 digits of the sum of all weights, and still said `optimal`. One penalty of 1e15 turned 2.6 into 2.8 | Trying it as a user would | [Only the solver rounds, only if a tree does not fit, and the answer says so](large-costs.md) |
 | The cut LP's duals can run away, to 1e24. The bound used them all, but its witness held only 64 bits for each sink, so the checker rejected a right answer | `proofs/dear.rs`, seed 1, on two threads | The bound uses no more than the witness can hold |
+| `/readyz` passed before a wiped peer held anything, so wiping peers in turn lost finished jobs | Real peers: 50 of 80 lost | Ready means [caught up](catching-up.md) |
+| A gateway rescued a live peer's root if the plan arrived during a roll call: it had dropped the answers about a plan that it lacked. It cost time, not answers | sim: `a_long_node_is_not_taken_from_a_live_peer`, 19 seeds in 400 | A call counts only for the stage at which it began. 3 seeds in 400 still rescue once, which is not traced |
+| A test was wrong: it killed the peer that a job was submitted to, and expected a rescue, but another had stolen the presolve | sim: `an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat` | It kills the one peer that is presolving, at the same moment and with the same limit |

@@ -47,4 +47,4 @@ the checker reported `survives` broken. (That fleet was stopped while its client
   jobs). The run above has the same seed, faults and limits, with a third paced tree in hc7p's place.
 - **Traffic between sites grows with the number of jobs held.** Summed over the six directions it was 5.6 Mbit/s
   at first, 10 with 1,700 jobs, and 51 for a few seconds after a blackout. The likely cause is that a difference in
-  one of the catalog's 8 buckets resends an eighth of all summaries. A quarter's 40 jobs are far from that.
+  one of the catalog's 8 buckets resends an eighth of all summaries. [Passes](catching-up.md) have since replaced the buckets.

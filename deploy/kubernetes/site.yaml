@@ -24,6 +24,16 @@ spec:
   ports:
     - {name: api, port: 7401}
 ---
+# Draining nodes waits for each peer to catch up, as an update does.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: gridwise
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: gridwise}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -31,6 +41,8 @@ metadata:
 spec:
   serviceName: gridwise
   replicas: 3
+  # No peer of a new fleet is ready until all of GRIDWISE_JOIN have started, so none may wait for another.
+  # Updates still replace one pod at a time, each once the last is ready. Update one site after another.
   podManagementPolicy: Parallel
   selector:
     matchLabels: {app: gridwise}

@@ -1,7 +1,6 @@
 //! The host names in `--join`. One may not resolve yet, or may move, as when a pod is rescheduled.
 
 use protocol::Event;
-use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -9,18 +8,16 @@ use tokio::sync::mpsc;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
-/// Tells the protocol of each new address that the name has, for as long as the peer runs.
+/// Tells the protocol of the addresses that the name has, for as long as the peer runs.
 pub async fn follow(name: String, me: SocketAddr, events: mpsc::Sender<Event>) {
-    let mut known = HashSet::new();
+    let tell = async |addresses| drop(events.send(Event::Resolved { name: name.clone(), addresses }).await);
+    // A name that never resolves still stands for a peer.
+    tell(Vec::new()).await;
     let mut pause = FIRST_PAUSE;
     loop {
         match tokio::net::lookup_host(&name).await {
             Ok(addresses) => {
-                let now: HashSet<_> = addresses.filter(|address| address.is_ipv4() == me.is_ipv4()).collect();
-                for &address in now.difference(&known) {
-                    let _ = events.send(Event::Contact(address)).await;
-                }
-                known = now;
+                tell(addresses.filter(|address| address.is_ipv4() == me.is_ipv4()).collect()).await
             }
             Err(error) if pause == FIRST_PAUSE => tracing::warn!(name, %error, "cannot resolve yet"),
             Err(_) => {}

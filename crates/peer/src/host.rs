@@ -9,7 +9,8 @@ use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Chore, Effect, Event, Glance, JobId, Note, Peer, Reply, Report, Request, RequestId, Stats, Status, Time,
+    Chore, Effect, Event, Glance, JobId, NotReady, Note, Peer, Reply, Report, Request, RequestId, Stats,
+    Status, Time,
 };
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
@@ -31,7 +32,7 @@ pub enum Question {
 
 pub struct Health {
     pub stats: Stats,
-    pub leaving: bool,
+    pub readiness: Result<(), NotReady>,
     pub connections: u64,
     pub handshakes_refused: u64,
     pub messages_dropped: u64,
@@ -122,7 +123,7 @@ impl Host {
                 let counters = &self.network.counters;
                 let _ = caller.send(Health {
                     stats: self.peer.stats(self.now()),
-                    leaving: self.leaving_since.is_some(),
+                    readiness: self.peer.readiness(),
                     connections: counters.connections.load(Ordering::Relaxed),
                     handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),
                     messages_dropped: counters.messages_dropped.load(Ordering::Relaxed),

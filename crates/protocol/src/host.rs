@@ -39,8 +39,11 @@ pub enum Event {
     ChoreDone(ChoreDone),
     /// Straight after the boot: how the last few processes ended, oldest first, if they all died of their work.
     Died(Vec<Death>),
-    /// One more address to join by, from a name that resolved late or has moved.
-    Contact(SocketAddr),
+    /// The addresses that a name to join by has now. It has none until it first resolves.
+    Resolved {
+        name: String,
+        addresses: Vec<SocketAddr>,
+    },
     /// The process is about to stop: publish all progress and hand the work on. See [`Peer::has_left`].
     ///
     /// [`Peer::has_left`]: crate::Peer::has_left

@@ -30,8 +30,8 @@ pub fn message(bytes: &[u8]) -> String {
 pub fn purpose(bytes: &[u8]) -> &'static str {
     match codec::decode(bytes).map(|Envelope { body, .. }| body) {
         Some(Body::Forward(parcel)) => purpose(&parcel.message),
-        Some(Body::Beat(_)) => "membership",
-        Some(Body::Summaries(_)) => "catalog",
+        Some(Body::Beat(_) | Body::IsDiskEmpty(_) | Body::DiskIsEmpty(_)) => "membership",
+        Some(Body::Summaries(_) | Body::Comparison(_) | Body::Differences(_)) => "catalog",
         Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
         Some(Body::Gossip(_)) => "ledgers",

@@ -4,6 +4,7 @@
 //! Truth and scheduling are kept apart. `job` and `register` hold what must be right. `fleet` and `work`
 //! hold hints about who is alive and who does what, and a wrong hint costs only time.
 
+mod catch_up;
 mod chore;
 mod client;
 mod codec;
@@ -22,6 +23,7 @@ mod requests;
 mod spec;
 mod work;
 
+pub use catch_up::NotReady;
 pub use chore::{Chore, ChoreDone, Loader};
 pub use client::{Acknowledged, Glance, JobView, MemberView, Reply, Request, Status};
 pub use config::{Config, Timing};
@@ -37,4 +39,4 @@ pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Wor
 pub use work::{Assignment, Death};
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;

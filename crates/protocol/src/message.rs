@@ -1,5 +1,6 @@
 //! Everything that peers say to each other. Any message may be lost, repeated or late.
 
+use crate::catch_up::{Comparison, Differences};
 use crate::fleet::{Attachment, RosterEntry};
 use crate::job::{Catalog, Outlook, PlanOffer};
 use crate::register::{KeeperState, Mark, Verdict};
@@ -8,6 +9,7 @@ use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +64,13 @@ pub enum Body {
     /// Asks for fresh claims on these jobs, and their ledgers.
     RollCall(Vec<JobId>),
     Setbacks(SetbackReport),
+
+    // Catching up.
+    Comparison(Box<Comparison>),
+    Differences(Box<Differences>),
+    /// To a seed, with the address that it is sent to. Only a peer whose disk was never filled answers.
+    IsDiskEmpty(SocketAddr),
+    DiskIsEmpty(SocketAddr),
 }
 
 impl Body {

@@ -1,5 +1,6 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
+use crate::catch_up::{NotReady, Passes, Readiness};
 use crate::fleet::Overlay;
 use crate::job::{Downloads, Job, Jobs};
 use crate::message::{Body, Envelope};
@@ -23,6 +24,8 @@ pub struct Peer {
     overlay: Overlay,
     jobs: Jobs,
     downloads: Downloads,
+    passes: Passes,
+    readiness: Readiness,
     crew: Crew,
     thief: Thief,
     giver: Giver,
@@ -38,15 +41,19 @@ impl Peer {
     pub fn boot(config: Config, now: Time, records: Vec<(Key, Bytes)>) -> Self {
         let mut out = Outbox::new(config, now + EPOCH);
         let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
+        let mut is_filled = false;
         for (key, bytes) in records {
             match key {
                 Key::Roster => overlay.roster.remember(unseal(&bytes).unwrap_or_default(), &out),
+                Key::Filled => is_filled = unseal::<()>(&bytes).is_some(),
                 _ => jobs.restore(key, &bytes, &mut out),
             }
         }
         let (downloads, crew, thief, giver, roll_call, requests) = Default::default();
         let next_beat = out.now;
         let mut peer = Self {
+            passes: Passes::default(),
+            readiness: Readiness::new(is_filled, &out),
             out,
             overlay,
             jobs,
@@ -88,10 +95,13 @@ impl Peer {
                     job.on_chore_done(done.output, out);
                 }
             }
-            Event::Contact(address) => {
-                if !out.config.join.contains(&address) && out.config.join.len() < MOST_SEEDS {
-                    out.config.join.push(address);
+            Event::Resolved { name, addresses } => {
+                for address in &addresses {
+                    if !out.config.join.contains(address) && out.config.join.len() < MOST_SEEDS {
+                        out.config.join.push(*address);
+                    }
                 }
+                self.readiness.on_resolved(name, addresses);
             }
             Event::Leave => crew.leave(out),
         }
@@ -153,6 +163,26 @@ impl Peer {
         self.jobs.get(job).is_some_and(Job::is_caught_up)
     }
 
+    /// Whether the fleet can rely on this peer, so that another may be taken down.
+    pub fn readiness(&self) -> Result<(), NotReady> {
+        let Self { out, overlay, jobs, .. } = self;
+        let live_sites = (0..out.config.sites).filter(|&site| !overlay.usable(site).is_empty()).count();
+        if let Some(error) = &out.stats.disk_error {
+            return Err(NotReady::Disk(error.clone()));
+        } else if self.crew.leaving {
+            return Err(NotReady::Leaving);
+        } else if live_sites < out.sites_to_store() {
+            return Err(NotReady::OneSite);
+        } else if self.passes.is_refilling() {
+            return Err(NotReady::Fetching(jobs.all().count()));
+        }
+        self.readiness.check(jobs, overlay, out)?;
+        match jobs.all().filter(|job| job.owes_its_vote()).count() {
+            0 => Ok(()),
+            jobs => Err(NotReady::Keeper(jobs)),
+        }
+    }
+
     fn set_time(&mut self, now: Time) {
         let now = self.out.now.max(now + EPOCH);
         self.out.stats.busy_micros += self.busy_micros_until(now);
@@ -193,6 +223,8 @@ impl Peer {
         }
         let Self { out, overlay, jobs, crew, downloads, .. } = self;
         jobs.announce(overlay, out);
+        self.passes.advance(jobs, overlay, out);
+        self.readiness.advance(on_beat, jobs, overlay, out);
         downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
         self.roll_call.advance(self.thief.hungry_since(), crew, jobs, overlay, out);
         crew.release_reserve_if_starving(self.thief.hungry_since(), jobs, out);
@@ -222,6 +254,10 @@ impl Peer {
                 self.overlay.heard_from(from, &self.out);
                 self.receive(from, body);
             }
+            // One of its seeds is another of its own addresses.
+            Some(Envelope { from, body: body @ Body::IsDiskEmpty(_) }) if from == self.out.me() => {
+                self.receive(from, body)
+            }
             _ => self.out.stats.messages_refused += 1,
         }
     }
@@ -231,12 +267,26 @@ impl Peer {
         match body {
             Body::Beat(_) if self.has_left => {}
             Body::Beat(beat) => {
-                let is_new_link = overlay.on_beat(from, &beat, jobs.catalog(), out);
+                overlay.on_beat(from, &beat, jobs.catalog(), out);
                 // A stranger learns of the jobs from the parents that it is about to find.
-                if overlay.is_linked(from) {
-                    jobs.repair(from, beat.catalog, is_new_link, out);
+                let is_comparing = self.readiness.is_comparing();
+                if overlay.is_linked(from) && (is_comparing || beat.catalog != jobs.catalog()) {
+                    self.passes.begin(from, is_comparing);
                 }
             }
+            Body::Comparison(comparison) => {
+                let completeness = self.readiness.completeness(self.passes.is_refilling());
+                self.passes.on_comparison(from, *comparison, completeness, jobs, out);
+            }
+            Body::Differences(answer) => {
+                if let Some(outcome) =
+                    self.passes.on_differences(from, *answer, jobs, overlay, downloads, out)
+                {
+                    self.readiness.on_outcome(from, outcome);
+                }
+            }
+            Body::IsDiskEmpty(asked) => self.readiness.on_is_disk_empty(from, asked, out),
+            Body::DiskIsEmpty(asked) => self.readiness.on_disk_is_empty(asked),
             Body::Forward(parcel) => {
                 if let Some(Envelope { from, body }) = out.on_forward(from, parcel) {
                     self.receive(from, body);
@@ -291,6 +341,7 @@ impl Peer {
             Some(job) => {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
             }
+            None if key == Key::Filled => self.readiness.on_written(result.is_ok()),
             None => self.overlay.roster.unsaved |= result.is_err(),
         }
         if let (Err(error), None) = (&result, &out.stats.disk_error) {

@@ -14,6 +14,8 @@ const FORMAT: u8 = 1;
 pub enum Key {
     /// The addresses of other peers.
     Roster,
+    /// Present once this disk has held all of the fleet's jobs.
+    Filled,
     /// The spec and the register. Losing this or the file loses what was acknowledged.
     Job(JobId),
     File(JobId),
@@ -25,14 +27,14 @@ pub enum Key {
 impl Key {
     pub fn job(self) -> Option<JobId> {
         match self {
-            Self::Roster => None,
+            Self::Roster | Self::Filled => None,
             Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) => Some(job),
         }
     }
 
     /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
     pub fn is_read_at_boot(self) -> bool {
-        matches!(self, Self::Roster | Self::Job(_))
+        matches!(self, Self::Roster | Self::Filled | Self::Job(_))
     }
 }
 
@@ -41,6 +43,7 @@ impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Roster => write!(f, "roster"),
+            Self::Filled => write!(f, "filled"),
             Self::Job(job) => write!(f, "{job}.job"),
             Self::File(job) => write!(f, "{job}.file"),
             Self::Plan(job) => write!(f, "{job}.plan"),
@@ -54,7 +57,7 @@ impl FromStr for Key {
 
     fn from_str(name: &str) -> Result<Self, ()> {
         let Some((job, kind)) = name.split_once('.') else {
-            return (name == "roster").then_some(Self::Roster).ok_or(());
+            return [Self::Roster, Self::Filled].into_iter().find(|key| key.to_string() == name).ok_or(());
         };
         let job = job.parse().map_err(drop)?;
         match kind {

@@ -95,6 +95,11 @@ fn submit(
     if is_new && jobs.running().count() >= MOST_RUNNING_JOBS {
         return Handled::Replied(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
     }
+    if is_new && jobs.is_full() {
+        return Handled::Replied(Reply::Refused(
+            "the fleet holds too many jobs: forget some old ones".into(),
+        ));
+    }
     let deadline = out.now + out.timing.request + out.timing.beat * (spec.file.length >> 20);
     let Some(job) = jobs.learn(spec, out) else {
         return Handled::Replied(Reply::Refused("the job's file, name or ticket is not acceptable".into()));

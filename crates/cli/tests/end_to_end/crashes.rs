@@ -1,6 +1,6 @@
 //! Jobs outlive their peers.
 
-use crate::harness::{Fleet, assert_right, eventually};
+use crate::harness::{ENDLESS, Fleet, assert_right, eventually};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
@@ -84,6 +84,43 @@ fn a_lone_site_awaits_a_second() {
     eventually("it is not ready", || fleet.http(0, "GET /readyz", b"").0 == 503);
     fleet.start(1);
     assert_whole_tree(&fleet, &job, 9001);
+}
+
+#[test]
+fn wiping_each_peer_as_soon_as_the_last_is_ready_loses_nothing() {
+    let mut fleet = Fleet::of("abc");
+    let finished: Vec<String> = (0..30).map(|_| fleet.submit("SYNTHETIC nodes=3 seed=1\n")).collect();
+    finished.iter().for_each(|job| assert_whole_tree(&fleet, job, 3));
+    let running = fleet.submit(ENDLESS);
+    let nodes = |answer: &Value| answer["nodes"].as_u64().unwrap();
+    let before = nodes(&fleet.await_job(&running, "it has made progress", |answer| nodes(answer) > 3000));
+    for peer in 0..3 {
+        fleet.wipe(peer);
+        fleet.start(peer);
+        eventually("it is ready", || fleet.http(peer, "GET /readyz", b"").0 == 200);
+        for (job, kind) in finished.iter().map(|job| (job, "file")).chain([(&running, "ledgers")]) {
+            assert!(fleet.desk.path(format!("data-{peer}/{job}.{kind}")).exists(), "{peer} lacks a {kind}");
+        }
+    }
+    assert!(nodes(&fleet.ask(&format!("status {running}")).exits(0).answer()) >= before);
+    finished.iter().for_each(|job| assert_whole_tree(&fleet, job, 3));
+}
+
+#[test]
+fn wiped_peers_are_not_ready_while_one_that_may_hold_jobs_is_down() {
+    let mut fleet = Fleet::of("abb");
+    let readiness = |fleet: &Fleet, peer| fleet.http(peer, "GET /readyz", b"");
+    eventually("a new fleet is ready", || (0..3).all(|peer| readiness(&fleet, peer).0 == 200));
+    fleet.kill(2);
+    (0..2).for_each(|peer| fleet.wipe(peer));
+    (0..2).for_each(|peer| fleet.start(peer));
+    eventually("they name the peer that is missing", || {
+        let replies = [0, 1].map(|peer| readiness(&fleet, peer));
+        assert!(replies.iter().all(|(status, _)| *status == 503));
+        replies.iter().all(|(_, why)| why.contains(&fleet.address(2)))
+    });
+    fleet.start(2);
+    eventually("they are ready", || (0..3).all(|peer| readiness(&fleet, peer).0 == 200));
 }
 
 #[test]

@@ -81,7 +81,8 @@ fn bad_requests_are_refused_in_json() {
 fn operators_get_health_metrics_and_a_description_of_every_route() {
     let fleet = Fleet::of("ab");
     let anonymous = |line| reply(request(&fleet.api(0), line, "Accept: */*", b""));
-    assert_eq!([anonymous("GET /healthz").0, anonymous("GET /readyz").0], [200, 200]);
+    assert_eq!(anonymous("GET /healthz").0, 200);
+    eventually("it is ready", || anonymous("GET /readyz").0 == 200);
     let (_, metrics) = fleet.http(0, "GET /metrics", b"");
     assert!(metrics.contains("gridwise_live_peers{site=\"b\"} 1\n"), "{metrics}");
 

@@ -36,22 +36,14 @@ pub async fn health(state: Shared) -> Outcome<&'static str> {
     state.health().await.map(|_| "ok\n")
 }
 
-/// Succeeds while the peer can take jobs
+/// Succeeds once the peer has caught up, so that another may be taken down
 #[utoipa::path(
     get, path = "/readyz", security(()),
     responses((status = 200, description = "Ready"), (status = 503, body = api::Error)),
 )]
 pub async fn readiness(state: Shared) -> Outcome<&'static str> {
-    let health = state.health().await?;
-    let sites = fleet(state).await?.0.sites;
-    let live_sites = sites.iter().filter(|site| site.alive().next().is_some()).count();
-    let obstacle = match health.stats.disk_error {
-        Some(error) => error,
-        None if health.leaving => "the peer is leaving".into(),
-        None if live_sites < sites.len().min(2) => "no live peer is known in a second site".into(),
-        None => return Ok("ready\n"),
-    };
-    Err(ErrorKind::Unavailable.because(obstacle).into())
+    state.health().await?.readiness.map_err(|why| ErrorKind::Unavailable.because(why))?;
+    Ok("ready\n")
 }
 
 /// Counters and gauges for Prometheus
@@ -85,6 +77,7 @@ pub async fn metrics(state: Shared) -> Outcome<impl IntoResponse> {
         ("running_jobs", "Jobs that have not ended", stats.running_jobs),
         ("ledger_bytes", "The encoded size of the largest job's ledgers", stats.ledger_bytes),
         ("connections", "Open connections to other peers", health.connections as usize),
+        ("ready", "1 if /readyz succeeds", health.readiness.is_ok().into()),
         ("disk_failing", "1 if the last write failed", stats.disk_error.is_some().into()),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));

@@ -175,8 +175,7 @@ impl Overlay {
         self.chosen.contains_key(&peer) || self.attached.contains_key(&peer)
     }
 
-    /// Returns whether the sender is new here.
-    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) -> bool {
+    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) {
         self.merge_members(from, beat, out);
         self.silent.remove(&from);
         let answer = match beat.attachment {
@@ -207,7 +206,6 @@ impl Overlay {
         } else if self.is_parent(from, out) && self.is_below_gateways(out) {
             self.echo(from, catalog, out);
         }
-        answer
     }
 
     fn merge_members(&mut self, from: PeerId, beat: &Beat, out: &Outbox) {

@@ -1,34 +1,28 @@
 //! How news of jobs spreads.
 //!
 //! A peer sends its neighbours a summary whenever its copy of a job changes, and they ask for what they lack.
-//! Every beat also carries a digest of all summaries, so that lost news is repaired for ever.
+//! Every beat also carries a digest of all summaries, and where two differ, [passes](crate::catch_up) repair that.
 
+use super::digests::{Digests, Fingerprint};
 use super::file::Need;
 use super::{Downloads, Job, Jobs};
 use crate::fleet::Overlay;
 use crate::message::{Body, Summary};
 use crate::outbox::Outbox;
 use crate::register::Mark;
-use crate::{BlobId, Digest, JobId, PeerId, Time, codec};
-use serde::{Deserialize, Serialize};
+use crate::{BlobId, JobId, PeerId, Time, codec};
 use std::collections::BTreeSet;
 
-const BUCKETS: usize = 8;
 const LARGEST_BATCH: usize = 256;
 
-/// Digests of the summaries, in buckets so that a difference does not resend them all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Catalog([[u8; 4]; BUCKETS]);
-
-fn bucket(job: JobId) -> usize {
-    usize::from(job.0[0]) % BUCKETS
-}
+/// The digest of all summaries.
+pub type Catalog = Fingerprint;
 
 /// What two peers with the same copy of a job agree on: its file, its plan, its end, and whether it is settled.
-type Gist = (bool, Option<BlobId>, Option<Mark>, bool);
+pub type Gist = (bool, Option<BlobId>, Option<Mark>, bool);
 
 impl Summary {
-    fn gist(&self) -> Gist {
+    pub fn gist(&self) -> Gist {
         (self.has_file, self.plan.map(|offer| offer.id), self.ended, self.settled.is_some())
     }
 }
@@ -36,8 +30,7 @@ impl Summary {
 /// Keeps the catalog, and gathers changes so that a burst of jobs makes a few messages and not thousands.
 #[derive(Default)]
 pub struct Herald {
-    catalog: Catalog,
-    changed_at: [Time; BUCKETS],
+    digests: Digests,
     untold: BTreeSet<JobId>,
     next_batch: Time,
 }
@@ -48,6 +41,8 @@ pub struct Announcements {
     /// What a parent last said. It need not be told the same.
     from_above: Option<Gist>,
     spec_was_sent: bool,
+    /// Set while a job that ended before this peer heard of it is being fetched. That is news to nobody else.
+    old_news: Option<Gist>,
     /// A neighbour with a greater verdict.
     wanted: Option<(PeerId, Mark)>,
     next_ask: Time,
@@ -58,16 +53,14 @@ impl Herald {
         // A leaf that does without a file echoes its parent, or they would repair the difference for ever.
         let echo = job.announcements.from_above.filter(|_| job.file.need == Need::None);
         let gist = echo.unwrap_or_else(|| job.summary(false, out).gist());
+        let old_news = job.announcements.old_news;
+        job.announcements.old_news = old_news.filter(|&theirs| job.lacks(theirs));
         let before = job.announcements.gist.replace(gist);
         if before == Some(gist) {
             return;
         }
-        for gist in before.into_iter().chain([gist]) {
-            let digest = Digest::of(&codec::encode(&(job.id, gist)));
-            self.catalog.0[bucket(job.id)].iter_mut().zip(digest.0).for_each(|(sum, byte)| *sum ^= byte);
-        }
-        self.changed_at[bucket(job.id)] = out.now;
-        if gist != Gist::default() {
+        self.digests.set(job.id, Fingerprint::of(&codec::encode(&(job.id, gist))));
+        if gist != Gist::default() && old_news.is_none() {
             self.untold.insert(job.id);
         }
     }
@@ -75,7 +68,16 @@ impl Herald {
 
 impl Jobs {
     pub fn catalog(&self) -> Catalog {
-        self.herald.catalog
+        self.herald.digests.total()
+    }
+
+    pub fn digests(&self) -> &Digests {
+        &self.herald.digests
+    }
+
+    /// Whether a peer with this gist has something of the job that this one has yet to fetch.
+    pub fn lacks(&self, job: JobId, theirs: Gist) -> bool {
+        self.get(job).is_none_or(|job| job.lacks(theirs))
     }
 
     /// One job's news goes at once. The larger a batch was, the longer the next one waits.
@@ -100,16 +102,20 @@ impl Jobs {
         send_summaries(&parents, for_parents, out);
     }
 
-    /// A bucket that has only just changed differs because its news is still on the way, unless the link is new.
-    pub fn repair(&self, to: PeerId, theirs: Catalog, is_new_link: bool, out: &mut Outbox) {
-        let Herald { catalog, changed_at, .. } = &self.herald;
-        let is_quiet = |index: usize| is_new_link || out.since(changed_at[index]) > out.timing.beat;
-        let differs: [bool; BUCKETS] =
-            std::array::from_fn(|index| catalog.0[index] != theirs.0[index] && is_quiet(index));
-        if differs.contains(&true) {
-            let summaries =
-                self.all().filter(|job| differs[bucket(job.id)]).map(|job| job.summary(true, out));
-            send_summaries(&[to], summaries.collect(), out);
+    /// A summary that this peer has asked for.
+    pub fn on_listing(
+        &mut self,
+        from: PeerId,
+        summary: Summary,
+        overlay: &Overlay,
+        downloads: &mut Downloads,
+        out: &mut Outbox,
+    ) {
+        let (id, gist) = (summary.job, summary.gist());
+        let is_old_news = summary.ended.is_some() && self.get(id).is_none();
+        self.on_summary(from, summary, overlay, downloads, out);
+        if is_old_news && let Some(job) = self.wake(id) {
+            job.announcements.old_news = Some(gist);
         }
     }
 
@@ -157,6 +163,22 @@ impl Job {
     /// Whether another peer says that the job is over, so that there is no point in rescuing its work.
     pub fn is_said_to_have_ended(&self) -> bool {
         self.announcements.wanted.is_some()
+    }
+
+    fn lacks(&self, (has_file, plan, ended, _): Gist) -> bool {
+        let (mine, my_plan) = (self.verdict.mark(), self.search.as_ref().map(|search| search.offer.id));
+        let is_wanted = !mine.is_forgotten() && self.file.need != Need::None;
+        is_wanted
+            && ((has_file && !self.file.is_held())
+                || (plan.is_some() && plan != my_plan && self.awaits_plan())
+                || ended.is_some_and(|theirs| !mine.covers(theirs)))
+    }
+
+    /// The summary for a peer that asks. An old job whose verdict is on its way would look as if it were running.
+    pub fn listing(&self, out: &Outbox) -> Option<Summary> {
+        let Announcements { old_news, wanted, next_ask, .. } = self.announcements;
+        let is_on_its_way = wanted.is_some() || out.since(next_ask) < out.timing.silence();
+        (!(old_news.is_some() && self.is_running() && is_on_its_way)).then(|| self.summary(true, out))
     }
 
     pub(super) fn is_settled_above(&self) -> bool {

@@ -14,8 +14,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const CHUNK_BYTES: usize = 32 << 10;
-const IN_FLIGHT_ABROAD: usize = 10;
-const IN_FLIGHT_AT_HOME: usize = 8;
+const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
+const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
+/// What a chunk in flight counts for, however small it is.
+const LEAST_CHUNK_BYTES: usize = 4 << 10;
 /// A blob of more chunks than this is large. The file of a 6,000-town map is not.
 const PROMPT_CHUNKS: u32 = 128;
 /// Busy peers of a large site take turns at a large blob. The turns are spread over a beat for this many chunks.
@@ -54,6 +56,10 @@ struct Download {
 /// An empty blob is one empty chunk.
 fn chunk_count(blob: BlobId) -> u32 {
     blob.length.div_ceil(CHUNK_BYTES as u32).max(1)
+}
+
+fn chunk_weight(blob: BlobId) -> usize {
+    (blob.length as usize).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES)
 }
 
 /// A generous time for crossing a slow link: a beat for each MiB.
@@ -133,8 +139,10 @@ impl Downloads {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
         let mut in_flight = BTreeMap::<Site, usize>::new();
-        for (source, _) in self.active.values().flat_map(|download| download.in_flight.values()) {
-            *in_flight.entry(source.site).or_default() += 1;
+        for (&(_, blob), download) in &self.active {
+            for (source, _) in download.in_flight.values() {
+                *in_flight.entry(source.site).or_default() += chunk_weight(blob);
+            }
         }
         // Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
@@ -145,11 +153,11 @@ impl Downloads {
                 continue;
             }
             let Some(source) = download.source(blob, overlay, out) else { continue };
-            let (abroad, count) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
-            while *count < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
+            let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
+            while *bytes < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
                 && let Some(index) = download.next_chunk(blob)
             {
-                *count += 1;
+                *bytes += chunk_weight(blob);
                 if download.in_flight.is_empty() {
                     download.stalls_at = out.timer(out.timing.retry());
                 }

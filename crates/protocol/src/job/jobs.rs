@@ -8,6 +8,7 @@ use crate::outbox::Outbox;
 use crate::{JobId, Key, MAX_BLOB_BYTES, Note, Spec};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Forgotten jobs do not count. Each leaves a small record, so that an old disk cannot bring it back.
 const MOST_JOBS: usize = 100_000;
 const MOST_TEXT_BYTES: usize = 1024;
 
@@ -15,6 +16,7 @@ const MOST_TEXT_BYTES: usize = 1024;
 pub struct Jobs {
     pub(super) all: BTreeMap<JobId, Job>,
     running: BTreeSet<JobId>,
+    forgotten: BTreeSet<JobId>,
     /// Those that wait for a timer, and so are advanced at every tick. Old jobs cost nothing between requests.
     awake: BTreeSet<JobId>,
     /// Those that an event has touched since they were last advanced.
@@ -45,10 +47,15 @@ impl Jobs {
         }
     }
 
+    /// Only a submission is refused for that. A peer that refused another's jobs could never catch up.
+    pub fn is_full(&self) -> bool {
+        self.all.len() - self.forgotten.len() >= MOST_JOBS
+    }
+
     /// The job with this spec, which is added if it is new and valid.
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
-        if !self.all.contains_key(&id) && self.all.len() < MOST_JOBS && spec.is_valid(out) {
+        if !self.all.contains_key(&id) && spec.is_valid(out) {
             self.all.insert(id, Job::new(spec, Origin::Told, out));
             self.running.insert(id);
         }
@@ -79,6 +86,7 @@ impl Jobs {
                 self.awake.insert(id);
             }
             self.herald.notice(job, out);
+            self.forgotten.extend(job.verdict.mark().is_forgotten().then_some(id));
             // A peer with an empty disk hears of every old job at once, and each event would walk them all.
             if job.is_running() && matches!(job.file.need, Need::Awaited | Need::Search) {
                 self.running.insert(id);
@@ -93,5 +101,26 @@ impl Spec {
     pub(crate) fn is_valid(&self, out: &Outbox) -> bool {
         let text = self.options.name.len().max(self.options.settings.len());
         self.file.length as usize <= MAX_BLOB_BYTES && text <= MOST_TEXT_BYTES && self.ticket.is_valid(out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::register::EndKind;
+    use crate::{BlobId, PeerId, Ticket};
+
+    #[test]
+    fn forgetting_a_job_frees_its_place() {
+        let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
+        let spec = |nonce| {
+            let keepers = (0..3).map(|site| (PeerId::for_test(site, 1), 0)).collect();
+            Spec { ticket: Ticket { nonce, keepers }, options: Default::default(), file: BlobId::of(&[]) }
+        };
+        (0..MOST_JOBS as u128).for_each(|nonce| _ = jobs.learn(spec(nonce), &mut out).unwrap());
+        assert!(jobs.is_full());
+        jobs.wake(spec(0).id()).unwrap().end(EndKind::Forgotten, None, &mut out);
+        jobs.advance(&Overlay::default(), &mut Downloads::default(), &mut out);
+        assert!(!jobs.is_full());
     }
 }

@@ -2,6 +2,7 @@
 
 mod acknowledge;
 mod catalog;
+mod digests;
 mod download;
 mod excerpts;
 mod file;
@@ -14,12 +15,13 @@ mod solutions;
 
 pub use self::search::Search;
 pub use acknowledge::Waiter;
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Gist};
+pub use digests::{Difference, Sketch, Span};
 pub use download::Downloads;
 pub use excerpts::Outlook;
 pub use jobs::Jobs;
-pub use plan::PlanOffer;
-pub use save::JobRecord;
+pub use plan::{PlanOffer, Reach};
+pub use save::{JobRecord, SavePoint};
 
 use crate::fleet::Overlay;
 use crate::outbox::{EPOCH, Outbox};

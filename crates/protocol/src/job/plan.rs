@@ -20,6 +20,20 @@ pub struct PlanOffer {
     pub id: BlobId,
 }
 
+/// How far one peer's copy of a search has got.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reach {
+    plan: PlanOffer,
+    nodes: u64,
+}
+
+impl Reach {
+    /// The earlier one, unless its plan has been replaced.
+    pub fn or_earlier(self, earlier: Self) -> Self {
+        if self.plan.id == earlier.plan.id { earlier } else { self }
+    }
+}
+
 #[derive(Default)]
 pub struct Adoption {
     /// The best offer not yet adopted, and when it was last made.
@@ -36,6 +50,17 @@ impl Job {
     pub fn awaits_plan(&self) -> bool {
         let Adoption { wanted, bytes, opening, reading_disk, .. } = &self.adoption;
         wanted.is_some() || bytes.is_some() || *opening || *reading_disk
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        self.search.as_ref().map(|search| Reach { plan: search.offer, nodes: search.standing().nodes })
+    }
+
+    pub fn has_reached(&self, theirs: &Reach) -> bool {
+        let is_as_far = |Reach { plan, nodes }| {
+            if plan.id == theirs.plan.id { nodes >= theirs.nodes } else { plan > theirs.plan }
+        };
+        !self.is_running() || self.reach().is_some_and(is_as_far)
     }
 
     pub(super) fn on_plan_offer(

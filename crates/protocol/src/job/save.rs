@@ -1,7 +1,7 @@
 //! Keeps the disk up to date with a job, with at most one write of each record in flight.
 
 use super::file::OnDisk;
-use super::{Job, Origin, PlanOffer, Search};
+use super::{Job, Jobs, Origin, PlanOffer, Search};
 use crate::outbox::Outbox;
 use crate::record::{seal, unseal};
 use crate::register::{Mark, Verdict};
@@ -98,7 +98,48 @@ pub struct Disk {
     tidied: Option<Mark>,
 }
 
+/// What a peer held of a job at some moment: its verdict, and the first checkpoint that has its ledgers.
+#[derive(Clone, Copy)]
+pub struct SavePoint {
+    mark: Mark,
+    checkpoint: Option<u64>,
+}
+
+impl Jobs {
+    /// Has all that is in memory now written without delay, and returns the jobs for which that is still to happen.
+    /// Nobody relies on a leaf's ledgers.
+    pub fn save_now(&mut self, is_leaf: bool, out: &mut Outbox) -> Vec<(JobId, SavePoint)> {
+        let point = |job: &Job| {
+            let search = job.search.as_ref().filter(|_| !is_leaf);
+            let checkpoint = search.map(|search| job.disk.checkpoints + u64::from(search.unsaved));
+            Some((job.id, SavePoint { mark: job.verdict.mark(), checkpoint }))
+                .filter(|now| !job.has_saved(now.1))
+        };
+        let unsaved: Vec<_> = self.all().filter_map(point).collect();
+        for &(job, _) in &unsaved {
+            if let Some(Job { disk, .. }) = self.wake(job) {
+                (disk.put_off_until, disk.next_checkpoint) = (Some(Time::ZERO), Time::ZERO);
+                out.timer(out.timing.moment());
+            }
+        }
+        unsaved
+    }
+}
+
 impl Job {
+    pub fn has_saved(&self, SavePoint { mark, checkpoint }: SavePoint) -> bool {
+        let Disk { record, ledgers, .. } = &self.disk;
+        record.stored.is_some_and(|(stored, ..)| stored.covers(mark))
+            && (self.file.bytes.is_none() || self.file.on_disk != OnDisk::No)
+            && (self.search.is_none() || ledgers.stored >= checkpoint)
+    }
+
+    /// Whether this peer is a keeper whose vote may be needed, and that cannot give it or would forget that it can.
+    pub fn owes_its_vote(&self) -> bool {
+        let is_saved_as_empty = self.disk.record.stored.is_some_and(|(.., has_its_votes)| !has_its_votes);
+        self.settled().is_none() && (self.keeper.is_catching_up() || is_saved_as_empty)
+    }
+
     pub(super) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
         let JobRecord { spec, verdict, settled, has_its_votes } = unseal(bytes)?;
         if Key::Job(spec.id()) != key || !spec.is_valid(out) {
@@ -145,7 +186,7 @@ impl Job {
                     self.on_plan_bytes(BlobId::of(&bytes), bytes);
                 }
             }
-            Key::Job(_) | Key::Roster => {}
+            Key::Job(_) | Key::Roster | Key::Filled => {}
         }
     }
 
@@ -160,7 +201,7 @@ impl Job {
                     self.file.on_disk = OnDisk::Yes;
                 }
             }
-            Key::Roster => {}
+            Key::Roster | Key::Filled => {}
         }
     }
 

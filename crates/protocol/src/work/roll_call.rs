@@ -128,7 +128,9 @@ impl RollCall {
         jobs.for_each_running(|job| {
             // By now a live holder's first claim would have reached a gateway, even at a beat a hop.
             let unclaimed_too = out.since(job.watched_since) > first_claim;
+            // Answers about a plan that this peer did not have yet were dropped.
             if is_timely
+                && job.watched_since <= call.opened
                 && call.jobs.contains(&job.id)
                 && rescue_job(job, &stands, |last, _| last.is_some() || unclaimed_too, crew, overlay, out)
             {

@@ -44,6 +44,11 @@ impl Stage {
         }
     }
 
+    pub fn step(&mut self) {
+        self.world.advance();
+        self.keep_log();
+    }
+
     fn keep_log(&mut self) {
         let time = self.world.now();
         self.log.extend(self.world.sightings.drain(..).map(|(machine, sighting)| (time, machine, sighting)));

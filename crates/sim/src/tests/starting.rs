@@ -24,9 +24,15 @@ fn each_file_of_a_batch_enters_each_site_about_once() {
 #[test]
 fn an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat() {
     let mut fleet = Stage::new(3, 3, Duration::from_secs(20), vec![job(1, 0)]);
-    let holder = fleet.ranked[2];
-    fleet.submit(holder, 0..1);
+    fleet.submit(fleet.ranked[2], 0..1);
     fleet.wait(1.1);
+    // The presolve may have been stolen while its first peer was still loading the file.
+    let is_busy = |&machine: &usize| {
+        fleet.world.peer(machine).is_some_and(|peer| peer.stats(fleet.world.time_at(machine)).busy > 0)
+    };
+    let [holder] = fleet.world.live().filter(is_busy).collect::<Vec<_>>()[..] else {
+        panic!("not one holder")
+    };
     fleet.world.crash(holder, Damage::None);
     fleet.log.clear();
     fleet.wait(1.0);
