@@ -1,12 +1,14 @@
 //! The search below the root, its bounds and its heuristics, against brute force.
 
+mod common;
+
 use gridwise_steiner::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
 use gridwise_steiner::branch::Part;
 use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::heuristic::{self, Tree};
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, local};
@@ -16,9 +18,12 @@ use std::sync::Arc;
 
 fn case(seed: u64) -> (Graph, Cost) {
     let case = if seed.is_multiple_of(3) { Case::sparse(seed) } else { Case::tied(seed) };
+    (graph_of(&case), case.optimum().unwrap())
+}
+
+fn graph_of(case: &Case) -> Graph {
     let edge = |&(from, to, cost): &(_, _, _)| Edge { ends: [from, to], cost };
-    let graph = Graph::new(case.vertices, case.edges.iter().map(edge).collect(), case.terminals.clone());
-    (graph, case.optimum().unwrap())
+    Graph::new(case.vertices, case.edges.iter().map(edge).collect(), case.terminals.clone())
 }
 
 /// One machine's view: it hears of no other's solutions.
@@ -165,46 +170,7 @@ fn every_optimum_survives_on_its_own_path() {
     }
 }
 
-/// Too large for brute force, and with a real gap: terminals must be covered, at nearly equal costs.
-fn covering_graph(random: &mut Pcg64Mcg) -> Graph {
-    let costs = [(1, 1, 18), (3, 2, 20), (100, 10, 20), (1 << 45, 1 << 41, 20), (1 << 45, 3, 8)];
-    // No float tells the last kind of costs apart, so that search is close to an enumeration.
-    let (unit, spread, others) = *costs.choose(random).unwrap();
-    let terminals = random.random_range(others..2 * others);
-    let is_quasi_bipartite = random.random_bool(0.5);
-    let terminal_range = others..others + terminals;
-    let mut ends = BTreeSet::new();
-    for terminal in terminal_range.clone() {
-        // The first two keep the graph connected.
-        let chosen = (0..others).choose_multiple(random, 2);
-        ends.extend(
-            [terminal % others, (terminal + 1) % others]
-                .iter()
-                .chain(&chosen)
-                .map(|&other| [other, terminal]),
-        );
-    }
-    for _ in 0..random.random_range(0..20) {
-        let mut pair =
-            if is_quasi_bipartite { terminal_range.clone() } else { 0..others }.choose_multiple(random, 2);
-        pair.sort_unstable();
-        ends.insert([pair[0], pair[1]]);
-    }
-    // Some terminals may lie far outside, like towns around a city.
-    let first_remote =
-        others + if unit < 1000 { random.random_range(terminals / 2..2 * terminals) } else { terminals };
-    let edge = |ends: [u32; 2]| {
-        let distance = if ends[1] >= first_remote { 1000 } else { 1 };
-        Edge { ends, cost: distance * unit + random.random_range(0..distance * spread) }
-    };
-    let edges = ends.into_iter().map(edge).collect();
-    Graph::new((others + terminals) as usize, edges, (others..others + terminals).collect())
-}
-
-fn verifies(graph: &Graph, settings: Settings) {
-    let edges = graph.edges().iter().map(|edge| (edge.ends[0], edge.ends[1], edge.cost)).collect();
-    let case =
-        Case { vertices: graph.vertex_count(), edges, terminals: graph.terminals().to_vec(), decimals: 0 };
+fn verifies(case: &Case, settings: Settings) {
     let settings = settings.without([Technique::Presolve]).with_assurance(Assurance::Verify);
     let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
     local::solve(&instance, &local::Options::default(), |_| true).unwrap();
@@ -214,11 +180,12 @@ fn verifies(graph: &Graph, settings: Settings) {
 fn the_bounds_agree_on_larger_graphs_with_any_size_of_costs() {
     for seed in 0..120 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let graph = covering_graph(&mut random);
+        let case = common::priced_cover(&mut random);
+        let graph = graph_of(&case);
         let off = random.random_bool(0.5).then_some(Technique::Heuristics);
         // The checker follows every node of a verified run.
         if seed % 2 == 0 {
-            verifies(&graph, each_bound()[1 + seed as usize / 2 % 2].without(off));
+            verifies(&case, each_bound()[1 + seed as usize / 2 % 2].without(off));
         }
         let optima =
             each_bound().map(|settings| shared_optimum(graph.clone(), settings.without(off), &mut random));

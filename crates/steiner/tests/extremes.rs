@@ -1,61 +1,20 @@
 //! Awkward shapes with awkward costs, too large for brute force. Every run must agree with every other, and
 //! one of them has the checker behind it.
 
+mod common;
+
+use common::{Ends, LIMIT, bounds, cover, grid, hubs, hypercube, tangle};
 use gridwise_steiner::graph::{Edge, Graph, TOO_DEAR};
 use gridwise_steiner::heuristic::quick_tree;
-use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use gridwise_steiner::{Assurance, Settings, Technique};
 use oracle::Case;
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
 use search::Cost;
-use search::local::{self, Options, Outcome};
+use search::local::Options;
 use std::fmt::Write;
 use std::time::Duration;
-
-/// What a file's costs add up to, before any are inflated.
-const LIMIT: Cost = 1 << 58;
-
-type Ends = (usize, usize);
-
-fn grid(vertices: usize, random: &mut Random) -> Vec<Ends> {
-    let width = random.random_range(2..=vertices.isqrt().max(2));
-    let steps = if random.random() { vec![1, width] } else { vec![1, width, width + 1] };
-    let edges = (0..vertices).flat_map(|from| steps.iter().map(move |step| (from, from + step)));
-    edges.filter(|&(_, to)| to < vertices).collect()
-}
-
-/// A ring, and a few vertices that reach much of it.
-fn hubs(vertices: usize, random: &mut Random) -> Vec<Ends> {
-    let spokes = (0..random.random_range(1..6)).flat_map(|hub| (0..vertices).map(move |rim| (hub, rim)));
-    let ring = (0..vertices).map(|from| (from, (from + 1) % vertices));
-    spokes.filter(|_| random.random_bool(0.5)).chain(ring).collect()
-}
-
-/// A random tree and more edges, loops and repeats among them, none of which spans more than `reach` numbers.
-fn tangle(vertices: usize, reach: usize, random: &mut Random) -> Vec<Ends> {
-    let extra = random.random_range(0..3 * vertices);
-    let mut edges: Vec<_> =
-        (1..vertices).map(|to| (random.random_range(to.saturating_sub(reach)..to), to)).collect();
-    for _ in 0..extra {
-        let to = random.random_range(0..vertices);
-        edges.push((random.random_range(to.saturating_sub(reach)..=to), to));
-    }
-    edges
-}
-
-/// Set cover: each of the first vertices is joined to a few of the rest, which all touch the last.
-fn cover(vertices: usize, terminals: usize, random: &mut Random) -> Vec<Ends> {
-    let mut edges: Vec<_> = (terminals..vertices - 1).map(|set| (set, vertices - 1)).collect();
-    edges.extend((0..3 * terminals).map(|turn| (turn / 3, random.random_range(terminals..vertices))));
-    edges
-}
-
-fn hypercube(vertices: usize) -> Vec<Ends> {
-    let edges =
-        (0..vertices).flat_map(|from| (0..vertices.ilog2() + 1).map(move |bit| (from, from | 1 << bit)));
-    edges.filter(|&(from, to)| from != to && to < vertices).collect()
-}
 
 /// `terminal_ends` counts, for each edge, its ends that are terminals.
 fn costs(terminal_ends: &[Cost], random: &mut Random) -> Vec<Cost> {
@@ -133,21 +92,6 @@ fn file(is_inflated: bool, random: &mut Random) -> String {
     writeln!(text, "END\nSECTION Terminals\nTerminals {}", terminals.len()).unwrap();
     terminals.iter().for_each(|terminal| writeln!(text, "T {}", terminal + 1).unwrap());
     text + "END\nEOF\n"
-}
-
-/// A lower and an upper bound, which are equal unless the run was cut short.
-fn bounds(file: &str, settings: Settings, options: &Options) -> Result<[Cost; 2], String> {
-    let instance = Instance::parse(file.as_bytes(), settings).unwrap();
-    let (lower, best) = match local::solve(&instance, options, |_| true).map_err(|failure| failure.0)? {
-        Outcome::Optimal { best, .. } => (best.cost, best),
-        Outcome::Stopped { best, lower_bound, .. } => (lower_bound, best),
-        Outcome::Infeasible => panic!("every shape is connected"),
-    };
-    assert_eq!(
-        instance.check(&instance.stated_edges_of(&best.bytes).unwrap(), &instance.scale().amount(best.cost)),
-        Ok(())
-    );
-    Ok([lower, best.cost])
 }
 
 fn all_runs_agree(seed: u64, is_inflated: bool) {
