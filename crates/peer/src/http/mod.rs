@@ -112,7 +112,7 @@ impl State {
         &self,
         work: impl FnOnce() -> Result<T, api::Error> + Send + 'static,
     ) -> Outcome<T> {
-        Ok(self.background.run(work).await.map_err(|failure| ErrorKind::Refused.because(failure))??)
+        Ok(self.background.run(work).await.map_err(|failure| ErrorKind::Unavailable.because(failure))??)
     }
 }
 

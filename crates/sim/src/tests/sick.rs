@@ -90,6 +90,21 @@ fn sick_peers_in_two_sites_wait_for_a_healthy_one_that_is_restarting() {
 }
 
 #[test]
+fn sick_peers_that_lost_their_rosters_do_not_take_themselves_for_the_whole_fleet() {
+    for (sites, peers_per_site) in [(3, 1), (1, 3)] {
+        let mut fleet = fleet(sites, peers_per_site, &[101]);
+        (0..3).for_each(|machine| fleet.world.crash(machine, Damage::Wiped));
+        fleet.sicken(&[1, 2], Symptom::NoThreads, None);
+        fleet.world.machines[1].join.push(2);
+        (1..3).for_each(|machine| fleet.world.boot(machine));
+        fleet.wait(5.0);
+        fleet.submit(1, 0..1);
+        fleet.wait(60.0);
+        assert_eq!(fleet.endings(1), []);
+    }
+}
+
+#[test]
 fn a_sick_peer_rests_ever_longer_and_works_again_once_mended() {
     let mut fleet = fleet(3, 2, &[1 << 20]);
     fleet.sicken(&[3], Symptom::NoMemory, None);

@@ -1,21 +1,16 @@
-//! Who has failed at what in one job, and whether that is enough to blame the job.
+//! Who has failed at what in one job.
 //!
 //! Each peer speaks only for itself, and repeats what it said for as long as it holds. So nothing is merged, and
 //! the word of a peer that is gone runs out.
 
 use super::Activity;
+use super::candidates::{Candidates, sites_of};
 use crate::job::Job;
 use crate::work::Holder;
-use crate::{JobId, MemberView, PeerId, Site, Time};
+use crate::{JobId, PeerId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-/// In a large fleet, this many peers that were well until they met the work speak for all.
-const ENOUGH_PEERS: usize = 8;
-/// In a small one every peer must have failed, and more than once.
-const TRIES: u8 = 2;
-/// With the rests between them, this many give peers that are out of reach about two minutes to come back.
-const TRIES_WHILE_SOME_ARE_AWAY: u8 = 8;
 /// Only a peer's latest are kept.
 const MOST_SETBACKS: usize = 8;
 const MOST_REPORTS: usize = 20_000;
@@ -96,8 +91,8 @@ impl Evidence {
             .filter(|(_, setback)| !setback.activity.is_done(job))
     }
 
-    /// Why the job should be set aside, if it should. `sites` is the fewest that must agree.
-    pub fn blame(&self, job: &Job, me: PeerId, fleet: &[MemberView], sites: usize) -> Option<String> {
+    /// Why the job should be set aside, if it should.
+    pub fn blame(&self, job: &Job, me: PeerId, fleet: &Candidates) -> Option<String> {
         let mut by_activity: Vec<(&Activity, BTreeMap<PeerId, &Setback>)> = Vec::new();
         for (peer, setback) in self.standing(job, me).filter(|(_, setback)| setback.times > 0) {
             let known = by_activity.iter().position(|(activity, _)| **activity == setback.activity);
@@ -107,7 +102,7 @@ impl Evidence {
             *most = std::cmp::max_by_key(*most, setback, |setback| setback.times);
         }
         let (activity, failed) =
-            by_activity.iter().find(|(activity, failed)| is_conclusive(activity, failed, fleet, sites))?;
+            by_activity.iter().find(|(activity, failed)| fleet.is_exhausted(activity, failed))?;
         let worst = failed.values().max_by_key(|setback| (setback.is_death, setback.times))?;
         let (peers, sites) = (failed.len(), sites_of(failed.keys()).len());
         let count = |number: usize, noun| format!("{number} {noun}{}", if number == 1 { "" } else { "s" });
@@ -120,33 +115,4 @@ impl Evidence {
             worst.message,
         ))
     }
-}
-
-/// Whether no peer is left that might be expected to do the work.
-fn is_conclusive(
-    activity: &Activity,
-    failed: &BTreeMap<PeerId, &Setback>,
-    fleet: &[MemberView],
-    sites: usize,
-) -> bool {
-    let live = || fleet.iter().filter(|member| member.alive).map(|member| &member.peer);
-    let were_well = || failed.iter().filter(|(_, setback)| setback.was_well).map(|(peer, _)| peer);
-    let is_fair_sample = activity.is_handed_on()
-        && were_well().count() >= ENOUGH_PEERS
-        && sites_of(were_well()).is_superset(&sites_of(live()));
-    let all_failed =
-        |tries| live().all(|peer| failed.get(peer).is_some_and(|setback| setback.times >= tries));
-    let is_unanimous = if live().count() == fleet.len() {
-        all_failed(TRIES)
-    } else {
-        // A search that kills peers here and there still advances, so it can wait for those that are away.
-        *activity != Activity::Search
-            && 2 * live().count() > fleet.len()
-            && all_failed(TRIES_WHILE_SOME_ARE_AWAY)
-    };
-    sites_of(failed.keys()).len() >= sites && (is_fair_sample || is_unanimous)
-}
-
-fn sites_of<'a>(peers: impl Iterator<Item = &'a PeerId>) -> BTreeSet<Site> {
-    peers.map(|peer| peer.site).collect()
 }

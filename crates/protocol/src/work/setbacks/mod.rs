@@ -5,6 +5,7 @@
 //! that might do the work.
 
 mod activity;
+mod candidates;
 mod evidence;
 mod rest;
 
@@ -18,6 +19,7 @@ use crate::job::{Job, Jobs};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::{JobId, Note, PeerId, Time};
+use candidates::Candidates;
 use evidence::{Evidence, Setback};
 use rand::Rng;
 use rest::Rest;
@@ -184,8 +186,7 @@ impl Setbacks {
                 deaths.any(|(peer, setback)| peer == me || setback.activity.is_handed_on())
             });
             if let Some(job) = job.filter(|_| on_beat && overlay.gateway_since().is_some())
-                && let Some(why) =
-                    case.evidence.blame(job, me, &overlay.roster.view(out), out.sites_to_store())
+                && let Some(why) = case.evidence.blame(job, me, &Candidates::new(overlay, out))
                 && let Some(job) = jobs.wake(id)
             {
                 job.fail(Failure(why), out);
