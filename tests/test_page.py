@@ -118,7 +118,7 @@ def test_a_spreadsheet_becomes_a_map_and_names_stay_text(page):
     gridwise("check", download(page, "stp"), download(page, "json"), "--certificate", download(page, "proof"))
 
 
-def test_a_running_job_shows_its_progress_and_can_be_cancelled(page, lab):
+def test_a_running_job_shows_its_progress_and_can_be_cancelled_and_resumed(page, lab):
     upload(page, instances=("long.txt", ENDLESS))
     expect(page.locator("#job-status")).to_have_text("Searching")
     expect(page.locator("#share-text")).to_contain_text("% done")
@@ -128,6 +128,9 @@ def test_a_running_job_shows_its_progress_and_can_be_cancelled(page, lab):
     page.click("#cancel")
     expect(page.locator("#job-status")).to_have_text("Cancelled")
     assert lab.run("result", "long")["status"] == "cancelled"
+    page.click("#resume")
+    expect(page.locator("#job-status")).to_have_text("Searching")
+    assert lab.run("result", "long")["resumes"]
 
 
 def test_no_other_job_takes_the_place_of_one_that_is_deleted(page, lab):

@@ -155,6 +155,16 @@ def test_a_fleet_is_used_past_a_dead_and_a_frozen_peer(lab):
         assert_optimal(gridwise.solve(graph, terminals, on=fleet), graph, terminals)
 
 
+def test_a_stopped_job_is_resumed_for_its_own_graph_only(lab):
+    fleet = gridwise.Fleet(lab.client, lab.apis)
+    stopped = gridwise.solve(*hard_case(), on=fleet, time_limit=2).graph
+    with pytest.raises(ValueError, match="another graph"):
+        gridwise.solve(nx.path_graph(2), [0, 1], on=fleet, resume=stopped["job"])
+    resumed = gridwise.solve(*hard_case(), on=fleet, time_limit=2, resume=stopped["job"]).graph
+    assert resumed["cost"] <= stopped["cost"] and resumed["lower_bound"] >= stopped["lower_bound"]
+    assert [job.get("resumes") for job in lab.jobs(peer=0)] == [None, stopped["job"]]
+
+
 def test_a_wait_outlives_its_peer(lab):
     with ThreadPoolExecutor() as threads:
         solving = threads.submit(

@@ -32,6 +32,9 @@ pub struct Answer {
     /// Only if some cost was rounded for the search. All that is above is still in the file's own numbers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rounded: Option<Rounded>,
+    /// The stopped job that this one carries on from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumes: Option<String>,
 }
 
 impl Answer {
@@ -108,4 +111,7 @@ pub struct JobEntry {
     pub job: String,
     pub name: String,
     pub priority: i8,
+    /// The stopped job that this one carries on from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumes: Option<String>,
 }

@@ -4,7 +4,7 @@
 use crate::connection::{Call, Connections};
 use crate::{
     Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters,
-    SubmitParameters, Ticket, Upload,
+    ResumeParameters, SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -75,6 +75,11 @@ impl Client {
 
     pub async fn cancel(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
         self.json(call(Method::POST, format!("/v1/jobs/{job}/cancel?{}", query(parameters)?))).await
+    }
+
+    /// Returns the job that carries on, once that is acknowledged.
+    pub async fn resume(&self, job: &str, parameters: &ResumeParameters) -> Result<Answer, Error> {
+        self.json(call(Method::POST, format!("/v1/jobs/{job}/resume?{}", query(parameters)?))).await
     }
 
     pub async fn forget(&self, job: &str) -> Result<Answer, Error> {

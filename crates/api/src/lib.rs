@@ -20,6 +20,6 @@ pub use decimal::Decimal;
 pub use error::{Error, ErrorKind};
 pub use fleet::{Fleet, Member, Site};
 pub use request::{
-    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, SubmitParameters, Ticket, Upload,
-    job_name,
+    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, ResumeParameters, SubmitParameters,
+    Ticket, Upload, job_name,
 };

@@ -43,6 +43,19 @@ pub struct SubmitParameters {
     pub assurance: Option<Assurance>,
 }
 
+/// The stopped job's own limits no longer apply. Only the first request to resume a job sets new ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ResumeParameters {
+    /// Seconds from now, after which the job stops unproved.
+    pub time_limit: Option<f64>,
+    /// A share, such as 0.01. The job stops unproved once its bounds are that close.
+    pub gap: Option<f64>,
+    #[param(inline)]
+    pub edges: Option<Edges>,
+}
+
 /// How much evidence comes with an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -62,13 +62,15 @@ impl Remote {
 }
 
 impl Session {
-    /// A job may be given by its id, the start of its id, or its name.
+    /// A job may be given by its id, the start of its id, or its name. A name passes to the job that resumes it.
     pub async fn find(&self, wanted: &str) -> Result<String> {
         if seen::is_job_id(wanted) {
             return Ok(wanted.to_lowercase());
         }
         let mut jobs = self.client.jobs().await?.jobs;
         jobs.retain(|entry| entry.name == wanted || (wanted.len() >= 4 && entry.job.starts_with(wanted)));
+        let resumed: Vec<String> = jobs.iter().filter_map(|entry| entry.resumes.clone()).collect();
+        jobs.retain(|entry| !resumed.contains(&entry.job));
         match jobs.as_slice() {
             [only] => Ok(only.job.clone()),
             [] => bail!("no known job is called `{wanted}`, or has an id that starts so"),

@@ -94,6 +94,7 @@ function showFigures(job) {
   find("#outlook").hidden = !format.isSearching(answer) || !!job.doubt;
   const hasProof = answer?.assurance === "certify" && ["optimal", "optimal_rounded"].includes(answer.status);
   find("[data-download=proof]").hidden = !hasProof;
+  find("#resume").hidden = !["cancelled", "time_limit", "failed"].includes(answer?.status);
   find("#cancel").hidden = !format.isSearching(answer);
 }
 
@@ -121,8 +122,13 @@ for (const button of document.querySelectorAll("[data-download]")) {
   });
 }
 
+onClick(find("#resume"), async ({ job }) => {
+  const resumed = await api.json(`jobs/${job}/resume?edges=false`, { method: "POST" });
+  location.hash = `job=${resumed.job}`;
+});
+
 onClick(find("#cancel"), async ({ job, name }) => {
-  if (confirm(`Cancel ${name}? Its best tree is kept, but the search cannot be resumed.`)) {
+  if (confirm(`Cancel ${name}? Its best tree is kept, and the search can be resumed.`)) {
     await api.request(`jobs/${job}/cancel?edges=false`, { method: "POST" });
   }
 });

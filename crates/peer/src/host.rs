@@ -9,8 +9,7 @@ use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Chore, Effect, Event, Glance, JobId, NotReady, Note, Peer, Reply, Report, Request, RequestId, Stats,
-    Status, Time,
+    Chore, Effect, Event, Glance, JobId, NotReady, Note, Peer, Reply, Report, Request, RequestId, Stats, Time,
 };
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
@@ -154,6 +153,10 @@ impl Host {
             Effect::Write(id, key, value) => return self.disk.push(key, Operation::Write(id, value)),
             Effect::Read(key) => return self.disk.push(key, Operation::Read),
             Effect::Delete(key) => return self.disk.push(key, Operation::Delete),
+            Effect::DiscardProof(job) => {
+                let desk = self.desk.clone();
+                tokio::task::spawn_blocking(move || desk.discard(job));
+            }
             Effect::Send { to, lane, message } => self.network.send(to, lane, message),
             Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.send(reply)),
             Effect::Start(id, task) => self.workers.start(id, task),
@@ -183,12 +186,6 @@ impl Host {
         match note {
             Note::Ended { job, status } => {
                 tracing::info!(job, ?status, "job ended");
-                if matches!(status, Status::Forgotten | Status::Failed)
-                    && let Ok(job) = job.parse()
-                {
-                    let desk = self.desk.clone();
-                    tokio::task::spawn_blocking(move || desk.discard(job));
-                }
                 let _ = self.endings.send(job);
             }
             Note::Rescued { job, subtrees, holders, .. } => {

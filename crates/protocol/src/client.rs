@@ -24,6 +24,13 @@ pub enum Request {
     Cancel {
         job: JobId,
     },
+    /// Carries on from a job that stopped unproved, within new limits, and is answered with the job that does so.
+    /// The host has already been shown that the job has stopped.
+    Resume {
+        job: JobId,
+        time_limit: Option<Duration>,
+        gap_ppm: Option<u32>,
+    },
     /// Deletes an ended job's files from every peer. A small tombstone stays.
     Forget {
         job: JobId,
@@ -40,7 +47,7 @@ pub enum Request {
 #[derive(Clone, Debug)]
 pub enum Reply {
     Ticket(Ticket),
-    /// The answer to `Submit`, `Status`, `Cancel` and `Forget`.
+    /// The answer to `Submit`, `Status`, `Cancel`, `Resume` and `Forget`.
     Job(Box<JobView>),
     List(Vec<(JobId, JobOptions)>),
     File(JobOptions, Bytes),

@@ -64,6 +64,8 @@ pub enum Effect {
     /// Answered with [`Event::Read`].
     Read(Key),
     Delete(Key),
+    /// Deletes the job's [`Exhibit`](crate::Exhibit)s, and whatever was made of them.
+    DiscardProof(JobId),
     /// Runs a task on a [`Worker`](crate::Worker) thread. Up to [`Config::most_workers`] run at once.
     ///
     /// [`Config::most_workers`]: crate::Config::most_workers

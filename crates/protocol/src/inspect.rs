@@ -1,6 +1,6 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
-use crate::job::JobRecord;
+use crate::job::{Checkpoint, JobRecord};
 use crate::message::{Body, Envelope};
 use crate::record::unseal;
 use crate::{BlobId, Status, codec};
@@ -20,6 +20,11 @@ pub fn job_record(bytes: &[u8]) -> Option<Stored> {
     Some(Stored { file: record.spec.file, cost: mark.cost, end: mark.end.map(|end| end.status()) })
 }
 
+/// The plan that a record of ledgers needs, and a fingerprint of what they hold. `None` if it is damaged.
+pub fn ledgers_record(bytes: &[u8]) -> Option<(BlobId, u64)> {
+    unseal(bytes).map(|Checkpoint { ledgers, .. }| (ledgers.plan.id, ledgers.fingerprint()))
+}
+
 /// A message as one line of text.
 pub fn message(bytes: &[u8]) -> String {
     codec::decode::<Envelope>(bytes)
@@ -34,7 +39,7 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         Some(Body::Summaries(_) | Body::Comparison(_) | Body::Differences(_)) => "catalog",
         Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
-        Some(Body::Gossip(_)) => "ledgers",
+        Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_)) => "ledgers",
         Some(Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_)) => "register",
         Some(_) => "stealing",
         None => "nothing",

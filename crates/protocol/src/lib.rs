@@ -34,9 +34,9 @@ pub use host::{
 pub use names::{BadDigest, Digest, Incarnation, JobId, PeerId, Site};
 pub use peer::Peer;
 pub use record::Key;
-pub use spec::{BlobId, JobOptions, Spec, Ticket};
+pub use spec::{BlobId, JobOptions, Lineage, Spec, Ticket};
 pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
 pub use work::{Assignment, Death};
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;

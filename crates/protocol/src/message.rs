@@ -2,7 +2,7 @@
 
 use crate::catch_up::{Comparison, Differences};
 use crate::fleet::{Attachment, RosterEntry};
-use crate::job::{Catalog, Outlook, PlanOffer};
+use crate::job::{Catalog, KeptOffer, Outlook, PlanOffer, Snapshot};
 use crate::register::{KeeperState, Mark, Verdict};
 use crate::work::{SetbackReport, Subtree, WireLease};
 use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
@@ -49,6 +49,9 @@ pub enum Body {
     Solution(PartId, Arc<Solution>),
     WantSolution(PartId),
     Gossip(Vec<JobGossip>),
+    /// A stopped job's ledgers.
+    Kept(JobId, Snapshot),
+    WantKept(JobId),
 
     // The register.
     Verdict(JobId, Verdict),
@@ -81,6 +84,7 @@ impl Body {
                 Some(*job)
             }
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
+            Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
             Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
             _ => None,
         }
@@ -94,7 +98,7 @@ impl Body {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Forward(parcel) => parcel.lane,
-            Self::Chunk { .. } | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
+            Self::Chunk { .. } | Self::Kept(..) | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,
             _ => Lane::Urgent,
@@ -122,6 +126,8 @@ pub struct Summary {
     pub elapsed: Duration,
     pub has_file: bool,
     pub plan: Option<PlanOffer>,
+    /// Its progress, if it has stopped unproved.
+    pub kept: Option<KeptOffer>,
     /// The sender's verdict, once the job has ended.
     pub ended: Option<Mark>,
     /// Set once that verdict is final and acknowledged.

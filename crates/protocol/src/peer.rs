@@ -320,13 +320,15 @@ impl Peer {
             Body::WantChunk { blob, index, .. } => job.serve_chunk(from, blob, index, out),
             Body::Chunk { blob, index, bytes, .. } => {
                 if let Some(whole) = downloads.on_chunk(job.id, blob, index, bytes.into_vec(), out) {
-                    job.on_downloaded(blob, whole);
+                    job.on_downloaded(blob, whole, out);
                 }
             }
             Body::Solution(id, solution) => {
                 crew.spread_solution(Some(from), id, &solution, job, overlay, out)
             }
             Body::WantSolution(id) => job.send_solution(from, id, out),
+            Body::Kept(id, ledgers) => job.kept.on_ledgers(id, from, ledgers, downloads, out),
+            Body::WantKept(_) => job.kept.on_asked(from, out),
             Body::Verdict(_, verdict) => _ = job.merge(&verdict, out),
             Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict.clone())),
             Body::Vote(vote) => job.on_vote(from, &vote, out),

@@ -19,7 +19,7 @@ pub enum Key {
     /// The spec and the register. Losing this or the file loses what was acknowledged.
     Job(JobId),
     File(JobId),
-    /// This and the ledgers can be computed again.
+    /// This and the ledgers can be computed again. They stay until the job is proved or forgotten (rule 11).
     Plan(JobId),
     Ledgers(JobId),
 }

@@ -1,12 +1,13 @@
 //! Clients' requests.
 
 use crate::fleet::Overlay;
-use crate::job::{Jobs, Waiter};
+use crate::job::{Job, Jobs, Waiter};
 use crate::outbox::Outbox;
 use crate::register::{EndKind, choose_keepers};
 use crate::work::{Crew, Subtree};
 use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Ticket, Time};
 use rand::Rng;
+use std::time::Duration;
 
 const MOST_WAITING: usize = 4096;
 const MOST_RUNNING_JOBS: usize = 1000;
@@ -15,6 +16,8 @@ const MOST_RUNNING_JOBS: usize = 1000;
 #[derive(Default)]
 pub struct Requests {
     waiting: Vec<(RequestId, Request, Time)>,
+    /// Jobs that were resumed here, whose search this peer starts once it has opened their plans.
+    resumed: Vec<JobId>,
 }
 
 /// What became of a request.
@@ -35,11 +38,15 @@ impl Requests {
     }
 
     pub fn advance(&mut self, jobs: &mut Jobs, crew: &mut Crew, overlay: &Overlay, out: &mut Outbox) {
+        self.resumed.retain(|&job| !start(job, jobs, crew, overlay, out));
         for (id, request, deadline) in std::mem::take(&mut self.waiting) {
             let handled = match request {
                 Request::Ticket => ticket(deadline, overlay, out),
                 Request::Submit { ticket, options, file } => {
                     submit(id, ticket, options, file, jobs, crew, out)
+                }
+                Request::Resume { job, time_limit, gap_ppm } => {
+                    self.resume(id, job, time_limit, gap_ppm, jobs, out)
                 }
                 Request::List => Handled::Replied(list(jobs, out)),
                 Request::Fleet => Handled::Replied(Reply::Fleet(overlay.roster.view(out))),
@@ -58,6 +65,51 @@ impl Requests {
             }
         }
     }
+
+    fn resume(
+        &mut self,
+        id: RequestId,
+        job: JobId,
+        time_limit: Option<Duration>,
+        gap_ppm: Option<u32>,
+        jobs: &mut Jobs,
+        out: &mut Outbox,
+    ) -> Handled {
+        let again = Request::Resume { job, time_limit, gap_ppm };
+        let Some(stopped) = jobs.wake(job).filter(|job| !job.is_running()) else {
+            return Handled::NotYet(again, "this peer has not heard that the job has stopped");
+        };
+        let lineage = stopped.spec.options.next_in_line(job);
+        if lineage.is_none() || stopped.verdict.mark().is_forgotten() {
+            return Handled::Replied(Reply::Refused("the job is forgotten, or was resumed too often".into()));
+        }
+        if !stopped.file.is_held() || !stopped.kept.load(out) {
+            return Handled::NotYet(again, "this peer is still fetching the job's file or progress");
+        }
+        let mut spec = stopped.spec.clone();
+        spec.options = JobOptions { time_limit, gap_ppm, lineage, ..spec.options };
+        match admit(id, spec, jobs, out) {
+            Ok((successor, is_new)) => self.resumed.extend(is_new.then_some(successor.id)),
+            Err(reply) => return Handled::Replied(reply),
+        }
+        Handled::Passed
+    }
+}
+
+/// Queues the parts that nobody has claimed, which spares the wait for their rescue. A leaf cannot, since it does not
+/// know what is finished. Returns false while it is too early to say.
+fn start(job: JobId, jobs: &mut Jobs, crew: &mut Crew, overlay: &Overlay, out: &mut Outbox) -> bool {
+    let Some(job) = jobs.wake(job).filter(|job| job.is_running() && !overlay.is_leaf()) else { return true };
+    if !job.is_up_to_date() {
+        return false;
+    }
+    for part in job.parts() {
+        if job.claims(part).is_some_and(|claims| claims.live(out).next().is_none()) {
+            crew.queue.push(job, Subtree { part, ..Subtree::default() }, 0, out);
+        }
+    }
+    job.hurry();
+    true
 }
 
 fn overloaded() -> Reply {
@@ -91,29 +143,41 @@ fn submit(
     out: &mut Outbox,
 ) -> Handled {
     let spec = Spec { ticket, options, file: BlobId::of(&file) };
-    let is_new = jobs.get(spec.id()).is_none();
-    if is_new && jobs.running().count() >= MOST_RUNNING_JOBS {
-        return Handled::Replied(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
-    }
-    if is_new && jobs.is_full() {
-        return Handled::Replied(Reply::Refused(
-            "the fleet holds too many jobs: forget some old ones".into(),
-        ));
-    }
-    let deadline = out.now + out.timing.request + out.timing.beat * (spec.file.length >> 20);
-    let Some(job) = jobs.learn(spec, out) else {
-        return Handled::Replied(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
+    let (job, is_new) = match admit(id, spec, jobs, out) {
+        Ok(admitted) => admitted,
+        Err(reply) => return Handled::Replied(reply),
     };
-    if job.waiters() >= MOST_WAITING {
-        return Handled::Replied(overloaded());
-    }
     job.file.bytes.get_or_insert(file);
     if is_new {
         crew.queue.push(job, Subtree::default(), 0, out);
         job.hurry();
     }
-    job.wait(Waiter::submitter(id, deadline));
     Handled::Passed
+}
+
+/// The job, which will answer the request once it is acknowledged, and whether it is new here.
+fn admit<'a>(
+    id: RequestId,
+    spec: Spec,
+    jobs: &'a mut Jobs,
+    out: &mut Outbox,
+) -> Result<(&'a mut Job, bool), Reply> {
+    let is_new = jobs.get(spec.id()).is_none();
+    if is_new && jobs.running().count() >= MOST_RUNNING_JOBS {
+        return Err(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
+    }
+    if is_new && jobs.is_full() {
+        return Err(Reply::Refused("the fleet holds too many jobs: forget some old ones".into()));
+    }
+    let deadline = out.now + out.timing.request + out.timing.beat * (spec.file.length >> 20);
+    let Some(job) = jobs.learn(spec, out) else {
+        return Err(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
+    };
+    if job.waiters() >= MOST_WAITING {
+        return Err(overloaded());
+    }
+    job.wait(Waiter::submitter(id, deadline));
+    Ok((job, is_new))
 }
 
 fn list(jobs: &Jobs, out: &Outbox) -> Reply {

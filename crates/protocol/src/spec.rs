@@ -14,6 +14,37 @@ pub struct JobOptions {
     pub time_limit: Option<Duration>,
     /// Stop once the bounds are within this many millionths of the best cost.
     pub gap_ppm: Option<u32>,
+    /// Set if the job resumes another.
+    pub lineage: Option<Lineage>,
+}
+
+/// A job's place in a line of jobs, each of which resumes the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The one that was submitted.
+    first: JobId,
+    /// How many came before this one.
+    number: u16,
+}
+
+impl Lineage {
+    pub fn id(self) -> JobId {
+        if self.number == 0 { self.first } else { Digest::of(&crate::codec::encode(&("resumed", self))) }
+    }
+}
+
+impl JobOptions {
+    /// The jobs that this one carries on from, oldest first.
+    pub fn predecessors(&self) -> impl DoubleEndedIterator<Item = JobId> + use<> {
+        let before = |own: Lineage| (0..own.number).map(move |number| Lineage { number, ..own }.id());
+        self.lineage.into_iter().flat_map(before)
+    }
+
+    /// The place of the job that would resume `job`, whose options these are.
+    pub fn next_in_line(&self, job: JobId) -> Option<Lineage> {
+        let own = self.lineage.unwrap_or(Lineage { first: job, number: 0 });
+        Some(Lineage { number: own.number.checked_add(1)?, ..own })
+    }
 }
 
 /// Makes a submission unique, and names the job's keepers.
@@ -45,7 +76,9 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// A resumed job's leaves its limits out, so that two who resume at once make one job. If their limits differ,
+    /// each peer applies those that it heard of first, and at worst the job stops at the tighter.
     pub fn id(&self) -> JobId {
-        Digest::of(&crate::codec::encode(self))
+        self.options.lineage.map_or_else(|| Digest::of(&crate::codec::encode(self)), Lineage::id)
     }
 }

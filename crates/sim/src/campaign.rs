@@ -26,6 +26,8 @@ pub struct Tally {
     pub rescues: u64,
     pub replies: u64,
     pub jobs: u64,
+    /// Jobs that carried on from a stopped one.
+    pub jobs_resumed: u64,
     /// Jobs whose every stored copy was destroyed, at two sites or more.
     pub jobs_destroyed: u64,
     /// Jobs that were cancelled instead of proved, because their search had no bound and grew too large.
@@ -49,6 +51,7 @@ impl Tally {
         self.rescues += other.rescues;
         self.replies += other.replies;
         self.jobs += other.jobs;
+        self.jobs_resumed += other.jobs_resumed;
         self.jobs_destroyed += other.jobs_destroyed;
         self.jobs_given_up += other.jobs_given_up;
         self.reads_back_without_quorum += other.reads_back_without_quorum;
@@ -105,7 +108,13 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             steps: run.steps,
             nodes: run.world.library.meter.nodes(),
             faults: run.nemesis.struck as u64,
-            jobs: run.clients.jobs.len() as u64,
+            jobs: run.clients.jobs.iter().filter(|job| !job.is_moot).count() as u64,
+            jobs_resumed: run
+                .clients
+                .jobs
+                .iter()
+                .filter(|job| job.errand.resumes.is_some() && job.acknowledged)
+                .count() as u64,
             jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
             jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up && job.cancel_sent).count()
                 as u64,

@@ -1,8 +1,10 @@
-//! Planners: they submit, read and cancel, each at whichever peer it likes, and retry for ever.
+//! Planners: they submit, read, cancel and resume, each at whichever peer it likes, and retry for ever.
 
 use crate::dice::Dice;
 use crate::world::World;
-use protocol::{BlobId, Event, JobId, JobOptions, Reply, Request, RequestId, Spec, Status, Ticket, Time};
+use protocol::{
+    BlobId, Event, JobId, JobOptions, JobView, Lineage, Reply, Request, RequestId, Spec, Status, Ticket, Time,
+};
 use search::Cost;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +24,14 @@ pub(crate) struct Errand {
     pub endless: bool,
     /// It is only there to have been held. Once one peer has said that it ended, nobody asks again.
     pub is_backdrop: bool,
+    /// Once that errand's job has stopped unproved, resume it. That takes the place of submitting.
+    pub resumes: Option<usize>,
+}
+
+impl Errand {
+    pub fn may_stop(&self) -> bool {
+        self.options.time_limit.is_some() || self.options.gap_ppm.is_some() || self.cancel_at.is_some()
+    }
 }
 
 /// How far an errand has come. All clients share it, as colleagues would.
@@ -42,6 +52,8 @@ pub(crate) struct Job {
     pub lost: bool,
     /// Its search has no bound and grew too large, so the clients cancel it unless it has ended.
     pub given_up: bool,
+    /// There is nothing to resume after all.
+    pub is_moot: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,8 +157,8 @@ impl Clients {
 
     fn choose(&mut self, client: usize, world: &World) -> Option<Call> {
         let now = world.now();
-        let is_open = |&job: &usize| self.jobs[job].errand.submit_at <= now && !self.jobs[job].is_settled();
-        let index = self.dice.one_of((0..self.jobs.len()).filter(is_open))?;
+        let index = self.dice.one_of((0..self.jobs.len()).filter(|&job| self.jobs[job].is_open(now)))?;
+        let is_needed = self.jobs.iter().any(|next| next.errand.resumes == Some(index) && !next.acknowledged);
         let job = &self.jobs[index];
         let machine = match &job.unsettled {
             Some(unsettled) if job.acknowledged => self.dice.one_of(unsettled.iter().copied())?,
@@ -167,7 +179,7 @@ impl Clients {
             Ask::Submit
         } else if wants_cancel {
             Ask::Cancel
-        } else if ended && job.errand.forget && self.dice.percent(20) {
+        } else if ended && job.errand.forget && !is_needed && self.dice.percent(20) {
             Ask::Forget
         } else if self.dice.percent(4) {
             self.dice.pick(&[Ask::File, Ask::List])
@@ -180,11 +192,16 @@ impl Clients {
     }
 
     fn send(&mut self, call: Call, world: &mut World) -> RequestId {
+        let resumed = self.jobs[call.job].errand.resumes.and_then(|stopped| self.jobs[stopped].id);
         let job = &mut self.jobs[call.job];
         job.cancel_sent |= call.ask == Ask::Cancel;
         job.forget_sent |= call.ask == Ask::Forget;
         let request = match (call.ask, job.ticket.clone().zip(job.id)) {
             (Ask::Ticket, _) | (_, None) => Request::Ticket,
+            (Ask::Submit, _) if let Some(stopped) = resumed => {
+                let JobOptions { time_limit, gap_ppm, .. } = job.errand.options;
+                Request::Resume { job: stopped, time_limit, gap_ppm }
+            }
             (Ask::Submit, Some((ticket, _))) => {
                 let file = world.library.subjects[call.job].file.clone();
                 Request::Submit { ticket, options: job.errand.options.clone(), file }
@@ -250,20 +267,54 @@ impl Clients {
                 if let Some(unsettled) = job.unsettled.as_mut().filter(|_| is_final) {
                     unsettled.remove(&call.machine);
                 }
+                if has_ended(view.status) {
+                    self.follow_up(call.job, view);
+                }
             }
             _ => {}
+        }
+    }
+
+    /// The first end that is heard of decides whether there is anything to resume.
+    fn follow_up(&mut self, ended: usize, view: &JobView) {
+        let ticket = self.jobs[ended].ticket.clone();
+        let is_next =
+            |next: &&mut Job| next.errand.resumes == Some(ended) && next.id.is_none() && !next.is_moot;
+        if let Some(next) = self.jobs.iter_mut().find(is_next) {
+            next.is_moot = !matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed);
+            if !next.is_moot {
+                (next.ticket, next.id) = (ticket, view.options.next_in_line(view.job).map(Lineage::id));
+            }
+        }
+        self.drop_moot_resumptions();
+    }
+
+    /// A job that is lost, or was never made, cannot be resumed.
+    pub fn drop_moot_resumptions(&mut self) {
+        for index in 0..self.jobs.len() {
+            let Some(stopped) = self.jobs[index].errand.resumes.map(|stopped| &self.jobs[stopped]) else {
+                continue;
+            };
+            let (lost, is_moot, job) = (stopped.lost, stopped.is_moot, &mut self.jobs[index]);
+            job.lost |= lost && !job.acknowledged;
+            job.is_moot |= is_moot;
         }
     }
 }
 
 impl Job {
     fn runs_to_its_proof(&self) -> bool {
-        let Errand { options, cancel_at, forget, .. } = &self.errand;
-        options.time_limit.is_none() && options.gap_ppm.is_none() && cancel_at.is_none() && !forget
+        !self.errand.may_stop() && !self.errand.forget
+    }
+
+    fn is_open(&self, now: Time) -> bool {
+        self.errand.submit_at <= now
+            && !self.is_settled()
+            && (self.errand.resumes.is_none() || self.id.is_some())
     }
 
     pub fn is_settled(&self) -> bool {
         let is_past = self.errand.is_backdrop && self.latest.is_some_and(has_ended);
-        self.lost || is_past || self.unsettled.as_ref().is_some_and(BTreeSet::is_empty)
+        self.lost || self.is_moot || is_past || self.unsettled.as_ref().is_some_and(BTreeSet::is_empty)
     }
 }

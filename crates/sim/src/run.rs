@@ -1,7 +1,7 @@
 //! One run: a phase of faults, and then a calm phase in which every job must end.
 
 use crate::checks::{Checked, Checks, Promise, require};
-use crate::clients::Clients;
+use crate::clients::{Clients, Job};
 use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
 use crate::setup::Setup;
@@ -93,7 +93,8 @@ impl<'a> Run<'a> {
             self.clients.jobs[0].errand.cancel_at = Some(self.world.now());
             self.finish()?;
         }
-        self.fall_quiet()
+        self.fall_quiet()?;
+        self.tidy_up()
     }
 
     fn calm_down(&mut self) -> Checked {
@@ -107,6 +108,7 @@ impl<'a> Run<'a> {
         for job in &mut self.clients.jobs {
             job.lost = self.checks.durability.is_lost(job, &self.world)?;
         }
+        self.clients.drop_moot_resumptions();
         Ok(())
     }
 
@@ -159,7 +161,8 @@ impl<'a> Run<'a> {
         let (world, mut all_are_new) = (&self.world, true);
         let is_stored =
             |id| world.live().any(|machine| world.machines[machine].disk.get(Key::Job(id)).is_some());
-        for (job, arrival) in self.clients.jobs.iter().zip(arrivals).filter(|(job, _)| !job.is_settled()) {
+        let is_open = |job: &Job| !job.is_settled() && (job.errand.resumes.is_none() || job.id.is_some());
+        for (job, arrival) in self.clients.jobs.iter().zip(arrivals).filter(|(job, _)| is_open(job)) {
             *arrival = arrival.or_else(|| job.id.is_some_and(is_stored).then_some(world.now()));
             all_are_new &= arrival.is_some_and(|arrival| world.now() < arrival + LEAST_FOR_A_JOB);
         }
@@ -194,6 +197,22 @@ impl<'a> Run<'a> {
             require(self.world.now() < deadline, Promise::Contract, || {
                 format!("every job has ended, but workers run or these calls hang: {:?}", self.clients.calls)
             })?;
+        }
+        Ok(())
+    }
+
+    /// Within a minute more, every disk must hold the progress that can still be resumed, and no other.
+    fn tidy_up(&mut self) -> Checked {
+        let deadline = self.world.now() + LONGEST_STALL.max(self.world.physics.timing.beat * 60);
+        while !self.clients.jobs.iter().any(|job| job.lost) {
+            let checked = self.checks.progress.at_rest(&self.clients.jobs, &self.world);
+            if checked.is_ok() || self.world.now() >= deadline {
+                return checked;
+            }
+            let audit = self.next_audit;
+            while self.next_audit == audit {
+                self.step()?;
+            }
         }
         Ok(())
     }

@@ -67,6 +67,7 @@ impl Setup {
         if theme == Theme::SplitBrain && !endless {
             node_time = dice.millis(250.0, 1000.0);
         }
+        add_resumptions(&mut subjects, &mut errands, calm_at);
         let disk_time = dice.millis(1.0, 256.0);
         Self {
             physics: Physics { sites, timing: Timing::default(), node_time, erratic: !endless, disk_time },
@@ -82,6 +83,35 @@ impl Setup {
             },
             calm_at,
         }
+    }
+}
+
+/// Most jobs that may be stopped are then resumed, and some of those are stopped and resumed again.
+/// It has dice of its own, so that a seed's other choices do not depend on it.
+fn add_resumptions(subjects: &mut Vec<Subject>, errands: &mut Vec<Errand>, calm_at: Time) {
+    let (dice, mut index) = (&mut Dice::new(calm_at.as_nanos() as u64), 0);
+    while let Some(stopped) = errands.get(index) {
+        if stopped.may_stop() && dice.percent(80) {
+            let options = JobOptions {
+                time_limit: dice.percent(10).then(|| dice.up_to(calm_at / 2)),
+                gap_ppm: None,
+                ..stopped.options.clone()
+            };
+            let earliest = stopped.cancel_at.unwrap_or(stopped.submit_at);
+            let submit_at = calm_at.min(earliest + dice.up_to(calm_at / 2));
+            let cancel_at = dice.percent(20).then(|| submit_at + dice.up_to(calm_at - submit_at));
+            let forget = dice.percent(10);
+            errands.push(Errand {
+                options,
+                submit_at,
+                cancel_at,
+                forget,
+                resumes: Some(index),
+                ..Errand::default()
+            });
+            subjects.push(subjects[index].clone());
+        }
+        index += 1;
     }
 }
 

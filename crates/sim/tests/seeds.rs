@@ -12,6 +12,7 @@ fn no_promise_is_broken() {
     // Runs in which nothing happens would pass too.
     assert!(tally.faults > 4 * tally.runs && tally.nodes > 50 * tally.runs, "{tally:?}");
     assert!(tally.steals > tally.runs && tally.rescues > tally.runs, "{tally:?}");
+    assert!(tally.jobs_resumed * 10 > tally.runs, "{tally:?}");
     assert!(tally.jobs_destroyed * 10 < tally.jobs, "{tally:?}");
 }
 

@@ -10,7 +10,7 @@ import sys
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from .answer import Answer, parse_answer
 from .errors import GridwiseError, Unavailable
@@ -75,7 +75,17 @@ class Fleet:
         ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]
         target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **options})
         seconds = len(instance) / SLOWEST_BYTES_PER_SECOND
-        answer = parse_answer(self._ask("POST", target, self._patience, seconds, instance))
+        return self._follow(parse_answer(self._ask("POST", target, self._patience, seconds, instance)))
+
+    def resume(self, job: str, instance: bytes, limits: Mapping[str, float | str]) -> Answer:
+        """Like `run`, but carries on from where `job` stopped. `instance` must be the file that it was given."""
+        route, seconds = f"/v1/jobs/{quote(job, safe='')}", len(instance) / SLOWEST_BYTES_PER_SECOND
+        if self._ask("GET", f"{route}/file", self._patience, seconds) != instance:
+            raise ValueError(f"job {job} is about another graph, or other terminals")
+        target = f"{route}/resume?{urlencode(limits)}"
+        return self._follow(parse_answer(self._ask("POST", target, self._patience, seconds)))
+
+    def _follow(self, answer: Answer) -> Answer:
         try:
             return self._wait(answer)
         except Unavailable as error:

@@ -31,6 +31,7 @@ def solve(
     time_limit: float | None = None,
     gap: float | None = None,
     round: int | str | None = None,
+    resume: str | None = None,
 ) -> nx.Graph[Node]:
     """Returns a cheapest tree that joins the terminals.
 
@@ -50,6 +51,9 @@ def solve(
     - `"optimal_rounded"`: that holds for the rounded weights. The true optimum is between the bound and the cost.
     - `"time_limit"`: the search stopped at `time_limit` (seconds) or `gap` (a share, such as 0.01).
 
+    On a fleet, `tree.graph["job"]` is the job's id. Given as `resume`, with the same graph and terminals, the search
+    carries on from where that job stopped, with its rounding and within the new `time_limit` and `gap`.
+
     Raises `Infeasible` if no tree exists, and `Unavailable` if the fleet cannot be reached.
     """
     if graph.is_directed():
@@ -66,7 +70,13 @@ def solve(
     wanted: dict[str, float | str | None] = {"time_limit": time_limit, "gap": gap, "round": round}
     options = {key: option for key, option in wanted.items() if option is not None}
     name = "".join(letter if letter.isprintable() else " " for letter in str(graph.name or "graph")[:50])
-    answer = (on or Local()).run(instance, name, options)
+    if resume is None:
+        answer = (on or Local()).run(instance, name, options)
+    elif isinstance(on, Fleet):
+        options.pop("round", None)
+        answer = on.resume(resume, instance, options)
+    else:
+        raise ValueError("only a fleet's job can be resumed")
 
     if answer["status"] == "infeasible":
         raise Infeasible("no tree joins the terminals")
@@ -82,6 +92,7 @@ def solve(
     if status == "optimal" and sum(value(edge.weight) for edge in chosen) != value(bound):
         status = "optimal_rounded"
     tree.graph.update(
+        job=answer["job"],
         status=status,
         cost=cost,
         lower_bound=cost if status == "optimal" else bound_like(cost, bound),

@@ -3,7 +3,7 @@ use crate::remote::{Remote, reading};
 use crate::seen;
 use api::Edges;
 
-/// Stop a job. Its best tree stays, and a job that has ended stays as it is
+/// Stop a job. Its best tree and its progress stay, for `resume`, and a job that has ended stays as it is
 #[derive(clap::Args)]
 pub struct Args {
     /// A job's id, the start of it, or its name

@@ -32,6 +32,7 @@ mod init;
 mod lab;
 mod peer;
 mod result;
+mod resume;
 mod sim;
 mod solve;
 mod status;
@@ -49,6 +50,7 @@ commands! {
     Status => status,
     Result => result,
     Cancel => cancel,
+    Resume => resume,
     Forget => forget,
     Lab => lab,
     Bench => bench,

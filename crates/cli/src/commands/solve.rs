@@ -194,6 +194,7 @@ impl Job {
             assurance: self.assurance,
             failure: None,
             rounded: self.input.loaded.rounded_to().map(|decimals| Rounded { decimals, cost: None }),
+            resumes: None,
         }
     }
 }

@@ -10,7 +10,7 @@ use serde_json::Value;
 use std::fs;
 
 /// Sleeps for a millisecond a node. Its optimum is in one leaf, so a lost subtree can lose it.
-fn tree(nodes: u64) -> String {
+pub fn tree(nodes: u64) -> String {
     format!("SYNTHETIC nodes={nodes} seed=7 pace_us=1000\n")
 }
 
@@ -26,7 +26,7 @@ fn assert_whole_tree(fleet: &Fleet, job: &str, nodes: u64) {
     assert_eq!((&answer["cost"], &answer["nodes"]), (&Synthetic::OPTIMUM.into(), &nodes.into()), "{answer}");
 }
 
-fn traced(fleet: &Fleet, peer: usize, note: &str) -> Vec<Value> {
+pub fn traced(fleet: &Fleet, peer: usize, note: &str) -> Vec<Value> {
     let trace = fleet.desk.read(&format!("trace-{peer}"));
     trace
         .lines()

@@ -9,6 +9,7 @@ mod jobs;
 mod numbers;
 mod planning;
 mod refusals;
+mod resuming;
 mod saves;
 mod sick;
 mod solve;

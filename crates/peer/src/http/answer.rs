@@ -50,6 +50,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         assurance: settings.assurance,
         failure: view.failure.clone(),
         rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
+        resumes: resumes(&view.options),
     };
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (with_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
@@ -61,6 +62,10 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     };
     let answer = state.offload(add_tree).await?;
     Ok(Json(Answer { edges: answer.edges.filter(|_| with_edges), ..answer }))
+}
+
+pub fn resumes(options: &JobOptions) -> Option<String> {
+    options.predecessors().next_back().map(|job| job.to_string())
 }
 
 fn status(status: Status) -> api::Status {

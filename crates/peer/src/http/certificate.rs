@@ -42,7 +42,8 @@ async fn order(state: &State, job: JobId) -> Outcome<Order> {
     let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
     let members = state.members().await?.into_iter().filter(|member| member.alive);
     let others = members.map(|member| member.peer).filter(|&peer| peer != state.me);
-    Ok(Order { job, instance, peers: others.chain([state.me]).collect() })
+    let predecessors = view.options.predecessors().collect();
+    Ok(Order { job, predecessors, instance, peers: others.chain([state.me]).collect() })
 }
 
 /// Download the certificate that this peer has collected

@@ -1,6 +1,6 @@
 //! Reading, waiting for, cancelling and forgetting jobs.
 
-use super::answer::{describe, packed_file, settings, view};
+use super::answer::{describe, packed_file, resumes, settings, view};
 use super::{JobPath, Outcome, Parameters, Shared, State, bad_input};
 use crate::loader::JobSettings;
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters, Upload};
@@ -21,6 +21,7 @@ pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
     let jobs = state.jobs().await?.into_iter();
     let jobs = jobs.map(|(job, options)| JobEntry {
         job: job.to_string(),
+        resumes: resumes(&options),
         name: options.name,
         priority: options.priority,
     });

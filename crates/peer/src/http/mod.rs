@@ -126,6 +126,7 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(submit::submit, jobs::list))
         .routes(routes!(jobs::read, jobs::forget))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(submit::resume))
         .routes(routes!(jobs::file))
         .routes(routes!(certificate::collect, certificate::download))
         .routes(routes!(import::import))

@@ -1,13 +1,16 @@
-//! From an upload to an acknowledged job. A file that does not load never becomes one.
+//! From an upload, or a stopped job, to an acknowledged job. A file that does not load never becomes one.
 
-use super::{Outcome, Parameters, Shared, State, answer, bad_input, ticket};
+use super::{JobPath, Outcome, Parameters, Shared, State, answer, bad_input, ticket};
 use crate::loader::{JobSettings, Loaded};
-use api::{Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, SubmitParameters, Upload, job_name};
+use api::{
+    Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters, Upload,
+    job_name,
+};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_ENCODING};
 use http_body_util::BodyExt;
-use protocol::{Bytes, JobOptions, Request};
+use protocol::{Bytes, JobOptions, Request, Status};
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
@@ -73,6 +76,30 @@ pub async fn submit(
     answer::describe(&state, &view, Edges::Always).await
 }
 
+/// Carry on from where a job stopped. The reply is the job that does so, which is this one if it runs or is proved
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/resume", params(("job" = String, Path), ResumeParameters),
+    responses((status = 200, body = Answer), (status = "default", body = api::Error)),
+)]
+pub async fn resume(
+    state: Shared,
+    JobPath(job): JobPath,
+    Parameters(parameters): Parameters<ResumeParameters>,
+) -> Outcome<Json<Answer>> {
+    let (time_limit, gap_ppm) = limits(parameters.time_limit, parameters.gap)?;
+    let mut view = answer::view(&state, Request::Status { job, seen: None }).await?;
+    if matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed) {
+        view = answer::view(&state, Request::Resume { job, time_limit, gap_ppm }).await?;
+        tracing::info!(job = %view.job, resumes = %job, "job acknowledged");
+    }
+    if view.status == Status::Forgotten {
+        return Err(ErrorKind::Refused
+            .because(format!("job {} is forgotten, and its progress with it", view.job))
+            .into());
+    }
+    answer::describe(&state, &view, parameters.edges.unwrap_or_default()).await
+}
+
 /// All but the settings, which depend on the file.
 fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
     let name = parameters.name.clone().unwrap_or_default();
@@ -83,20 +110,20 @@ fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
     if !(-MOST_PRIORITY..=MOST_PRIORITY).contains(&priority) {
         return Err(bad_input(format!("a priority is from -{MOST_PRIORITY} to {MOST_PRIORITY}")));
     }
-    if parameters.time_limit.is_some_and(|seconds| !(0.0..1e9).contains(&seconds)) {
+    let (time_limit, gap_ppm) = limits(parameters.time_limit, parameters.gap)?;
+    Ok(JobOptions { name, priority, time_limit, gap_ppm, ..JobOptions::default() })
+}
+
+fn limits(time_limit: Option<f64>, gap: Option<f64>) -> Outcome<(Option<Duration>, Option<u32>)> {
+    if time_limit.is_some_and(|seconds| !(0.0..1e9).contains(&seconds)) {
         return Err(bad_input("a time limit is from 0 to 1e9 seconds"));
     }
-    if parameters.gap.is_some_and(|gap| !(0.0..=1.0).contains(&gap)) {
+    if gap.is_some_and(|gap| !(0.0..=1.0).contains(&gap)) {
         return Err(bad_input("a gap is a share from 0 to 1"));
     }
-    Ok(JobOptions {
-        name,
-        settings: String::new(),
-        priority,
-        time_limit: parameters.time_limit.map(Duration::from_secs_f64),
-        // A gap of nothing asks for the proof.
-        gap_ppm: parameters.gap.map(|gap| (gap * 1e6).round() as u32).filter(|&ppm| ppm > 0),
-    })
+    // A gap of nothing asks for the proof.
+    let gap_ppm = gap.map(|gap| (gap * 1e6).round() as u32).filter(|&ppm| ppm > 0);
+    Ok((time_limit.map(Duration::from_secs_f64), gap_ppm))
 }
 
 /// Room is taken as bytes arrive, so a stated length alone reserves nothing.

@@ -23,6 +23,8 @@ const ATTEMPTS: usize = 2;
 /// A proved job, and the peers that may hold some of its proof.
 pub struct Order {
     pub job: JobId,
+    /// The jobs that it resumed, whose fragments count too.
+    pub predecessors: Vec<JobId>,
     pub instance: Arc<dyn Instance>,
     pub peers: Vec<PeerId>,
 }
@@ -58,6 +60,7 @@ pub struct Collector<'a> {
 #[derive(Clone, Copy)]
 struct Holding {
     peer: PeerId,
+    job: JobId,
     name: Name,
     length: u64,
 }
@@ -130,13 +133,14 @@ impl Collector<'_> {
 
     /// Sorted by site, with this one first.
     fn list(&self) -> Vec<Holding> {
-        let of_peer = async |peer: PeerId| {
-            let listing = self.ask(peer, Question::List(self.order.job)).await.unwrap_or_default();
+        let of_peer = async |(peer, job): (PeerId, JobId)| {
+            let listing = self.ask(peer, Question::List(job)).await.unwrap_or_default();
             let files: Vec<(Name, u64)> = postcard::from_bytes(&listing).unwrap_or_default();
-            files.into_iter().map(|(name, length)| Holding { peer, name, length }).collect::<Vec<_>>()
+            files.into_iter().map(|(name, length)| Holding { peer, job, name, length }).collect::<Vec<_>>()
         };
-        let listings =
-            stream::iter(self.order.peers.iter().copied()).map(of_peer).buffer_unordered(LISTINGS_AT_ONCE);
+        let jobs = self.order.predecessors.iter().chain([&self.order.job]);
+        let shelves = jobs.flat_map(|&job| self.order.peers.iter().map(move |&peer| (peer, job)));
+        let listings = stream::iter(shelves).map(of_peer).buffer_unordered(LISTINGS_AT_ONCE);
         let mut holdings = self.network.runtime.block_on(listings.concat());
         holdings.sort_by_key(|holding| (holding.peer.site != self.me.site, holding.peer));
         holdings
@@ -201,7 +205,7 @@ impl Read for Download<'_> {
         if *offset >= holding.length {
             return Ok(0);
         }
-        let question = Question::Read { job: collector.order.job, name: holding.name, offset: *offset };
+        let question = Question::Read { job: holding.job, name: holding.name, offset: *offset };
         let fetch = |_| collector.network.runtime.block_on(collector.ask(holding.peer, question));
         let length = io::Write::write(&mut buffer, &(0..ATTEMPTS).find_map(fetch).unwrap_or_default())?;
         if holding.peer.site != collector.me.site {

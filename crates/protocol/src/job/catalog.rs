@@ -5,7 +5,7 @@
 
 use super::digests::{Digests, Fingerprint};
 use super::file::Need;
-use super::{Downloads, Job, Jobs};
+use super::{Downloads, Job, Jobs, KeptOffer};
 use crate::fleet::Overlay;
 use crate::message::{Body, Summary};
 use crate::outbox::Outbox;
@@ -18,12 +18,13 @@ const LARGEST_BATCH: usize = 256;
 /// The digest of all summaries.
 pub type Catalog = Fingerprint;
 
-/// What two peers with the same copy of a job agree on: its file, its plan, its end, and whether it is settled.
-pub type Gist = (bool, Option<BlobId>, Option<Mark>, bool);
+/// What two peers with the same copy of a job agree on: its file, its plan or progress, its end, and whether
+/// it is settled.
+pub type Gist = (bool, Option<BlobId>, Option<KeptOffer>, Option<Mark>, bool);
 
 impl Summary {
     pub fn gist(&self) -> Gist {
-        (self.has_file, self.plan.map(|offer| offer.id), self.ended, self.settled.is_some())
+        (self.has_file, self.plan.map(|offer| offer.id), self.kept, self.ended, self.settled.is_some())
     }
 }
 
@@ -128,7 +129,7 @@ impl Jobs {
         out: &mut Outbox,
     ) {
         let gist = summary.gist();
-        let Summary { job, spec, elapsed, has_file, plan, ended, settled } = summary;
+        let Summary { job, spec, elapsed, has_file, plan, kept, ended, settled } = summary;
         if let Some(spec) = spec {
             self.learn(spec, out);
         }
@@ -140,6 +141,9 @@ impl Jobs {
         job.on_file_offer(from, has_file, downloads, out);
         if let Some(offer) = plan {
             job.on_plan_offer(from, offer, downloads, out);
+        }
+        if let Some(offer) = kept {
+            job.kept.on_offer(job.id, from, offer, downloads, out);
         }
         if let Some(mark) = ended {
             if !job.verdict.mark().covers(mark) {
@@ -165,12 +169,13 @@ impl Job {
         self.announcements.wanted.is_some()
     }
 
-    fn lacks(&self, (has_file, plan, ended, _): Gist) -> bool {
+    fn lacks(&self, (has_file, plan, kept, ended, _): Gist) -> bool {
         let (mine, my_plan) = (self.verdict.mark(), self.search.as_ref().map(|search| search.offer.id));
         let is_wanted = !mine.is_forgotten() && self.file.need != Need::None;
         is_wanted
             && ((has_file && !self.file.is_held())
                 || (plan.is_some() && plan != my_plan && self.awaits_plan())
+                || kept.is_some_and(|theirs| self.kept.could_gain_from(theirs))
                 || ended.is_some_and(|theirs| !mine.covers(theirs)))
     }
 
@@ -204,6 +209,7 @@ impl Job {
             elapsed: self.elapsed(out),
             has_file: self.file.is_held(),
             plan: self.search.as_ref().map(|search| search.offer),
+            kept: self.kept.offer(),
             ended: Some(self.verdict.mark()).filter(|mark| mark.end.is_some()),
             settled: self.settled(),
         }

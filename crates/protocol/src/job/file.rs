@@ -92,17 +92,19 @@ impl Job {
             }
             file.bytes.as_ref()
         } else {
-            self.search.as_ref().filter(|search| search.offer.id == blob).map(|search| &search.bytes)
+            let searched = self.search.as_ref().filter(|search| search.offer.id == blob);
+            searched.map(|search| &search.bytes).or(self.kept.plan(blob, out))
         };
         if let Some(bytes) = bytes {
             Downloads::serve(to, self.id, blob, index, bytes, out);
         }
     }
 
-    pub fn on_downloaded(&mut self, blob: BlobId, bytes: Bytes) {
+    pub fn on_downloaded(&mut self, blob: BlobId, bytes: Bytes, out: &Outbox) {
         if blob == self.spec.file {
             self.file.bytes = Some(bytes.clone());
         }
+        self.kept.on_plan(blob, bytes.clone(), out);
         self.on_plan_bytes(blob, bytes);
     }
 

@@ -56,7 +56,10 @@ impl Jobs {
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
         if !self.all.contains_key(&id) && spec.is_valid(out) {
-            self.all.insert(id, Job::new(spec, Origin::Told, out));
+            let mut job = Job::new(spec, Origin::Told, out);
+            self.follow_predecessor(&mut job, out);
+            self.touched.extend(job.predecessor());
+            self.all.insert(id, job);
             self.running.insert(id);
         }
         self.wake(id)
@@ -80,13 +83,18 @@ impl Jobs {
     }
 
     pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) {
-        for id in std::mem::take(&mut self.touched) {
+        while let Some(id) = self.touched.pop_first() {
+            let successor = self.hand_over(id, overlay.is_leaf(), out);
+            self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
             if job.advance(overlay, downloads, out) {
                 self.awake.insert(id);
             }
             self.herald.notice(job, out);
             self.forgotten.extend(job.verdict.mark().is_forgotten().then_some(id));
+            if !job.is_running() {
+                self.touched.extend(job.predecessor());
+            }
             // A peer with an empty disk hears of every old job at once, and each event would walk them all.
             if job.is_running() && matches!(job.file.need, Need::Awaited | Need::Search) {
                 self.running.insert(id);

@@ -8,9 +8,12 @@ mod excerpts;
 mod file;
 mod gossip;
 mod jobs;
+mod kept;
+mod lineage;
 mod plan;
 mod save;
 mod search;
+mod snapshot;
 mod solutions;
 
 pub use self::search::Search;
@@ -20,8 +23,10 @@ pub use digests::{Difference, Sketch, Span};
 pub use download::Downloads;
 pub use excerpts::Outlook;
 pub use jobs::Jobs;
+pub use kept::KeptOffer;
 pub use plan::{PlanOffer, Reach};
-pub use save::{JobRecord, SavePoint};
+pub use save::{Checkpoint, JobRecord, SavePoint};
+pub use snapshot::Snapshot;
 
 use crate::fleet::Overlay;
 use crate::outbox::{EPOCH, Outbox};
@@ -38,6 +43,8 @@ pub struct Job {
     pub file: file::File,
     pub verdict: Verdict,
     pub search: Option<Search>,
+    /// What is left of the search once the job has stopped unproved.
+    pub kept: kept::Kept,
     pub presolve_claims: Claims,
     pub presolve_bound: Cost,
     /// When this peer first could have seen claims on the job's present stage.
@@ -51,6 +58,7 @@ pub struct Job {
     keeper: Keeper,
     reading: acknowledge::Reading,
     adoption: plan::Adoption,
+    handover: lineage::Handover,
     cadence: gossip::Cadence,
     disk: save::Disk,
     announcements: catalog::Announcements,
@@ -73,6 +81,7 @@ impl Job {
             file: file::File::new(origin != Origin::Told),
             verdict: Verdict::default(),
             search: None,
+            kept: Default::default(),
             presolve_claims: Claims::default(),
             presolve_bound: 0,
             watched_since: out.now,
@@ -83,6 +92,7 @@ impl Job {
             keeper: Keeper::new(&spec.ticket, origin == Origin::Disk { had_its_votes: true }, out),
             reading: Default::default(),
             adoption: Default::default(),
+            handover: Default::default(),
             cadence: Default::default(),
             disk: Default::default(),
             announcements: Default::default(),
@@ -180,9 +190,10 @@ impl Job {
         let loading = self.advance_file(downloads, out);
         self.advance_plan(downloads, out);
         let saving = self.save(overlay.is_leaf(), out);
+        let keeping = !self.is_running() && self.kept.advance(self.id, out);
         let voting = self.advance_register(overlay, out);
         let fetching = self.fetch_verdict(out);
-        self.is_running() || loading || saving || voting || fetching
+        self.is_running() || loading || saving || keeping || voting || fetching
     }
 
     /// A whole solution from this peer's own presolve.
@@ -200,7 +211,9 @@ impl Job {
         self.verdict.merge(other, self.file.instance.as_deref());
         let after = self.verdict.mark();
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
-            self.search = None;
+            if let Some(search) = self.search.take().filter(|_| !matches!(end, EndKind::Optimal)) {
+                self.kept.keep(kept::Progress { ledgers: Snapshot::of(&search), plan: search.bytes }, out);
+            }
             self.presolve_claims = Claims::default();
             out.note(Note::Ended { job: self.id.to_string(), status: end.status() });
         }

@@ -3,8 +3,7 @@
 //! A job may be presolved twice, and the two ledgers never merge (rule 3). Every peer moves to the greatest
 //! [`PlanOffer`] that it can get hold of, so all converge on the plan with the most work behind it.
 
-use super::save::Checkpoint;
-use super::{Downloads, Job, Search};
+use super::{Downloads, Job, Search, Snapshot};
 use crate::chore::{Chore, Input, Output};
 use crate::outbox::Outbox;
 use crate::work::Activity;
@@ -18,6 +17,13 @@ pub struct PlanOffer {
     /// The order of magnitude of the nodes searched. It travels with the plan and never falls.
     pub work: u8,
     pub id: BlobId,
+}
+
+impl PlanOffer {
+    /// The same plan, once this many of its nodes have been searched.
+    pub fn after(self, nodes: u64) -> Self {
+        Self { work: self.work.max(nodes.saturating_add(1).ilog(16) as u8), ..self }
+    }
 }
 
 /// How far one peer's copy of a search has got.
@@ -40,8 +46,8 @@ pub struct Adoption {
     wanted: Option<(PlanOffer, Time)>,
     bytes: Option<(BlobId, Bytes)>,
     opening: bool,
-    /// This peer's ledgers from before the boot, until their plan is adopted.
-    checkpoint: Option<Checkpoint>,
+    /// This peer's ledgers from before the boot, or from the job that this one resumes, until their plan is adopted.
+    checkpoint: Option<Snapshot>,
     pub reading_disk: bool,
 }
 
@@ -91,13 +97,28 @@ impl Job {
         true
     }
 
-    pub(super) fn on_checkpoint(&mut self, checkpoint: Option<Checkpoint>, out: &mut Outbox) {
+    pub(super) fn on_checkpoint(&mut self, checkpoint: Option<Snapshot>, out: &mut Outbox) {
         self.adoption.reading_disk = checkpoint.as_ref().is_some_and(|saved| self.want_plan(saved.plan, out));
         if self.adoption.reading_disk {
             out.effects.push(Effect::Read(Key::Plan(self.id)));
         }
-        self.adoption.checkpoint = checkpoint;
-        self.restore_checkpoint();
+        checkpoint.into_iter().for_each(|saved| self.add_checkpoint(saved));
+    }
+
+    /// Carries on from a stopped job's ledgers, unless a greater plan is known.
+    pub(super) fn take_up(&mut self, ledgers: Snapshot, plan: Bytes, out: &Outbox) {
+        if self.want_plan(ledgers.plan, out) {
+            self.on_plan_bytes(ledgers.plan.id, plan);
+        }
+        self.add_checkpoint(ledgers);
+    }
+
+    fn add_checkpoint(&mut self, ledgers: Snapshot) {
+        match (&mut self.search, &mut self.adoption.checkpoint) {
+            (Some(search), _) if search.offer.id == ledgers.plan.id => ledgers.restore(search),
+            (_, Some(held)) => held.merge(ledgers),
+            (_, held) => *held = Some(ledgers),
+        }
     }
 
     /// A plan from the disk or from a download.
@@ -162,7 +183,7 @@ impl Job {
             held >= Some(*wanted) || (!in_hand && out.since(*offered) > out.timing.lease())
         });
         let downloading = adoption.wanted.filter(|_| !in_hand).map(|(wanted, _)| wanted.id);
-        downloads.keep_only(self.id, [Some(self.spec.file), downloading]);
+        downloads.keep_only(self.id, [Some(self.spec.file), downloading.or(self.kept.wanted_plan())]);
         if let (Some(instance), false) = (&self.file.instance, adoption.opening || self.quarantine.unloaded)
             && let Some((id, bytes)) = adoption.bytes.clone()
         {

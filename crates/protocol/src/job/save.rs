@@ -1,17 +1,15 @@
 //! Keeps the disk up to date with a job, with at most one write of each record in flight.
 
 use super::file::OnDisk;
-use super::{Job, Jobs, Origin, PlanOffer, Search};
+use super::kept::Progress;
+use super::{Job, Jobs, Origin, Snapshot};
 use crate::outbox::Outbox;
 use crate::record::{seal, unseal};
 use crate::register::{Mark, Verdict};
 use crate::{Acknowledged, BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use search::flaws::{Flaw, is_planted};
-use search::{Solution, Trie};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// A leaf checkpoints this many times less often, and takes up to this many beats to write what nobody waits for.
@@ -30,20 +28,8 @@ pub struct JobRecord {
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
     job: JobId,
-    pub plan: PlanOffer,
     elapsed: Duration,
-    parts: Vec<(Arc<Solution>, ByteBuf)>,
-}
-
-impl Checkpoint {
-    pub fn restore(self, search: &mut Search) {
-        for (index, (best, trie)) in (0..).zip(self.parts) {
-            search.offer(index, &best);
-            if let Some(trie) = Trie::from_bytes(&trie) {
-                _ = search.merge(index, &trie, best.cost, false);
-            }
-        }
-    }
+    pub ledgers: Snapshot,
 }
 
 /// Tracks which version of one record is on the disk.
@@ -94,8 +80,22 @@ pub struct Disk {
     next_checkpoint: Time,
     /// When a leaf will write what it has put off.
     put_off_until: Option<Time>,
-    /// The verdict for which leftovers were last deleted.
-    tidied: Option<Mark>,
+    deleted: Deleted,
+}
+
+/// What this boot has deleted. Deletions are not synced, so each boot repeats them.
+#[derive(Default)]
+struct Deleted {
+    progress: bool,
+    file: bool,
+    proof: bool,
+}
+
+impl Disk {
+    /// True the first time.
+    pub fn discard_proof_once(&mut self) -> bool {
+        !std::mem::replace(&mut self.deleted.proof, true)
+    }
 }
 
 /// What a peer held of a job at some moment: its verdict, and the first checkpoint that has its ledgers.
@@ -132,6 +132,7 @@ impl Job {
         record.stored.is_some_and(|(stored, ..)| stored.covers(mark))
             && (self.file.bytes.is_none() || self.file.on_disk != OnDisk::No)
             && (self.search.is_none() || ledgers.stored >= checkpoint)
+            && self.kept.unsaved().is_none()
     }
 
     /// Whether this peer is a keeper whose vote may be needed, and that cannot give it or would forget that it can.
@@ -149,7 +150,6 @@ impl Job {
         job.disk.record.stored = Some((verdict.mark(), settled, has_its_votes));
         if let Some(how) = settled {
             job.reading.record(verdict.mark(), how);
-            job.disk.tidied = Some(verdict.mark()).filter(|mark| !mark.is_forgotten());
         }
         job.verdict = verdict;
         if job.is_running() {
@@ -174,12 +174,16 @@ impl Job {
             Key::Ledgers(_) => {
                 let checkpoint = bytes.and_then(|bytes| unseal::<Checkpoint>(&bytes));
                 let checkpoint = checkpoint.filter(|checkpoint| checkpoint.job == self.id);
+                if !self.is_running() {
+                    return self.kept.on_ledgers_read(self.id, checkpoint, out);
+                }
                 self.was_submitted_ago(
                     checkpoint.as_ref().map_or(Duration::ZERO, |saved| saved.elapsed),
                     out,
                 );
-                self.on_checkpoint(checkpoint, out);
+                self.on_checkpoint(checkpoint.map(|saved| saved.ledgers), out);
             }
+            Key::Plan(_) if !self.is_running() => self.kept.on_plan_read(bytes, out),
             Key::Plan(_) => {
                 self.adoption.reading_disk = false;
                 if let Some(bytes) = bytes {
@@ -230,14 +234,29 @@ impl Job {
             unsaved |= self.disk.file.keep((), Key::File(id), || bytes.clone(), out);
         }
         self.checkpoint(is_leaf, out);
+        self.save_kept(out);
         // On a full disk, deleting is what makes room for the record.
         let may_tidy = !unsaved || out.stats.disk_error.is_some();
-        if mark.end.is_some() && may_tidy && self.disk.tidied.map(|tidied| tidied.end) != Some(mark.end) {
-            self.disk.tidied = Some(mark);
+        let Deleted { progress, file, .. } = &mut self.disk.deleted;
+        if may_tidy && self.kept.is_released() && !std::mem::replace(progress, true) {
             out.effects.extend([Key::Plan(id), Key::Ledgers(id)].map(Effect::Delete));
-            out.effects.extend(mark.is_forgotten().then_some(Effect::Delete(Key::File(id))));
+        }
+        if may_tidy && mark.is_forgotten() && !std::mem::replace(file, true) {
+            out.effects.push(Effect::Delete(Key::File(id)));
         }
         unsaved
+    }
+
+    /// The plan goes first, as in a checkpoint.
+    fn save_kept(&mut self, out: &mut Outbox) {
+        let Some((offer, Progress { ledgers, plan })) = self.kept.unsaved() else { return };
+        let (job, elapsed, disk) = (self.id, self.elapsed(out), &mut self.disk);
+        let checkpoint = || seal(&Checkpoint { job, elapsed, ledgers: ledgers.clone() });
+        if !disk.plan.keep(ledgers.plan.id, Key::Plan(job), || plan.clone(), out)
+            && !disk.ledgers.keep(offer.fingerprint, Key::Ledgers(job), checkpoint, out)
+        {
+            self.kept.saved();
+        }
     }
 
     /// Hundreds of leaves would otherwise all sync a new batch at once, and then each short job's end.
@@ -267,14 +286,12 @@ impl Job {
         if out.now >= disk.next_checkpoint && std::mem::take(&mut search.unsaved) {
             disk.checkpoints += 1;
             disk.next_checkpoint = out.now + every.mul_f64(out.rng.random_range(0.5..1.0));
-            let nodes = search.ledgers().fold(1u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
-            search.offer.work = search.offer.work.max(nodes.ilog(16) as u8);
+            let nodes = search.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
+            search.offer = search.offer.after(nodes);
         }
         let mut size = None;
         let checkpoint = || {
-            let parts =
-                search.ledgers().map(|ledger| (ledger.best().clone(), ledger.trie().to_bytes().into()));
-            let bytes = seal(&Checkpoint { job: id, plan: search.offer, elapsed, parts: parts.collect() });
+            let bytes = seal(&Checkpoint { job: id, elapsed, ledgers: Snapshot::of(search) });
             size = Some(bytes.len());
             bytes
         };

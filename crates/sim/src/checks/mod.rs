@@ -5,6 +5,7 @@ mod coverage;
 mod durability;
 mod lost_disks;
 mod optimum;
+mod progress;
 mod reads;
 mod recovery;
 
@@ -14,6 +15,7 @@ pub(crate) use recovery::Recovery;
 use crate::clients::{Call, Job};
 use crate::world::{Sighting, World};
 use coverage::Coverage;
+use progress::Progress;
 use protocol::{Reply, Time};
 use reads::Reads;
 use serde::Serialize;
@@ -34,6 +36,8 @@ pub enum Promise {
     NeverWorse,
     /// 5. Throughput recovers within 60 seconds.
     Recovery,
+    /// Rule 11: finished work is deleted when the job is proved or forgotten, and only then.
+    ProgressKept,
     /// A peer never panics or spins, answers every request once, and keeps to its host's bounds.
     Contract,
 }
@@ -65,12 +69,14 @@ pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> St
 pub(crate) struct Checks {
     pub coverage: Coverage,
     pub durability: Durability,
+    pub progress: Progress,
     pub reads: Reads,
     pub recovery: Recovery,
 }
 
 impl Checks {
     pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Checked {
+        self.progress.see(machine, sighting);
         match sighting {
             Sighting::Acted => {
                 self.reads.lost_disks.acted(machine, jobs, world);
@@ -111,6 +117,6 @@ impl Checks {
             }
             _ => {}
         }
-        self.reads.reply(call, reply, job, world)
+        self.reads.reply(call, reply, jobs, world)
     }
 }

@@ -27,11 +27,15 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn reply(&mut self, call: Call, reply: &Reply, job: &Job, world: &World) -> Checked {
+    pub fn reply(&mut self, call: Call, reply: &Reply, jobs: &[Job], world: &World) -> Checked {
+        let job = &jobs[call.job];
         let view = match reply {
             Reply::Job(view) => view,
             // A peer that has not heard of the end refuses to forget the job.
             Reply::Refused(_) if call.ask == Ask::Forget => return Ok(()),
+            Reply::Refused(_) if job.errand.resumes.is_some_and(|stopped| jobs[stopped].forget_sent) => {
+                return Ok(());
+            }
             Reply::Refused(why) => return Err((NeverWorse, format!("{call:?} was refused: {why}"))),
             _ => return Ok(()),
         };
@@ -42,20 +46,24 @@ impl Reads {
                 format!("a client that had seen {seen} was shown {now:?}")
             })?;
         }
-        let shown = self.shown.entry(call.job).or_default();
-        for &(asked, given, earlier) in shown.iter().filter(|(_, given, _)| *given < call.sent_at) {
-            if now.follows(&earlier) {
+        // A resumed job must also keep the tree that the stopped job showed.
+        let histories = [call.job].into_iter().chain(job.errand.resumes);
+        let answers =
+            histories.flat_map(|of| self.shown.get(&of).into_iter().flatten().map(move |shown| (of, shown)));
+        for (of, &(asked, given, earlier)) in answers.filter(|(_, (_, given, _))| *given < call.sent_at) {
+            if now.follows(&earlier) || (of != call.job && now.keeps(earlier.cost)) {
                 continue;
             }
             if earlier.lacks_quorum() || now.lacks_quorum() {
                 self.back_without_quorum += 1;
                 continue;
             }
-            require(self.lost_disks.may_have_forgotten(call.job, asked), NeverWorse, || {
+            require(self.lost_disks.may_have_forgotten(of, asked), NeverWorse, || {
                 format!("{call:?} was shown {now:?}, after {earlier:?} at {given:.3?}")
             })?;
             self.back_after_lost_disks += 1;
         }
+        let shown = self.shown.entry(call.job).or_default();
         if shown.iter().all(|(_, _, earlier)| *earlier != now) {
             shown.push((call.sent_at, world.now(), now));
         }

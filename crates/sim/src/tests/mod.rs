@@ -5,6 +5,7 @@ mod ending;
 mod leaves;
 mod membership;
 mod pace;
+mod resuming;
 mod sick;
 mod stage;
 mod starting;

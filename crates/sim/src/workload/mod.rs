@@ -24,6 +24,7 @@ const MOST_STEINER_NODES: u64 = 300;
 const MOST_NODES_WITHOUT_BOUND: u64 = 100_000;
 
 /// One instance, with its answer from a source that shares no code with the solver.
+#[derive(Clone)]
 pub(crate) struct Subject {
     pub file: Bytes,
     /// `None` if it is infeasible.
@@ -34,6 +35,7 @@ pub(crate) struct Subject {
     kind: Kind,
 }
 
+#[derive(Clone)]
 enum Kind {
     Steiner(Case, Arc<steiner::Instance>, Settings),
     Tables,
@@ -152,7 +154,14 @@ impl Library {
                 if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
             Arc::new(WatchedInstance::new(subject.instance.clone(), synthetic, meter.clone()))
         };
-        Self { instances: subjects.iter().map(watch).collect(), subjects, meter }
+        let mut instances: Vec<Arc<WatchedInstance>> = Vec::new();
+        for subject in &subjects {
+            // A job that resumes another has a clone of its subject, and searches the very same tree.
+            let original = subjects.iter().position(|other| Arc::ptr_eq(&other.instance, &subject.instance));
+            let shared = original.and_then(|index| instances.get(index).cloned());
+            instances.push(shared.unwrap_or_else(|| watch(subject)));
+        }
+        Self { instances, subjects, meter }
     }
 
     /// What was searched before now no longer counts as repeated if it is searched once more.

@@ -156,6 +156,7 @@ impl World {
                 Effect::Write(id, key, bytes) => self.use_disk(machine, key, Operation::Write(id, bytes)),
                 Effect::Read(key) => self.use_disk(machine, key, Operation::Read),
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
+                Effect::DiscardProof(_) => {}
                 Effect::Start(worker, task) => self.start(machine, worker, task),
                 Effect::Order(worker, order) => self.order(machine, worker, order),
                 Effect::Chore(chore) => {

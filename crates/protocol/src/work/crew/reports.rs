@@ -48,6 +48,10 @@ impl Crew {
         let ended = matches!(report, Report::Ended(_));
         if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && job.plan() == slot.plan) {
             self.apply(&mut slot, report, job, overlay, out);
+        } else if let Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) = &report
+            && let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.subtree.part)
+        {
+            job.kept.add(plan, part, &last.trie, last.cutoff);
         }
         if !ended {
             self.slots.insert(worker, slot);

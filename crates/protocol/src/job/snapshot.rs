@@ -1,0 +1,136 @@
+//! The ledgers of one plan, as they are stored and as a stopped job sends them.
+//!
+//! Two snapshots merge without the instance, so a stopped job is never parsed for the sake of its progress. Each
+//! trie stays with a solution as good as its author's, which is verified before the trie is used (rule 2).
+
+use super::{PlanOffer, Search};
+use search::{Cost, Solution, Trie, mix};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub plan: PlanOffer,
+    parts: Vec<(Arc<Solution>, ByteBuf)>,
+}
+
+impl Snapshot {
+    pub fn of(search: &Search) -> Self {
+        let parts = search.ledgers().map(|ledger| (ledger.best().clone(), ledger.trie().to_bytes().into()));
+        let nodes = search.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
+        Self { plan: search.offer.after(nodes), parts: parts.collect() }
+    }
+
+    pub fn restore(self, search: &mut Search) {
+        for (index, (best, trie)) in (0..).zip(self.parts) {
+            search.offer(index, &best);
+            _ = search.merge(index, &decode(&trie), best.cost, false);
+        }
+    }
+
+    /// The ledgers of two plans never merge (rule 3): the greater plan's stay.
+    pub fn merge(&mut self, other: Self) {
+        if self.plan.id != other.plan.id {
+            if other.plan > self.plan {
+                *self = other;
+            }
+            return;
+        }
+        self.plan = self.plan.max(other.plan);
+        for (index, (best, trie)) in (0..).zip(other.parts) {
+            let cutoff = best.cost;
+            if let Some((mine, _)) = self.parts.get_mut(index as usize).filter(|(mine, _)| cutoff < mine.cost)
+            {
+                *mine = best;
+            }
+            self.add(index, &decode(&trie), cutoff);
+        }
+    }
+
+    /// Adds codes that were finished against a solution of `cutoff`, if there is one as good here.
+    pub fn add(&mut self, part: u32, trie: &Trie, cutoff: Cost) {
+        if let Some((_, bytes)) = self.parts.get_mut(part as usize).filter(|(best, _)| best.cost <= cutoff) {
+            let mut merged = decode(bytes);
+            merged.merge(trie);
+            *bytes = merged.to_bytes().into();
+        }
+    }
+
+    /// Only the solutions.
+    pub fn without_codes(mut self) -> Self {
+        self.parts.iter_mut().for_each(|(_, trie)| *trie = Trie::blank().to_bytes().into());
+        self
+    }
+
+    /// The same at two peers that have merged each other's snapshots, which their bytes need not be.
+    pub fn fingerprint(&self) -> u64 {
+        let plan = u128::from_le_bytes(self.plan.id.digest.0) as u64 ^ u64::from(self.plan.work);
+        let add = |sum: u64, (best, trie): &(Arc<Solution>, ByteBuf)| {
+            mix(mix(sum ^ best.cost) ^ fingerprint(&decode(trie), 0))
+        };
+        self.parts.iter().fold(mix(plan), add)
+    }
+}
+
+fn decode(bytes: &[u8]) -> Trie {
+    Trie::from_bytes(bytes).unwrap_or_default()
+}
+
+/// It leaves out the counts of nodes, and the order of rival splits, which follows them.
+fn fingerprint(trie: &Trie, inherited: Cost) -> u64 {
+    let Trie::Open { bound, splits } = trie else { return 1 };
+    let bound = inherited.max(*bound);
+    splits.iter().fold(mix(!bound), |sum, split| {
+        let [out, within] = split.children.each_ref().map(|child| fingerprint(child, bound));
+        sum.wrapping_add(mix(mix(mix(u64::from(split.variable) + 1) ^ out) ^ within))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BlobId;
+    use search::Decision;
+
+    /// One part, with a subtree finished at each (variable, side, nodes) just below the root.
+    fn snapshot(plan: &[u8], work: u8, cost: Cost, finished: &[(u32, bool, u64)]) -> Snapshot {
+        let mut trie = Trie::default();
+        for &(variable, side, nodes) in finished {
+            trie.merge(&Trie::at(&[Decision::new(variable, side)], Trie::Finished { nodes }));
+        }
+        let best = Arc::new(Solution { cost, bytes: vec![work] });
+        Snapshot {
+            plan: PlanOffer { work, id: BlobId::of(plan) },
+            parts: vec![(best, trie.to_bytes().into())],
+        }
+    }
+
+    fn merged(mut one: Snapshot, other: &Snapshot) -> Snapshot {
+        one.merge(other.clone());
+        one
+    }
+
+    #[test]
+    fn two_peers_agree_after_a_merge_though_they_counted_differently() {
+        let one = snapshot(b"plan", 1, 9, &[(1, true, 500), (2, true, 1)]);
+        let other = snapshot(b"plan", 2, 9, &[(1, true, 1), (2, true, 500), (3, false, 1)]);
+        assert_ne!(one.fingerprint(), other.fingerprint());
+        assert_eq!(merged(one.clone(), &other).fingerprint(), merged(other, &one).fingerprint());
+    }
+
+    #[test]
+    fn codes_never_lose_their_solution_or_change_their_plan() {
+        let (left, right) = (snapshot(b"a", 1, 9, &[(1, false, 1)]), snapshot(b"a", 1, 7, &[(1, true, 1)]));
+        let (best, trie) = &merged(left.clone(), &right).parts[0];
+        assert!(best.cost == 7 && decode(trie).is_finished());
+
+        let mut refusing = left.clone();
+        refusing.add(0, &Trie::Finished { nodes: 1 }, 8);
+        assert_eq!(refusing.fingerprint(), left.fingerprint());
+
+        let rival = snapshot(b"b", 2, 9, &[(1, true, 1)]);
+        assert_eq!(merged(left.clone(), &rival).fingerprint(), rival.fingerprint());
+        assert_eq!(merged(rival.clone(), &left).fingerprint(), rival.fingerprint());
+    }
+}

@@ -1,0 +1,178 @@
+//! Tests of what becomes of a stopped job's progress (rule 11).
+
+use super::stage::Stage;
+use crate::workload::Subject;
+use crate::world::{Damage, Partition, Sickness, Sighting, Symptom};
+use protocol::{JobId, JobView, Key, Reply, Request, Status, Time, inspect};
+use search::synthetic::Synthetic;
+use std::time::Duration;
+
+/// Three sites, ten seconds into a job that takes them a minute. Its plan takes a while to copy.
+fn searching(peers_per_site: usize) -> (Stage, JobId) {
+    let tree = Synthetic { plan_bytes: 3_000_000, ..Synthetic::new(peers_per_site as u64 * 1800, 2) };
+    let mut fleet =
+        Stage::new(3, peers_per_site, Duration::from_millis(100), vec![Subject::synthetic(tree, 1, 0)]);
+    let job = fleet.submit(fleet.ranked[0], 0..1)[0];
+    fleet.wait(10.0);
+    (fleet, job)
+}
+
+fn resume(job: JobId) -> Request {
+    Request::Resume { job, time_limit: None, gap_ppm: None }
+}
+
+impl Stage {
+    fn shown(&mut self, rank: usize, request: Request) -> JobView {
+        match self.ask(self.ranked[rank], request) {
+            Reply::Job(view) => *view,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn cut_off_the_last_site(&mut self) {
+        let sides = self.world.machines.iter().map(|machine| Some(machine.id.site / 2)).collect();
+        let partition = Partition { sides, one_way: false, flapping: None, revolving: None };
+        self.world.network.partition(partition, Time::MAX);
+    }
+
+    fn blackout(&mut self) {
+        self.ranked.iter().for_each(|&machine| self.world.crash(machine, Damage::None));
+        self.ranked.iter().for_each(|&machine| self.world.boot(machine));
+    }
+
+    fn wait_until_all_are_ready(&mut self) {
+        let deadline = self.world.now() + Duration::from_secs(60);
+        while self.ranked.iter().any(|&machine| self.world.peer(machine).unwrap().readiness().is_err()) {
+            assert!(self.world.now() < deadline);
+            self.world.advance();
+        }
+    }
+
+    fn holders_of_progress(&self, job: JobId) -> usize {
+        self.have_stored(&self.ranked, Key::Plan(job)).max(self.have_stored(&self.ranked, Key::Ledgers(job)))
+    }
+
+    /// Waits for the proof, and returns how many nodes were expanded beyond the size of the tree.
+    fn repeats_until_proved(&mut self, job: JobId) -> u64 {
+        self.wait(90.0);
+        assert_eq!(self.shown(0, Request::Status { job, seen: None }).status, Status::Optimal);
+        self.world.library.meter.nodes() - self.world.library.subjects[0].nodes
+    }
+}
+
+#[test]
+fn progress_outlives_a_blackout_and_the_wiping_of_every_peer_and_then_costs_nothing() {
+    let (mut fleet, job) = searching(2);
+    fleet.shown(1, Request::Cancel { job });
+    fleet.wait(5.0);
+    fleet.blackout();
+    for machine in fleet.ranked.clone() {
+        fleet.wait_until_all_are_ready();
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.world.machines[machine].join.clone_from(&fleet.ranked);
+        fleet.world.boot(machine);
+    }
+    fleet.wait(20.0);
+    fleet.log.clear();
+    fleet.wait(60.0);
+    for (.., sighting) in &fleet.log {
+        match sighting {
+            Sighting::Sent { message, .. } => assert_eq!(inspect::purpose(message), "membership"),
+            Sighting::Synced(key) => assert_eq!(key.job(), None),
+            _ => {}
+        }
+    }
+
+    let resumed = fleet.shown(3, resume(job)).job;
+    assert_eq!(fleet.repeats_until_proved(resumed), 0);
+    assert_eq!(fleet.shown(2, Request::Status { job, seen: None }).status, Status::Cancelled);
+    assert_eq!([job, resumed].map(|job| fleet.holders_of_progress(job)), [0, 0]);
+}
+
+#[test]
+fn both_sides_of_a_partition_resume_one_job() {
+    let (mut fleet, job) = searching(2);
+    fleet.shown(0, Request::Cancel { job });
+    fleet.wait(5.0);
+    fleet.cut_off_the_last_site();
+    let impatient = Request::Resume { job, time_limit: Some(Duration::from_secs(1000)), gap_ppm: None };
+    assert!(matches!(fleet.ask(fleet.ranked[5], impatient), Reply::Unavailable(_)));
+    let resumed = fleet.shown(0, resume(job)).job;
+    fleet.world.network.heal();
+    fleet.wait(5.0);
+    assert_eq!(fleet.shown(5, resume(job)).job, resumed);
+    assert!(matches!(fleet.ask(fleet.ranked[3], Request::List), Reply::List(jobs) if jobs.len() == 2));
+    fleet.repeats_until_proved(resumed);
+}
+
+#[test]
+fn what_a_site_finished_while_it_was_cut_off_is_kept_too() {
+    let (mut fleet, job) = searching(2);
+    fleet.cut_off_the_last_site();
+    let stopped = fleet.shown(0, Request::Cancel { job });
+    fleet.wait(20.0);
+    fleet.world.network.heal();
+    fleet.wait(10.0);
+    assert!(fleet.world.library.meter.nodes() > stopped.nodes + 300);
+    let resumed = fleet.shown(0, resume(job)).job;
+    let repeats = fleet.repeats_until_proved(resumed);
+    assert!(repeats < 30, "{repeats}");
+}
+
+#[test]
+fn a_line_of_jobs_passes_the_progress_on_though_each_is_forgotten_at_once() {
+    let (mut fleet, mut job) = searching(20);
+    for rank in [19, 0, 30] {
+        fleet.shown(rank, Request::Cancel { job });
+        fleet.wait(2.0);
+        let stopped = job;
+        job = fleet.shown(rank, resume(stopped)).job;
+        fleet.shown(rank, Request::Forget { job: stopped });
+        fleet.wait(8.0);
+    }
+    // Of 36,000.
+    let repeats = fleet.repeats_until_proved(job);
+    assert!(repeats < 360, "{repeats}");
+}
+
+#[test]
+fn forgetting_the_last_of_a_line_frees_the_progress_of_all() {
+    let (mut fleet, job) = searching(1);
+    fleet.shown(0, Request::Cancel { job });
+    let resumed = fleet.shown(0, resume(job)).job;
+    fleet.shown(0, Request::Cancel { job: resumed });
+    fleet.wait(5.0);
+    assert_eq!([job, resumed].map(|job| fleet.holders_of_progress(job)), [3, 3]);
+    fleet.shown(1, Request::Forget { job: resumed });
+    fleet.wait(5.0);
+    assert_eq!([job, resumed].map(|job| fleet.holders_of_progress(job)), [0, 0]);
+}
+
+#[test]
+fn a_proved_jobs_plan_goes_though_a_power_cut_undid_its_deletion() {
+    let (mut fleet, job) = searching(1);
+    let plan = fleet.world.machines[0].disk.get(Key::Plan(job)).cloned();
+    assert!(plan.is_some());
+    fleet.repeats_until_proved(job);
+    fleet.world.machines[0].disk.set(Key::Plan(job), plan);
+    fleet.blackout();
+    fleet.wait(1.0);
+    assert_eq!(fleet.holders_of_progress(job), 0);
+}
+
+#[test]
+fn a_failed_job_goes_on_once_the_machines_are_mended() {
+    let (mut fleet, job) = searching(2);
+    let sickness = || Sickness { symptom: Symptom::Panics, percent: 100, job: Some(job) };
+    fleet.world.machines.iter_mut().for_each(|machine| machine.sickness = Some(sickness()));
+    fleet.wait(300.0);
+    let failed = fleet.shown(0, Request::Status { job, seen: None });
+    assert!(failed.status == Status::Failed && failed.nodes > 400, "{failed:?}");
+    fleet.world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+    fleet.blackout();
+    fleet.wait(3.0);
+    let resumed = fleet.shown(0, resume(job)).job;
+    // What each worker had yet to report when it panicked.
+    let repeats = fleet.repeats_until_proved(resumed);
+    assert!(repeats < 100, "{repeats}");
+}
