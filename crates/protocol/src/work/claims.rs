@@ -155,9 +155,10 @@ impl Claims {
         foreign.map(|(code, _)| code).filter(|code| trie.wanted(code).is_some())
     }
 
-    /// Whoever has, or lately had, a lease on something that is still wanted.
-    pub fn holders<'a>(&'a self, trie: &'a Trie) -> impl Iterator<Item = Holder> {
-        self.leases.iter().filter(|(code, _)| trie.wanted(code).is_some()).map(|(_, lease)| lease.holder)
+    /// Whoever has, or lately had, a lease on something that is still wanted, with the lease's generation.
+    pub fn holders<'a>(&'a self, trie: &'a Trie) -> impl Iterator<Item = (Holder, u32)> {
+        let wanted = self.leases.iter().filter(|(code, _)| trie.wanted(code).is_some());
+        wanted.map(|(_, lease)| (lease.holder, lease.generation))
     }
 
     pub fn drop_expired_before(&mut self, moment: Time) {

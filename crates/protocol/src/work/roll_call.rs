@@ -29,7 +29,8 @@ pub struct RollCall {
 
 struct Call {
     jobs: Vec<JobId>,
-    holders: BTreeSet<Holder>,
+    /// With their leases' generations. A lease of another came with a gift, perhaps after its holder had answered.
+    asked: BTreeSet<(Holder, u32)>,
     opened: Time,
     closes: Time,
 }
@@ -95,7 +96,8 @@ impl RollCall {
         let about: Vec<&Job> = about.collect();
         let tasks =
             about.iter().flat_map(|job| job.parts().filter_map(|part| job.claims(part).zip(job.trie(part))));
-        let holders: BTreeSet<Holder> = tasks.flat_map(|(claims, trie)| claims.holders(trie)).collect();
+        let asked: BTreeSet<_> = tasks.flat_map(|(claims, trie)| claims.holders(trie)).collect();
+        let holders: BTreeSet<Holder> = asked.iter().map(|&(holder, _)| holder).collect();
         if about.is_empty() || holders.len() > MOST_HOLDERS {
             return None;
         }
@@ -105,7 +107,7 @@ impl RollCall {
         peers.remove(&out.me());
         out.multicast(peers, Body::RollCall(about.clone()));
         crew.renew_claims(jobs, out);
-        Some(Call { jobs: about, holders, opened: out.now, closes: self.not_before })
+        Some(Call { jobs: about, asked, opened: out.now, closes: self.not_before })
     }
 
     /// Returns whether anything was rescued.
@@ -119,7 +121,9 @@ impl RollCall {
     ) -> bool {
         // A renewal loses a toll on the way, and another to rounding.
         let if_renewed = call.opened + out.timing.lease() - out.timing.toll() * 2;
-        let stands = |lease: &Lease| lease.expires >= if_renewed || !call.holders.contains(&lease.holder);
+        let stands = |lease: &Lease| {
+            lease.expires >= if_renewed || !call.asked.contains(&(lease.holder, lease.generation))
+        };
         // If this peer itself stood still, the answers may be waiting to be read.
         let is_timely = out.since(call.closes) < out.timing.moment();
         let hops = if overlay.has_relays(out) { 3 } else { 1 };
