@@ -19,6 +19,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
 | [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
+| [memory](memory.md) | A job's start is predicted, the rest is measured, and roles go to the largest peers |
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |
 
 | The solver | |

@@ -48,3 +48,5 @@
 | `/readyz` passed before a wiped peer held anything, so wiping peers in turn lost finished jobs | Real peers: 50 of 80 lost | Ready means [caught up](catching-up.md) |
 | A gateway rescued a live peer's root if the plan arrived during a roll call: it had dropped the answers about a plan that it lacked. It cost time, not answers | sim: `a_long_node_is_not_taken_from_a_live_peer`, 19 seeds in 400 | A call counts only for the stage at which it began. 3 seeds in 400 still rescue once, which is not traced |
 | A test was wrong: it killed the peer that a job was submitted to, and expected a rescue, but another had stolen the presolve | sim: `an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat` | It kills the one peer that is presolving, at the same moment and with the same limit |
+| A job too large for memory killed every peer in turn, and a 15 KB upload took each to 1.8 GB | Trying it as a user would | [A budget](memory.md). End to end and sim: `memory` |
+| A roll call rescued a subtree from a live peer that was given it just after answering | `a_long_node_is_not_taken_from_a_live_peer`, when a change reshuffled its runs | Only leases of a generation that the caller knew at the start can be found overdue |

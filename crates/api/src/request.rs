@@ -3,10 +3,17 @@
 use crate::{Error, ErrorKind};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::io::Read;
 use utoipa::{IntoParams, ToSchema};
 
 /// The largest instance file, before or after compression.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
+
+/// A file that is not small may be this many times its packed size. A complete graph with unit costs is 25 times.
+const MOST_GROWTH: usize = 1000;
+const SMALL_FILE_BYTES: usize = 4 << 20;
+/// 8 MiB, as for any zstd in HTTP (RFC 9659).
+const LARGEST_WINDOW_LOG: u32 = 23;
 
 pub const MAX_NAME_BYTES: usize = 200;
 
@@ -112,11 +119,51 @@ impl Upload {
 
     /// The file inside bytes that may be anything.
     pub fn unpack(packed: &[u8]) -> Result<Vec<u8>, Error> {
-        use std::io::Read;
         let mut file = Vec::new();
-        zstd::Decoder::with_buffer(packed)
-            .and_then(|decoder| decoder.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut file))
-            .map_err(|error| ErrorKind::BadInput.because(format!("the body is not zstd: {error}")))?;
-        if file.len() > MAX_FILE_BYTES { Err(Self::too_large()) } else { Ok(file) }
+        Self::read(packed, |piece| file.extend_from_slice(piece)).map(|()| file)
     }
+
+    /// The size of that file, which is never held.
+    pub fn measure(packed: &[u8]) -> Result<FileSize, Error> {
+        let (mut bytes, mut ends) = (0, [(b'\n', 1), (b'\r', 1)]);
+        Self::read(packed, |piece| {
+            bytes += piece.len() as u64;
+            for (end, count) in &mut ends {
+                *count += piece.iter().filter(|&byte| byte == end).count() as u64;
+            }
+        })?;
+        Ok(FileSize { bytes, lines: ends[0].1.max(ends[1].1) })
+    }
+
+    fn read(packed: &[u8], mut take: impl FnMut(&[u8])) -> Result<(), Error> {
+        let not_zstd = |error: std::io::Error| match error.to_string() {
+            // The library gives only its message, and another peer may have the memory.
+            text if text.contains("memory") && !text.contains("too much") => {
+                ErrorKind::Unavailable.because(text)
+            }
+            text => ErrorKind::BadInput.because(format!("the body is not zstd: {text}")),
+        };
+        let mut decoder = zstd::Decoder::with_buffer(packed).map_err(not_zstd)?;
+        decoder.window_log_max(LARGEST_WINDOW_LOG).map_err(not_zstd)?;
+        let (mut piece, mut length) = (vec![0; 64 << 10], 0);
+        loop {
+            let read = decoder.read(&mut piece).map_err(not_zstd)?;
+            length += read;
+            if read == 0 {
+                return Ok(());
+            } else if length > MAX_FILE_BYTES {
+                return Err(Self::too_large());
+            } else if length > SMALL_FILE_BYTES.max(packed.len() * MOST_GROWTH) {
+                let fault =
+                    format!("the file packs to under 1/{MOST_GROWTH} of its size: remove its repeated lines");
+                return Err(ErrorKind::TooLarge.because(fault));
+            }
+            take(&piece[..read]);
+        }
+    }
+}
+
+pub struct FileSize {
+    pub bytes: u64,
+    pub lines: u64,
 }

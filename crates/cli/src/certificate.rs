@@ -21,9 +21,11 @@ pub struct ProofLimit {
     pub proof_limit: u64,
 }
 
-fn size(text: &str) -> Result<u64, &'static str> {
+pub fn size(text: &str) -> Result<u64, &'static str> {
     let (number, unit) =
         text.split_at(text.find(|letter: char| letter.is_alphabetic()).unwrap_or(text.len()));
+    // 8G, 8Gi, 8GB and 8GiB are all the same.
+    let unit = unit.trim_end_matches(['b', 'B']).trim_end_matches('i');
     let power = ["", "K", "M", "G", "T"].iter().position(|known| known.eq_ignore_ascii_case(unit));
     let bytes = number
         .parse::<u64>()

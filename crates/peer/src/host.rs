@@ -2,7 +2,7 @@
 
 use crate::autopsy::Worklog;
 use crate::background::Background;
-use crate::loader::Library;
+use crate::library::Library;
 use crate::network::Network;
 use crate::proofs::Desk;
 use crate::store::{Operation, Queue};
@@ -104,6 +104,7 @@ impl Host {
     fn handle(&mut self, event: Event) {
         match &event {
             Event::Report(id, Report::Ended(_)) => self.workers.ended(*id),
+            Event::ShortOfMemory { .. } => self.workers.free_cursors(),
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
         }

@@ -11,7 +11,9 @@ mod contacts;
 mod fleet_file;
 mod host;
 mod http;
+mod library;
 pub mod loader;
+mod memory;
 pub mod network;
 mod process;
 mod proofs;
@@ -21,6 +23,7 @@ mod trace;
 mod workers;
 
 pub use fleet_file::FleetFile;
+pub use memory::LEAST_BUDGET;
 pub use process::{Options, run};
 
 /// No lock here guards anything that a panic could leave half done.

@@ -1,19 +1,12 @@
 //! The kinds of file that Gridwise solves. Nothing else in this crate knows what a problem is.
 
-use crate::lock;
-use api::{Answer, Assurance, Decimal, Rounded, Status, Upload};
-use protocol::Digest;
+use api::{Answer, Assurance, Decimal, Rounded, Status};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Solution};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use steiner::Settings;
 use steiner::format::{Amount, Scale};
-
-/// Parsed files are kept up to this many, and up to this size as text. The newest is always kept.
-const KEPT_FILES: usize = 64;
-const KEPT_BYTES: usize = 32 << 20;
 
 #[derive(Clone)]
 pub enum Loaded {
@@ -46,6 +39,14 @@ impl Loaded {
         match self {
             Self::Steiner(instance) => instance.name(),
             Self::Synthetic(_) => Some("synthetic"),
+        }
+    }
+
+    /// The memory that a worker takes before it can first be stopped.
+    pub fn bytes_to_start(&self) -> u64 {
+        match self {
+            Self::Steiner(instance) => instance.bytes_to_start(),
+            Self::Synthetic(_) => 0,
         }
     }
 
@@ -151,42 +152,5 @@ impl JobSettings {
         });
         settings.rounding = self.round.as_deref().map(str::parse).transpose().map_err(Failure)?;
         settings.without_named(&self.without).map_err(|error| Failure(error.to_string()))
-    }
-}
-
-/// Recently parsed files. Checking a submission, solving it and listing its edges then share one parse.
-#[derive(Default)]
-pub(crate) struct Library(Mutex<VecDeque<Kept>>);
-
-struct Kept {
-    key: (Digest, Settings),
-    bytes: usize,
-    loaded: Loaded,
-}
-
-impl Library {
-    pub fn open(&self, packed: &[u8], settings: &JobSettings) -> Result<Loaded, api::Error> {
-        let bad_input = |failure: Failure| api::ErrorKind::BadInput.because(failure);
-        let key = (Digest::of(packed), settings.solver().map_err(bad_input)?);
-        if let Some(kept) = lock(&self.0).iter().find(|kept| kept.key == key) {
-            return Ok(kept.loaded.clone());
-        }
-        let file = Upload::unpack(packed)?;
-        let loaded = Loaded::parse(&file, key.1).map_err(bad_input)?;
-
-        let mut kept = lock(&self.0);
-        kept.push_front(Kept { key, bytes: file.len(), loaded: loaded.clone() });
-        kept.truncate(KEPT_FILES);
-        while kept.len() > 1 && kept.iter().map(|kept| kept.bytes).sum::<usize>() > KEPT_BYTES {
-            kept.pop_back();
-        }
-        Ok(loaded)
-    }
-}
-
-impl protocol::Loader for Library {
-    fn load(&self, file: &[u8], settings: &str) -> Result<Arc<dyn Instance>, Failure> {
-        let loaded = self.open(file, &JobSettings::decode(settings)?);
-        Ok(loaded.map_err(|error| Failure(error.message))?.instance())
     }
 }

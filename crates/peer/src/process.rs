@@ -4,7 +4,8 @@ use crate::address::{advertised, resolve};
 use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::host::{Callers, Host};
-use crate::loader::Library;
+use crate::library::Library;
+use crate::memory::{self, Memory};
 use crate::network::Network;
 use crate::proofs::{Desk, Shelf};
 use crate::sickness::Sickness;
@@ -39,6 +40,8 @@ pub struct Options {
     pub data: PathBuf,
     pub join: Vec<String>,
     pub threads: usize,
+    /// The most bytes that the process may hold. The default is all that it is allowed.
+    pub memory: Option<u64>,
     /// The most bytes of fragments that it keeps, and the most of one certificate that it collects.
     pub proof_limit: u64,
     /// Whether clients may submit synthetic trees here. It works on any job that another peer has accepted.
@@ -58,7 +61,9 @@ pub fn run(options: Options) -> Result<()> {
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
     let (questions, question_queue) = mpsc::channel(QUEUE_LENGTH);
     let (endings, _) = broadcast::channel(64);
-    let library = Arc::new(Library::default());
+    let budget = options.memory.unwrap_or_else(memory::available);
+    let memory = Memory::new(budget);
+    let library = Arc::new(Library::new(memory.clone()));
     let (api_runtime, host_runtime) = (runtime()?, runtime()?);
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
     let network = join_network(&options, socket, me, &events, shelf.clone(), &host_runtime)?;
@@ -75,9 +80,10 @@ pub fn run(options: Options) -> Result<()> {
     api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
-    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, "started");
+    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, "started");
 
-    let config = config(&options, me);
+    let config = config(&options, me, &memory);
+    memory.watch(options.threads, events.clone()).context("cannot start threads")?;
     let booted = Instant::now();
     let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
     let sickness = Sickness(options.fault_file.clone());
@@ -164,12 +170,13 @@ fn runtime() -> std::io::Result<Runtime> {
         .build()
 }
 
-fn config(options: &Options, me: PeerId) -> Config {
+fn config(options: &Options, me: PeerId, memory: &Memory) -> Config {
     Config {
         me,
         incarnation: rand::random(),
         sites: options.fleet.sites.len() as u8,
         threads: options.threads,
+        memory: memory.for_jobs(),
         join: options.join.iter().filter_map(|address| address.parse().ok()).collect(),
         timing: Timing::default(),
     }

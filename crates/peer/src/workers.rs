@@ -18,7 +18,8 @@ const NICENESS: i32 = 5;
 /// An idle thread keeps its last cursor for this long, and then frees it.
 const KEEP_CURSOR: Duration = Duration::from_secs(10);
 
-type Thread = Sender<(Task, ThreadLine)>;
+/// `None` tells it to free its cursor.
+type Thread = Sender<Option<(Task, ThreadLine)>>;
 
 pub struct Workers {
     /// The last to finish is the first to be used, since its cursor is the most likely to fit.
@@ -69,7 +70,7 @@ impl Workers {
     pub fn start(&mut self, id: WorkerId, task: Task) {
         let thread = self.idle.pop().expect("the protocol never runs more than `most_workers` tasks");
         let (sender, orders) = channel();
-        let _ = thread.send((
+        let _ = thread.send(Some((
             task,
             ThreadLine {
                 id,
@@ -80,13 +81,20 @@ impl Workers {
                 meter: None,
                 sickness: self.sickness.clone(),
             },
-        ));
+        )));
         self.running.insert(id, (thread, sender));
     }
 
     pub fn order(&self, id: WorkerId, order: Order) {
         if let Some((_, orders)) = self.running.get(&id) {
             let _ = orders.send(order);
+        }
+    }
+
+    /// Running threads do so once their tasks have ended.
+    pub fn free_cursors(&self) {
+        for thread in self.idle.iter().chain(self.running.values().map(|(thread, _)| thread)) {
+            let _ = thread.send(None);
         }
     }
 
@@ -103,11 +111,16 @@ pub fn be_nice() {
     }
 }
 
-fn serve(number: usize, tasks: &Receiver<(Task, ThreadLine)>, trace: Option<Arc<Trace>>, worklog: &Worklog) {
+fn serve(
+    number: usize,
+    tasks: &Receiver<Option<(Task, ThreadLine)>>,
+    trace: Option<Arc<Trace>>,
+    worklog: &Worklog,
+) {
     be_nice();
-    while let Ok(first) = tasks.recv() {
+    for first in tasks.iter().flatten() {
         let mut worker = Worker::default();
-        let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok());
+        let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok()?);
         for (task, mut line) in std::iter::once(first).chain(more) {
             line.meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
             let assignment = task.assignment();

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 /// Turns a submitted file into an instance. It is the only place where the host says what problems exist.
 pub trait Loader {
-    fn load(&self, file: &[u8], settings: &str) -> Result<Arc<dyn Instance>, Failure>;
+    /// `None` if there is no memory for it now.
+    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure>;
 }
 
 pub struct Chore {
@@ -26,7 +27,7 @@ pub struct ChoreDone {
 }
 
 pub(crate) enum Output {
-    Instance(Arc<dyn Instance>),
+    Instance(Option<Arc<dyn Instance>>),
     Plan(BlobId, Bytes, Arc<dyn Plan>),
 }
 

@@ -121,4 +121,5 @@ pub struct MemberView {
     pub alive: bool,
     pub threads: u16,
     pub busy: u16,
+    pub memory: crate::Mib,
 }

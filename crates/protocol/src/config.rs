@@ -1,6 +1,6 @@
 //! A peer's settings, and every timer of the protocol in one table.
 
-use crate::{Incarnation, PeerId};
+use crate::{Incarnation, Mib, PeerId};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,7 +14,10 @@ pub struct Config {
     pub incarnation: Incarnation,
     /// How many sites the fleet is configured with. This decides what "two sites" means, not who looks alive.
     pub sites: u8,
+    /// The peer lowers its own copy while it is short of memory.
     pub threads: usize,
+    /// What jobs may take. It is never 0.
+    pub memory: Mib,
     /// Any peers to contact. They may be dead, or this peer itself.
     pub join: Vec<SocketAddr>,
     pub timing: Timing,

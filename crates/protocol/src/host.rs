@@ -20,6 +20,9 @@ pub type WorkerId = u64;
 
 pub type WriteId = u64;
 
+/// An amount of memory, in mebibytes.
+pub type Mib = u32;
+
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 
 /// The largest file or plan.
@@ -43,6 +46,11 @@ pub enum Event {
     Resolved {
         name: String,
         addresses: Vec<SocketAddr>,
+    },
+    /// The process holds more than [`Config::memory`](crate::Config::memory), this much of it for clients' requests.
+    /// The host repeats it for as long as that lasts.
+    ShortOfMemory {
+        requests: Mib,
     },
     /// The process is about to stop: publish all progress and hand the work on. See [`Peer::has_left`].
     ///

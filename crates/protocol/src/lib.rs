@@ -28,15 +28,15 @@ pub use chore::{Chore, ChoreDone, Loader};
 pub use client::{Acknowledged, Glance, JobView, MemberView, Reply, Request, Status};
 pub use config::{Config, Timing};
 pub use host::{
-    Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Note, RequestId, Stats, Time, WorkerId,
-    WriteId,
+    Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Mib, Note, RequestId, Stats, Time,
+    WorkerId, WriteId,
 };
 pub use names::{BadDigest, Digest, Incarnation, JobId, PeerId, Site};
 pub use peer::Peer;
 pub use record::Key;
-pub use spec::{BlobId, JobOptions, Lineage, Spec, Ticket};
+pub use spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
 pub use work::{Assignment, Death};
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;

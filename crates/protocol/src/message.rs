@@ -2,7 +2,7 @@
 
 use crate::catch_up::{Comparison, Differences};
 use crate::fleet::{Attachment, RosterEntry};
-use crate::job::{Catalog, KeptOffer, Outlook, PlanOffer, Snapshot};
+use crate::job::{Catalog, KeptOffer, Outgrown, Outlook, PlanOffer, Snapshot};
 use crate::register::{KeeperState, Mark, Verdict};
 use crate::work::{SetbackReport, Subtree, WireLease};
 use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
@@ -128,6 +128,7 @@ pub struct Summary {
     pub plan: Option<PlanOffer>,
     /// Its progress, if it has stopped unproved.
     pub kept: Option<KeptOffer>,
+    pub outgrown: Outgrown,
     /// The sender's verdict, once the job has ended.
     pub ended: Option<Mark>,
     /// Set once that verdict is final and acknowledged.

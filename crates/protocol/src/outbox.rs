@@ -131,7 +131,10 @@ impl Outbox {
     pub fn for_test(site: crate::Site, number: u16) -> Self {
         let (me, timing) = (PeerId::for_test(site, number), Timing::default());
         let incarnation = me.rank();
-        Self::new(Config { me, incarnation, sites: 3, threads: 1, join: Vec::new(), timing }, EPOCH)
+        Self::new(
+            Config { me, incarnation, sites: 3, threads: 1, memory: 4096, join: Vec::new(), timing },
+            EPOCH,
+        )
     }
 }
 

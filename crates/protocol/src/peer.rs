@@ -7,7 +7,7 @@ use crate::message::{Body, Envelope};
 use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
 use crate::requests::Requests;
-use crate::work::{Crew, Giver, RollCall, Setbacks, Thief, rescue, share_fleet};
+use crate::work::{Crew, Giver, RollCall, Setbacks, Thief, place_by_memory, rescue, share_fleet};
 use crate::{
     BlobId, Bytes, Config, Effect, Event, Glance, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec,
 };
@@ -103,6 +103,7 @@ impl Peer {
                 }
                 self.readiness.on_resolved(name, addresses);
             }
+            Event::ShortOfMemory { requests } => crew.on_short_of_memory(requests, jobs, out),
             Event::Leave => crew.leave(out),
         }
         self.advance(false);
@@ -201,6 +202,7 @@ impl Peer {
         crew.release_reserve_of_poor_jobs(jobs, overlay, out);
         crew.even_out(jobs, out);
         share_fleet(crew, jobs, overlay, out);
+        place_by_memory(crew, jobs, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }
@@ -222,6 +224,7 @@ impl Peer {
             self.receive(self.out.me(), body);
         }
         let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        crew.throttle(jobs, out);
         jobs.announce(overlay, out);
         self.passes.advance(jobs, overlay, out);
         self.readiness.advance(on_beat, jobs, overlay, out);
@@ -235,6 +238,7 @@ impl Peer {
         self.thief.advance(crew, jobs, overlay, out);
         crew.improve_while_idle(jobs, out);
         crew.back_up_presolve(jobs, overlay, out);
+        crew.take_on_jobs(jobs, out);
         out.stats.busy = crew.busy().min(out.config.threads);
         let is_leaving_now = crew.leaving && crew.busy() == 0 && !self.has_left;
         if crew.leaving {

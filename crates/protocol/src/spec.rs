@@ -1,6 +1,6 @@
 //! The part of a job that never changes.
 
-use crate::{Digest, Incarnation, JobId, PeerId};
+use crate::{Digest, Incarnation, JobId, Mib, PeerId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ pub struct JobOptions {
     pub time_limit: Option<Duration>,
     /// Stop once the bounds are within this many millionths of the best cost.
     pub gap_ppm: Option<u32>,
+    pub needs: Needs,
     /// Set if the job resumes another.
     pub lineage: Option<Lineage>,
 }
@@ -45,6 +46,15 @@ impl JobOptions {
         let own = self.lineage.unwrap_or(Lineage { first: job, number: 0 });
         Some(Lineage { number: own.number.checked_add(1)?, ..own })
     }
+}
+
+/// The least memory that a job takes, known from its file. With these a peer can decline it without parsing it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// To parse the file, and so to verify a solution.
+    pub to_read: Mib,
+    /// To come as far as a worker can first be stopped. What it takes after that is measured.
+    pub to_work: Mib,
 }
 
 /// Makes a submission unique, and names the job's keepers.

@@ -6,7 +6,7 @@ use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
 use crate::setup::Setup;
 use crate::workload::Library;
-use crate::world::{Sighting, World};
+use crate::world::{AMPLE_MEMORY, Sighting, World};
 use protocol::{Key, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -99,6 +99,7 @@ impl<'a> Run<'a> {
 
     fn calm_down(&mut self) -> Checked {
         self.nemesis.calm_down(&mut self.world);
+        self.replace_large_peers();
         self.clients.loss_percent = 0;
         self.digest()?;
         self.calm_at = self.world.now();
@@ -110,6 +111,18 @@ impl<'a> Run<'a> {
         }
         self.clients.drop_moot_resumptions();
         Ok(())
+    }
+
+    /// A job is owed an answer only if some peer has the memory for it.
+    fn replace_large_peers(&mut self) {
+        let world = &mut self.world;
+        let contact = world.live().next();
+        if let Some(contact) = contact
+            && world.live().all(|machine| world.machines[machine].memory < AMPLE_MEMORY)
+        {
+            let newcomer = world.add_machine(world.machines[contact].id.site, 1, vec![contact]);
+            world.boot(newcomer);
+        }
     }
 
     /// A fault may have destroyed the only record of some work. What a live peer holds is still owed.

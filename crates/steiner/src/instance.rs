@@ -47,6 +47,18 @@ impl Instance {
         Ok(Self { name, graph: Arc::new(graph), costs, coordinates, settings, file })
     }
 
+    /// The most memory that a file of this size takes while it is parsed, its text included.
+    pub fn bytes_to_parse(bytes: u64, lines: u64) -> u64 {
+        2 * bytes + 140 * lines.min(bytes / "T 1\n".len() as u64)
+    }
+
+    /// The memory that a presolve takes even if it is stopped at once, this instance included.
+    pub fn bytes_to_start(&self) -> u64 {
+        let (vertices, edges) = (self.graph.vertex_count() as u64, self.graph.edges().len() as u64);
+        let to_check = self.file.as_ref().map_or(0, |file| 2 * file.len() as u64 + 80 * edges);
+        100 * vertices + 280 * edges + to_check
+    }
+
     /// The name in the file's comment.
     pub fn name(&self) -> Option<&str> {
         self.name.as_deref()

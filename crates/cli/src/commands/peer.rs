@@ -1,10 +1,10 @@
-use crate::certificate::ProofLimit;
+use crate::certificate::{ProofLimit, size};
 use crate::exit::Exit;
 use crate::input::Threads;
 use crate::logging::Logging;
 use crate::remote::address;
 use anyhow::Result;
-use peer::{FleetFile, Options};
+use peer::{FleetFile, LEAST_BUDGET, Options};
 use std::path::PathBuf;
 
 /// Run one peer of a fleet, until SIGTERM or Ctrl-C
@@ -41,6 +41,10 @@ pub struct Args {
     #[command(flatten)]
     threads: Threads,
 
+    /// The most memory that the peer may take, such as 512M or 8G [default: all that its cgroup or the machine has]
+    #[arg(long, value_name = "SIZE", env = "GRIDWISE_MEMORY", value_parser = memory)]
+    memory: Option<u64>,
+
     #[command(flatten)]
     limit: ProofLimit,
 
@@ -60,6 +64,11 @@ pub struct Args {
     logging: Logging,
 }
 
+fn memory(text: &str) -> Result<u64, String> {
+    let enough = Some(size(text)?).filter(|&bytes| bytes >= LEAST_BUDGET);
+    enough.ok_or_else(|| format!("a peer needs at least {}M", LEAST_BUDGET >> 20))
+}
+
 pub fn run(args: Args) -> Result<Exit> {
     let _flush = args.logging.start();
     peer::run(Options {
@@ -71,6 +80,7 @@ pub fn run(args: Args) -> Result<Exit> {
         data: args.data,
         join: args.join,
         threads: args.threads.count(),
+        memory: args.memory,
         proof_limit: args.limit.proof_limit,
         allow_synthetic: args.allow_synthetic,
         trace: args.trace,

@@ -6,6 +6,7 @@ mod crashes;
 mod harness;
 mod http;
 mod jobs;
+mod memory;
 mod numbers;
 mod planning;
 mod refusals;

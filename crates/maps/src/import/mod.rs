@@ -54,6 +54,22 @@ pub struct Imported {
 }
 
 impl Import<'_> {
+    /// The most memory that [`run`](Self::run) takes. The factors are measured, and a test holds a peer to them.
+    pub fn most_bytes(&self) -> u64 {
+        let of = |Source { bytes, .. }: Source, per_row: u64| {
+            let count = |marks: &[u8]| bytes.iter().filter(|byte| marks.contains(byte)).count() as u64;
+            let rows = count(b"{").max(count(b"\n")).max(count(b"\r"));
+            // Each position of a line is indexed and may be cut, and a few cuts are allowed beyond those.
+            let lines = 500 * count(b"[") + (30 << 20).min(100 * count(b"[").pow(2));
+            6 * bytes.len() as u64 + 64 * count(b",;\t") + per_row * rows + lines
+        };
+        match self.routes {
+            Routes::Given(routes) => of(self.towns, 500) + of(routes, 500),
+            Routes::BetweenNeighbours => of(self.towns, 700),
+            Routes::WithJunctions => of(self.towns, 3000),
+        }
+    }
+
     pub fn run(&self) -> Result<Imported, ImportError> {
         let mut network = Network::new(towns::read(&Table::read(self.towns, features::Shape::Point)?)?);
         let mut notes = if let Routes::Given(source) = self.routes {

@@ -69,11 +69,11 @@ impl Network {
 
     pub fn file(&self, name: &str, notes: &[String]) -> String {
         let name: String = name.chars().filter(|&letter| letter != '"' && !letter.is_control()).collect();
-        let mut lines = vec!["33D32945 STP File, STP Format Version 1.0".to_owned()];
+        let mut file = "33D32945 STP File, STP Format Version 1.0\n".to_owned();
         let mut section = |title: &str, head: &[String], body: &mut dyn Iterator<Item = String>| {
-            lines.push(format!("\nSECTION {title}"));
-            lines.extend(head.iter().cloned().chain(body));
-            lines.push("END".into());
+            file += &format!("\nSECTION {title}\n");
+            file.extend(head.iter().cloned().chain(body).map(|line| line + "\n"));
+            file += "END\n";
         };
         let comment = [format!("Name \"{name}\""), "Creator \"gridwise\"".into()];
         section("Comment", &comment, &mut self.legend(notes).map(|entry| entry.to_string()));
@@ -88,7 +88,7 @@ impl Network {
             format!("DD {vertex} {longitude} {latitude}")
         };
         section("Coordinates", &[], &mut self.positions().zip(1..).map(place));
-        lines.join("\n") + "\n\nEOF\n"
+        file + "\nEOF\n"
     }
 
     fn legend(&self, notes: &[String]) -> impl Iterator<Item = Entry> {

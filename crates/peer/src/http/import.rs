@@ -1,6 +1,7 @@
 //! `gridwise import`, for planners who have only the page.
 
 use super::{Outcome, Shared, bad_input, submit};
+use crate::memory::mebibytes;
 use api::ErrorKind;
 use axum::Json;
 use axum::body::Body;
@@ -8,7 +9,7 @@ use maps::import::{Import, Routes, Source};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// An import takes some twenty times its files' size in memory. The command has no such limit.
+/// The command has no such limit.
 const MOST_BYTES: usize = 32 << 20;
 
 #[derive(Deserialize, ToSchema)]
@@ -54,10 +55,18 @@ pub async fn import(state: Shared, body: Body) -> Outcome<Json<ImportReply>> {
     if body.len() > MOST_BYTES {
         return Err(ErrorKind::TooLarge.because("for files this large, use `gridwise import`").into());
     }
+    let memory = state.memory.clone();
     let convert = move || {
         let request: ImportRequest = serde_json::from_slice(&body).map_err(|error| bad_input(error).0)?;
         let routes = Routes::new(request.routes.as_ref().map(TextFile::source), request.junctions);
         let import = Import { name: &request.name, towns: request.towns.source(), routes, attribution: None };
+        let bytes = import.most_bytes();
+        if mebibytes(bytes) > memory.for_jobs() {
+            let advice = "more than this peer has. Use `gridwise import`";
+            return Err(ErrorKind::TooLarge
+                .because(format!("this takes {} MiB of memory, {advice}", mebibytes(bytes))));
+        }
+        let _room = memory.take(bytes)?;
         let imported = import.run().map_err(|error| bad_input(error).0)?;
         Ok(Json(ImportReply { file: imported.file, obstacle: imported.obstacle }))
     };

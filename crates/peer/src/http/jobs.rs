@@ -3,7 +3,7 @@
 use super::answer::{describe, packed_file, resumes, settings, view};
 use super::{JobPath, Outcome, Parameters, Shared, State, bad_input};
 use crate::loader::JobSettings;
-use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters, Upload};
+use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters};
 use axum::Json;
 use protocol::{JobId, JobView, Request, Status};
 use std::time::Duration;
@@ -125,5 +125,6 @@ pub async fn forget(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Answer
 )]
 pub async fn file(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
     let packed = packed_file(&state, job).await?;
-    state.offload(move || Upload::unpack(&packed)).await
+    let library = state.library.clone();
+    state.offload(move || Ok(library.unpack(&packed, 1)?.0)).await
 }

@@ -18,7 +18,8 @@ pub use watch::keep_timelines;
 use crate::FleetFile;
 use crate::background::Background;
 use crate::host::{Health, Question};
-use crate::loader::Library;
+use crate::library::Library;
+use crate::memory::Memory;
 use crate::proofs::Desk;
 use api::ErrorKind;
 use axum::extract::{FromRequestParts, Path};
@@ -28,7 +29,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use protocol::{JobId, JobOptions, MemberView, PeerId, Reply, Request};
 use std::sync::Arc;
-use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -44,9 +45,8 @@ pub struct State {
     library: Arc<Library>,
     desk: Arc<Desk>,
     background: Background,
-    /// One permit for each byte of upload that may be in memory.
-    upload_room: Arc<Semaphore>,
     allow_synthetic: bool,
+    memory: Arc<Memory>,
     watch: watch::Watch,
 }
 
@@ -69,10 +69,10 @@ impl State {
             ticket_key: fleet.key("tickets"),
             questions,
             endings,
+            memory: library.memory().clone(),
             library,
             desk,
             background: Background::new(),
-            upload_room: Arc::new(Semaphore::new(2 * api::MAX_FILE_BYTES)),
             allow_synthetic,
             watch: watch::Watch::default(),
         })

@@ -128,8 +128,8 @@ mod tests {
             (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
         let network = Network::open(&fleet, 0, socket, me.address, mpsc::channel(1).0).unwrap();
         let desk = Desk::new(me, Arc::new(Shelf::open(data.path(), 0)), network, 1);
-        let state =
-            State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, Arc::default(), desk, false);
+        let library = Arc::new(crate::library::Library::new(crate::memory::Memory::new(u64::MAX)));
+        let state = State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, library, desk, false);
         for (from, status) in
             [("127.0.0.9:1", "200"), ("[::ffff:127.0.0.1]:1", "200"), ("192.0.2.1:1", "401")]
         {

@@ -1,7 +1,9 @@
 //! From an upload, or a stopped job, to an acknowledged job. A file that does not load never becomes one.
 
 use super::{JobPath, Outcome, Parameters, Shared, State, answer, bad_input, ticket};
+use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded};
+use crate::memory::{MIB, Room, mebibytes};
 use api::{
     Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters, Upload,
     job_name,
@@ -10,9 +12,8 @@ use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_ENCODING};
 use http_body_util::BodyExt;
-use protocol::{Bytes, JobOptions, Request, Status};
+use protocol::{Bytes, JobOptions, Needs, Request, Status};
 use std::time::Duration;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 /// An upload may stall for this long, and must keep up this rate on average.
@@ -48,16 +49,25 @@ pub async fn submit(
     let (body, _room) = receive(&state, body).await?;
     let library = state.library.clone();
     let allow_synthetic = state.allow_synthetic;
+    let peers = state.members().await?.into_iter().map(|member| member.memory);
+    let largest = peers.fold(state.memory.for_jobs(), u32::max);
     let check = move || {
         let file: Bytes = if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() };
         if file.len() > protocol::MAX_BLOB_BYTES {
             return Err(Upload::too_large());
+        }
+        let to_read = mebibytes(bytes_to_read(&file)?);
+        if to_read > largest {
+            return Err(ErrorKind::TooLarge.because(format!(
+                "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
+            )));
         }
         let loaded = library.open(&file, &settings)?;
         // Only here: if workers refused too, a job that one peer accepted would fail on the others.
         if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
             return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
         }
+        options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
         options.settings =
             JobSettings { units: loaded.units(), rounded_to: loaded.rounded_to(), ..settings }.encode();
         if options.name.is_empty() {
@@ -100,7 +110,7 @@ pub async fn resume(
     answer::describe(&state, &view, parameters.edges.unwrap_or_default()).await
 }
 
-/// All but the settings, which depend on the file.
+/// All but the settings and the needs, which depend on the file.
 fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
     let name = parameters.name.clone().unwrap_or_default();
     if name != job_name(&name) {
@@ -127,12 +137,12 @@ fn limits(time_limit: Option<f64>, gap: Option<f64>) -> Outcome<(Option<Duration
 }
 
 /// Room is taken as bytes arrive, so a stated length alone reserves nothing.
-pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Vec<OwnedSemaphorePermit>)> {
+pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> {
     if body.size_hint().lower() > MAX_FILE_BYTES as u64 {
         return Err(Upload::too_large().into());
     }
     let started = Instant::now();
-    let (mut bytes, mut room) = (Vec::new(), Vec::new());
+    let (mut bytes, mut room) = (Vec::new(), state.memory.take(0)?);
     loop {
         let earned = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_SECOND);
         let frame = timeout_at(Instant::now().min(started + earned) + STALL, body.frame()).await;
@@ -143,9 +153,7 @@ pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Vec<Own
         if bytes.len() > MAX_FILE_BYTES {
             return Err(Upload::too_large().into());
         }
-        while room.len() << 20 < bytes.len() {
-            let mebibyte = state.upload_room.clone().try_acquire_many_owned(1 << 20);
-            room.push(mebibyte.map_err(|_| ErrorKind::Unavailable.because("too many uploads at once"))?);
-        }
+        // The bytes are held already. The room is for their copy.
+        room.grow_to((bytes.len() as u64).next_multiple_of(MIB / 4))?;
     }
 }

@@ -1,4 +1,4 @@
-//! Who attaches to whom. It follows from each site's order of rank alone (rule 10).
+//! Who attaches to whom. It follows from each site's order alone, by memory and rank (rule 10).
 //!
 //! In each site the first two peers are gateways, the next few are relays, and the rest are leaves.
 //! A peer attaches to two peers of the level above, and a gateway to its counterpart in each other site.

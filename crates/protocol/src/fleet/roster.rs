@@ -3,9 +3,10 @@
 //! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
 //! then, and between times takes its relay's word: the relay says at once when it changes its mind.
 
+use crate::job::Capacity;
 use crate::outbox::{EPOCH, Outbox};
 use crate::work::Holder;
-use crate::{Incarnation, MemberView, PeerId, Site, Time};
+use crate::{Incarnation, MemberView, Mib, PeerId, Site, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub struct Member {
     threads: u16,
     busy: u16,
     is_unfit: bool,
+    memory: Mib,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
     /// What this peer last told its own children, and how often it will yet repeat that.
@@ -47,6 +49,7 @@ pub struct RosterEntry {
     threads: u16,
     busy: u16,
     is_unfit: bool,
+    memory: Mib,
 }
 
 /// Whom some entries came from.
@@ -87,6 +90,7 @@ impl Roster {
             threads: 0,
             busy: 0,
             is_unfit: false,
+            memory: 0,
         };
         let peers = peers.into_iter().filter(|peer| peer.site < out.config.sites);
         self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
@@ -103,6 +107,7 @@ impl Roster {
             threads,
             busy,
             is_unfit: out.is_unfit,
+            memory: out.config.memory,
         };
         self.update([Member::new(entry, out.now)].into_iter(), Teller::Other, out);
     }
@@ -228,22 +233,29 @@ impl Roster {
         let is_alive = self.judge(out);
         let view = |member: &Member| {
             let alive = is_alive(member);
-            MemberView { peer: member.peer, alive, threads: member.threads, busy: member.busy }
+            MemberView {
+                peer: member.peer,
+                alive,
+                threads: member.threads,
+                busy: member.busy,
+                memory: member.memory,
+            }
         };
-        self.all().map(view).collect()
+        (0..out.config.sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
 }
 
-/// By rank, as they come. A peer that cannot load a job cannot pass its ledgers on (rule 2), so it comes last.
+/// The most memory first, and otherwise by rank, as they come. So a job that fits a peer fits its parents, which must
+/// parse it to pass its ledgers on (rule 2). A peer that fails to load a job comes last.
 pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
     let mut members: Vec<&Member> = members.collect();
-    members.sort_by_key(|member| member.is_unfit);
+    members.sort_by_key(|member| (member.is_unfit, std::cmp::Reverse(member.memory)));
     members.into_iter()
 }
 
 impl Member {
     fn new(
-        RosterEntry { peer, incarnation, is_alive, threads, busy, is_unfit, .. }: RosterEntry,
+        RosterEntry { peer, incarnation, is_alive, threads, busy, is_unfit, memory, .. }: RosterEntry,
         heard: Time,
     ) -> Self {
         let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), is_alive, false, 0);
@@ -255,10 +267,15 @@ impl Member {
             threads,
             busy,
             is_unfit,
+            memory,
             is_vouched_for,
             was_alive,
             tellings_left,
         }
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        (self.memory, self.incarnation)
     }
 
     pub fn place(&self) -> (Site, u64) {
@@ -277,6 +294,7 @@ impl Member {
         }
         (self.incarnation, self.heard, self.threads, self.busy) =
             (told.incarnation, told.heard, told.threads, told.busy);
+        self.memory = told.memory;
         has_arrived
     }
 
@@ -301,14 +319,14 @@ impl Member {
         self.rank as u32 % turns == beat as u32 % turns
     }
 
-    fn age(&self, out: &Outbox) -> Duration {
+    pub fn age(&self, out: &Outbox) -> Duration {
         out.since(self.heard)
     }
 
     pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
-        let Self { peer, incarnation, threads, busy, is_unfit, .. } = *self;
+        let Self { peer, incarnation, threads, busy, is_unfit, memory, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
-        RosterEntry { peer, incarnation, age, is_alive, threads, busy, is_unfit }
+        RosterEntry { peer, incarnation, age, is_alive, threads, busy, is_unfit, memory }
     }
 }
 
@@ -327,6 +345,7 @@ mod tests {
             threads: 1,
             busy: 0,
             is_unfit: false,
+            memory: 1,
         };
         roster.merge(&[entry], teller, out);
     }

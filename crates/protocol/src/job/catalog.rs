@@ -5,7 +5,7 @@
 
 use super::digests::{Digests, Fingerprint};
 use super::file::Need;
-use super::{Downloads, Job, Jobs, KeptOffer};
+use super::{Downloads, Job, Jobs, KeptOffer, Outgrown};
 use crate::fleet::Overlay;
 use crate::message::{Body, Summary};
 use crate::outbox::Outbox;
@@ -18,13 +18,20 @@ const LARGEST_BATCH: usize = 256;
 /// The digest of all summaries.
 pub type Catalog = Fingerprint;
 
-/// What two peers with the same copy of a job agree on: its file, its plan or progress, its end, and whether
-/// it is settled.
-pub type Gist = (bool, Option<BlobId>, Option<KeptOffer>, Option<Mark>, bool);
+/// What two peers with the same copy of a job agree on: its file, its plan or progress, whom it outgrew,
+/// its end, and whether it is settled.
+pub type Gist = (bool, Option<BlobId>, Option<KeptOffer>, Outgrown, Option<Mark>, bool);
 
 impl Summary {
     pub fn gist(&self) -> Gist {
-        (self.has_file, self.plan.map(|offer| offer.id), self.kept, self.ended, self.settled.is_some())
+        (
+            self.has_file,
+            self.plan.map(|offer| offer.id),
+            self.kept,
+            self.outgrown,
+            self.ended,
+            self.settled.is_some(),
+        )
     }
 }
 
@@ -53,7 +60,9 @@ impl Herald {
     pub fn notice(&mut self, job: &mut Job, out: &Outbox) {
         // A leaf that does without a file echoes its parent, or they would repair the difference for ever.
         let echo = job.announcements.from_above.filter(|_| job.file.need == Need::None);
-        let gist = echo.unwrap_or_else(|| job.summary(false, out).gist());
+        let mut gist = echo.unwrap_or_else(|| job.summary(false, out).gist());
+        // So does a peer that does without the plan.
+        gist.1 = gist.1.or(job.fit.declined_plan.filter(|_| job.is_running()));
         let old_news = job.announcements.old_news;
         job.announcements.old_news = old_news.filter(|&theirs| job.lacks(theirs));
         let before = job.announcements.gist.replace(gist);
@@ -129,7 +138,7 @@ impl Jobs {
         out: &mut Outbox,
     ) {
         let gist = summary.gist();
-        let Summary { job, spec, elapsed, has_file, plan, kept, ended, settled } = summary;
+        let Summary { job, spec, elapsed, has_file, plan, kept, outgrown, ended, settled } = summary;
         if let Some(spec) = spec {
             self.learn(spec, out);
         }
@@ -138,6 +147,7 @@ impl Jobs {
             job.announcements.from_above = Some(gist);
         }
         job.was_submitted_ago(elapsed, out);
+        job.fit.merge(outgrown);
         job.on_file_offer(from, has_file, downloads, out);
         if let Some(offer) = plan {
             job.on_plan_offer(from, offer, downloads, out);
@@ -169,11 +179,11 @@ impl Job {
         self.announcements.wanted.is_some()
     }
 
-    fn lacks(&self, (has_file, plan, kept, ended, _): Gist) -> bool {
+    fn lacks(&self, (has_file, plan, kept, _, ended, _): Gist) -> bool {
         let (mine, my_plan) = (self.verdict.mark(), self.search.as_ref().map(|search| search.offer.id));
         let is_wanted = !mine.is_forgotten() && self.file.need != Need::None;
         is_wanted
-            && ((has_file && !self.file.is_held())
+            && ((has_file && !self.file.is_held() && self.fit.can_fetch(self.spec.file))
                 || (plan.is_some() && plan != my_plan && self.awaits_plan())
                 || kept.is_some_and(|theirs| self.kept.could_gain_from(theirs))
                 || ended.is_some_and(|theirs| !mine.covers(theirs)))
@@ -197,7 +207,11 @@ impl Job {
         downloads: &mut Downloads,
         out: &Outbox,
     ) {
-        if has_file && !self.file.is_held() && !self.verdict.mark().is_forgotten() {
+        if has_file
+            && self.fit.can_fetch(self.spec.file)
+            && !self.file.is_held()
+            && !self.verdict.mark().is_forgotten()
+        {
             downloads.offer(self.id, self.spec.file, from, out);
         }
     }
@@ -210,6 +224,7 @@ impl Job {
             has_file: self.file.is_held(),
             plan: self.search.as_ref().map(|search| search.offer),
             kept: self.kept.offer(),
+            outgrown: if self.is_running() { self.fit.outgrown() } else { Outgrown::default() },
             ended: Some(self.verdict.mark()).filter(|mark| mark.end.is_some()),
             settled: self.settled(),
         }
@@ -220,7 +235,7 @@ impl Job {
         let mine = self.verdict.mark();
         self.announcements.wanted.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = self.announcements.wanted else { return false };
-        if theirs.cost < mine.cost && self.file.instance.is_none() {
+        if theirs.cost < mine.cost && self.file.instance.is_none() && !self.file.lacks_memory() {
             self.file.need_instance(out);
             out.timer(out.timing.moment());
             return self.file.is_held();

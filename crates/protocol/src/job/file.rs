@@ -1,15 +1,16 @@
-//! A job's file: from the disk or from another peer, then loaded, and let go once the job is over.
+//! A job's file: from the disk or from another peer, parsed when it is needed, and let go when it is not.
 
 use super::download::is_large;
-use super::{Downloads, Job};
+use super::{Downloads, Job, Uptake};
 use crate::chore::{Chore, Input};
 use crate::fleet::Overlay;
 use crate::outbox::Outbox;
+use crate::register::Verdict;
 use crate::{BlobId, Bytes, Effect, Key, PeerId, Reply, RequestId, Time};
 use search::Instance;
 use std::sync::Arc;
 
-/// An ended job's file and instance stay in memory for this long after they were last needed.
+/// A job's file and instance stay in memory for this long after they were last needed.
 const LINGER_BEATS: u32 = 10;
 const MOST_CHUNKS_OWED: usize = 256;
 
@@ -18,6 +19,10 @@ pub struct File {
     pub instance: Option<Arc<dyn Instance>>,
     pub on_disk: OnDisk,
     pub loading: bool,
+    /// The greatest verdict that came while the file was not parsed.
+    unverified: Option<Verdict>,
+    /// If the last try found no memory to parse it, when to try again.
+    no_memory_until: Option<Time>,
     /// A file can outlive its job's record, so the disk is looked at once even if the job is new here.
     looked_for: bool,
     bytes_needed_until: Time,
@@ -57,6 +62,8 @@ impl File {
             instance: None,
             on_disk: if was_on_disk { OnDisk::Perhaps } else { OnDisk::No },
             loading: false,
+            unverified: None,
+            no_memory_until: None,
             looked_for: was_on_disk,
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
@@ -70,6 +77,28 @@ impl File {
     /// Whether other peers may ask for it.
     pub fn is_held(&self) -> bool {
         self.bytes.is_some() || self.on_disk != OnDisk::No
+    }
+
+    pub fn on_loaded(&mut self, instance: Option<Arc<dyn Instance>>, out: &mut Outbox) {
+        self.no_memory_until = instance.is_none().then(|| out.timer(out.timing.beat));
+        (self.instance, self.loading) = (instance, false);
+    }
+
+    pub fn verify_later(&mut self, verdict: &Verdict, out: &Outbox) {
+        self.need_instance(out);
+        if self.instance.is_none()
+            && self.unverified.as_ref().is_none_or(|held| !held.mark().covers(verdict.mark()))
+        {
+            self.unverified = Some(verdict.clone());
+        }
+    }
+
+    pub fn lacks_memory(&self) -> bool {
+        self.no_memory_until.is_some()
+    }
+
+    pub fn drop_instance(&mut self) {
+        (self.instance, self.instance_needed_until) = (None, Time::ZERO);
     }
 
     pub fn need_bytes(&mut self, out: &Outbox) {
@@ -117,6 +146,13 @@ impl Job {
         self.file.bytes = self.file.bytes.take().or(intact);
     }
 
+    pub(super) fn merge_unverified(&mut self, out: &mut Outbox) {
+        let may_merge = self.file.instance.is_some() || self.file.lacks_memory();
+        if let Some(verdict) = self.file.unverified.take_if(|_| may_merge) {
+            self.merge(&verdict, out);
+        }
+    }
+
     pub(super) fn steer_download(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &Outbox) {
         if self.is_asked_for() {
             self.file.awaited_until = out.now + out.timing.beat * LINGER_BEATS;
@@ -139,8 +175,10 @@ impl Job {
 
     /// Returns whether anything is still in memory or on its way.
     pub(super) fn advance_file(&mut self, downloads: &mut Downloads, out: &mut Outbox) -> bool {
-        if self.is_running() {
+        if self.is_running() && self.fit.uptake == Uptake::TakenOn {
             self.file.need_instance(out);
+        } else if self.is_running() && self.file.on_disk == OnDisk::Perhaps {
+            self.file.need_bytes(out);
         }
         if self.verdict.mark().is_forgotten() {
             let requests = std::mem::take(&mut self.file.requests);
@@ -169,9 +207,11 @@ impl Job {
             }
         }
         if out.now >= file.instance_needed_until {
-            file.instance = None;
+            (file.instance, file.no_memory_until, file.unverified) = (None, None, None);
+        } else if !self.fit.can_be_read_here() || self.quarantine.unloaded {
+            file.no_memory_until = Some(out.now);
         } else if let (Some(bytes), None, false) = (&file.bytes, &file.instance, file.loading)
-            && !self.quarantine.unloaded
+            && file.no_memory_until.is_none_or(|until| out.is_due(until))
         {
             file.loading = true;
             let input = Input::File { bytes: bytes.clone(), settings: self.spec.options.settings.clone() };

@@ -2,10 +2,10 @@
 
 use super::catalog::Herald;
 use super::file::Need;
-use super::{Downloads, Job, Origin};
+use super::{Downloads, Job, Origin, Uptake};
 use crate::fleet::Overlay;
 use crate::outbox::Outbox;
-use crate::{JobId, Key, MAX_BLOB_BYTES, Note, Spec};
+use crate::{JobId, Key, MAX_BLOB_BYTES, Mib, Note, Spec};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Forgotten jobs do not count. Each leaves a small record, so that an old disk cannot bring it back.
@@ -76,6 +76,18 @@ impl Jobs {
                 out.note(Note::Trouble { job: None, message: format!("ignored the damaged record {key}") })
             }
         }
+    }
+
+    /// Frees the files that were parsed only to verify a solution. Returns what they took to read.
+    pub fn drop_idle_instances(&mut self) -> Mib {
+        let mut freed: Mib = 0;
+        for job in self.all.values_mut().filter(|job| job.file.instance.is_some()) {
+            if !job.is_running() || job.fit.uptake != Uptake::TakenOn {
+                job.file.drop_instance();
+                freed = freed.saturating_add(job.spec.options.needs.to_read);
+            }
+        }
+        freed
     }
 
     pub fn wake_for_timers(&mut self) {

@@ -6,6 +6,7 @@ mod digests;
 mod download;
 mod excerpts;
 mod file;
+mod fit;
 mod gossip;
 mod jobs;
 mod kept;
@@ -22,6 +23,7 @@ pub use catalog::{Catalog, Gist};
 pub use digests::{Difference, Sketch, Span};
 pub use download::Downloads;
 pub use excerpts::Outlook;
+pub use fit::{Capacity, Outgrown, Uptake};
 pub use jobs::Jobs;
 pub use kept::KeptOffer;
 pub use plan::{PlanOffer, Reach};
@@ -41,6 +43,7 @@ pub struct Job {
     pub id: JobId,
     pub spec: Spec,
     pub file: file::File,
+    pub fit: fit::Fit,
     pub verdict: Verdict,
     pub search: Option<Search>,
     /// What is left of the search once the job has stopped unproved.
@@ -79,6 +82,7 @@ impl Job {
         Self {
             id: spec.id(),
             file: file::File::new(origin != Origin::Told),
+            fit: fit::Fit::new(spec.options.needs, &out.config),
             verdict: Verdict::default(),
             search: None,
             kept: Default::default(),
@@ -104,15 +108,17 @@ impl Job {
         self.verdict.end.is_none()
     }
 
-    /// Whether this peer could start a worker on it.
+    /// Whether this peer would take work on it. The file is parsed once there is some.
     pub fn is_ready(&self) -> bool {
-        self.is_running() && self.file.instance.is_some() && !self.quarantine.resting
+        self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.quarantine.resting
     }
 
-    /// Whether it is loaded, and no plan or verdict is on its way that would make new work on it a waste.
+    /// Whether it is here and fits, and no plan or verdict is on its way that would make new work on it a waste.
     pub fn is_up_to_date(&self) -> bool {
         self.is_running()
-            && self.file.instance.is_some()
+            && self.file.is_held()
+            && self.fit.takes_work()
+            && !self.quarantine.unloaded
             && !self.awaits_plan()
             && !self.is_said_to_have_ended()
     }
@@ -188,6 +194,7 @@ impl Job {
         self.send_second_copies(overlay, out);
         self.steer_download(overlay, downloads, out);
         let loading = self.advance_file(downloads, out);
+        self.merge_unverified(out);
         self.advance_plan(downloads, out);
         let saving = self.save(overlay.is_leaf(), out);
         let keeping = !self.is_running() && self.kept.advance(self.id, out);
@@ -208,7 +215,10 @@ impl Job {
             self.assemble_best(out);
         }
         let before = self.verdict.mark();
-        self.verdict.merge(other, self.file.instance.as_deref());
+        match self.file.instance.as_deref() {
+            None if self.file.lacks_memory() => self.verdict.merge_unread(other),
+            instance => self.verdict.merge(other, instance),
+        }
         let after = self.verdict.mark();
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
             if let Some(search) = self.search.take().filter(|_| !matches!(end, EndKind::Optimal)) {
@@ -219,7 +229,7 @@ impl Job {
         }
         let complete = after.covers(other.mark());
         if !complete {
-            self.file.need_instance(out);
+            self.file.verify_later(other, out);
         }
         complete
     }

@@ -3,7 +3,7 @@
 //! A job may be presolved twice, and the two ledgers never merge (rule 3). Every peer moves to the greatest
 //! [`PlanOffer`] that it can get hold of, so all converge on the plan with the most work behind it.
 
-use super::{Downloads, Job, Search, Snapshot};
+use super::{Downloads, Job, Search, Snapshot, Uptake};
 use crate::chore::{Chore, Input, Output};
 use crate::outbox::Outbox;
 use crate::work::Activity;
@@ -66,7 +66,8 @@ impl Job {
         let is_as_far = |Reach { plan, nodes }| {
             if plan.id == theirs.plan.id { nodes >= theirs.nodes } else { plan > theirs.plan }
         };
-        !self.is_running() || self.reach().is_some_and(is_as_far)
+        let has_no_room = !self.fit.suits_peers_like_this() || self.fit.uptake == Uptake::Waiting;
+        !self.is_running() || has_no_room || self.reach().is_some_and(is_as_far)
     }
 
     pub(super) fn on_plan_offer(
@@ -86,6 +87,10 @@ impl Job {
             && (search.offer.id == offer.id || search.offer > offer)
         {
             search.offer = search.offer.max(offer);
+            return false;
+        }
+        if self.search.is_none() && !self.fit.suits_peers_like_this() {
+            self.fit.declined_plan = Some(offer.id);
             return false;
         }
         let wanted = self.adoption.wanted.map(|(wanted, _)| wanted);
@@ -130,10 +135,7 @@ impl Job {
 
     pub fn on_chore_done(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
         match output {
-            Ok(Output::Instance(instance)) => {
-                self.file.loading = false;
-                self.file.instance = Some(instance);
-            }
+            Ok(Output::Instance(instance)) => self.file.on_loaded(instance, out),
             Ok(Output::Plan(id, bytes, plan)) => {
                 self.adoption.opening = false;
                 self.adoption.bytes.take_if(|(held, _)| *held == id);
@@ -172,7 +174,7 @@ impl Job {
     }
 
     pub(super) fn advance_plan(&mut self, downloads: &mut Downloads, out: &mut Outbox) {
-        if !self.is_running() {
+        if !self.is_running() || (self.search.is_none() && !self.fit.suits_peers_like_this()) {
             self.adoption = Adoption::default();
         }
         let adoption = &mut self.adoption;
@@ -185,6 +187,7 @@ impl Job {
         let downloading = adoption.wanted.filter(|_| !in_hand).map(|(wanted, _)| wanted.id);
         downloads.keep_only(self.id, [Some(self.spec.file), downloading.or(self.kept.wanted_plan())]);
         if let (Some(instance), false) = (&self.file.instance, adoption.opening || self.quarantine.unloaded)
+            && self.fit.uptake == Uptake::TakenOn
             && let Some((id, bytes)) = adoption.bytes.clone()
         {
             adoption.opening = true;

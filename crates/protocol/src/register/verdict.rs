@@ -76,9 +76,19 @@ impl Verdict {
 
     /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2).
     pub fn merge(&mut self, other: &Self, instance: Option<&dyn Instance>) {
+        let price = |best: &Solution| instance?.cost_of(&best.bytes);
+        self.merge_if(other, |best| price(best) == Some(best.cost));
+    }
+
+    /// For a peer with no memory to read the file. The sender has verified the solution, and nothing here prunes with it.
+    pub fn merge_unread(&mut self, other: &Self) {
+        self.merge_if(other, |_| true);
+    }
+
+    fn merge_if(&mut self, other: &Self, is_valid: impl Fn(&Solution) -> bool) {
         if let Some(best) = &other.best
             && best.cost < self.mark().cost
-            && instance.is_some_and(|instance| instance.cost_of(&best.bytes) == Some(best.cost))
+            && is_valid(best)
         {
             self.best = Some(best.clone());
         }

@@ -26,7 +26,10 @@ struct Waiting {
 
 impl Steal {
     fn suits(&self, job: JobId, jobs: &Jobs) -> bool {
-        jobs.get(job).is_some_and(|job| self.ready.contains(&(job.id, job.plan())))
+        // A presolve that moved on while its file was being parsed would have every idle peer parse it in turn.
+        let is_being_parsed =
+            |job: &Job| job.is_ready() && job.file.instance.is_none() && !job.file.lacks_memory();
+        jobs.get(job).is_some_and(|job| self.ready.contains(&(job.id, job.plan())) && !is_being_parsed(job))
     }
 
     fn is_hopeless(&self, crew: &Crew, jobs: &Jobs, out: &Outbox) -> bool {

@@ -3,6 +3,7 @@
 mod claims;
 mod crew;
 mod giving;
+mod placement;
 mod queue;
 mod rescue;
 mod reserve;
@@ -15,6 +16,7 @@ pub mod worker;
 pub use claims::{Claims, Holder, WireLease};
 pub use crew::Crew;
 pub use giving::Giver;
+pub use placement::place_by_memory;
 pub use queue::Subtree;
 pub use rescue::rescue;
 pub use roll_call::RollCall;

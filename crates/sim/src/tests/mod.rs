@@ -4,6 +4,7 @@ mod catching_up;
 mod ending;
 mod leaves;
 mod membership;
+mod memory;
 mod pace;
 mod resuming;
 mod sick;

@@ -31,6 +31,7 @@ pub(crate) struct Subject {
     pub optimum: Option<Cost>,
     /// About how many nodes one thread needs.
     pub nodes: u64,
+    pub worker_memory: protocol::Mib,
     instance: Arc<dyn Instance>,
     kind: Kind,
 }
@@ -59,6 +60,7 @@ impl Subject {
                 let (optimum, instance) = (case.optimum(), solver.clone());
                 return Self {
                     file: file.into(),
+                    worker_memory: 0,
                     optimum,
                     nodes,
                     instance,
@@ -73,6 +75,7 @@ impl Subject {
         let tables = Tables::new(seed, parts, variables);
         Self {
             file: format!("TABLES seed={seed} parts={parts} variables={variables}").into_bytes().into(),
+            worker_memory: 0,
             optimum: Some(tables.optimum()),
             nodes: reference::tree_size(&tables, u64::MAX).unwrap_or(1),
             instance: Arc::new(tables),
@@ -85,6 +88,7 @@ impl Subject {
         file.resize(file.len().max(file_bytes), b'#');
         Self {
             file: file.into(),
+            worker_memory: 0,
             optimum: Some(Synthetic::OPTIMUM),
             nodes: tree.nodes,
             instance: Arc::new(tree),
@@ -181,10 +185,10 @@ impl Library {
 
 /// A job's settings are the number of its subject.
 impl Loader for Library {
-    fn load(&self, file: &[u8], settings: &str) -> Result<Arc<dyn Instance>, Failure> {
+    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
         let is_intact =
             |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
         let subject = settings.parse().ok().filter(is_intact);
-        Ok(self.instances[subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?].clone())
+        Ok(Some(self.instances[subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?].clone()))
     }
 }

@@ -26,6 +26,7 @@ impl World {
             incarnation: self.dice.number(),
             sites: self.physics.sites,
             threads: machine.threads,
+            memory: machine.memory,
             join: machine.join.iter().copied().map(address_of).collect(),
             timing: self.physics.timing,
         };
@@ -93,6 +94,7 @@ impl World {
     }
 
     pub fn tell(&mut self, machine: usize, event: Event) {
+        self.note_submission(&event);
         self.feed(machine, Input::Event(event));
     }
 
@@ -113,7 +115,8 @@ impl World {
             Input::Step { .. } => return,
             Input::Chore(chore) => {
                 let failure = self.fall_ill(machine, &chore.assignment(), true);
-                let done = failure.map_or_else(|| chore.run(&self.library), |failure| chore.failed(failure));
+                let done =
+                    failure.map_or_else(|| self.run_chore(machine, &chore), |failure| chore.failed(failure));
                 return self.tell(machine, Event::ChoreDone(done));
             }
         }
@@ -252,6 +255,9 @@ impl World {
     /// A node's time is up, so it is expanded now. If it stood for a whole subtree, its reports wait until
     /// the time of the other nodes has passed too.
     fn step(&mut self, machine: usize, index: usize) {
+        if self.is_short_of_memory(machine) {
+            self.tell(machine, Event::ShortOfMemory { requests: 0 });
+        }
         let thread = &mut self.threads(machine)[index];
         if thread.wire.reports.get_mut().is_empty() {
             if let Some(work) = thread.assignment.clone()

@@ -7,12 +7,14 @@ mod agenda;
 mod clock;
 mod disk;
 mod host;
+mod memory;
 mod network;
 mod sickness;
 mod thread;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use disk::Damage;
+pub(crate) use memory::AMPLE_MEMORY;
 pub(crate) use network::{Partition, Weather};
 pub(crate) use sickness::{Sickness, Symptom};
 
@@ -21,7 +23,9 @@ use crate::workload::Library;
 use clock::Clock;
 use disk::Disk;
 use network::Network;
-use protocol::{Bytes, Chore, Death, Event, Key, Note, Peer, PeerId, Reply, RequestId, Site, Time, Timing};
+use protocol::{
+    Bytes, Chore, Death, Event, Key, Mib, Note, Peer, PeerId, Reply, RequestId, Site, Time, Timing,
+};
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -44,6 +48,9 @@ pub(crate) struct Physics {
 pub(crate) struct Machine {
     pub id: PeerId,
     pub threads: usize,
+    pub memory: Mib,
+    /// How many files it has parsed.
+    pub parses: usize,
     pub disk: Disk,
     pub process: Option<Process>,
     /// Everything that the machine does takes this many times as long.
@@ -119,6 +126,7 @@ pub(crate) struct World {
     pub network: Network,
     pub library: Library,
     pub sightings: Vec<(usize, Sighting)>,
+    worker_memory: memory::WorkerMemory,
     agenda: Agenda<Happening>,
     dice: Dice,
 }
@@ -132,6 +140,7 @@ impl World {
             network,
             library,
             sightings: Vec::new(),
+            worker_memory: Default::default(),
             agenda: Agenda::new(),
             dice,
         }
@@ -149,6 +158,8 @@ impl World {
         self.machines.push(Machine {
             id,
             threads,
+            memory: AMPLE_MEMORY,
+            parses: 0,
             disk,
             process: None,
             slowdown: 1,

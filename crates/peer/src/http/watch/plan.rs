@@ -3,7 +3,7 @@
 use super::readings;
 use crate::http::answer::{describe, packed_file, settings};
 use crate::http::{JobPath, Outcome, Parameters, Shared, State};
-use api::{Edges, ErrorKind, Upload};
+use api::{Edges, ErrorKind};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
@@ -15,6 +15,9 @@ use utoipa::{IntoParams, ToSchema};
 
 /// The newest is always kept.
 const KEPT_BYTES: usize = 32 << 20;
+
+/// A file's towns and bends take up to this many times its size, with the text.
+const ATLAS_GROWTH: u64 = 6;
 
 /// Newest first.
 pub type Recent = VecDeque<((JobId, Format), (Status, Option<Cost>), Bytes)>;
@@ -70,7 +73,9 @@ async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> 
     let (packed, settings) = (packed_file(state, view.job).await?, settings(&view.options)?);
     let library = state.library.clone();
     let write = move || {
-        let atlas = library.open(&packed, &settings)?.atlas(&Upload::unpack(&packed)?);
+        let (loaded, (file, _room)) =
+            (library.open(&packed, &settings)?, library.unpack(&packed, ATLAS_GROWTH)?);
+        let atlas = loaded.atlas(&file);
         let atlas = atlas.map_err(|failure| ErrorKind::Refused.because(failure))?;
         let mut plan = Vec::new();
         let written = match format {

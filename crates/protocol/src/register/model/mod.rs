@@ -144,7 +144,7 @@ impl Register {
 
     fn outbox(&self, keeper: usize, incarnation: Incarnation) -> Outbox {
         let (me, sites, timing) = (self.peer(keeper), self.ticket.sites() as u8, Timing::default());
-        Outbox::new(Config { me, incarnation, sites, threads: 0, join: Vec::new(), timing }, EPOCH)
+        Outbox::new(Config { me, incarnation, sites, threads: 0, memory: 1, join: Vec::new(), timing }, EPOCH)
     }
 
     fn first_state(&self) -> State {

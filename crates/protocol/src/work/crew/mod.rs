@@ -1,5 +1,6 @@
 //! This peer's workers, and what each of them holds.
 
+mod memory;
 mod reports;
 mod spare;
 mod turns;
@@ -22,6 +23,7 @@ pub struct Crew {
     pub reserve: Queue,
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
+    throttle: memory::Throttle,
     /// The presolve that this peer will back up if it stays idle, and when.
     backup_due: Option<(JobId, Time)>,
     /// How long the search that ended last had run, until the thief takes note of it.

@@ -53,13 +53,14 @@ impl Crew {
                 && self.may_start_spare(job)
                 && draw.checked_rem(home.len()).is_some_and(|place| home[place] == me)
                 && self.slots.values().all(|slot| slot.job != job.id)
+                && self.has_memory_for(job, jobs, out)
         };
         let Some(id) = jobs.running().find(is_mine).map(|job| job.id) else { return };
         let turn = 1 + (u32::from(id.0[4]) + u32::from(me.site)) % sites;
         // Behind relays a plan takes longer to arrive, and a second root costs hundreds of peers their work.
         let wait = out.timing.beat * turn / if overlay.has_relays(out) { 1 } else { 4 };
         let due = waiting.filter(|&(job, _)| job == id).map_or(out.now + wait, |(_, due)| due);
-        if !out.is_due(due) {
+        if !out.is_due(due) || jobs.get(id).is_some_and(|job| job.file.instance.is_none()) {
             self.backup_due = Some((id, due));
         } else if let Some(job) = jobs.wake(id) {
             self.start(job, Subtree::default(), 0, true, out);

@@ -105,6 +105,7 @@ impl Crew {
     fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
         let mut ready: Vec<&Job> =
             self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
+        ready.retain(|job| job.file.instance.is_some());
         let wait = |job: &Job| (job.last_served, Reverse(job.spec.file.length));
         ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
         ready.into_iter().map(|job| job.id).collect()
@@ -132,8 +133,11 @@ impl Crew {
         let Some(job) = jobs.get(job).filter(|job| !self.would_block_easy_jobs(job, jobs, out)) else {
             return false;
         };
+        if !self.make_memory_for(job, jobs, out) {
+            return false;
+        }
         let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
-        let (threads, has_thread) = (out.config.threads, self.slots.len() < out.config.most_workers());
+        let (threads, has_thread) = (out.config.threads, self.slots.len() < self.throttle.most_workers(out));
         let mut has_had_its_turn =
             |slot: &Slot| starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing));
         // Presolve cannot stop halfway. Once it has had its turn, the other job runs beside it.

@@ -19,7 +19,7 @@ use crate::job::{Job, Jobs};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::{JobId, Note, PeerId, Time};
-use candidates::Candidates;
+use candidates::{Candidates, has_memory};
 use evidence::{Evidence, Setback};
 use rand::Rng;
 use rest::Rest;
@@ -186,7 +186,7 @@ impl Setbacks {
                 deaths.any(|(peer, setback)| peer == me || setback.activity.is_handed_on())
             });
             if let Some(job) = job.filter(|_| on_beat && overlay.gateway_since().is_some())
-                && let Some(why) = case.evidence.blame(job, me, &Candidates::new(overlay, out))
+                && let Some(why) = case.evidence.blame(job, me, &Candidates::new(job, overlay, out))
                 && let Some(job) = jobs.wake(id)
             {
                 job.fail(Failure(why), out);
@@ -235,6 +235,7 @@ impl Setbacks {
         let of_peer = |peer| failures.get(&peer).copied().unwrap_or(0);
         let of_site = |site| failures.keys().filter(|peer| peer.site == site).count();
         let others = (0..out.config.sites).flat_map(|site| overlay.usable(site)).copied();
+        let others = others.filter(|&peer| has_memory(peer, job, overlay));
         others.filter(|&peer| peer != me && of_peer(peer) <= of_peer(me)).min_by_key(|&peer| {
             (of_peer(peer), of_site(peer.site), peer.site != me.site, out.rng.random::<u32>())
         })

@@ -1,0 +1,114 @@
+//! Real peers stay within `--memory`, by the kernel's own count.
+#![cfg(target_os = "linux")]
+
+use crate::harness::{Fleet, eventually, reply, request};
+use rand::{Rng, SeedableRng};
+use std::fmt::Write;
+
+const SMALL: u64 = 100;
+
+/// A peer of each of these sizes in MiB, one a site.
+fn fleet_of(sizes: [u64; 3]) -> Fleet {
+    let mut fleet = Fleet::stopped("abc");
+    for (peer, size) in sizes.into_iter().enumerate() {
+        fleet.spawn(
+            peer,
+            &format!("{} --join {} --memory {size}M", fleet.peer_command(peer), fleet.address(0)),
+        );
+    }
+    let knows_all = |peer| fleet.http(peer, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == 3;
+    eventually("the fleet forms", || (0..3).all(knows_all));
+    fleet
+}
+
+fn peak_mib(fleet: &Fleet, peer: usize) -> u64 {
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", fleet.pid(peer).as_raw_nonzero())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).expect("the peer has died");
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+#[track_caller]
+fn assert_small(fleet: &Fleet, peers: impl IntoIterator<Item = usize>) {
+    let peaks: Vec<u64> = peers.into_iter().map(|peer| peak_mib(fleet, peer)).collect();
+    assert!(peaks.iter().all(|&peak| peak <= SMALL), "{peaks:?} MiB");
+}
+
+fn file(vertices: u32, edges: impl Iterator<Item = (u32, u32)>, terminals: [u32; 2]) -> String {
+    let edges: Vec<String> = edges.map(|(from, to)| format!("E {from} {to} 1\n")).collect();
+    let [first, second] = terminals;
+    format!(
+        "SECTION Graph\nNodes {vertices}\nEdges {}\n{}END\nSECTION Terminals\nTerminals 2\nT {first}\nT {second}\nEND\nEOF\n",
+        edges.len(),
+        edges.concat()
+    )
+}
+
+/// As large as is wanted, and easy.
+fn star(vertices: u32) -> String {
+    file(vertices, (2..=vertices).map(|leaf| (1, leaf)), [2, vertices])
+}
+
+#[test]
+fn a_job_runs_on_the_one_peer_that_can_read_it() {
+    let fleet = fleet_of([SMALL, SMALL, 1000]);
+    fleet.desk.write("large.stp", star(600_000));
+    let answer = fleet.ask("submit large.stp --wait").exits(0).answer();
+    assert!(answer["status"] == "optimal" && answer["cost"] == 2, "{answer}");
+    assert_small(&fleet, [0, 1]);
+}
+
+#[test]
+fn a_job_that_fits_nowhere_is_set_aside_and_others_go_on() {
+    let fleet = fleet_of([SMALL; 3]);
+    let job = fleet.submit(&star(200_000));
+    let answer = fleet.await_job(&job, "it is set aside", |answer| answer["status"] != "queued");
+    assert!(answer["status"] == "failed" && answer["failure"].to_string().contains("--memory"), "{answer}");
+
+    fleet.desk.write("unreadable.stp", star(600_000));
+    fleet.ask("submit unreadable.stp").complains(2, "--memory");
+    fleet.desk.write("small.stp", star(1000));
+    fleet.ask("submit small.stp --wait").exits(0);
+    assert_small(&fleet, 0..3);
+}
+
+#[test]
+fn a_tiny_upload_costs_little_whatever_the_budget() {
+    let fleet = fleet_of([64_000; 3]);
+    let bomb = zstd::bulk::compress(file(2, (0..2_000_000).map(|_| (1, 2)), [1, 2]).as_bytes(), 3).unwrap();
+    let headers = format!(
+        "Authorization: Bearer {}\r\nContent-Encoding: zstd\r\nContent-Length: {}",
+        fleet.token(),
+        bomb.len()
+    );
+    assert_eq!(reply(request(&fleet.api(0), "POST /v1/jobs", &headers, &bomb)).0, 413);
+    assert_small(&fleet, 0..3);
+}
+
+#[test]
+fn many_imports_and_uploads_at_once_share_the_budget() {
+    let fleet = fleet_of([SMALL; 3]);
+    let import = |towns: u32| {
+        let (mut text, mut random) = ("id,lat,lon\n".to_owned(), rand_pcg::Pcg64Mcg::seed_from_u64(1));
+        for town in 0..towns {
+            writeln!(
+                text,
+                "{town},{:.3},{:.3}",
+                random.random_range(0.0..9.0),
+                random.random_range(0.0..9.0)
+            )
+            .unwrap();
+        }
+        serde_json::json!({"name": "n", "towns": {"name": "t", "text": text}, "junctions": true}).to_string()
+    };
+    assert_eq!(fleet.http(0, "POST /v1/import", import(100_000).as_bytes()).0, 413);
+
+    let requests = [("POST /v1/import", import(12_000)), ("POST /v1/jobs", star(200_000))];
+    for (line, body) in &requests {
+        let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", fleet.token(), body.len());
+        let sockets = [(); 6].map(|()| request(&fleet.api(0), line, &headers, body.as_bytes()));
+        assert!(sockets.map(|socket| reply(socket).0).iter().all(|status| [200, 503].contains(status)));
+        eventually("it is served alone", || fleet.http(0, line, body.as_bytes()).0 == 200);
+    }
+    assert_small(&fleet, 0..3);
+}

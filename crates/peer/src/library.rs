@@ -1,0 +1,92 @@
+//! Parsed files. Checking a submission, solving it and listing its edges share one parse, which is made only if
+//! there is the memory for it.
+
+use crate::loader::{JobSettings, Loaded};
+use crate::lock;
+use crate::memory::{MIB, Memory, Room};
+use api::{ErrorKind, Upload};
+use protocol::Digest;
+use search::{Failure, Instance};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
+use steiner::Settings;
+
+/// Files that nothing uses are kept up to this many, this much memory, and this fraction of what jobs may take.
+const KEPT_FILES: usize = 64;
+const KEPT_BYTES: u64 = 256 * MIB;
+const KEPT_FRACTION: u64 = 8;
+
+pub struct Library {
+    memory: Arc<Memory>,
+    /// Newest first.
+    parsed: Mutex<VecDeque<Parsed>>,
+}
+
+struct Parsed {
+    key: (Digest, Settings),
+    bytes: u64,
+    instance: Weak<steiner::Instance>,
+    kept: Option<Arc<steiner::Instance>>,
+}
+
+/// The most memory that unpacking and parsing the file takes. Finding that out takes next to none.
+pub fn bytes_to_read(packed: &[u8]) -> Result<u64, api::Error> {
+    let size = Upload::measure(packed)?;
+    Ok(packed.len() as u64 + steiner::Instance::bytes_to_parse(size.bytes, size.lines))
+}
+
+impl Library {
+    pub fn new(memory: Arc<Memory>) -> Self {
+        Self { memory, parsed: Mutex::default() }
+    }
+
+    pub fn memory(&self) -> &Arc<Memory> {
+        &self.memory
+    }
+
+    pub fn open(&self, packed: &[u8], settings: &JobSettings) -> Result<Loaded, api::Error> {
+        let bad_input = |failure: Failure| ErrorKind::BadInput.because(failure);
+        let key = (Digest::of(packed), settings.solver().map_err(bad_input)?);
+        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.instance.upgrade())?;
+        if let Some(instance) = lock(&self.parsed).iter().find_map(known) {
+            return Ok(Loaded::Steiner(instance));
+        }
+        let bytes = bytes_to_read(packed)?;
+        let _room = self.memory.take(bytes)?;
+        let loaded = Loaded::parse(&Upload::unpack(packed)?, key.1).map_err(bad_input)?;
+        if let Loaded::Steiner(instance) = &loaded {
+            self.add(Parsed { key, bytes, instance: Arc::downgrade(instance), kept: Some(instance.clone()) });
+        }
+        Ok(loaded)
+    }
+
+    /// The file as text, with room for so many times its size.
+    pub fn unpack(&self, packed: &[u8], times: u64) -> Result<(Vec<u8>, Room), api::Error> {
+        let room = self.memory.take(Upload::measure(packed)?.bytes * times)?;
+        Ok((Upload::unpack(packed)?, room))
+    }
+
+    fn add(&self, newest: Parsed) {
+        let share = u64::from(self.memory.for_jobs()) * MIB / KEPT_FRACTION;
+        let mut left = share.min(KEPT_BYTES.max(newest.bytes));
+        let mut all = lock(&self.parsed);
+        all.push_front(newest);
+        for (place, parsed) in all.iter_mut().filter(|parsed| parsed.kept.is_some()).enumerate() {
+            match left.checked_sub(parsed.bytes).filter(|_| place < KEPT_FILES) {
+                Some(rest) => left = rest,
+                None => parsed.kept = None,
+            }
+        }
+        all.retain(|parsed| parsed.instance.strong_count() > 0);
+    }
+}
+
+impl protocol::Loader for Library {
+    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
+        match self.open(file, &JobSettings::decode(settings)?) {
+            Ok(loaded) => Ok(Some(loaded.instance())),
+            Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
+            Err(error) => Err(Failure(error.message)),
+        }
+    }
+}

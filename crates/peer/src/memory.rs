@@ -1,0 +1,170 @@
+//! The peer's one budget of memory (rule 11).
+//!
+//! What the process holds is asked of the system, since that is what gets it killed. Work that cannot be stopped,
+//! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched.
+
+use api::ErrorKind;
+use protocol::{Event, Mib};
+use rustix::process::{Resource, getrlimit};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
+use tokio::sync::mpsc;
+
+pub const MIB: u64 = 1 << 20;
+pub const LEAST_BUDGET: u64 = 64 * MIB;
+/// About the fastest that one thread can touch new memory.
+const BYTES_PER_SECOND: f64 = 2e9;
+const SHORTEST_LOOK: Duration = Duration::from_millis(2);
+const LONGEST_LOOK: Duration = Duration::from_secs(1);
+const WHILE_SHORT: Duration = Duration::from_millis(50);
+
+pub struct Memory {
+    /// Three quarters of the budget. The rest is for what workers take while they stop.
+    limit: u64,
+    /// All the [`Room`] that is out. What has been used of it is counted twice, which errs on the safe side.
+    promised: AtomicU64,
+}
+
+/// Memory that one piece of work may use until this is dropped.
+pub struct Room {
+    memory: Arc<Memory>,
+    bytes: u64,
+}
+
+/// The least of what the machine, the cgroup and the process's limits allow.
+pub fn available() -> u64 {
+    let machine = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
+    let of_system = System::new_with_specifics(machine).ok().into_iter().flat_map(|mut system| {
+        let cgroup = sysinfo::get_current_pid().ok().and_then(|me| {
+            let only_me = ProcessesToUpdate::Some(&[me]);
+            let _ = system.refresh_processes_specifics(only_me, false, ProcessRefreshKind::nothing());
+            system.process(me)?.cgroup_limits()
+        });
+        [Some(system.total_memory()).filter(|&bytes| bytes > 0), cgroup.map(|limits| limits.total_memory)]
+    });
+    // These count stacks and spare capacity that are never touched.
+    let of_process =
+        [Resource::As, Resource::Data].map(|limit| getrlimit(limit).current.map(|bytes| bytes / 2));
+    of_system.chain(of_process).flatten().min().unwrap_or(u64::MAX).max(LEAST_BUDGET)
+}
+
+pub fn mebibytes(bytes: u64) -> Mib {
+    Mib::try_from(bytes.div_ceil(MIB)).unwrap_or(Mib::MAX)
+}
+
+impl Memory {
+    pub fn new(budget: u64) -> Arc<Self> {
+        keep_little_freed_memory(budget);
+        Arc::new(Self { limit: budget / 4 * 3, promised: AtomicU64::new(0) })
+    }
+
+    /// What is left beside an idle peer, which takes less than half of the least budget.
+    pub fn for_jobs(&self) -> Mib {
+        mebibytes(self.limit.saturating_sub(LEAST_BUDGET / 2)).max(1)
+    }
+
+    /// Refuses as unavailable, since another peer or a later try may have the room.
+    pub fn take(self: &Arc<Self>, bytes: u64) -> Result<Room, api::Error> {
+        let mut room = Room { memory: self.clone(), bytes: 0 };
+        room.grow_to(bytes).map(|()| room)
+    }
+
+    /// Tells the protocol whenever the process is over its limit. It looks as often as `threads` could get it there.
+    pub fn watch(self: Arc<Self>, threads: usize, events: mpsc::Sender<Event>) -> std::io::Result<()> {
+        let watch = move || {
+            while !events.is_closed() {
+                std::thread::sleep(match self.spare_beside(0) {
+                    Some(spare) => {
+                        Duration::from_secs_f64(spare as f64 / BYTES_PER_SECOND / threads.max(1) as f64)
+                            .clamp(SHORTEST_LOOK, LONGEST_LOOK)
+                    }
+                    None => {
+                        let requests = mebibytes(self.promised.load(Ordering::Relaxed));
+                        let _ = events.blocking_send(Event::ShortOfMemory { requests });
+                        WHILE_SHORT
+                    }
+                });
+            }
+        };
+        std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+    }
+
+    fn spare_beside(&self, bytes: u64) -> Option<u64> {
+        let limit = self.limit.checked_sub(bytes)?;
+        let spare =
+            || limit.checked_sub(memory_stats::memory_stats().map_or(0, |held| held.physical_mem as u64));
+        spare().or_else(|| {
+            return_freed_memory();
+            spare()
+        })
+    }
+}
+
+impl Room {
+    pub fn grow_to(&mut self, bytes: u64) -> Result<(), api::Error> {
+        let (Memory { promised, .. }, more) = (&*self.memory, bytes.saturating_sub(self.bytes));
+        if more == 0 {
+            return Ok(());
+        }
+        if self.memory.spare_beside(promised.fetch_add(more, Ordering::Relaxed) + more).is_some() {
+            self.bytes = bytes;
+            return Ok(());
+        }
+        promised.fetch_sub(more, Ordering::Relaxed);
+        let (wanted, all) = (mebibytes(bytes), self.memory.for_jobs());
+        Err(ErrorKind::Unavailable.because(if wanted > all {
+            format!("this takes {wanted} MiB of memory, and --memory leaves this peer {all} MiB for jobs")
+        } else {
+            format!("this takes {wanted} MiB of memory, which this peer cannot spare now")
+        }))
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.memory.promised.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+/// The GNU allocator keeps up to 64 MiB at the top of each thread's heap, and not even asking gets that back.
+fn keep_little_freed_memory(budget: u64) {
+    let most = budget / 128;
+    if most < 64 * MIB {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        #[expect(unsafe_code, reason = "these take no pointer, and lock the allocator")]
+        unsafe {
+            libc::mallopt(libc::M_TRIM_THRESHOLD, most as i32);
+            libc::mallopt(libc::M_MMAP_THRESHOLD, most as i32 / 2);
+        }
+    }
+}
+
+/// The GNU allocator keeps much of what was freed until it is asked.
+fn return_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "it takes no pointer, and any thread may call it at any time")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn memory_that_nobody_declared_is_noticed_and_so_is_its_return() {
+        let (memory, (events, mut heard)) = (Memory::new(256 * MIB), mpsc::channel(1));
+        memory.clone().watch(1, events).unwrap();
+        assert!(memory.take(100 * MIB).is_ok());
+        let mut small_pieces = vec![vec![1u8; 1000]; 200_000];
+        let event = tokio::time::timeout(Duration::from_secs(120), heard.recv()).await;
+        assert!(matches!(event, Ok(Some(Event::ShortOfMemory { requests: 0 }))));
+        assert!(memory.take(MIB).is_err());
+        // The last one pins the top of the heap.
+        small_pieces.drain(..199_999);
+        assert!(memory.take(100 * MIB).is_ok());
+    }
+}

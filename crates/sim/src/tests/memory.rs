@@ -1,0 +1,166 @@
+//! Tests of fleets whose peers differ in memory.
+
+use super::stage::{Stage, job};
+use crate::dice::Dice;
+use crate::parallel::in_parallel;
+use crate::run::{Onlooker, Run};
+use crate::setup::{Setup, options};
+use crate::workload::Subject;
+use crate::world::{AMPLE_MEMORY, Damage, Sighting, World};
+use protocol::{JobId, JobOptions, JobView, Mib, Needs, Note, Reply, Request, Status};
+use std::time::Duration;
+
+const SMALL: Mib = 100;
+const UNREADABLE: Needs = Needs { to_read: 2 * SMALL, to_work: 4 * SMALL };
+
+fn resize(world: &mut World, machine: usize, memory: Mib) {
+    world.crash(machine, Damage::None);
+    world.machines[machine].memory = memory;
+    world.boot(machine);
+}
+
+fn hungry(nodes: u64, worker_memory: Mib) -> Subject {
+    let mut subject = job(nodes, 0);
+    subject.worker_memory = worker_memory;
+    subject
+}
+
+/// Three sites of four small peers, but for those at these places in the order of rank.
+fn small_but_for(large: &[usize], subjects: Vec<Subject>) -> Stage {
+    let mut fleet = Stage::new(3, 4, Duration::from_millis(50), subjects);
+    for place in (0..12).filter(|place| !large.contains(place)) {
+        resize(&mut fleet.world, fleet.ranked[place], SMALL);
+    }
+    fleet.wait(10.0);
+    fleet
+}
+
+impl Stage {
+    fn submit_needing(&mut self, subject: usize, needs: Needs) -> JobId {
+        let Reply::Ticket(ticket) = self.ask(self.ranked[0], Request::Ticket) else { panic!("no ticket") };
+        let file = self.world.library.subjects[subject].file.clone();
+        let options = JobOptions { needs, ..options(subject) };
+        self.ask_first(Request::Submit { ticket, options, file }).job
+    }
+
+    fn ask_first(&mut self, request: Request) -> JobView {
+        match self.ask(self.ranked[0], request) {
+            Reply::Job(view) => *view,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn status_of(&mut self, job: JobId) -> JobView {
+        self.ask_first(Request::Status { job, seen: None })
+    }
+
+    fn troubled_machines(&self) -> Vec<usize> {
+        let is_trouble = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Trouble { .. }));
+        self.log
+            .iter()
+            .filter(|(.., sighting)| is_trouble(sighting))
+            .map(|&(_, machine, _)| machine)
+            .collect()
+    }
+}
+
+#[test]
+fn a_job_that_most_peers_cannot_even_read_is_shared_by_those_that_can() {
+    // By rank, none of the three would be a gateway. Alone, one would take 30 s.
+    let large = [2, 3, 7];
+    let mut fleet = small_but_for(&large, vec![job(601, 0)]);
+    let job = fleet.submit_needing(0, UNREADABLE);
+    fleet.wait(18.0);
+    assert_eq!(fleet.status_of(job).status, Status::Optimal);
+    let parsers = (0..12).filter(|&place| fleet.world.machines[fleet.ranked[place]].parses > 0);
+    assert_eq!(parsers.collect::<Vec<_>>(), large);
+}
+
+#[test]
+fn a_job_that_outgrows_the_small_peers_moves_to_the_large_one() {
+    let mut fleet = small_but_for(&[11], vec![hungry(101, 2 * SMALL)]);
+    let job = fleet.submit_needing(0, Needs::default());
+    fleet.wait(20.0);
+    assert_eq!(fleet.status_of(job).status, Status::Optimal);
+    assert!((1..=4).contains(&fleet.troubled_machines().len()), "{:?}", fleet.troubled_machines());
+}
+
+#[test]
+fn jobs_that_fit_nowhere_are_set_aside_and_others_go_on() {
+    let mut fleet = small_but_for(&[], vec![job(101, 0), hungry(101, 2 * SMALL), job(1001, 0)]);
+    let jobs = [(0, UNREADABLE), (1, Needs::default()), (2, Needs::default())];
+    let [declared, measured, other] = jobs.map(|(subject, needs)| fleet.submit_needing(subject, needs));
+    fleet.wait(20.0);
+    for (job, reason) in [(declared, "needs 400 MiB"), (measured, "outgrew 100 MiB")] {
+        let JobView { status, failure, .. } = fleet.status_of(job);
+        assert_eq!(status, Status::Failed);
+        assert!(failure.as_ref().unwrap().contains(reason), "{failure:?}");
+    }
+    assert_eq!(fleet.status_of(other).status, Status::Optimal);
+}
+
+#[test]
+fn a_job_waits_for_the_only_large_peer_to_come_back() {
+    let mut fleet = small_but_for(&[11], vec![job(401, 0)]);
+    let job = fleet.submit_needing(0, UNREADABLE);
+    fleet.wait(10.0);
+    fleet.world.crash(fleet.ranked[11], Damage::None);
+    fleet.wait(120.0);
+    fleet.world.boot(fleet.ranked[11]);
+    fleet.wait(40.0);
+    assert_eq!(fleet.status_of(job).status, Status::Optimal);
+}
+
+#[test]
+fn jobs_that_fit_only_one_at_a_time_all_end() {
+    let mut fleet = Stage::new(1, 1, Duration::from_millis(50), (0..4).map(|_| hungry(101, 60)).collect());
+    fleet.world.machines[0].threads = 4;
+    resize(&mut fleet.world, 0, SMALL);
+    let jobs = [0, 1, 2, 3].map(|subject| fleet.submit_needing(subject, Needs { to_read: 20, to_work: 40 }));
+    fleet.wait(60.0);
+    assert_eq!(jobs.map(|job| fleet.status_of(job).status), [Status::Optimal; 4]);
+}
+
+#[test]
+fn a_queued_job_is_not_parsed_by_peers_that_have_no_work_on_it() {
+    let mut fleet = Stage::new(3, 4, Duration::from_secs(20), vec![job(1, 0)]);
+    fleet.submit(fleet.ranked[0], 0..1);
+    fleet.wait(15.0);
+    // The presolve, and its backup in each site.
+    assert!((1..=4).contains(&fleet.world.machines.iter().filter(|machine| machine.parses > 0).count()));
+}
+
+struct Nobody;
+
+impl Onlooker for Nobody {
+    fn see(&mut self, _: usize, _: &Sighting, _: &World) {}
+}
+
+/// A random run with all its faults and checks, in which most peers are too small for some of the jobs.
+fn play_with_uneven_memory(seed: u64) -> Option<String> {
+    let mut dice = Dice::new(seed);
+    let mut setup = Setup::random(&mut dice);
+    // That run is about keeping every thread busy.
+    if setup.errands[0].endless {
+        return None;
+    }
+    for (subject, errand) in setup.subjects.iter_mut().zip(&mut setup.errands) {
+        subject.worker_memory = dice.pick(&[0, 60, 2 * SMALL]);
+        errand.options.needs = dice.pick(&[Needs { to_read: 20, to_work: 60 }, Needs::default(), UNREADABLE]);
+    }
+    let mut nobody = Nobody;
+    let mut run = Run::new(setup, &mut nobody, &mut dice);
+    let count = run.world.machines.len();
+    let large = dice.below(count);
+    for machine in (0..count).filter(|&machine| machine != large) {
+        resize(&mut run.world, machine, dice.pick(&[SMALL, SMALL, 3 * SMALL, AMPLE_MEMORY]));
+    }
+    run.play().err().map(|breach| format!("seed {seed}: {breach:?}"))
+}
+
+#[test]
+fn promises_hold_under_faults_when_peers_differ_in_memory() {
+    let mut broken = Vec::new();
+    in_parallel(0..300, 2, play_with_uneven_memory, |breach| broken.extend(breach));
+    assert!(broken.is_empty(), "{} {broken:#?}", broken.len());
+}

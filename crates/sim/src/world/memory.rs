@@ -1,0 +1,63 @@
+//! Machines' memory. Each worker takes what its subject says, which no peer is told beforehand.
+
+use super::World;
+use crate::workload::Library;
+use protocol::{BlobId, Chore, ChoreDone, Event, JobId, Loader, Mib, Request, Spec};
+use search::{Failure, Instance};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What a machine has, unless a test gives it less.
+pub(crate) const AMPLE_MEMORY: Mib = 4096;
+
+/// How often a machine with less has no room to parse a file just now.
+const CROWDED_PERCENT: u32 = 20;
+
+/// What one worker takes, for each job that was submitted.
+pub(super) type WorkerMemory = BTreeMap<JobId, Mib>;
+
+struct Counting<'a> {
+    library: &'a Library,
+    has_room: bool,
+    parses: Cell<usize>,
+}
+
+impl Loader for Counting<'_> {
+    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
+        self.parses.set(self.parses.get() + usize::from(self.has_room));
+        if self.has_room { self.library.load(file, settings) } else { Ok(None) }
+    }
+}
+
+impl World {
+    pub(super) fn note_submission(&mut self, event: &Event) {
+        if let Event::Request(_, Request::Submit { ticket, options, file }) = event
+            && let Some(subject) =
+                options.settings.parse().ok().and_then(|at: usize| self.library.subjects.get(at))
+            && subject.worker_memory > 0
+        {
+            let spec = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(file) };
+            self.worker_memory.insert(spec.id(), subject.worker_memory);
+        }
+    }
+
+    pub(super) fn run_chore(&mut self, machine: usize, chore: &Chore) -> ChoreDone {
+        let has_room = self.machines[machine].memory >= AMPLE_MEMORY || !self.dice.percent(CROWDED_PERCENT);
+        let loader = Counting { library: &self.library, has_room, parses: Cell::new(0) };
+        let done = chore.run(&loader);
+        self.machines[machine].parses += loader.parses.get();
+        done
+    }
+
+    pub(super) fn is_short_of_memory(&self, machine: usize) -> bool {
+        let machine = &self.machines[machine];
+        let running = machine
+            .process
+            .iter()
+            .flat_map(|process| &process.threads)
+            .filter(|thread| thread.task.is_some());
+        running.filter_map(|thread| self.worker_memory.get(&thread.assignment.as_ref()?.job)).sum::<Mib>()
+            > machine.memory
+    }
+}

@@ -1,0 +1,52 @@
+# Memory: declared to start, measured after that
+
+**The problem.** Every peer parsed every job, and nothing counted bytes. A job too large for one peer killed it, was
+rescued, and killed the next. Small requests did the same. These are peaks of resident memory on three real one-thread
+peers, in MiB, before (1143ff6) and after. An idle peer holds 14 to 16.
+
+| Request | Before | After | With `--memory` |
+|---|---|---|---|
+| 15 KB of zstd: one edge, 20 million times | 1,758 at every peer | 18, refused | 256M |
+| An 8.4 MB import of 450,000 towns, with junctions | 2,324 | 39, refused | 256M |
+| 16 uploads of 6 MB at once | 631, 652, 682 | 116, 128, 96. 14 are told to try again | 256M |
+| A grid of 500,000 edges and 300 terminals | 293, 295, 295 | 188, 200, 201. Set aside after 2.6 s | 256M |
+| The same with 3 terminals | | 31, 31, 169. Proved by the third | 100M, 100M, 1G |
+
+## Predict or measure
+
+A file's size does not say what the solver will take. Of two files of 500,000 edges, a dense one was solved in 88 MiB,
+and the grid had 203 after one second and 292 after six. So the peer measures, and stops its workers at three quarters of
+the budget. But parsing cannot be stopped, nor can the start of a presolve: the grid took 158 MiB with a time limit of 0.
+Those two follow the file's size closely, so they are predicted (`Needs`) and travel with the job.
+
+| How to measure | |
+|---|---|
+| **Resident size, read by one thread** | Chosen. It is what the kernel kills for, and costs the solver nothing. The thread looks as often as the workers could fill what is left, from every second to every 2 ms |
+| A counting allocator | Not built. It adds a shared counter to every allocation, and misses stacks, zstd, and what `malloc` keeps. It cannot refuse either: a failed allocation aborts |
+| A process for each worker, with a hard limit | Not built. It is the only hard bound, but each would hold its own copy of the graph |
+
+Resident size does not say who took the memory. So a shortage stops all workers, and half as many start again. Only a job
+that is too much for one thread alone is blamed, and only the word of two peers rules out others of their size.
+With four threads and 400M the grid peaked at 330 MiB, and two other jobs beside it were proved.
+
+## Peers that cannot hold a job
+
+A peer passes on finished codes only with a solution that it has verified (rule 2), so a small gateway would cut its site
+off from a large job. An overlay for each job would mend that. Instead **roles go to the peers with the most memory**: then
+whatever fits a peer fits its parents. Among equal peers nothing changes.
+
+Keepers cannot be chosen so, since an answer needs two sites and the job may fit in only one. A keeper with no room to read
+the file stores the verdict on the word of its sender. It prunes nothing with it, and lists no edges.
+A keeper that has the room still parses the file to verify a tree, and lets it go after ten seconds.
+
+## Wrong guesses
+
+A gateway first set a job aside as soon as its roster showed no peer large enough. In 7 of 300 simulated runs with faults
+it was wrong: it had not met the large peer, or had forgotten it in a restart. Now it is quick only about a job that came
+while it was on duty and knew every site and seed. Otherwise it waits a minute, and ten for a large peer that is silent.
+
+## Limits
+
+The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
+A single step that takes over a quarter of the budget between two looks at its stop flag can still overrun it.
+Collecting a certificate is not counted.
