@@ -35,6 +35,22 @@ fn a_peer_boots_from_the_small_records_as_last_written() {
 }
 
 #[test]
+fn another_releases_data_is_refused_and_left_alone_but_a_damaged_record_is_not_taken_for_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let roster = directory.path().join("roster");
+    // An empty roster in format 1.
+    let mut record = [&[1, 0][..], &Digest::of(&[1, 0]).0].concat();
+    fs::write(&roster, &record).unwrap();
+    let refusal = format!("{:#}", Store::open(directory.path(), "ours").err().unwrap());
+    assert!(refusal.contains("in format 1") && refusal.contains("empty directory"), "{refusal}");
+    assert_eq!(fs::read(&roster).unwrap(), record);
+
+    record[0] = 0;
+    fs::write(&roster, &record).unwrap();
+    assert_eq!(recovered(directory.path()).len(), 1);
+}
+
+#[test]
 fn a_failed_write_leaves_the_old_value() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = Store::open(directory.path(), "ours").unwrap();

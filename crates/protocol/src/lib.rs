@@ -10,6 +10,8 @@ mod client;
 mod codec;
 mod config;
 mod fleet;
+#[cfg(test)]
+mod formats;
 mod host;
 pub mod inspect;
 mod job;
@@ -33,7 +35,7 @@ pub use host::{
 };
 pub use names::{BadDigest, Digest, Incarnation, JobId, PeerId, Site};
 pub use peer::Peer;
-pub use record::Key;
+pub use record::{Key, OtherFormat, check_format};
 pub use spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
 pub use work::{Assignment, Death};

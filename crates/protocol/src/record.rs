@@ -8,7 +8,12 @@ use serde::de::DeserializeOwned;
 use std::fmt;
 use std::str::FromStr;
 
-const FORMAT: u8 = 1;
+/// The version of all records. A peer reads no other.
+pub(crate) const FORMAT: u8 = 2;
+
+#[derive(Debug, thiserror::Error)]
+#[error("its records are in format {0}, and this release reads only format {FORMAT}")]
+pub struct OtherFormat(u8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
@@ -78,8 +83,21 @@ pub(crate) fn seal(value: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    open(bytes).filter(|&(format, _)| format == FORMAT).and_then(|(_, value)| codec::decode(value))
+}
+
+/// Tells another release's record from a damaged one. A host must not boot from it, or the peer would drop its jobs.
+pub fn check_format(record: &[u8]) -> Result<(), OtherFormat> {
+    match open(record) {
+        Some((format, _)) if format != FORMAT => Err(OtherFormat(format)),
+        _ => Ok(()),
+    }
+}
+
+/// The format and the value, if the record is intact.
+fn open(bytes: &[u8]) -> Option<(u8, &[u8])> {
     let (body, checksum) = bytes.split_last_chunk()?;
     let (&format, value) = body.split_first()?;
     let is_intact = Digest::of(body).0 == *checksum || is_planted(Flaw::NoChecksum);
-    (is_intact && format == FORMAT).then(|| codec::decode(value))?
+    is_intact.then_some((format, value))
 }

@@ -7,7 +7,7 @@ mod queue;
 pub(crate) use queue::{Operation, Queue};
 
 use anyhow::{Context, Result, bail};
-use protocol::{Bytes, Key, MAX_BLOB_BYTES};
+use protocol::{Bytes, Key, MAX_BLOB_BYTES, check_format};
 use rustix::fs::{FlockOperation, flock};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -54,7 +54,12 @@ impl Store {
         keys.sort_by_cached_key(|&key| {
             (store.file(key).metadata().and_then(|file| file.modified()).ok(), key)
         });
-        let records = keys.into_iter().filter_map(|key| Some((key, store.read(key)?))).collect();
+        let records: Vec<_> = keys.into_iter().filter_map(|key| Some((key, store.read(key)?))).collect();
+        if let Some(other) = records.iter().find_map(|(_, record)| check_format(record).err()) {
+            bail!(
+                "{other}. Fetch its jobs with the release that wrote it, and give this one an empty directory"
+            );
+        }
         Ok((store, records))
     }
 
