@@ -48,7 +48,9 @@ Three real one-thread peers, stopped by a time limit, each wiped in turn, all ki
 
 | Job | Expanded before | Expanded after | The final tree |
 |---|---|---|---|
-| Synthetic, paced | 32,053 | 27,948 | 60,001 |
+| Synthetic, paced | 32,042 | 27,959 | 60,001 |
+| `hc7p` | 132,947 | 259,768 | 392,715 |
+| `hc7p`, never stopped | | | 396,499 |
 
-The stopped job's answer said 28,016 nodes, which is all that the gateway that stopped it had heard of. Keeping only
-that ledger would have lost 13%.
+No node was expanded twice. The stopped jobs' answers said 28,016 and 75,800 nodes, which is all that the gateway that
+stopped them had heard of. Keeping only that ledger would have lost 13% and 43% of these short runs.
