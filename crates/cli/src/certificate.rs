@@ -111,8 +111,8 @@ pub fn check(
     let instance = proof::Instance::parse_rounded(file, decimals)?;
     let mut claimed = Proved::Infeasible;
     if let Some((stated, edges)) = tree {
-        let ends: Vec<_> =
-            edges.iter().map(|&(from, to, _)| [from, to].map(|end| end.wrapping_sub(1))).collect();
+        let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
+        let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
         let cost = instance.parse_cost(stated.as_str())?;
         ensure!(
             instance.cost_of(&ends)? == cost,

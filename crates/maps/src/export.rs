@@ -85,7 +85,8 @@ impl Atlas {
         let (notes, towns, bends) = Default::default();
         let mut atlas = Self { instance, is_geographic: false, notes, towns, bends };
         legend::read(file).for_each(|entry| atlas.learn(entry));
-        for vertex in atlas.instance.graph().terminals().iter().map(|terminal| terminal + 1) {
+        for &terminal in atlas.instance.graph().terminals() {
+            let vertex = atlas.instance.number_of(terminal);
             atlas.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex)).serve = true;
         }
         atlas
@@ -99,7 +100,8 @@ impl Atlas {
             Entry::Bends(number, bends) => {
                 if let Some(edge) = self.instance.graph().edges().get(number.wrapping_sub(1)) {
                     let cost = self.instance.stated_cost(number as u32 - 1).to_string();
-                    self.bends.insert((edge.ends[0] + 1, edge.ends[1] + 1, cost), bends);
+                    let [from, to] = edge.ends.map(|end| self.instance.number_of(end));
+                    self.bends.insert((from, to, cost), bends);
                 }
             }
         }

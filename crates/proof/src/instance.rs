@@ -4,8 +4,11 @@ use crate::format::Ends;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::{Cost, MAX_COST, Verdict, Vertex};
+use std::collections::BTreeSet;
 
 const MAX_VERTICES: usize = 5_000_000;
+/// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
+const SPARE_VERTICES: usize = 1 << 16;
 const MAX_PLACES: i64 = 400;
 const IGNORED_SECTIONS: &[&str] =
     &["comment", "comments", "coordinates", "tree", "treedecomposition", "drawing", "presolve", "solutions"];
@@ -17,6 +20,8 @@ pub struct Instance {
     pub(crate) edges: Vec<(Ends, Cost)>,
     pub(crate) terminals: Vec<Vertex>,
     places: i64,
+    /// The file's numbers, less one, of the vertices that were kept, unless all were.
+    kept: Option<Vec<Vertex>>,
 }
 
 /// The digits, perhaps with a point that means nothing, and the power of ten that they are multiplied by.
@@ -56,6 +61,14 @@ impl Instance {
 
     pub fn hash(&self) -> [u8; 32] {
         self.hash
+    }
+
+    /// The vertex that the file calls `number`.
+    pub fn vertex(&self, number: u32) -> Option<Vertex> {
+        let index = number.checked_sub(1)?;
+        self.kept
+            .as_ref()
+            .map_or(Some(index), |kept| kept.binary_search(&index).ok().map(|place| place as Vertex))
     }
 
     /// Reads a cost that is written in the file's units.
@@ -111,7 +124,7 @@ impl<'a> Listing<'a> {
         Ok(())
     }
 
-    fn finish(self, hash: [u8; 32], decimals: Option<u32>) -> Verdict<Instance> {
+    fn finish(mut self, hash: [u8; 32], decimals: Option<u32>) -> Verdict<Instance> {
         let vertex_count = self.vertex_count.filter(|&count| count <= MAX_VERTICES);
         let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
         ensure!(self.section.is_none(), "a section does not end");
@@ -119,6 +132,9 @@ impl<'a> Listing<'a> {
         ensure!(self.terminal_count == Some(self.terminals.len()), "the count of terminals is wrong");
         let mut named = self.edges.iter().flat_map(|(ends, _)| ends).chain(&self.terminals);
         ensure!(named.all(|&vertex| (vertex as usize) < vertex_count), "a vertex is out of range");
+        let is_sparse = vertex_count > 2 * self.edges.len() + self.terminals.len() + SPARE_VERTICES;
+        let kept = is_sparse.then(|| self.keep_named_vertices());
+        let vertex_count = kept.as_ref().map_or(vertex_count, Vec::len);
 
         let places = self.edges.iter().fold(0, |places, (_, (_, power))| places.max(-power));
         ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
@@ -128,7 +144,16 @@ impl<'a> Listing<'a> {
         edges.retain(|([a, b], _)| a != b);
         edges.sort_unstable();
         edges.dedup_by_key(|&mut (ends, _)| ends);
-        Ok(Instance { hash, vertex_count, edges, terminals: self.terminals, places })
+        Ok(Instance { hash, vertex_count, edges, terminals: self.terminals, places, kept })
+    }
+
+    fn keep_named_vertices(&mut self) -> Vec<Vertex> {
+        let named = self.edges.iter().flat_map(|(ends, _)| ends).chain(&self.terminals);
+        let kept = Vec::from_iter(named.copied().chain([0]).collect::<BTreeSet<_>>());
+        for vertex in self.edges.iter_mut().flat_map(|(ends, _)| ends).chain(&mut self.terminals) {
+            *vertex = kept.partition_point(|other| other < vertex) as Vertex;
+        }
+        kept
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Dossier;
-use crate::format::{self, Amount, Costs, ParseError, Scale};
+use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, bitmap, plan, reduce};
 use search::{Context, Cost, Failure, Presolved};
@@ -19,6 +19,7 @@ pub type StatedEdge = (u32, u32, Amount);
 pub struct Instance {
     name: Option<String>,
     graph: Arc<Graph>,
+    numbering: Numbering,
     costs: Costs,
     coordinates: Vec<(Vertex, [f64; 2])>,
     settings: Settings,
@@ -42,9 +43,10 @@ pub enum WrongAnswer {
 impl Instance {
     /// Reads a SteinLib `.stp` or PACE `.gr` file.
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
-        let format::File { name, graph, costs, coordinates } = format::parse(bytes, settings.rounding)?;
+        let format::File { name, graph, numbering, costs, coordinates } =
+            format::parse(bytes, settings.rounding)?;
         let file = (settings.assurance != Assurance::Plain).then(|| bytes.to_vec());
-        Ok(Self { name, graph: Arc::new(graph), costs, coordinates, settings, file })
+        Ok(Self { name, graph: Arc::new(graph), numbering, costs, coordinates, settings, file })
     }
 
     /// The most memory that a file of this size takes while it is parsed, its text included.
@@ -64,7 +66,12 @@ impl Instance {
         self.name.as_deref()
     }
 
-    /// Vertex `n` of the file is its vertex `n - 1`, and its edges are in the file's order.
+    /// What the file calls a vertex of the graph.
+    pub fn number_of(&self, vertex: Vertex) -> u32 {
+        self.numbering.number_of(vertex)
+    }
+
+    /// Its edges are in the file's order.
     pub fn graph(&self) -> &Graph {
         &self.graph
     }
@@ -90,7 +97,7 @@ impl Instance {
         edges.sort_unstable();
         let entry = |edge: EdgeId| {
             let [from, to] = self.graph.edges()[edge as usize].ends;
-            (from + 1, to + 1, cost(edge))
+            (self.number_of(from), self.number_of(to), cost(edge))
         };
         Some(edges.into_iter().map(entry).collect())
     }
@@ -121,17 +128,18 @@ impl Instance {
     /// Checks that the edges are the file's, form one tree that holds every terminal, and add up to `cost`.
     pub fn check(&self, edges: &[StatedEdge], cost: &Amount) -> Result<(), WrongAnswer> {
         let mut sets = DisjointSets::new(self.graph.vertex_count());
+        let mut members = self.graph.terminals().to_vec();
         for &(from, to, ref cost) in edges {
-            if !self.has_edge(from, to, cost) {
+            let Some(ends) = self.find_edge(from, to, cost) else {
                 return Err(WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() });
-            }
-            if !sets.join([from - 1, to - 1]) {
+            };
+            if !sets.join(ends) {
                 return Err(WrongAnswer::Cycle { from, to });
             }
+            members.push(ends[0]);
         }
-        let members = self.graph.terminals().iter().copied().chain(edges.iter().map(|&(from, ..)| from - 1));
-        if let Some(stray) = first_stray(&mut sets, members) {
-            return Err(WrongAnswer::Disconnected(stray + 1));
+        if let Some(stray) = first_stray(&mut sets, members.into_iter()) {
+            return Err(WrongAnswer::Disconnected(self.number_of(stray)));
         }
         match edges.iter().map(|(.., cost)| cost).sum() {
             actual if actual == *cost => Ok(()),
@@ -155,17 +163,16 @@ impl Instance {
             .transpose()
     }
 
-    fn has_edge(&self, from: u32, to: u32, cost: &Amount) -> bool {
-        let known = |vertex: u32| (1..=self.graph.vertex_count()).contains(&(vertex as usize));
-        if !known(from) || !known(to) {
-            return false;
-        }
-        let mut ends = [from - 1, to - 1];
+    /// Its ends in the graph.
+    fn find_edge(&self, from: u32, to: u32, cost: &Amount) -> Option<[Vertex; 2]> {
+        let found = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
+        let mut ends = found;
         ends.sort_by_key(|&end| self.graph.neighbours(end).len());
         self.graph
             .neighbours(ends[0])
             .iter()
             .any(|next| next.vertex == ends[1] && self.stated_cost(next.edge) == *cost)
+            .then_some(found)
     }
 }
 

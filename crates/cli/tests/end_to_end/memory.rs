@@ -112,3 +112,19 @@ fn many_imports_and_uploads_at_once_share_the_budget() {
     }
     assert_small(&fleet, 0..3);
 }
+
+#[test]
+fn vertices_that_a_file_only_declares_cost_nothing() {
+    let fleet = fleet_of([64_000; 3]);
+    let edges = [(4_000_000, 7), (5_000_000, 4_000_000), (7, 90), (90, 91), (91, 5_000_000)];
+    fleet.desk.write("sparse.stp", file(5_000_000, edges.into_iter(), [5_000_000, 7]));
+    let job = fleet.ask("submit sparse.stp --certify --wait").exits(0).answer()["job"].clone();
+    let result = fleet.ask(&format!("result {} --certificate proof", job.as_str().unwrap())).exits(0);
+    assert_eq!(result.answer()["edges"], serde_json::json!([[4_000_000, 7, 1], [5_000_000, 4_000_000, 1]]));
+    assert_small(&fleet, 0..3);
+
+    fleet.desk.write("answer.json", &result.stdout);
+    fleet.desk.run("check sparse.stp answer.json --certificate proof").exits(0);
+    fleet.desk.write("wrong.json", result.stdout.replace("4000000", "4000001"));
+    fleet.desk.run("check sparse.stp wrong.json").exits(1);
+}

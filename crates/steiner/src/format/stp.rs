@@ -2,7 +2,7 @@
 
 use super::costs::{StatedEdge, StatedGraph};
 use super::line::{Line, unexpected};
-use super::{Fault, File, MAX_EDGES, MAX_VERTICES, ParseError, Rounding};
+use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Rounding};
 use crate::graph::Vertex;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
@@ -223,8 +223,9 @@ impl<'a> Parser<'a> {
         let places = self.coordinates.iter().map(|&(line, (vertex, at))| Ok((checked(line, vertex)?, at)));
         let mut coordinates = places.collect::<Result<Vec<_>, _>>()?;
         coordinates.sort_by_key(|&(vertex, _)| vertex);
-        let stated = StatedGraph { vertices: vertices as usize, edges: self.edges, terminals };
+        let mut stated = StatedGraph { vertices: vertices as usize, edges: self.edges, terminals };
+        let numbering = Numbering::of(&mut stated);
         let (graph, costs) = stated.in_integers(rounding)?;
-        Ok(File { name: self.name, graph, costs, coordinates })
+        Ok(File { name: self.name, graph, numbering, costs, coordinates })
     }
 }
