@@ -18,6 +18,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
+| [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |
 | [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
 | [memory](memory.md) | A job's start is predicted, the rest is measured, and roles go to the largest peers |
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |

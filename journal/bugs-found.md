@@ -50,3 +50,5 @@
 | A test was wrong: it killed the peer that a job was submitted to, and expected a rescue, but another had stolen the presolve | sim: `an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat` | It kills the one peer that is presolving, at the same moment and with the same limit |
 | A job too large for memory killed every peer in turn, and a 15 KB upload took each to 1.8 GB | Trying it as a user would | [A budget](memory.md). End to end and sim: `memory` |
 | A roll call rescued a subtree from a live peer that was given it just after answering | `a_long_node_is_not_taken_from_a_live_peer`, when a change reshuffled its runs | Only leases of a generation that the caller knew at the start can be found overdue |
+| One peer's error or panic failed the job for the whole fleet, and a job that aborted its peers went round them for ever | Real peers, short of address space | [The work is tried elsewhere](sick-peers.md) |
+| Sick peers that had lost their rosters set a valid job aside while the healthy peer was away | sim: seeds 4765, 5435, 5896, 8905, 9375 and 10479, at 3227de7 | Configured sites and seeds count as absent peers |
