@@ -2,15 +2,19 @@
 
 **The problem.** Every peer parsed every job, and nothing counted bytes. A job too large for one peer killed it, was
 rescued, and killed the next. Small requests did the same. These are peaks of resident memory on three real one-thread
-peers, in MiB, before (1143ff6) and after. An idle peer holds 14 to 16.
+peers, in MiB, before (1143ff6) and after. "After" is a test build. An idle peer holds 13 to 17.
 
 | Request | Before | After | With `--memory` |
 |---|---|---|---|
-| 15 KB of zstd: one edge, 20 million times | 1,758 at every peer | 18, refused | 256M |
-| An 8.4 MB import of 450,000 towns, with junctions | 2,324 | 39, refused | 256M |
-| 16 uploads of 6 MB at once | 631, 652, 682 | 116, 128, 96. 14 are told to try again | 256M |
-| A grid of 500,000 edges and 300 terminals | 293, 295, 295 | 188, 200, 201. Set aside after 2.6 s | 256M |
-| The same with 3 terminals | | 31, 31, 169. Proved by the third | 100M, 100M, 1G |
+| 15 KB of zstd: one edge, 20 million times | 1,758 at every peer | 19, refused | default |
+| 106 bytes that declare 5 million vertices | 286, 60, 135 | 19, 19, 18. Proved | default |
+| An 8.4 MB import of 450,000 towns, with junctions | 2,324 | 42, refused | 256M |
+| 16 uploads of 6 MB at once | 631, 652, 682 | 109, 94, 142. 14 are told to try again | 256M |
+| A grid of 500,000 edges and 300 terminals | 293, 295, 295 | 214 at each. Set aside after 4.6 s | 256M |
+| The same with 3 terminals | | 26, 25, 156. Proved by the third | 100M, 100M, 1G |
+
+The first two needed no budget. A large file that packs to under a thousandth of its size is refused: a complete graph with
+unit costs, which is as regular as a real file gets, packs to a 25th. And vertices that nothing names are dropped.
 
 ## Predict or measure
 
@@ -45,8 +49,12 @@ A gateway first set a job aside as soon as its roster showed no peer large enoug
 it was wrong: it had not met the large peer, or had forgotten it in a restart. Now it is quick only about a job that came
 while it was on duty and knew every site and seed. Otherwise it waits a minute, and ten for a large peer that is silent.
 
+After a burst of imports, a peer of 100M could refuse for good a file that fitted it. The likely cause is that `malloc` keeps
+the top of each thread's heap, which `malloc_trim` does not return, so its thresholds now follow the budget.
+
 ## Limits
 
 The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
 A single step that takes over a quarter of the budget between two looks at its stop flag can still overrun it.
-Collecting a certificate is not counted.
+A file whose every cost is rounded takes about a third more to parse than predicted, which that quarter has to cover.
+Collecting a certificate, and the packed files and plans that a peer holds, are measured but not asked for in advance.

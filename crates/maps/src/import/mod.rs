@@ -66,7 +66,7 @@ impl Import<'_> {
         match self.routes {
             Routes::Given(routes) => of(self.towns, 500) + of(routes, 500),
             Routes::BetweenNeighbours => of(self.towns, 700),
-            Routes::WithJunctions => of(self.towns, 3000),
+            Routes::WithJunctions => of(self.towns, 3400),
         }
     }
 
