@@ -36,18 +36,13 @@ impl<'a> Effort<'a> {
         (self.interrupted)()
     }
 
-    pub fn left(&self) -> u64 {
-        self.limit.saturating_sub(self.spent)
-    }
-
     pub fn spent(&self) -> u64 {
         self.spent
     }
 
-    /// Runs a task on at most `share` of what is left.
-    pub fn within<T>(&mut self, share: u64, task: impl FnOnce(&mut Self) -> T) -> T {
-        let limit = self.limit;
-        self.limit = limit.min(self.spent.saturating_add(share));
+    /// Runs a task that would lose its work if it were cut short. Only an interruption does that.
+    pub fn to_the_end<T>(&mut self, task: impl FnOnce(&mut Self) -> T) -> T {
+        let limit = std::mem::replace(&mut self.limit, u64::MAX);
         let result = task(self);
         self.limit = limit;
         result

@@ -1,6 +1,6 @@
 //! Presolve's output: the edges that it fixed, the parts that are left, and the way back to the instance.
 
-use crate::branch::Part;
+use crate::branch::{Engine, Part};
 use crate::evidence::{Auditor, Evidence};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{self, Tree};
@@ -33,6 +33,8 @@ pub(crate) struct PartBlueprint {
     pub origins: Vec<Vec<EdgeId>>,
     /// Its name in the proof, if there is one.
     pub piece: Option<PieceId>,
+    /// The bound to begin with, if the bounds have raced on it.
+    pub engine: Option<Engine>,
 }
 
 impl Blueprint {
@@ -51,15 +53,6 @@ impl Blueprint {
         }
         let Tree { cost: fixed_cost, edges: fixed } = Tree::new(graph, fixed);
         Self { fixed_cost, fixed, parts, evidence }
-    }
-
-    /// The fixed edges and those of each part's first tree, perhaps with repeats.
-    pub fn first_tree(&self) -> Vec<EdgeId> {
-        let of_parts = self
-            .parts
-            .iter()
-            .flat_map(|part| part.first_tree.iter().flat_map(|&edge| &part.origins[edge as usize]));
-        self.fixed.iter().chain(of_parts).copied().collect()
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
@@ -131,7 +124,10 @@ impl Plan {
         let open = |part: PartBlueprint| {
             let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
             let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));
-            (Arc::new(Part::new(graph, part.first_tree, settings).audited_by(auditor)), part.origins)
+            (
+                Arc::new(Part::new(graph, part.first_tree, settings).led_by(part.engine).audited_by(auditor)),
+                part.origins,
+            )
         };
         let parts: Vec<_> = parts.into_iter().map(open).collect();
         let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();

@@ -1,7 +1,37 @@
 //! Shares tasks of uneven size among workers whose state is too costly to make for each task.
 
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use search::local::WORKER_STACK_BYTES;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// How often a thread that waits for a pool looks for an interruption.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(crate) fn pool(threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
+    ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES).build()
+}
+
+/// Runs `task` in a pool of one thread, so that its parallel loops take no more. Its flag is set on an interruption.
+pub(crate) fn alone(
+    task: impl FnOnce(&AtomicBool) + Send,
+    interrupted: &dyn Fn() -> bool,
+) -> Result<(), ThreadPoolBuildError> {
+    let (stop, (running, ended)) = (&AtomicBool::new(interrupted()), mpsc::channel::<()>());
+    pool(1)?.in_place_scope(|scope| {
+        scope.spawn(move |_| {
+            let _running = running;
+            task(stop);
+        });
+        while ended.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            stop.fetch_or(interrupted(), Ordering::Relaxed);
+        }
+    });
+    Ok(())
+}
 
 /// Each worker takes the next task whenever it is free. The results come in the order of the tasks.
 pub(crate) fn share_out<Worker: Send, Task, Result: Send>(

@@ -21,6 +21,8 @@ pub struct Dual {
     pub bound: Cost,
     /// Indexed by [`arc`].
     pub reduced: Vec<Cost>,
+    /// What it took, in the units of [`crate::effort::Effort`].
+    pub work: u64,
 }
 
 /// Raises cuts until arcs of no reduced cost lead from `root`, a terminal, to all the others.
@@ -125,7 +127,7 @@ impl<'a> Ascent<'a> {
         let vertices = graph.vertex_count();
         Self {
             graph,
-            dual: Dual { root, bound: 0, reduced },
+            dual: Dual { root, bound: 0, reduced, work: 0 },
             active: (0..vertices as Vertex).map(|vertex| graph.is_terminal(vertex)).collect(),
             level: 0,
             sightings: vec![Sighting::default(); vertices],
@@ -161,6 +163,7 @@ impl<'a> Ascent<'a> {
             self.raises.iter_mut().for_each(|raises| raises.raise(terminal, level - self.level));
             self.level = level;
         };
+        self.dual.work += 50 + 2 * scanned as u64;
         self.charge_cut();
         growth
     }
@@ -183,6 +186,7 @@ impl<'a> Ascent<'a> {
                 return true;
             }
             self.raises.iter_mut().for_each(|raises| raises.absorb(head));
+            self.dual.work += 10 + 5 * self.graph.neighbours(head).len() as u64;
             for neighbour in self.graph.neighbours(head) {
                 let (tail, sighting) = (neighbour.vertex, &mut self.sightings[neighbour.vertex as usize]);
                 if sighting.visit != self.visit {

@@ -12,6 +12,9 @@ use search::Cost;
 pub trait Relaxation: Send + 'static {
     type State: Hint;
 
+    /// What a unit of its work comes to in those of [`crate::effort::Effort`].
+    const UNIT: u64;
+
     fn new(graph: &Graph, root: Vertex) -> Self;
 
     fn state(&self) -> &Self::State;
@@ -43,7 +46,7 @@ pub trait Relaxation: Send + 'static {
     /// The edges that the last prices leave most hope for.
     fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId>;
 
-    /// All work so far, in units of a nanosecond or two.
+    /// All work so far, in its own units.
     fn work(&self) -> u64;
 }
 

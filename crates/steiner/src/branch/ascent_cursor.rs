@@ -1,6 +1,6 @@
 //! Depth-first branch and bound with dual ascent at every node (after Pajor, Uchoa and Werneck 2018).
 
-use super::Part;
+use super::{Part, Searcher};
 use crate::bound::arc;
 use crate::bound::dual_ascent::{Dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
@@ -10,7 +10,7 @@ use crate::heuristic::{self, Tree};
 use crate::settings::Technique;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure};
+use search::{Code, Context, Cost, Decision, Expansion};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ pub struct AscentCursor {
     path: VecDeque<Graph>,
     most_kept_edges: usize,
     nodes: u64,
+    work: u64,
     notes: Notes,
     random: Pcg64Mcg,
 }
@@ -39,6 +40,7 @@ impl AscentCursor {
             path: VecDeque::new(),
             most_kept_edges: MOST_KEPT_EDGES,
             nodes: 0,
+            work: 0,
             notes,
             random: Pcg64Mcg::seed_from_u64(0),
         }
@@ -53,6 +55,7 @@ impl AscentCursor {
             let Some(mut dual) = noted_dual_ascent(graph, root, &stop, &self.notes) else {
                 return Expansion::Closed;
             };
+            self.work += dual.work + 4 * heuristic::pass_work(graph);
             if context.interrupted() {
                 return Expansion::Interrupted;
             }
@@ -64,7 +67,7 @@ impl AscentCursor {
             }
             context.raise_bound(dual.bound.next_multiple_of(part.divisor));
             let Some(tree) = heuristic::follow_dual(graph, &dual) else { return Expansion::Closed };
-            self.offer(graph, &tree, context);
+            self.work += self.offer(graph, &tree, context);
             let closing = part.closing_bound(context.cutoff());
             if dual.bound >= closing {
                 return Expansion::Closed;
@@ -93,20 +96,22 @@ impl AscentCursor {
         self.path.iter().map(|graph| graph.edges().len()).sum()
     }
 
-    fn offer(&self, graph: &Graph, tree: &Tree, context: &mut dyn Context) {
-        if self.part.settings.uses(Technique::Heuristics) {
-            let cutoff = context.cutoff();
-            if tree.cost < cutoff.saturating_add(cutoff / 64) {
-                let tree = heuristic::local_search(graph, tree.clone(), &|| context.interrupted());
-                if tree.cost < cutoff {
-                    self.part.offer(&tree.vertices(graph), context);
-                }
-            }
+    /// Polishes and offers a tree that is nearly good enough, and returns the work.
+    fn offer(&self, graph: &Graph, tree: &Tree, context: &mut dyn Context) -> u64 {
+        let cutoff = context.cutoff();
+        if !self.part.settings.uses(Technique::Heuristics) || tree.cost >= cutoff.saturating_add(cutoff / 64)
+        {
+            return 0;
         }
+        let tree = heuristic::local_search(graph, tree.clone(), &|| context.interrupted());
+        if tree.cost < cutoff {
+            self.part.offer(&tree.vertices(graph), context);
+        }
+        heuristic::local_search_work(graph)
     }
 }
 
-impl Cursor for AscentCursor {
+impl Searcher for AscentCursor {
     fn jump(&mut self, code: &[Decision]) {
         self.code = code.to_vec();
         self.path = [decide(&self.part.graph, code)].into();
@@ -115,20 +120,20 @@ impl Cursor for AscentCursor {
         }));
     }
 
-    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+    fn expand(&mut self, context: &mut dyn Context, _until: u64) -> Option<Expansion> {
         if self.part.graph.terminals().len() < 2 {
             self.part.offer(&Tree::default().vertices(&self.part.graph), context);
-            return Ok(Expansion::Closed);
+            return Some(Expansion::Closed);
         }
         let heuristics_are_due = self.nodes == (self.nodes / FIRST_GAP).isqrt().pow(2) * FIRST_GAP;
-        if heuristics_are_due {
-            search::Problem::improve(&*self.part, self.random.random(), context);
+        if heuristics_are_due && self.part.settings.uses(Technique::Heuristics) {
+            self.work += self.part.anneal(self.random.random(), context);
         }
         self.nodes += 1;
-        let mut graph = self.path.pop_back().ok_or_else(|| Failure("expand came before jump".into()))?;
+        let mut graph = self.path.pop_back().unwrap_or_else(|| decide(&self.part.graph, &self.code));
         let expansion = self.examine(&mut graph, context);
         self.path.push_back(graph);
-        Ok(expansion)
+        Some(expansion)
     }
 
     fn descend(&mut self, decision: Decision) {
@@ -146,6 +151,15 @@ impl Cursor for AscentCursor {
     fn ascend(&mut self) {
         self.code.pop();
         self.path.pop_back();
+    }
+
+    /// Presolve has ruled out as much by the same bound.
+    fn useful_edges(&self) -> Vec<bool> {
+        vec![true; self.part.graph.edges().len()]
+    }
+
+    fn work(&self) -> u64 {
+        self.work
     }
 }
 
@@ -208,6 +222,6 @@ mod tests {
         (2..20).for_each(|_| cursor.ascend());
         cursor.descend(Decision::new(2, false));
         assert_eq!((cursor.path[0].terminals(), cursor.path[0].edges().len()), (&[0, 1, 20][..], 38));
-        assert!(cursor.expand(&mut Unheeded(|| false)).is_ok());
+        assert!(cursor.expand(&mut Unheeded(|| false), u64::MAX).is_some());
     }
 }

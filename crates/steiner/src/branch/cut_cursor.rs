@@ -1,17 +1,18 @@
 //! [`BranchAndCut`] as the search of a part.
 
-use super::Part;
+use super::{Part, Searcher};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::exact::{BranchAndCut, Incumbent};
 use crate::heuristic::Tree;
-use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Problem};
+use search::{Context, Cost, Decision, Expansion, Problem};
 use std::cell::RefCell;
 use std::sync::Arc;
 
 pub struct CutCursor {
     part: Arc<Part>,
     search: BranchAndCut,
+    work: u64,
 }
 
 /// The context is shared with the poll for interruptions.
@@ -39,27 +40,31 @@ impl Incumbent for Held<'_, '_> {
             self.part.offer(&tree.vertices(self.part.graph()), *self.context.borrow_mut());
         }
     }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.context.borrow_mut().raise_bound(bound);
+    }
 }
 
 impl CutCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
-        Self { search: BranchAndCut::new(part.graph(), part.settings, notes), part }
+        Self { search: BranchAndCut::new(part.graph(), part.settings, notes), part, work: 0 }
     }
 }
 
-impl Cursor for CutCursor {
+impl Searcher for CutCursor {
     fn jump(&mut self, code: &[Decision]) {
         self.search.jump(code);
     }
 
-    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+    fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion> {
         let context = RefCell::new(context);
         let interrupted = || context.borrow().interrupted();
-        let effort = &mut Effort::new(u64::MAX, &interrupted);
+        let effort = &mut Effort::new(until.saturating_sub(self.work), &interrupted);
         let expansion =
             self.search.expand(self.part.graph(), &mut Held { part: &self.part, context: &context }, effort);
-        context.borrow_mut().raise_bound(self.search.bound());
-        Ok(expansion)
+        self.work += effort.spent();
+        expansion.or(interrupted().then_some(Expansion::Interrupted))
     }
 
     fn descend(&mut self, decision: Decision) {
@@ -68,5 +73,17 @@ impl Cursor for CutCursor {
 
     fn ascend(&mut self) {
         self.search.ascend();
+    }
+
+    fn rewind(&mut self) {
+        self.search.rewind();
+    }
+
+    fn useful_edges(&self) -> Vec<bool> {
+        (0..self.part.graph().edges().len()).map(|edge| self.search.digraph().edge_alive(edge)).collect()
+    }
+
+    fn work(&self) -> u64 {
+        self.work
     }
 }

@@ -1,91 +1,85 @@
-//! Chooses the bound for a part, by what the part looks like.
+//! The bounds that a search can use. All branch on vertices, so each subtree may have its own.
 
 use super::Part;
-use super::relaxed::Relaxed;
-use crate::bound::dual_ascent::dual_ascent;
-use crate::bound::relaxation::Relaxation;
+use super::ascent_cursor::AscentCursor;
+use super::cut_cursor::CutCursor;
+use super::relaxed_cursor::RelaxedCursor;
 use crate::bound::{flow::Flow, star::Stars};
-use crate::exact;
-use crate::settings::Technique;
-use search::Cost;
+use crate::evidence::Notes;
+use crate::graph::Graph;
+use crate::race::Size;
+use crate::{Settings, Technique};
+use search::{Context, Decision, Expansion};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
-/// The largest product of terminals and vertices for the flow relaxation. Beyond it a node takes too long.
-const MOST_POTENTIALS: usize = 1 << 20;
-/// Stars are worth their weaker bound if they give up no more than this share of the flow relaxation's gap.
-const STARS_MAY_LOSE: f64 = 0.1;
-/// Flows and stars work in single precision, so they cannot see a gap of less than one part in this many.
-const FINEST_GAP: Cost = 1 << 21;
+/// The largest product of terminals and vertices for the flow relaxation, whose tables then take 100 MB a thread.
+const MOST_POTENTIALS: usize = 1 << 21;
 
-#[derive(Clone, Copy)]
-pub enum Engine {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Engine {
     Stars,
     Flow,
     Cuts,
     Ascent,
 }
 
+/// Like a [`search::Cursor`], but it counts its work and can pause within a node.
+pub(crate) trait Searcher: Send {
+    fn jump(&mut self, code: &[Decision]);
+
+    /// `None` if its work passed `until` first. The next call then goes on from there.
+    fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion>;
+
+    fn descend(&mut self, decision: Decision);
+
+    fn ascend(&mut self);
+
+    /// Goes back to the root, where the last jump was, to expand it again. What was deduced there may stay.
+    fn rewind(&mut self) {
+        self.jump(&[]);
+    }
+
+    /// For each edge, whether a tree of the node that was just split may use it and beat the cutoff.
+    fn useful_edges(&self) -> Vec<bool>;
+
+    /// All work so far, in the units of [`crate::effort::Effort`].
+    fn work(&self) -> u64;
+}
+
 impl Engine {
-    /// It takes a fraction of a second at most. Machines need not agree, since all engines branch alike.
-    pub fn for_part(part: &Part) -> Self {
-        let (graph, settings) = (&part.graph, part.settings);
-        let terminals = graph.terminals().len();
-        let flow_fits = (2..=Flow::MOST_TERMINALS).contains(&terminals)
-            && terminals * graph.vertex_count() <= MOST_POTENTIALS;
-        let precise = if exact::suits_lp(graph, settings) { Self::Cuts } else { Self::Ascent };
-        if flow_fits && gap_is_too_fine_for_floats(part) {
-            return precise;
-        }
-        let other = match precise {
-            Self::Ascent if flow_fits && settings.uses(Technique::FlowBound) => Self::Flow,
-            other => other,
-        };
-        let stars_fit = settings.uses(Technique::StarBound) && terminals > 1 && Stars::suit(graph);
-        let no_other_lp_fits = matches!(other, Self::Ascent);
-        if stars_fit && (no_other_lp_fits || flow_fits && stars_are_nearly_as_strong(part)) {
-            Self::Stars
-        } else {
-            other
+    /// For a part on which the bounds have not raced.
+    pub fn fallback(graph: &Graph, settings: Settings) -> Self {
+        let fits = |engine: &Self| engine.is_allowed(Size::of(graph), settings) && engine.suits(graph);
+        [Self::Cuts, Self::Flow, Self::Stars].into_iter().find(fits).unwrap_or(Self::Ascent)
+    }
+
+    /// Whether it is switched on, and fits in memory.
+    pub fn is_allowed(self, size: Size, settings: Settings) -> bool {
+        match self {
+            Self::Ascent => true,
+            _ if size.terminals < 2 => false,
+            Self::Stars => settings.uses(Technique::StarBound),
+            Self::Cuts => settings.uses(Technique::CutLp),
+            Self::Flow => {
+                settings.uses(Technique::FlowBound)
+                    && size.terminals <= Flow::MOST_TERMINALS
+                    && size.terminals * size.vertices <= MOST_POTENTIALS
+            }
         }
     }
-}
 
-/// As when a few terminals lie millions of times farther away than the rest.
-fn gap_is_too_fine_for_floats(part: &Part) -> bool {
-    let least_visible = part.first.cost / FINEST_GAP;
-    least_visible > 0
-        && dual_ascent(&part.graph, part.graph.terminals()[0], &|| false)
-            .is_some_and(|dual| part.first.cost - dual.bound < least_visible)
-}
+    /// Whether its bound holds on this graph.
+    pub fn suits(self, graph: &Graph) -> bool {
+        self != Self::Stars || Stars::suit(graph)
+    }
 
-fn stars_are_nearly_as_strong(part: &Part) -> bool {
-    let (mut stars, mut flow) = (Relaxed::<Stars>::new(part), Relaxed::<Flow>::new(part));
-    let (weak, strong) = (root_estimate(part, &mut stars, 100), root_estimate(part, &mut flow, 16));
-    // The first tree may be poor, so the gap is no guide on its own.
-    let gap = (part.first.cost as f64 - strong).min(2.0 * f64::from(flow.edge_cost()));
-    // An estimate above the cost of a tree has not settled.
-    weak <= part.first.cost as f64 && strong - weak <= STARS_MAY_LOSE * gap
-}
-
-fn root_estimate(part: &Part, relaxed: &mut Relaxed<impl Relaxation>, rounds: usize) -> f64 {
-    relaxed.enter(part);
-    (0..rounds).fold(0.0, |_, _| relaxed.hot_round().estimate)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Settings;
-    use crate::graph::{Edge, Graph};
-
-    #[test]
-    fn a_remote_terminal_rules_out_single_precision() {
-        let engine = |distance| {
-            let pairs = (0..13).flat_map(|a| (0..a).map(move |b| [a, b]));
-            let edges = pairs.map(|ends| Edge { ends, cost: if ends[0] == 12 { distance } else { 100 } });
-            let graph = Graph::new(13, edges.collect(), vec![0, 1, 2, 12]);
-            Engine::for_part(&Part::new(graph, Vec::new(), &Settings::default()))
-        };
-        assert!(matches!(engine(1 << 20), Engine::Flow));
-        assert!(matches!(engine(1 << 40), Engine::Ascent));
+    pub fn searcher(self, part: Arc<Part>, notes: Notes) -> Box<dyn Searcher> {
+        match self {
+            Self::Stars => Box::new(RelaxedCursor::<Stars>::new(part, notes)),
+            Self::Flow => Box::new(RelaxedCursor::<Flow>::new(part, notes)),
+            Self::Cuts => Box::new(CutCursor::new(part, notes)),
+            Self::Ascent => Box::new(AscentCursor::new(part, notes)),
+        }
     }
 }

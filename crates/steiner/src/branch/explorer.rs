@@ -5,7 +5,7 @@
 
 use super::Part;
 use super::elite::{Elite, Member};
-use super::relaxed::Relaxed;
+use super::relaxed::{Relaxed, Warming};
 use super::rounding::{polish, round};
 use crate::bound::relaxation::{Hint, Relaxation};
 use crate::effort::Effort;
@@ -44,7 +44,7 @@ impl<R: Relaxation> Explorer<R> {
     pub fn new(part: &Part, context: &dyn Context) -> Self {
         let mut relaxed = Relaxed::<R>::new(part);
         relaxed.enter(part);
-        relaxed.warm_up(part, context);
+        relaxed.warm_up(part, &mut Warming::default(), context.cutoff(), |_, _| !context.interrupted());
         relaxed.hot_round();
         let mut at_root = R::State::default();
         at_root.copy_from(relaxed.relaxation.state());

@@ -7,6 +7,7 @@
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
 
 mod ascent_cursor;
+mod cursor;
 mod cut_cursor;
 mod elite;
 mod engine;
@@ -17,6 +18,8 @@ mod relaxed_cursor;
 mod rounding;
 mod scout;
 
+pub(crate) use engine::{Engine, Searcher};
+
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::bound::{flow::Flow, star::Stars};
@@ -24,14 +27,12 @@ use crate::effort::Effort;
 use crate::evidence::{Auditor, Notes};
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
+use crate::race::Size;
 use crate::settings::{Settings, Technique};
-use ascent_cursor::AscentCursor;
-use cut_cursor::CutCursor;
-use engine::Engine;
+use cursor::PartCursor;
 use explorer::Explorer;
-use relaxed_cursor::RelaxedCursor;
 use search::{Context, Cost, Cursor, Problem, Solution};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// Sweeps of annealing in one round of heuristics. Large graphs get fewer, so that it stays short.
 const MOST_SWEEPS: usize = 500;
@@ -47,7 +48,8 @@ pub struct Part {
     /// Every tree costs a multiple of this.
     divisor: Cost,
     auditor: Option<Auditor>,
-    engine: OnceLock<Engine>,
+    /// The bound that a search begins with.
+    engine: Engine,
 }
 
 impl Part {
@@ -57,7 +59,16 @@ impl Part {
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
         let divisor = graph.cost_divisor();
-        Self { graph, first, settings: *settings, divisor, auditor: None, engine: OnceLock::new() }
+        let engine = Engine::fallback(&graph, *settings);
+        Self { graph, first, settings: *settings, divisor, auditor: None, engine }
+    }
+
+    /// Has searches begin with this bound, if it can serve.
+    pub(crate) fn led_by(self, engine: Option<Engine>) -> Self {
+        let fits = |engine: &Engine| {
+            engine.is_allowed(Size::of(&self.graph), self.settings) && engine.suits(&self.graph)
+        };
+        Self { engine: engine.filter(fits).unwrap_or(self.engine), ..self }
     }
 
     /// Has every node checked from now on.
@@ -67,29 +78,27 @@ impl Part {
 
     /// A cursor that nobody checks, and that leaves its witnesses in `notes`.
     pub(crate) fn noting_cursor(self: Arc<Self>, notes: Notes) -> Box<dyn Cursor> {
-        match self.engine() {
-            Engine::Stars => Box::new(RelaxedCursor::<Stars>::new(self, notes)),
-            Engine::Flow => Box::new(RelaxedCursor::<Flow>::new(self, notes)),
-            Engine::Cuts => Box::new(CutCursor::new(self, notes)),
-            Engine::Ascent => Box::new(AscentCursor::new(self, notes)),
-        }
+        Box::new(PartCursor::new(self, notes))
     }
 
-    fn engine(&self) -> Engine {
-        *self.engine.get_or_init(|| Engine::for_part(self))
-    }
-
-    /// Anneals a tree that follows a dual ascent.
-    fn anneal(&self, seed: u64, context: &mut dyn Context) {
+    /// Anneals a tree that follows a dual ascent, and returns the work.
+    fn anneal(&self, seed: u64, context: &mut dyn Context) -> u64 {
         let (graph, terminals) = (&self.graph, self.graph.terminals());
         let stop = || context.interrupted();
         let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
-        let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return };
+        let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return 0 };
         let guided = heuristic::local_search(graph, guided, &stop);
         let sweeps = MOST_SWEEPS.min(MOST_SWEPT_EDGES / graph.edges().len());
-        let fresh = anneal(graph, guided, sweeps, seed, &mut Effort::new(u64::MAX, &stop));
+        let mut effort = Effort::new(u64::MAX, &stop);
+        let fresh = anneal(graph, guided, sweeps, seed, &mut effort);
+        let work = effort.spent() + 3 * heuristic::local_search_work(graph);
         let fresh = heuristic::local_search(graph, fresh, &stop);
         self.offer(&fresh.vertices(graph), context);
+        work
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        self.settings
     }
 
     pub fn graph(&self) -> &Graph {
@@ -101,7 +110,7 @@ impl Part {
         self.tree_of(solution).unwrap_or_default().edges
     }
 
-    fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
+    pub(crate) fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
         bitmap::tree_of(&self.graph, solution)
     }
 
@@ -138,10 +147,10 @@ impl Problem for Part {
         if !self.settings.uses(Technique::Heuristics) || self.graph.terminals().len() < 2 {
             return;
         }
-        match self.settings.uses(Technique::Exploring).then(|| self.engine()) {
+        match self.settings.uses(Technique::Exploring).then_some(self.engine) {
             Some(Engine::Stars) => Explorer::<Stars>::improve(self, seed, context),
             Some(Engine::Flow) => Explorer::<Flow>::improve(self, seed, context),
-            _ => self.anneal(seed, context),
+            _ => _ = self.anneal(seed, context),
         }
     }
 }

@@ -5,7 +5,7 @@ use crate::bound::relaxation::{Reading, Relaxation};
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use crate::heuristic::shortest_paths;
-use search::Context;
+use search::{Context, Cost};
 
 /// The rounds that a node gets at most, once it is warm, and the most that warming may take.
 const MOST_ROUNDS: usize = 30;
@@ -20,6 +20,13 @@ pub struct Relaxed<R> {
     pub node: Subgraph,
     pub relaxation: R,
     hot: f32,
+}
+
+/// How far [`Relaxed::warm_up`] has come.
+#[derive(Default)]
+pub struct Warming {
+    rounds: usize,
+    estimate: Option<f64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,11 +75,19 @@ impl<R: Relaxation> Relaxed<R> {
     }
 
     /// Brings a state that may come from anywhere near to this node's optimum. Gives up once that is moot.
-    pub fn warm_up(&mut self, part: &Part, context: &dyn Context) {
-        let mut previous = f64::NEG_INFINITY;
-        for _ in (0..MOST_WARMING_ROUNDS).take_while(|_| !context.interrupted()) {
+    /// `hear` gets each bound, with the work so far, and says whether to go on. If not, the result is false.
+    pub fn warm_up(
+        &mut self,
+        part: &Part,
+        warming: &mut Warming,
+        cutoff: Cost,
+        mut hear: impl FnMut(Cost, u64) -> bool,
+    ) -> bool {
+        let closing = part.closing_bound(cutoff);
+        while warming.rounds < MOST_WARMING_ROUNDS {
+            warming.rounds += 1;
             let Reading { estimate, lag, bound } = self.hot_round();
-            let closing = part.closing_bound(context.cutoff());
+            let previous = warming.estimate.replace(estimate).unwrap_or(f64::NEG_INFINITY);
             let tolerance = 0.1 * (closing as f64 - estimate).abs().max(0.1 * lag);
             if !estimate.is_finite() {
                 // No overflow has been seen, but one would spoil every later hint.
@@ -81,11 +96,14 @@ impl<R: Relaxation> Relaxed<R> {
             }
             let is_calm = (estimate - previous).abs() < tolerance && lag < 0.03 * estimate;
             if bound >= closing || is_calm && !self.fit_penalty(part) {
-                return;
+                break;
             }
             self.steady(lag < 0.0);
-            previous = estimate;
+            if !hear(bound, self.relaxation.work()) {
+                return false;
+            }
         }
+        true
     }
 
     /// A few long edges, such as the roads into a city, can make the mean cost far higher than that of the edges

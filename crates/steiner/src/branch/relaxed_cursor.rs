@@ -1,15 +1,15 @@
 //! Depth-first branch and bound on an LP relaxation. Each child starts from its parent's state.
 
-use super::Part;
 use super::hints::Hints;
-use super::relaxed::{Outcome, Relaxed};
+use super::relaxed::{Outcome, Relaxed, Warming};
 use super::scout::Scout;
+use super::{Part, Searcher};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::settings::Technique;
-use search::{Context, Cursor, Decision, Expansion, Failure};
+use search::{Context, Decision, Expansion};
 use std::sync::Arc;
 
 /// The top levels of the tree, whose bounds are the lower bound that users see.
@@ -27,8 +27,10 @@ pub struct RelaxedCursor<R: Relaxation> {
     checkpoints: Vec<usize>,
     /// Of the last jump.
     code_length: usize,
-    /// The relaxation's state is that of the node's parent.
-    is_warm: bool,
+    /// `None` if the relaxation's state is that of the node's parent.
+    warming: Option<Warming>,
+    /// What neither the relaxation nor the scout counts.
+    other_work: u64,
     hints: Hints<R::State>,
     scout: Scout<R>,
 }
@@ -41,18 +43,25 @@ impl<R: Relaxation> RelaxedCursor<R> {
             is_empty: false,
             checkpoints: Vec::new(),
             code_length: 0,
-            is_warm: false,
+            warming: None,
+            other_work: 0,
             hints: Hints::default(),
             scout: Scout::default(),
             part,
         }
     }
 
+    /// False if the work passed `until`, or there was an interruption, before the state was warm.
+    fn warm_up(&mut self, context: &mut dyn Context, until: u64) -> bool {
+        let Some(warming) = &mut self.warming else { return true };
+        let until = (until.saturating_sub(self.other_work) / R::UNIT).saturating_sub(self.scout.work);
+        self.relaxed.warm_up(&self.part, warming, context.cutoff(), |bound, work| {
+            context.raise_bound(bound.next_multiple_of(self.part.divisor));
+            work < until && !context.interrupted()
+        })
+    }
+
     fn bound(&mut self, context: &mut dyn Context) -> Outcome {
-        self.relaxed.enter(&self.part);
-        if !self.is_warm {
-            self.relaxed.warm_up(&self.part, context);
-        }
         let outcome = self.relaxed.bound(&self.part, context);
         if outcome == Outcome::Open && self.code_length + self.checkpoints.len() < SHARP_LEVELS {
             self.relaxed.sharpen(&self.part, context);
@@ -81,9 +90,10 @@ impl<R: Relaxation> RelaxedCursor<R> {
 
     /// Dual ascent is exact on graphs that are nearly trees, where the method stalls, and it sees the
     /// cycles that a weak relaxation's whole solutions may have.
-    fn closes_by_ascent(&self, context: &dyn Context) -> bool {
+    fn closes_by_ascent(&mut self, context: &dyn Context) -> bool {
         let node = &self.relaxed.node;
         noted_dual_ascent(&node.to_graph(), node.root, &|| context.interrupted(), &self.notes)
+            .inspect(|dual| self.other_work += dual.work + 30 * node.links().len() as u64)
             .is_none_or(|dual| dual.bound >= self.part.closing_bound(context.cutoff()))
     }
 
@@ -118,13 +128,13 @@ impl<R: Relaxation> RelaxedCursor<R> {
     }
 }
 
-impl<R: Relaxation> Cursor for RelaxedCursor<R> {
+impl<R: Relaxation> Searcher for RelaxedCursor<R> {
     fn jump(&mut self, code: &[Decision]) {
         self.checkpoints.clear();
         self.code_length = code.len();
         self.relaxed.node.undo(0);
         self.decide(code);
-        self.is_warm = false;
+        self.warming = Some(Warming::default());
         // The top of the last task is nearer to most nodes than its last leaf is.
         if let Some(state) = self.hints.saved_at(0) {
             self.relaxed.relaxation.restore(state);
@@ -132,22 +142,27 @@ impl<R: Relaxation> Cursor for RelaxedCursor<R> {
         self.scout.jump(code);
     }
 
-    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
+    fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion> {
         if self.is_empty {
             self.notes.cut_off(self.relaxed.node.root);
-            return Ok(Expansion::Closed);
+            return Some(Expansion::Closed);
+        }
+        self.other_work += 200 + 4 * self.relaxed.node.links().len() as u64;
+        self.relaxed.enter(&self.part);
+        if !self.warm_up(context, until) {
+            return context.interrupted().then_some(Expansion::Interrupted);
         }
         let outcome = self.bound(context);
         if outcome == Outcome::Interrupted {
-            return Ok(Expansion::Interrupted);
+            return Some(Expansion::Interrupted);
         } else if outcome == Outcome::Closed {
             self.note_dual();
-            return Ok(Expansion::Closed);
+            return Some(Expansion::Closed);
         }
         if self.part.settings.uses(Technique::Heuristics) {
             self.scout.visit(&self.part, &self.relaxed.relaxation, context);
         }
-        Ok(if self.eliminate(context) {
+        Some(if self.eliminate(context) {
             self.split(outcome == Outcome::Stalled, context)
         } else {
             Expansion::Closed
@@ -156,12 +171,25 @@ impl<R: Relaxation> Cursor for RelaxedCursor<R> {
 
     fn descend(&mut self, decision: Decision) {
         let hint = self.hints.saved_at(self.checkpoints.len());
-        self.is_warm = hint.inspect(|state| self.relaxed.relaxation.restore(state)).is_some();
+        self.warming =
+            hint.inspect(|state| self.relaxed.relaxation.restore(state)).is_none().then(Warming::default);
         self.checkpoints.push(self.relaxed.node.checkpoint());
         self.decide(&[decision]);
     }
 
     fn ascend(&mut self) {
         self.relaxed.node.undo(self.checkpoints.pop().unwrap_or(0));
+    }
+
+    fn useful_edges(&self) -> Vec<bool> {
+        let (node, mut useful) = (&self.relaxed.node, vec![false; self.part.graph.edges().len()]);
+        for link in node.links() {
+            useful[link.edge as usize] = link.ends.iter().all(|&end| node.status(end) != Status::Out);
+        }
+        useful
+    }
+
+    fn work(&self) -> u64 {
+        R::UNIT * (self.relaxed.relaxation.work() + self.scout.work) + self.other_work
     }
 }

@@ -27,6 +27,8 @@ pub struct Scout<R: Relaxation> {
     exploring_credit: f64,
     /// In a fleet most tasks lie deep, and a few explorers are enough.
     exploring_weight: f64,
+    /// All that the heuristics have done.
+    pub work: u64,
 }
 
 impl<R: Relaxation> Default for Scout<R> {
@@ -38,6 +40,7 @@ impl<R: Relaxation> Default for Scout<R> {
             rounding_credit: 0.0,
             exploring_credit: 0.0,
             exploring_weight: 1.0,
+            work: 0,
         }
     }
 }
@@ -62,6 +65,7 @@ impl<R: Relaxation> Scout<R> {
             let found = round(part, relaxation, &mut self.random, &mut work, context);
             self.explorer.iter_mut().zip(found).for_each(|(explorer, found)| explorer.elite.admit(found));
             self.rounding_credit -= work as f64;
+            self.work += work;
         }
         // Starting costs as much as several nodes, which the shortest searches never earn.
         let start = if self.explorer.is_some() { 0 } else { 15 * relaxation.state().bytes() };
@@ -69,7 +73,9 @@ impl<R: Relaxation> Scout<R> {
             let before = self.explorer.as_ref().map_or(0, |explorer| explorer.work());
             let explorer = self.explorer.get_or_insert_with(|| Box::new(Explorer::new(part, context)));
             explorer.explore(part, &mut self.random, context);
-            self.exploring_credit -= explorer.work().saturating_sub(before) as f64;
+            let work = explorer.work().saturating_sub(before);
+            self.exploring_credit -= work as f64;
+            self.work += work;
         }
     }
 }

@@ -47,14 +47,16 @@ impl Notes {
         }
     }
 
-    /// Keeps what `attempt` notes only if it succeeds.
-    pub fn only_if(&self, attempt: impl FnOnce() -> bool) -> bool {
-        let before = self.list().map_or(0, |list| list.len());
-        let succeeded = attempt();
-        if let Some(mut list) = self.list().filter(|_| !succeeded) {
-            list.truncate(before);
+    /// The moves so far, in a list of their own.
+    pub fn copy(&self) -> Self {
+        Self(self.list().map(|list| Arc::new(Mutex::new(list.clone()))))
+    }
+
+    /// Forgets what was noted since that copy was made.
+    pub fn go_back_to(&self, copy: &Self) {
+        if let Some((mut list, copy)) = self.list().zip(copy.list()) {
+            list.truncate(copy.len());
         }
-        succeeded
     }
 
     pub fn assume(&self, decision: Decision) {

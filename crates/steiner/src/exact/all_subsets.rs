@@ -2,25 +2,62 @@
 //!
 //! Where ties defeat all pruning and the terminals are very few, its tight loops beat anything cleverer.
 
-use crate::effort::Effort;
+use crate::branch::Part;
+use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
-use search::Cost;
+use crate::race::{Gap, Method, Size, Turn};
+use search::{Context, Cost};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 
 /// Two of these add up without overflow.
 const FAR: Cost = Cost::MAX / 4;
+/// The table has at most this many costs.
+const MOST_ENTRIES: f64 = (1u64 << 26) as f64;
 
-/// The work that [`solve`] takes, which is known in advance. The memory is less than a byte for each unit.
-pub fn work(graph: &Graph) -> u64 {
-    let sinks = graph.terminals().len() as i32 - 1;
-    let (vertices, edges) = (graph.vertex_count() as f64, graph.edges().len() as f64);
-    (3f64.powi(sinks) * vertices / 4.0 + 2f64.powi(sinks) * (40.0 * vertices + 3.0 * edges)) as u64
+/// Its work is known in advance, so it takes just one turn.
+pub struct AllSubsets {
+    part: Arc<Part>,
+    work: u64,
 }
 
-/// An optimal tree, or `None` if the effort runs out.
-pub fn solve(graph: &Graph, effort: &mut Effort) -> Option<Tree> {
+impl AllSubsets {
+    pub fn new(part: Arc<Part>) -> Self {
+        Self { part, work: 0 }
+    }
+
+    pub fn fits(size: Size) -> bool {
+        2f64.powf(size.terminals as f64 - 1.0) * size.vertices as f64 <= MOST_ENTRIES
+    }
+
+    pub fn work(size: Size) -> f64 {
+        let (sinks, vertices, edges) = (size.terminals as f64 - 1.0, size.vertices as f64, size.edges as f64);
+        3f64.powf(sinks) * vertices / 4.0 + 2f64.powf(sinks) * (40.0 * vertices + 3.0 * edges)
+    }
+}
+
+impl Method for AllSubsets {
+    fn run(&mut self, _budget: u64, context: &mut dyn Context) -> Turn {
+        let graph = self.part.graph();
+        self.work += Self::work(Size::of(graph)) as u64;
+        let Some(optimum) = solve(graph, &|| context.interrupted()) else { return Turn::GaveUp };
+        self.part.offer(&optimum.vertices(graph), context);
+        Turn::Proved(Notes::default())
+    }
+
+    fn work(&self) -> u64 {
+        self.work
+    }
+
+    fn forecast(&self, _: Gap) -> f64 {
+        Self::work(Size::of(self.part.graph()))
+    }
+}
+
+/// An optimal tree, or `None` if it is stopped.
+fn solve(graph: &Graph, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let (&root, sinks) = graph.terminals().split_first()?;
     // For each set of sinks and each vertex, the cost of the cheapest tree on them.
     let mut table = vec![vec![]];
@@ -36,7 +73,7 @@ pub fn solve(graph: &Graph, effort: &mut Effort) -> Option<Tree> {
         }
         spread(graph, &mut row);
         table.push(row);
-        effort.spend(work(graph) >> sinks.len()).then_some(())?;
+        (set % 16 != 0 || !stop()).then_some(())?;
     }
     let mut chosen = vec![false; graph.vertex_count()];
     let mut stack = vec![(table.len() - 1, root)];

@@ -21,9 +21,17 @@ const WARM_ROUNDS: u32 = 40;
 
 struct Node {
     relaxation: CutLp,
-    bound: Cost,
+    convergence: Convergence,
+    /// The rounds that `convergence` has heard of.
+    recorded: u32,
     /// The vertex that it was split on, and where probing left each side.
     probed: Option<(Vertex, [Option<CutLp>; 2])>,
+}
+
+impl Node {
+    fn new(relaxation: CutLp) -> Self {
+        Self { relaxation, convergence: Convergence::default(), recorded: 0, probed: None }
+    }
 }
 
 pub(crate) struct BranchAndCut {
@@ -62,18 +70,19 @@ impl BranchAndCut {
         let Some(parent) = self.path.last_mut() else { return };
         let sides = parent.probed.as_mut().filter(|probed| probed.0 == decision.variable());
         let probed = sides.and_then(|probed| probed.1[usize::from(decision.included())].take());
-        let (mut relaxation, bound) = (probed.unwrap_or_else(|| parent.relaxation.clone()), parent.bound);
+        let mut relaxation = probed.unwrap_or_else(|| parent.relaxation.clone());
         relaxation.decide(decision.variable(), decision.included());
-        self.path.push(Node { relaxation, bound, probed: None });
+        self.path.push(Node::new(relaxation));
     }
 
     pub fn ascend(&mut self) {
         self.path.pop();
     }
 
-    /// On the trees of the current node that beat the cutoff.
-    pub fn bound(&self) -> Cost {
-        self.path.last().map_or(0, |node| node.bound)
+    /// Goes back to the node of the last jump, with its rows and what it has ruled out.
+    pub fn rewind(&mut self) {
+        self.path.truncate(1);
+        self.path.iter_mut().for_each(|top| top.probed = None);
     }
 
     /// What is left of the graph at a node that has been expanded.
@@ -81,33 +90,18 @@ impl BranchAndCut {
         &self.path[self.path.len() - 1].relaxation.digraph
     }
 
-    pub fn expand(&mut self, graph: &Graph, held: &mut dyn Incumbent, effort: &mut Effort) -> Expansion {
-        let mut node = self.path.pop().unwrap_or_else(|| self.build(graph, held, effort));
+    /// `None` if the effort runs out. The next call then goes on from there.
+    pub fn expand(
+        &mut self,
+        graph: &Graph,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) -> Option<Expansion> {
+        let mut node =
+            self.path.pop().unwrap_or_else(|| effort.to_the_end(|effort| self.build(graph, held, effort)));
         let expansion = self.tighten(graph, &mut node, held, effort);
         self.path.push(node);
         expansion
-    }
-
-    /// Searches both sides of a split. False if the effort ran out first.
-    pub fn close_children(
-        &mut self,
-        graph: &Graph,
-        decision: Decision,
-        held: &mut dyn Incumbent,
-        effort: &mut Effort,
-    ) -> bool {
-        [decision, decision.complement()].into_iter().all(|side| {
-            self.notes.assume(side);
-            self.descend(side);
-            let closed = match self.expand(graph, held, effort) {
-                Expansion::Closed => true,
-                Expansion::Split(next) => self.close_children(graph, next, held, effort),
-                Expansion::Interrupted => false,
-            };
-            self.ascend();
-            self.notes.retract();
-            closed
-        })
     }
 
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
@@ -129,7 +123,7 @@ impl BranchAndCut {
         {
             relaxation.decide(decision.variable(), decision.included());
         }
-        Node { relaxation, bound: 0, probed: None }
+        Node::new(relaxation)
     }
 
     fn tighten(
@@ -138,37 +132,42 @@ impl BranchAndCut {
         node: &mut Node,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
-    ) -> Expansion {
-        let mut convergence = Convergence::default();
+    ) -> Option<Expansion> {
+        let mut has_improved = false;
         while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor)
             && let Some(dual) = node.relaxation.evaluate(graph, dearest, &self.notes, effort)
         {
-            node.bound = node.bound.max(dual.bound().next_multiple_of(self.divisor));
-            if self.path.is_empty() && self.code.is_empty() {
-                held.raise_root_bound(node.bound);
-            }
-            let relaxation = &mut node.relaxation;
-            if !effort.remains() {
-                return Expansion::Interrupted;
+            held.raise_bound(dual.bound().next_multiple_of(self.divisor));
+            let Node { relaxation, convergence, recorded, .. } = node;
+            if effort.interrupted() {
+                return None;
             }
             let Some(&first) = probing::candidates(graph, relaxation).first() else {
                 self.close_by_spanning_tree(graph, &relaxation.digraph, held);
                 break;
             };
             // The first steps lose some of the ascent's bound, which is no sign of being stuck.
-            if relaxation.rounds > 0 {
+            if std::mem::replace(recorded, relaxation.rounds) < relaxation.rounds {
                 convergence.record(dual.estimate(), relaxation.saddle_value);
             }
             if first.is_fractional() && relaxation.has_its_cuts() && convergence.settled(dearest)
                 || convergence.stuck(dearest)
             {
-                return Expansion::Split(self.split(graph, node, first, held.cutoff(), effort));
+                let decision =
+                    effort.to_the_end(|effort| self.split(graph, node, first, held.cutoff(), effort));
+                return Some(Expansion::Split(decision));
             }
-            let before = effort.spent();
-            relaxation.improve(graph, effort);
-            self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
+            // Every call makes a round, however little effort it has.
+            if std::mem::replace(&mut has_improved, true) && !effort.remains() {
+                return None;
+            }
+            effort.to_the_end(|effort| {
+                let before = effort.spent();
+                relaxation.improve(graph, effort);
+                self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
+            });
         }
-        Expansion::Closed
+        Some(Expansion::Closed)
     }
 
     /// Only the required vertices are left, so their spanning tree is the best one here.

@@ -9,8 +9,9 @@ use crate::effort::Effort;
 use crate::graph::{Graph, TOO_DEAR};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
-use crate::{Assurance, Settings, Technique, bitmap, reduce};
-use search::Unheeded;
+use crate::reduce::Solver;
+use crate::{Settings, Technique, bitmap};
+use search::Cost;
 
 /// The least value of an edge in the LP's support.
 const IN_SUPPORT: f64 = 0.1;
@@ -19,7 +20,6 @@ const FIRST_PAUSE: u64 = 300_000;
 /// These count no work themselves, so they are charged for each edge.
 const PATHS_WORK: u64 = 100;
 const LOCAL_SEARCH_WORK: u64 = 600;
-const PRESOLVE_WORK: u64 = 30_000;
 
 pub struct Rounding {
     settings: Settings,
@@ -79,11 +79,13 @@ impl Rounding {
         let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
         best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
         let support = graph.with_edges((0..).zip(kept).filter_map(|(edge, kept)| kept.then_some(edge)));
-        effort.spend(PRESOLVE_WORK * support.edges().len() as u64).then_some(())?;
-        let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
-        let context = &mut Unheeded(|| effort.interrupted());
-        let plan = reduce::presolve(&support, settings, None, 1, self.calls as u64, context).ok()?;
-        Tree::spanning(graph, &bitmap::reached(&support, &plan.first_tree()))
+        let settings = self.settings.without([Technique::LpSupport]);
+        let mut solver = Solver::new(&support, Cost::MAX, settings, self.calls as u64);
+        solver.run((crate::tune("SUPPORT", 1.0) * self.work_since_search as f64) as u64, &|| {
+            effort.interrupted()
+        });
+        effort.spend(solver.work());
+        Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()))
     }
 }
 

@@ -23,6 +23,16 @@ enum Moves {
 
 const MOVES: [Moves; 2] = [Moves::KeyPaths, Moves::Insertions];
 
+/// About the work of a search for shortest paths, which counts none itself.
+pub(crate) fn pass_work(graph: &Graph) -> u64 {
+    (120 * graph.vertex_count() + 12 * graph.edges().len()) as u64
+}
+
+/// About the work of [`local_search`].
+pub(crate) fn local_search_work(graph: &Graph) -> u64 {
+    12 * pass_work(graph)
+}
+
 /// Applies vertex insertion, key-path exchange and key-vertex elimination until none helps.
 pub fn local_search(graph: &Graph, mut tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
     let mut failures = 0;

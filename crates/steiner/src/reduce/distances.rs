@@ -93,14 +93,16 @@ fn rows(network: &Network, profits: &Profits, width: usize, run: Run) -> (Vec<Ve
         &mut searches,
         (0..).step_by(VERTICES_PER_TASK).zip(blocks),
         |search, (first, (near, distances))| {
+            let mut work = 0;
             for (source, (near, distances)) in
                 (first..).zip(near.chunks_mut(width).zip(distances.chunks_mut(width)))
             {
                 near.fill(source);
                 if !run.stopped() {
-                    search.fill_row(source, near, distances);
+                    work += search.fill_row(source, near, distances);
                 }
             }
+            run.count(work);
         },
     );
     (near, distances)
@@ -139,8 +141,8 @@ fn queue_entry(distance: Cost, vertex: Vertex) -> Reverse<u64> {
 }
 
 impl Search<'_> {
-    /// Walks only ever lead to vertices that are settled later, so none earns a profit twice.
-    fn fill_row(&mut self, source: Vertex, near: &mut [Vertex], distances: &mut [Distance]) {
+    /// Walks only ever lead to vertices that are settled later, so none earns a profit twice. Returns its work.
+    fn fill_row(&mut self, source: Vertex, near: &mut [Vertex], distances: &mut [Distance]) -> u64 {
         self.labels.resize(self.network.vertex_limit(), Label::unreached(Vertex::MAX));
         self.labels[source as usize] =
             Label { is_settled: true, plain: 0, bottleneck: 0, stretch: 0, ..Label::unreached(source) };
@@ -166,6 +168,7 @@ impl Search<'_> {
                 followed += self.follow_edges(vertex);
             }
         }
+        (30 * filled + 10 * followed) as u64
     }
 
     fn follow_edges(&mut self, vertex: Vertex) -> usize {

@@ -2,6 +2,7 @@
 //! and no reduction waits for it.
 
 use super::Run;
+use super::progress::Progress;
 use crate::Technique;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
@@ -14,14 +15,14 @@ const EDGES_PER_TERMINAL_FOR_A_ROUND: usize = 12;
 const LEAST_GAIN: f64 = 0.001;
 
 /// Offers each tree as it comes, and returns the vertices of the best.
-pub(super) fn find(graph: &Graph, run: Run) -> Option<Vec<bool>> {
-    let stop = || run.stopped() || run.progress.is_finished();
+pub(super) fn find(graph: &Graph, run: Run, progress: &Progress) -> Option<Vec<bool>> {
+    let stop = || run.stopped() || progress.is_finished();
     let mut tree = construct(graph)?;
-    run.progress.offer(&tree);
+    progress.offer(&tree);
     for _ in (0..rounds(graph)).take_while(|_| run.settings.uses(Technique::Heuristics) && !stop()) {
         let before = tree.cost;
         tree = heuristic::one_round(graph, tree, &stop);
-        run.progress.offer(&tree);
+        progress.offer(&tree);
         if (before - tree.cost) as f64 <= LEAST_GAIN * before as f64 {
             break;
         }

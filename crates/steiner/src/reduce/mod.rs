@@ -6,7 +6,6 @@
 mod bottleneck;
 mod degree;
 mod distances;
-mod exact_methods;
 mod extension;
 mod first_tree;
 mod history;
@@ -14,35 +13,39 @@ mod network;
 mod piece;
 mod profit;
 mod progress;
+mod reduction;
 mod root_bounds;
 mod schedule;
 mod short_links;
+mod solver;
 mod split;
 mod terminal_distances;
+
+pub(crate) use solver::Solver;
 
 use crate::evidence::Dossier;
 use crate::graph::Graph;
 use crate::plan::Blueprint;
+use crate::share::{self, POLL_INTERVAL};
 use crate::{Settings, Technique};
 use history::History;
 use network::Network;
 use piece::Piece;
 use progress::{News, Progress};
-use search::local::WORKER_STACK_BYTES;
 use search::{Context, Failure};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What every technique is run with.
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
     pub settings: Settings,
+    /// Whether a piece that needs a long search is left to all the workers.
+    may_share: bool,
     stop: &'a AtomicBool,
-    progress: &'a Progress<'a>,
+    /// Of the present step.
+    work: &'a AtomicU64,
     /// Which of the instance's vertices the first tree has, once it is found.
     first_tree: &'a OnceLock<Vec<bool>>,
 }
@@ -50,6 +53,15 @@ pub(crate) struct Run<'a> {
 impl Run<'_> {
     pub fn stopped(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
+    }
+
+    /// Adds to the step's work, in the units of [`crate::effort::Effort`].
+    pub fn count(&self, work: u64) {
+        self.work.fetch_add(work, Ordering::Relaxed);
+    }
+
+    fn work(&self) -> u64 {
+        self.work.load(Ordering::Relaxed)
     }
 }
 
@@ -63,8 +75,7 @@ pub(crate) fn presolve(
     context: &mut dyn Context,
 ) -> Result<Blueprint, Failure> {
     let pool =
-        rayon::ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES).build();
-    let pool = pool.map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+        share::pool(threads).map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
     let stop = AtomicBool::new(context.interrupted());
     let first_tree = OnceLock::new();
     let (sender, news) = mpsc::channel();
@@ -73,14 +84,15 @@ pub(crate) fn presolve(
         scope.spawn(|_| {
             let history = Arc::new(History::new(graph.edges().len()));
             let progress = Progress::new(graph, history.clone(), sender);
-            let run = Run { settings, stop: &stop, progress: &progress, first_tree: &first_tree };
+            let work = &AtomicU64::new(0);
+            let run = Run { settings, may_share: true, stop: &stop, work, first_tree: &first_tree };
             rayon::scope_fifo(|scope| {
                 scope.spawn_fifo(|scope| {
                     let trail = dossier.map(Dossier::first_trail).unwrap_or_default();
-                    work_on(Piece::new(Network::new(graph, history, trail), seed), run, scope);
+                    work_on(Piece::new(Network::new(graph, history, trail), seed), run, &progress, scope);
                 });
                 if settings.uses(Technique::Presolve) {
-                    first_tree.get_or_init(|| first_tree::find(graph, run).unwrap_or_default());
+                    first_tree.get_or_init(|| first_tree::find(graph, run, &progress).unwrap_or_default());
                 }
             });
             pieces = progress.into_pieces();
@@ -103,11 +115,11 @@ pub(crate) fn presolve(
 }
 
 /// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
-fn work_on<'a>(piece: Piece, run: Run<'a>, scope: &rayon::ScopeFifo<'a>) {
+fn work_on<'a>(piece: Piece, run: Run<'a>, progress: &'a Progress, scope: &rayon::ScopeFifo<'a>) {
     let (name, work) = (piece.name, piece.network.edge_count());
-    let pieces = schedule::advance(piece, run);
-    for piece in run.progress.update(name, work, pieces, run.stopped()) {
-        scope.spawn_fifo(move |scope| work_on(piece, run, scope));
+    let (_, pieces) = schedule::advance(piece, run);
+    for piece in progress.update(name, work, pieces, run.stopped()) {
+        scope.spawn_fifo(move |scope| work_on(piece, run, progress, scope));
     }
 }
 
@@ -123,14 +135,19 @@ mod tests {
         let edges = [([0, 1], 1), ([1, 2], 1), ([0, 2], 5)].map(|(ends, cost)| Edge { ends, cost });
         let graph = Graph::new(3, edges.into(), vec![0, 1, 2]);
         let history = Arc::new(History::new(3));
-        let progress = Progress::new(&graph, history.clone(), mpsc::channel().0);
         for reduce in [degree::reduce, bottleneck::reduce, short_links::reduce] {
             for is_stopped in [false, true] {
                 let (stop, first_tree) = (&AtomicBool::new(is_stopped), &OnceLock::new());
                 let mut network = Network::new(&graph, history.clone(), Trail::default());
                 reduce(
                     &mut network,
-                    Run { settings: Settings::default(), stop, progress: &progress, first_tree },
+                    Run {
+                        settings: Settings::default(),
+                        may_share: true,
+                        stop,
+                        work: &AtomicU64::new(0),
+                        first_tree,
+                    },
                 );
                 assert_eq!(network.edge_count() == 3, is_stopped);
             }

@@ -2,11 +2,13 @@
 
 use super::history::Origin;
 use super::network::Network;
-use super::schedule::{Course, Stage};
+use super::schedule::Course;
+use crate::branch::Engine;
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::plan::PartBlueprint;
+use crate::race::Race;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
@@ -27,6 +29,15 @@ pub(super) struct Piece {
     bound: Cost,
     pub random: Pcg64Mcg,
     pub course: Course,
+    /// On the latest snapshot, for as long as the network stays as it was.
+    pub race: Option<Box<Race>>,
+    /// The bound that led the last race.
+    pub engine: Option<Engine>,
+    /// Presolve leaves the rest to the search.
+    pub is_handed_over: bool,
+    /// Only a solution that costs less, fixed edges included, is wanted. If there is none, the piece's bound and
+    /// its claim to be solved mean no more than that.
+    pub ceiling: Cost,
 }
 
 impl Piece {
@@ -37,7 +48,11 @@ impl Piece {
             best: None,
             bound: 0,
             random: Pcg64Mcg::seed_from_u64(seed),
-            course: Course::START,
+            course: Course::start(),
+            race: None,
+            engine: None,
+            is_handed_over: false,
+            ceiling: Cost::MAX,
         }
     }
 
@@ -46,7 +61,7 @@ impl Piece {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_solved() || self.course.stage == Stage::Done
+        self.is_solved() || self.is_handed_over
     }
 
     pub fn lower_bound(&self) -> Cost {
@@ -99,7 +114,11 @@ impl Piece {
     pub fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
         let mut pieces: Vec<_> = blocks
             .into_iter()
-            .map(|block| Self { course: self.course, ..Self::new(block, self.random.random()) })
+            .map(|block| Self {
+                course: self.course,
+                engine: self.engine,
+                ..Self::new(block, self.random.random())
+            })
             .collect();
         (self.bound, self.best) = (0, None);
         pieces.push(self);
@@ -115,6 +134,7 @@ impl Piece {
             edges: graph.edges().to_vec(),
             terminals: graph.terminals().to_vec(),
             first_tree: tree.edges,
+            engine: self.engine,
             origins: self
                 .network
                 .edges()

@@ -13,7 +13,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A whole solution takes a pass over the instance, so one is made only after this many times less work.
 const CHEAPER_THAN_A_STEP: usize = 16;
-const REFRESHES_PER_STEP: usize = 8;
 
 pub(super) enum News {
     Solution(Solution),
@@ -57,14 +56,6 @@ impl<'a> Progress<'a> {
         }
         self.add_up(tally, work);
         unfinished
-    }
-
-    /// The piece has a better tree or bound, in the middle of a step.
-    pub fn refresh(&self, piece: &Piece) {
-        let mut tally = lock(&self.tally);
-        tally.forget(piece.name);
-        tally.enter(piece);
-        self.add_up(tally, piece.network.edge_count() / REFRESHES_PER_STEP);
     }
 
     fn add_up(&self, mut tally: MutexGuard<Tally>, work: usize) {

@@ -7,7 +7,7 @@ use super::piece::Piece;
 use crate::Technique;
 use crate::bound::{dual_ascent::noted_dual_ascent, reduced_cost::Detours};
 use crate::graph::EdgeId;
-use crate::heuristic::{follow_dual, local_search};
+use crate::heuristic::{follow_dual, local_search, local_search_work, pass_work};
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
@@ -21,7 +21,9 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let notes = piece.network.trail.notes();
     let duals: Vec<_> =
         roots.into_par_iter().filter_map(|&root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();
+    run.count(duals.iter().map(|dual| dual.work + pass_work(&graph)).sum());
     if run.settings.uses(Technique::Heuristics) {
+        run.count((1 + duals.len() as u64) * local_search_work(&graph));
         let trees = duals.par_iter().filter_map(|dual| follow_dual(&graph, dual)).chain([tree.clone()]);
         let improved = trees.map(|tree| local_search(&graph, tree, &stop)).min_by_key(|tree| tree.cost);
         tree = improved.unwrap_or(tree);

@@ -1,99 +1,58 @@
-//! The order in which techniques are tried on a piece. Each stage costs more than the last, and is repeated
-//! for as long as it pays.
+//! What a piece does next: whichever method would finish it soonest, at the pace last measured.
+//!
+//! For a reduction, that is its work over the share of the edges that it removes. The methods that prove an
+//! optimum make their own forecasts, in a [`Race`]. Any change to the graph ends the race, so a reduction is also
+//! charged with the work that the race would lose.
 
-use super::extension::{self, Reach, ReducedCosts};
-use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, exact_methods, root_bounds, short_links, split};
-use crate::Technique;
-use crate::exact::FEW_TERMINALS;
+use super::reduction::{Reduction, Yield, apply, tidy};
+use super::{Run, degree, split};
+use crate::race::{Form, Outcome, Race};
+use crate::{Technique, tune};
+use std::sync::atomic::AtomicU64;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Stage {
-    /// The degree tests alone.
-    Start,
-    /// Tests that take about one pass over the edges.
-    Cheap,
-    /// A short try of dynamic programming.
-    FewTerminals,
-    /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
-    Light,
-    Shallow,
-    /// Bounds, heuristics and longer extensions.
-    Deep,
-    /// The cut LP and dynamic programming.
-    Exact,
-    Done,
-}
+/// What any step costs, however small the piece.
+const STEP_WORK: u64 = 20_000;
 
-const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4 };
-const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
-const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
-
-/// A stage is repeated for as long as it removes this share of the edges.
-const CHEAP_PAYS: f64 = 0.5;
-const LIGHT_PAYS: f64 = 0.3;
-const SHALLOW_PAYS: f64 = 0.12;
-const DEEP_PAYS: f64 = 0.02;
-/// The exact methods get a turn once a deep step removes less than this share, and the piece has shrunk to
-/// `EXACT_AGAIN_AT` of its size at their last turn.
-const DEEP_BEATS_EXACT: f64 = 0.2;
-const EXACT_AGAIN_AT: f64 = 0.8;
-/// After a step that removes this share, the deep tests have something new to work on.
-const REVIVES_DEEP: f64 = 0.15;
-
-/// Where a piece is in the order of stages.
+/// What is known of the methods on a piece. Its blocks inherit that.
 #[derive(Clone, Copy)]
 pub(super) struct Course {
-    pub stage: Stage,
-    /// The piece's size when the exact methods last began.
-    edges_at_exact: usize,
-    deep_still_pays: bool,
+    yields: [Yield; Reduction::ALL.len()],
+    form: Form,
+    has_begun: bool,
     knows_first_tree: bool,
+    /// Until bounds are in use, mending the tree after every step would only cost time.
+    keeps_a_tree: bool,
 }
 
 impl Course {
-    pub const START: Self = Self {
-        stage: Stage::Start,
-        edges_at_exact: usize::MAX,
-        deep_still_pays: true,
-        knows_first_tree: false,
-    };
-
-    /// Moves on after a step that went from one number of edges to the other.
-    fn advance(&mut self, before: usize, after: usize) {
-        let removed = 1.0 - after as f64 / before as f64;
-        match self.stage {
-            Stage::Deep => self.deep_still_pays = removed >= DEEP_PAYS,
-            Stage::Exact => self.edges_at_exact = before,
-            _ => {}
+    pub fn start() -> Self {
+        Self {
+            yields: Reduction::ALL.map(Yield::guess),
+            form: Form::default(),
+            has_begun: false,
+            knows_first_tree: false,
+            keeps_a_tree: false,
         }
-        let exact_is_due = (after as f64) < EXACT_AGAIN_AT * self.edges_at_exact as f64;
-        self.stage = match self.stage {
-            Stage::Cheap if removed < CHEAP_PAYS => Stage::FewTerminals,
-            Stage::FewTerminals => Stage::Light,
-            Stage::Light if removed < LIGHT_PAYS => Stage::Shallow,
-            Stage::Shallow if removed < SHALLOW_PAYS => Stage::Deep,
-            Stage::Deep if removed < DEEP_BEATS_EXACT && exact_is_due => Stage::Exact,
-            // The search may take exponential time, so small gains are worth having before it.
-            Stage::Deep | Stage::Exact if self.deep_still_pays || removed >= REVIVES_DEEP => Stage::Deep,
-            Stage::Deep | Stage::Exact => Stage::Done,
-            same => same,
-        };
+    }
+
+    fn notice_change(&mut self, share: f64) {
+        self.yields.iter_mut().for_each(|known| known.notice_change(share));
     }
 }
 
-/// Takes one step, and returns what became of the piece.
-pub(super) fn advance(mut piece: Piece, run: Run) -> Vec<Piece> {
-    if !run.settings.uses(Technique::Presolve) {
-        piece.course.stage = Stage::Done;
-    }
+/// Takes one step, and returns its work and what became of the piece.
+pub(super) fn advance(mut piece: Piece, run: Run) -> (u64, Vec<Piece>) {
+    let work = AtomicU64::new(STEP_WORK);
+    let run = Run { work: &work, ..run };
+    piece.is_handed_over |= !run.settings.uses(Technique::Presolve);
     let mut pieces = if piece.is_finished() || run.stopped() { vec![piece] } else { step(piece, run) };
-    // Until bounds are in use, mending the tree after every step would only cost time.
-    for piece in pieces.iter_mut().filter(|piece| piece.is_solved() || piece.course.stage > Stage::Shallow) {
-        piece.snapshot();
+    for piece in &mut pieces {
+        if piece.race.is_none() && (piece.is_finished() || piece.course.keeps_a_tree) {
+            piece.snapshot();
+        }
     }
-    pieces
+    (work.into_inner(), pieces)
 }
 
 fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
@@ -103,18 +62,25 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
         piece.course.knows_first_tree = true;
         piece.network.remember_first_tree(inside);
     }
-    if piece.course.stage == Stage::Start {
+    if !std::mem::replace(&mut piece.course.has_begun, true) {
         apply(&mut piece.network, run, Technique::Degree, degree::reduce);
-        piece.course.stage = Stage::Cheap;
         return vec![piece];
     }
-    if piece.course.stage == Stage::FewTerminals && piece.network.terminal_count() > FEW_TERMINALS {
-        piece.course.stage = Stage::Light;
+    let racing = match &piece.race {
+        Some(race) => race.forecast(),
+        None => piece.course.form.forecast(piece.network.size(), run.settings),
+    };
+    match best_reduction(&piece, run) {
+        (reduction, forecast) if forecast < racing => {
+            end_race(&mut piece, run);
+            reduce(&mut piece, reduction, forecast, run);
+        }
+        _ => {
+            take_turn(&mut piece, run);
+            return vec![piece];
+        }
     }
-    let before = piece.network.edge_count();
-    run_stage(&mut piece, run);
-    apply(&mut piece.network, run, Technique::ShortLinks, short_links::reduce);
-    piece.course.advance(before, piece.network.edge_count());
+    piece.course.keeps_a_tree |= piece.best.is_some();
     let may_split = run.settings.uses(Technique::Split) && !run.stopped();
     match may_split.then(|| split::split(&mut piece.network)).flatten() {
         Some(blocks) => piece.divide(blocks),
@@ -122,44 +88,85 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
     }
 }
 
-fn run_stage(piece: &mut Piece, run: Run) {
-    match piece.course.stage {
-        Stage::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
-        Stage::FewTerminals => exact_methods::try_early(piece, run),
-        Stage::Light => extend(piece, None, LIGHT, run),
-        Stage::Shallow => extend(piece, None, SHALLOW, run),
-        Stage::Deep => {
-            let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(piece, run));
-            extend(piece, dual.flatten(), DEEP, run);
-            apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
+fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
+    let race = piece.race.as_deref();
+    let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
+    let stake = race.map_or(0, Race::stake) as f64;
+    let forecast = |(reduction, known): (Reduction, Yield)| {
+        let share = pruned + (1.0 - pruned) * known.share(pruned);
+        // The other methods' work falls faster than the size of the graph.
+        (reduction, (known.work(piece.network.edge_count()) + stake) / (tune("ALPHA", 2.0) * share))
+    };
+    let allowed =
+        Reduction::ALL.into_iter().zip(piece.course.yields).filter(|pair| pair.0.is_allowed(run.settings));
+    allowed.map(forecast).min_by(|a, b| a.1.total_cmp(&b.1)).expect("the cheap tests are always allowed")
+}
+
+fn reduce(piece: &mut Piece, reduction: Reduction, forecast: f64, run: Run) {
+    if piece.is_solved() {
+        return;
+    }
+    let (edges, before) = (piece.network.edge_count(), run.work());
+    reduction.run(piece, run);
+    let (work, removed) = (run.work() - before, 1.0 - piece.network.edge_count() as f64 / edges as f64);
+    tracing::trace!(?reduction, forecast, work, edges, removed);
+    piece.course.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
+    piece.course.notice_change(removed);
+}
+
+fn take_turn(piece: &mut Piece, run: Run) {
+    let Some(mut race) = piece.race.take().or_else(|| start_race(piece, run)) else { return };
+    race.lower_cutoff(piece.ceiling.saturating_sub(piece.network.fixed_cost));
+    let cutoff = race.gap().cutoff;
+    let (work, outcome) = race.step(run.may_share, &|| run.stopped());
+    run.count(work);
+    let gap = race.gap();
+    if gap.cutoff < cutoff {
+        piece.adopt(race.graph(), &race.tree());
+    }
+    piece.raise_bound(gap.bound);
+    match outcome {
+        Outcome::Undecided => piece.race = Some(race),
+        Outcome::Proved(notes) => {
+            piece.raise_bound(gap.cutoff);
+            piece.settle(&race.tree(), &notes);
         }
-        Stage::Exact => exact_methods::reduce(piece, run),
-        Stage::Start | Stage::Done => {}
+        Outcome::Share(engine) => {
+            piece.race = Some(race);
+            end_race(piece, run);
+            (piece.engine, piece.is_handed_over) = (Some(engine), true);
+        }
     }
 }
 
-/// Runs one technique, and then the degree tests on what it changed.
-fn apply(network: &mut Network, run: Run, technique: Technique, reduce: impl FnOnce(&mut Network, Run)) {
-    if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
-        reduce(network, run);
-        if run.settings.uses(Technique::Degree) {
-            degree::reduce(network, run);
-        }
-    }
+fn start_race(piece: &mut Piece, run: Run) -> Option<Box<Race>> {
+    let (graph, tree) = piece.snapshot()?;
+    let bound = piece.lower_bound() - piece.network.fixed_cost;
+    Some(Box::new(Race::new(
+        graph,
+        tree,
+        bound,
+        piece.course.form,
+        run.settings,
+        &piece.network.trail.notes(),
+    )))
 }
 
-fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {
-    apply(&mut piece.network, run, Technique::Distances, |network, run| {
-        // Reduced costs go by the present numbers.
-        if dual.is_none() {
-            network.compact();
-        }
-        let dual = dual.filter(|_| run.settings.uses(Technique::ExtensionBounds));
-        let reduce = |network: &mut Network| extension::reduce(network, dual, reach, run);
-        if run.settings.uses(Technique::TieBreaking) {
-            network.with_ties_broken(&mut piece.random, reduce);
-        } else {
-            reduce(network);
-        }
-    });
+/// Keeps what the race has shown, and deletes what it has ruled out.
+fn end_race(piece: &mut Piece, run: Run) {
+    let Some(race) = piece.race.take() else { return };
+    piece.course.form = race.form();
+    piece.engine = race.leader();
+    let Some(pruning) = race.pruning().filter(|pruning| pruning.share > 0.0) else { return };
+    let (tree, mut useful) = (race.tree(), pruning.useful.clone());
+    tree.edges.iter().for_each(|&edge| useful[edge as usize] = true);
+    let edges = piece.network.edge_count();
+    piece.network.trail.start_pruning();
+    for (edge, _) in (0..).zip(useful).filter(|&(_, useful)| !useful) {
+        piece.network.delete_edge(edge);
+    }
+    piece.network.trail.finish_pruning(tree.cost, &pruning.notes);
+    tidy(&mut piece.network, run);
+    tracing::trace!(edges, left = piece.network.edge_count(), "pruned");
+    piece.course.notice_change(1.0 - piece.network.edge_count() as f64 / edges as f64);
 }

@@ -147,6 +147,8 @@ impl Flow {
 impl Relaxation for Flow {
     type State = State;
 
+    const UNIT: u64 = 4;
+
     fn new(graph: &Graph, root: Vertex) -> Self {
         let sinks: Vec<Vertex> =
             graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();

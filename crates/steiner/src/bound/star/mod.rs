@@ -121,6 +121,8 @@ impl Stars {
 impl Relaxation for Stars {
     type State = State;
 
+    const UNIT: u64 = 3;
+
     /// The graph must [`Stars::suit`].
     fn new(graph: &Graph, root: Vertex) -> Self {
         let terminals = graph.terminals().to_vec();

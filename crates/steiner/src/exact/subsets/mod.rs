@@ -8,16 +8,22 @@
 mod catalogue;
 mod remainder;
 
+use super::best_dual;
+use crate::Technique;
+use crate::branch::Part;
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
-use crate::heuristic::Tree;
+use crate::heuristic::{self, Tree};
 use crate::lp::digraph::Digraph;
+use crate::race::{Gap, Method, Size, Turn};
 use catalogue::{Catalogue, Ceiling, Entry};
 use remainder::{Outlook, Remainder};
 use rustc_hash::FxHashMap;
-use search::Cost;
+use search::{Context, Cost};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
 
 /// One bit for each sink.
 type Set = u64;
@@ -43,9 +49,7 @@ struct Seeds {
     ceiling: Ceiling,
 }
 
-struct Table<'a> {
-    graph: &'a Graph,
-    digraph: &'a Digraph,
+struct Table {
     remainder: Remainder,
     outlook: Outlook,
     dearest: Cost,
@@ -63,33 +67,92 @@ struct Table<'a> {
     work: u64,
 }
 
-/// Makes `tree` optimal, or returns false if the effort or the memory runs out first.
-pub fn solve(graph: &Graph, digraph: &Digraph, tree: &mut Tree, effort: &mut Effort) -> bool {
-    let count = digraph.sinks.len();
-    if count > Set::BITS as usize || count * graph.vertex_count() > MOST_LABELS {
-        return false;
+/// The sets are taken by size, and it can pause after any.
+pub struct Subsets {
+    part: Arc<Part>,
+    state: Option<(Digraph, Table)>,
+    /// The size of the sets at hand, those that are left, and how many are done.
+    size: usize,
+    sets: Vec<(Set, Seeds)>,
+    sets_done: usize,
+    work: u64,
+    /// The work on this size and on the one before.
+    size_work: [u64; 2],
+}
+
+impl Subsets {
+    pub fn new(part: Arc<Part>) -> Self {
+        Self { part, state: None, size: 0, sets: Vec::new(), sets_done: 0, work: 0, size_work: [0; 2] }
     }
-    let Some(remainder) = Remainder::new(graph, digraph, effort) else { return false };
-    let mut table = Table::new(graph, digraph, remainder, tree.cost - 1);
-    for size in 1..=count {
-        let before = effort.spent();
-        for (sinks, seeds) in std::mem::take(&mut table.waiting[size]) {
-            table.process(sinks, seeds);
-            let stored =
-                table.labels.len() + table.waiting_labels + LABELS_PER_SET * table.catalogue.entries.len();
-            if !effort.spend(std::mem::take(&mut table.work)) || stored > MOST_LABELS {
-                return false;
+
+    pub fn fits(size: Size) -> bool {
+        size.terminals <= 1 + Set::BITS as usize && size.terminals * size.vertices <= MOST_LABELS
+    }
+
+    /// The pruning depends on a good tree, so it looks for one first. `None` if it is interrupted.
+    fn begin(&mut self, context: &mut dyn Context) -> Option<(Digraph, Table)> {
+        let (graph, stop) = (self.part.graph(), || context.interrupted());
+        let effort = &mut Effort::new(u64::MAX, &stop);
+        let dual = best_dual(graph, effort);
+        let guided =
+            self.part.settings().uses(Technique::Heuristics).then(|| heuristic::follow_dual(graph, &dual));
+        let tree = guided.flatten().map(|tree| heuristic::local_search(graph, tree, &stop));
+        let digraph = Digraph::new(graph, dual.root);
+        let remainder = Remainder::new(graph, &digraph, effort);
+        self.work += effort.spent() + heuristic::local_search_work(graph);
+        tree.into_iter().for_each(|tree| self.part.offer(&tree.vertices(graph), context));
+        context.raise_bound(dual.bound);
+        let table = Table::new(&digraph, remainder?);
+        Some((digraph, table))
+    }
+}
+
+impl Method for Subsets {
+    fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn {
+        if self.state.is_none() {
+            self.state = self.begin(context);
+        }
+        let Some((digraph, table)) = &mut self.state else { return Turn::GaveUp };
+        let (graph, stop) = (self.part.graph(), || context.interrupted());
+        let mut effort = Effort::new(budget, &stop);
+        table.dearest = context.cutoff().saturating_sub(1);
+        while !self.sets.is_empty() || self.size < digraph.sinks.len() {
+            let Some((sinks, seeds)) = self.sets.pop() else {
+                self.size += 1;
+                self.sets.extend(std::mem::take(&mut table.waiting[self.size]));
+                (self.sets_done, self.size_work) = (0, [0, self.size_work[0]]);
+                continue;
+            };
+            table.process(graph, digraph, sinks, seeds);
+            let work = std::mem::take(&mut table.work);
+            (self.sets_done, self.work) = (self.sets_done + 1, self.work + work);
+            self.size_work[0] += work;
+            if table.labels.len() + table.waiting_labels + LABELS_PER_SET * table.catalogue.entries.len()
+                > MOST_LABELS
+            {
+                return Turn::GaveUp;
+            } else if !effort.spend(work) {
+                return Turn::Paused;
             }
         }
-        // The work for one size rises, levels off and falls, so this is a fair guess at the least that is to come.
-        if (effort.spent() - before) * (count - size) as u64 / 2 > effort.left() {
-            return false;
-        }
+        table
+            .whole_tree(graph, digraph)
+            .into_iter()
+            .for_each(|tree| self.part.offer(&tree.vertices(graph), context));
+        Turn::Proved(Notes::default())
     }
-    if let Some(better) = table.whole_tree() {
-        *tree = better;
+
+    fn work(&self) -> u64 {
+        self.work
     }
-    true
+
+    /// The work for one size rises, levels off and falls, so this is a fair guess at the least that is to come.
+    fn forecast(&self, _: Gap) -> f64 {
+        let whole_size =
+            self.size_work[0] as f64 * (1.0 + self.sets.len() as f64 / self.sets_done.max(1) as f64);
+        let sizes_left = (self.part.graph().terminals().len() - self.size) as f64;
+        whole_size.max(self.size_work[1] as f64) * sizes_left * crate::tune("SUBF", 0.5)
+    }
 }
 
 /// For each vertex, the sink that is the fewest edges away.
@@ -105,22 +168,20 @@ fn regions(digraph: &Digraph) -> Vec<u8> {
     regions.into_iter().map(Option::unwrap_or_default).collect()
 }
 
-impl<'a> Table<'a> {
-    fn new(graph: &'a Graph, digraph: &'a Digraph, remainder: Remainder, dearest: Cost) -> Self {
+impl Table {
+    fn new(digraph: &Digraph, remainder: Remainder) -> Self {
         let count = digraph.sinks.len();
         let mut waiting: Vec<_> = (0..=count).map(|_| FxHashMap::default()).collect();
-        let mut bits = vec![0; graph.vertex_count()];
+        let mut bits = vec![0; digraph.vertex_count()];
         for (bit, &vertex) in digraph.sinks.iter().enumerate() {
             bits[vertex as usize] = 1 << bit;
             let labels = vec![Label { cost: 0, vertex, parts: [NO_LABEL; 2] }];
             waiting[1].insert(1 << bit, Seeds { labels, ceiling: Ceiling::NONE });
         }
         Self {
-            graph,
-            digraph,
             remainder,
             outlook: Outlook::default(),
-            dearest,
+            dearest: Cost::MAX,
             bits,
             regions: regions(digraph),
             labels: vec![],
@@ -136,12 +197,12 @@ impl<'a> Table<'a> {
         }
     }
 
-    fn process(&mut self, sinks: Set, seeds: Seeds) {
+    fn process(&mut self, graph: &Graph, digraph: &Digraph, sinks: Set, seeds: Seeds) {
         self.waiting_labels -= seeds.labels.len() + LABELS_PER_SET;
         let first = self.labels.len();
-        let mut ceiling = self.spread(sinks, seeds);
-        if SEPARATOR_SHARE * (self.labels.len() - first) > self.digraph.vertex_count() {
-            ceiling.lower_to(self.separator_ceiling(sinks));
+        let mut ceiling = self.spread(graph, digraph, sinks, seeds);
+        if SEPARATOR_SHARE * (self.labels.len() - first) > digraph.vertex_count() {
+            ceiling.lower_to(self.separator_ceiling(digraph, sinks));
         }
         self.labels
             .truncate(first + self.labels[first..].partition_point(|label| label.cost <= ceiling.cost));
@@ -172,7 +233,13 @@ impl<'a> Table<'a> {
     }
 
     /// Dijkstra's algorithm from the seeds, towards the root. It stores the labels, cheapest first.
-    fn spread(&mut self, sinks: Set, Seeds { labels, mut ceiling }: Seeds) -> Ceiling {
+    fn spread(
+        &mut self,
+        graph: &Graph,
+        digraph: &Digraph,
+        sinks: Set,
+        Seeds { labels, mut ceiling }: Seeds,
+    ) -> Ceiling {
         self.remainder.look_past(sinks, &mut self.outlook);
         self.work += 200 + 6 * labels.len() as u64;
         labels
@@ -189,12 +256,11 @@ impl<'a> Table<'a> {
             self.labels.push(self.best[vertex as usize]);
             self.work += 50;
             let anchors = self.bits[vertex as usize] & !sinks;
-            if anchors != 0 || vertex == self.digraph.root {
+            if anchors != 0 || vertex == digraph.root {
                 ceiling.lower_to(Ceiling { cost, anchors });
             }
-            for (tail, arc) in self.digraph.incoming(vertex) {
-                let label =
-                    Label { cost: cost + self.graph.edges()[arc as usize / 2].cost, vertex: tail, parts };
+            for (tail, arc) in digraph.incoming(vertex) {
+                let label = Label { cost: cost + graph.edges()[arc as usize / 2].cost, vertex: tail, parts };
                 self.work += 6;
                 if self.improves(label) && label.cost <= ceiling.cost && self.promising(&label) {
                     queue.push(Reverse((label.cost, tail)));
@@ -205,19 +271,18 @@ impl<'a> Table<'a> {
     }
 
     /// The least cost at which the labels cut a sink off from the root. The rest of a tree meets one of them.
-    fn separator_ceiling(&mut self, sinks: Set) -> Ceiling {
-        self.work += 10 * self.digraph.edge_count() as u64;
-        let all: Set = Set::MAX >> (Set::BITS as usize - self.digraph.sinks.len());
+    fn separator_ceiling(&mut self, digraph: &Digraph, sinks: Set) -> Ceiling {
+        self.work += 10 * digraph.edge_count() as u64;
+        let all: Set = Set::MAX >> (Set::BITS as usize - digraph.sinks.len());
         let (mut missing, mut ceiling) = (all & !sinks, Ceiling::NONE);
-        let mut seen = vec![false; self.digraph.vertex_count()];
-        let mut blocked = BinaryHeap::from([(self.best[self.digraph.root as usize].cost, self.digraph.root)]);
+        let mut seen = vec![false; digraph.vertex_count()];
+        let mut blocked = BinaryHeap::from([(self.best[digraph.root as usize].cost, digraph.root)]);
         while let Some((cost, start)) = blocked.pop().filter(|_| missing != 0) {
             ceiling = Ceiling { cost, anchors: missing & missing.wrapping_neg() };
             let mut stack = vec![start];
             while let Some(vertex) = stack.pop() {
                 missing &= !self.bits[vertex as usize];
-                for (head, _) in self
-                    .digraph
+                for (head, _) in digraph
                     .outgoing(vertex)
                     .filter(|link| !std::mem::replace(&mut seen[link.0 as usize], true))
                 {
@@ -275,21 +340,20 @@ impl<'a> Table<'a> {
         seeds.labels.append(labels);
     }
 
-    fn whole_tree(&self) -> Option<Tree> {
+    fn whole_tree(&self, graph: &Graph, digraph: &Digraph) -> Option<Tree> {
         let entry = self
             .catalogue
             .entries
             .last()
-            .filter(|entry| entry.sinks.count_ones() as usize == self.digraph.sinks.len())?;
-        let mut stack = vec![
-            entry.labels.clone().find(|&index| self.labels[index as usize].vertex == self.digraph.root)?,
-        ];
-        let mut chosen = vec![false; self.graph.vertex_count()];
+            .filter(|entry| entry.sinks.count_ones() as usize == digraph.sinks.len())?;
+        let mut stack =
+            vec![entry.labels.clone().find(|&index| self.labels[index as usize].vertex == digraph.root)?];
+        let mut chosen = vec![false; graph.vertex_count()];
         while let Some(index) = stack.pop() {
             let label = &self.labels[index as usize];
             chosen[label.vertex as usize] = true;
             stack.extend(label.parts.into_iter().filter(|&part| part != NO_LABEL));
         }
-        Tree::spanning(self.graph, &chosen)
+        Tree::spanning(graph, &chosen)
     }
 }

@@ -11,16 +11,22 @@ mod partition;
 mod represent;
 mod table;
 
+use crate::branch::Part;
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::race::{Gap, Method, Turn};
 use partition::{MOST_PLACES, Places, members, places};
 use rustc_hash::FxHashMap;
-use std::rc::Rc;
+use search::Context;
+use std::sync::Arc;
 use table::{Input, Output, Table};
 
 /// What is remembered takes at most this many bytes.
 const MOST_BYTES: usize = 512 << 20;
+/// An elimination weighs this many times more for each further neighbour.
+const GROWTH: f64 = 4.0;
 
 /// A table that waits for the first vertex in its scope. Vertices are named by their place in the order.
 struct Waiting {
@@ -31,29 +37,106 @@ struct Waiting {
 }
 
 /// The name of the table that an elimination leaves, and how its entries came about.
-type Step = (usize, Rc<Output>);
+type Step = (usize, Arc<Output>);
 
 #[derive(Default)]
 struct Memory {
-    tables: Vec<Rc<Table>>,
-    names: FxHashMap<Rc<Table>, usize>,
+    tables: Vec<Arc<Table>>,
+    names: FxHashMap<Arc<Table>, usize>,
     /// By the inputs and their places in the bag.
     steps: FxHashMap<Vec<(usize, Places)>, Step>,
     bytes: usize,
 }
 
-/// An optimal tree of a connected graph, or `None` if it is too wide for the effort.
-pub fn solve(graph: &Graph, effort: &mut Effort) -> Option<Tree> {
-    let order = order::eliminate(graph, effort)?;
-    let mut memory = Memory::default();
-    let mut waiting = edge_tables(graph, &order, &mut memory);
-    let mut outputs = vec![None; order.len()];
-    for turn in 0..order.len() - 1 {
+/// It can pause after any elimination. One that outlasts its allowance is tried again with twice as much.
+pub struct Treewidth {
+    part: Arc<Part>,
+    state: Option<Eliminations>,
+    allowance: u64,
+    work: u64,
+}
+
+struct Eliminations {
+    order: Vec<Vertex>,
+    /// For each number of eliminations, the sum of their weights.
+    weights: Vec<f64>,
+    memory: Memory,
+    waiting: Vec<Vec<Waiting>>,
+    /// One for each elimination that is done.
+    outputs: Vec<Option<Arc<Output>>>,
+}
+
+impl Treewidth {
+    pub fn new(part: Arc<Part>) -> Self {
+        Self { part, state: None, allowance: 0, work: 0 }
+    }
+}
+
+impl Method for Treewidth {
+    fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn {
+        let (graph, stop) = (self.part.graph(), || context.interrupted());
+        let until = self.work.saturating_add(budget);
+        if self.state.is_none() {
+            let effort = &mut Effort::new(u64::MAX, &stop);
+            self.state = Eliminations::new(graph, effort);
+            self.work += effort.spent();
+        }
+        let Some(state) = &mut self.state else { return Turn::GaveUp };
+        self.allowance = self.allowance.max(budget);
+        while state.outputs.len() + 1 < state.order.len() {
+            let effort = &mut Effort::new(self.allowance, &stop);
+            let is_done = state.eliminate_next(effort).is_some();
+            self.work += effort.spent();
+            if !is_done && effort.remains() {
+                return Turn::GaveUp;
+            } else if !is_done {
+                self.allowance = self.allowance.saturating_mul(2);
+            }
+            if !is_done || self.work >= until {
+                return Turn::Paused;
+            }
+        }
+        let Some(optimum) = state.tree(graph) else { return Turn::GaveUp };
+        self.part.offer(&optimum.vertices(graph), context);
+        Turn::Proved(Notes::default())
+    }
+
+    fn work(&self) -> u64 {
+        self.work
+    }
+
+    fn forecast(&self, _: Gap) -> f64 {
+        let Some(Eliminations { weights, outputs, .. }) = &self.state else { return f64::INFINITY };
+        let (done, all) = (weights[outputs.len() + 1], weights[weights.len() - 1]);
+        (self.work as f64 * ((all - done) / done).min(crate::tune("TWD", 64.0))).max(self.allowance as f64)
+    }
+}
+
+impl Eliminations {
+    /// `None` if the graph is too wide.
+    fn new(graph: &Graph, effort: &mut Effort) -> Option<Self> {
+        let (order, widths): (Vec<_>, Vec<_>) = order::eliminate(graph, effort)?.into_iter().unzip();
+        let mut weights = vec![0.0];
+        for width in widths {
+            weights.push(weights[weights.len() - 1] + GROWTH.powi(width as i32));
+        }
+        let mut memory = Memory::default();
+        let waiting = edge_tables(graph, &order, &mut memory);
+        effort.spend(200 * graph.edges().len() as u64);
+        Some(Self { order, weights, memory, waiting, outputs: Vec::new() })
+    }
+
+    /// `None` if the effort or the memory runs out.
+    fn eliminate_next(&mut self, effort: &mut Effort) -> Option<()> {
+        let (turn, Self { memory, waiting, .. }) = (self.outputs.len(), &mut *self);
         let mut bag: Vec<u32> = waiting[turn].iter().flat_map(|input| input.scope.iter().copied()).collect();
         bag.sort_unstable();
         bag.dedup();
         // A vertex with no neighbour left cannot reach the last terminal.
-        let Some(&next) = bag.get(1) else { continue };
+        let Some(&next) = bag.get(1) else {
+            self.outputs.push(None);
+            return Some(());
+        };
         debug_assert!(bag.len() <= MOST_PLACES);
         let key = |input: &Waiting| {
             (
@@ -64,20 +147,26 @@ pub fn solve(graph: &Graph, effort: &mut Effort) -> Option<Tree> {
         waiting[turn]
             .sort_by_cached_key(|input| (std::cmp::Reverse(memory.tables[input.table].len()), key(input)));
         let (table, output) = memory.step(waiting[turn].iter().map(key).collect(), effort)?;
-        outputs[turn] = Some(output);
         waiting[next as usize].push(Waiting { table, scope: bag[1..].to_vec(), origin: Some(turn) });
+        self.outputs.push(Some(output));
+        Some(())
     }
-    let mut chosen = vec![false; order.len()];
-    chosen[*order.last()? as usize] = true;
-    // The last vertex is a terminal, so a table on it alone has one entry.
-    let mut stack: Vec<_> = waiting.last()?.iter().filter_map(|input| Some((input.origin?, 0))).collect();
-    while let Some((turn, entry)) = stack.pop() {
-        let (output, inputs) = (outputs[turn].as_ref()?, &waiting[turn]);
-        chosen[order[turn] as usize] = output.uses_vertex[entry];
-        let sources = inputs.iter().zip(&output.sources[entry * inputs.len()..]);
-        stack.extend(sources.filter_map(|(input, &entry)| Some((input.origin?, entry as usize))));
+
+    /// An optimal tree, once all but the last vertex are eliminated.
+    fn tree(&self, graph: &Graph) -> Option<Tree> {
+        let Self { order, waiting, outputs, .. } = self;
+        let mut chosen = vec![false; order.len()];
+        chosen[*order.last()? as usize] = true;
+        // The last vertex is a terminal, so a table on it alone has one entry.
+        let mut stack: Vec<_> = waiting.last()?.iter().filter_map(|input| Some((input.origin?, 0))).collect();
+        while let Some((turn, entry)) = stack.pop() {
+            let (output, inputs) = (outputs[turn].as_ref()?, &waiting[turn]);
+            chosen[order[turn] as usize] = output.uses_vertex[entry];
+            let sources = inputs.iter().zip(&output.sources[entry * inputs.len()..]);
+            stack.extend(sources.filter_map(|(input, &entry)| Some((input.origin?, entry as usize))));
+        }
+        Tree::spanning(graph, &chosen)
     }
-    Tree::spanning(graph, &chosen)
 }
 
 fn edge_tables(graph: &Graph, order: &[Vertex], memory: &mut Memory) -> Vec<Vec<Waiting>> {
@@ -96,7 +185,7 @@ fn edge_tables(graph: &Graph, order: &[Vertex], memory: &mut Memory) -> Vec<Vec<
 
 impl Memory {
     fn name(&mut self, table: Table) -> usize {
-        *self.names.entry(Rc::new(table)).or_insert_with_key(|table| {
+        *self.names.entry(Arc::new(table)).or_insert_with_key(|table| {
             self.bytes += size_of_val(&table[..]);
             self.tables.push(table.clone());
             self.tables.len() - 1
@@ -104,7 +193,7 @@ impl Memory {
     }
 
     fn step(&mut self, key: Vec<(usize, Places)>, effort: &mut Effort) -> Option<Step> {
-        (effort.spend(200 * key.len() as u64) && self.bytes < MOST_BYTES).then_some(())?;
+        (effort.spend(500 * key.len() as u64) && self.bytes < MOST_BYTES).then_some(())?;
         if let Some(known) = self.steps.get(&key) {
             return Some(known.clone());
         }
@@ -120,7 +209,7 @@ impl Memory {
         };
         let mut output = table::eliminate(&key.iter().map(input).collect::<Vec<_>>(), effort)?;
         self.bytes += size_of_val(&output.sources[..]);
-        let step = (self.name(std::mem::take(&mut output.table)), Rc::new(output));
+        let step = (self.name(std::mem::take(&mut output.table)), Arc::new(output));
         self.steps.insert(key, step.clone());
         Some(step)
     }

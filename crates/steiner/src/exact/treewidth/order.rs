@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// Takes the vertex whose elimination adds the fewest edges, again and again. A terminal comes last.
-/// Returns `None` if the graph is too wide.
-pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<Vertex>> {
+/// Each comes with its number of neighbours at the time. Returns `None` if the graph is too wide.
+pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<(Vertex, usize)>> {
     let vertices = 0..graph.vertex_count() as Vertex;
     let neighbours = |vertex| {
         let mut around: Vec<Vertex> = graph.neighbours(vertex).iter().map(|next| next.vertex).collect();
@@ -16,6 +16,7 @@ pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<Vertex>> {
         around
     };
     let mut around: Vec<Vec<Vertex>> = vertices.clone().map(neighbours).collect();
+    effort.spend(60 * graph.edges().len() as u64);
     let mut keys: Vec<_> = vertices.clone().map(|vertex| fill(&around, vertex)).collect();
     let mut queue: BinaryHeap<_> = keys.iter().copied().zip(vertices).map(Reverse).collect();
     let (mut order, mut terminals_left, mut last) = (vec![], graph.terminals().len(), None);
@@ -30,10 +31,10 @@ pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<Vertex>> {
             continue;
         }
         let clique = std::mem::take(&mut around[vertex as usize]);
-        if clique.len() >= MOST_PLACES || !effort.spend(100 + 6 * clique.len().pow(3) as u64) {
+        if clique.len() >= MOST_PLACES || !effort.spend(250 + 8 * clique.len().pow(3) as u64) {
             return None;
         }
-        order.push(vertex);
+        order.push((vertex, clique.len()));
         for &member in &clique {
             let list = &mut around[member as usize];
             list.retain(|&other| other != vertex);
@@ -46,7 +47,7 @@ pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<Vertex>> {
             queue.push(Reverse((keys[member as usize], member)));
         }
     }
-    order.push(last?);
+    order.push((last?, 0));
     Some(order)
 }
 

@@ -96,9 +96,9 @@ fn join(states: &[State], shared: Places, table: &Table, effort: &mut Effort) ->
                 .and_modify(|old| *old = if new.cost < old.cost { new } else { *old })
                 .or_insert(new);
         }
-        (effort.spend(10 + 20 * partners.len() as u64) && best.len() < MOST_STATES).then_some(())?;
+        (effort.spend(20 + 45 * partners.len() as u64) && best.len() < MOST_STATES).then_some(())?;
     }
-    effort.spend(300 + 40 * (table.len() + best.len()) as u64);
+    effort.spend(700 + 90 * (table.len() + best.len()) as u64);
     Some(best.into_values().collect())
 }
 
@@ -115,7 +115,7 @@ fn represent(mut states: Vec<State>, effort: &mut Effort) -> Option<Vec<State>> 
         let mut basis = Basis::new(used);
         for state in group {
             kept.extend(basis.admits(state.partition).then_some(state));
-            effort.spend(std::mem::take(&mut basis.work)).then_some(())?;
+            effort.spend(2 * std::mem::take(&mut basis.work)).then_some(())?;
         }
     }
     Some(kept)

@@ -82,6 +82,7 @@ impl Pass<'_> {
             next += tester.stride(verdict.as_ref());
             self.apply(verdict);
         }
+        self.run.count(tester.prober.work);
     }
 
     /// Returns the items to test again.
@@ -92,6 +93,7 @@ impl Pass<'_> {
             let verdicts = stretches.round(workers, |prober, index| test(prober, &facts, items[index]));
             outdated.extend(self.apply(verdicts));
         }
+        self.run.count(stretches.work());
         outdated
     }
 

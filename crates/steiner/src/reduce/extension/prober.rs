@@ -32,6 +32,7 @@ pub(super) struct Prober {
     /// Its height. The entries above are kept, since they are large and slow to make.
     listed: usize,
     steps_left: u32,
+    pub work: u64,
 }
 
 struct Onward {
@@ -45,13 +46,14 @@ struct Onward {
 impl Prober {
     pub fn new() -> Self {
         let memo = vec![([0; 2], Distance::default()); 1 << MEMO_BITS];
-        Self { tree: Subtree::new(), memo, onward: Vec::new(), listed: 0, steps_left: 0 }
+        Self { tree: Subtree::new(), memo, onward: Vec::new(), listed: 0, steps_left: 0, work: 0 }
     }
 
     /// Whether no optimum has these edges at `centre`. If there are several, it may have no others there.
     pub fn rules_out(&mut self, facts: &Facts, centre: Vertex, links: &[Neighbour]) -> bool {
         self.tree.restart(centre);
         self.steps_left = MAX_STEPS;
+        self.work += 100;
         let mut distances = Table::<Distance>::default();
         for link in links {
             for (index, distance) in distances[..self.tree.members.len()].iter_mut().enumerate() {
@@ -72,7 +74,9 @@ impl Prober {
         let ends = [a.min(b), a.max(b)];
         let hash = (u64::from(ends[0]) << 32 | u64::from(ends[1])).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let slot = &mut self.memo[(hash >> (64 - MEMO_BITS)) as usize];
+        self.work += 12;
         if slot.0 != ends {
+            self.work += 80;
             *slot = (ends, facts.distances.between(a, b));
         }
         slot.1
@@ -144,6 +148,7 @@ impl Prober {
             }
             let Some(steps_left) = self.steps_left.checked_sub(1) else { return false };
             self.steps_left = steps_left;
+            self.work += 20 * size as u64;
             let mut chosen = (0..count).filter(|index| choice >> index & 1 == 1);
             let fails = !chosen.all(|index| self.go_on(facts, leaf, size, base + index))
                 || self.is_beaten(facts)

@@ -50,6 +50,10 @@ impl Stretches {
         lock(&self.left).iter().all(Range::is_empty)
     }
 
+    pub fn work(&self) -> u64 {
+        self.testers.iter().filter_map(|tester| Some(lock(tester).as_ref()?.prober.work)).sum()
+    }
+
     /// All stop when the first does, so that none waits for a slow one.
     pub fn round(
         &self,

@@ -10,6 +10,7 @@ mod ties;
 use super::history::{History, Origin};
 use crate::evidence::Trail;
 use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
+use crate::race::Size;
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -121,6 +122,12 @@ impl Network {
 
     pub fn terminal_count(&self) -> usize {
         self.terminal_count
+    }
+
+    /// The count of vertices may include some that are gone.
+    pub fn size(&self) -> Size {
+        let vertices = self.nodes.len().min(self.edge_count + 1);
+        Size { vertices, edges: self.edge_count, terminals: self.terminal_count }
     }
 
     pub fn terminals(&self) -> impl Iterator<Item = Vertex> {

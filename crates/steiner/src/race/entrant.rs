@@ -1,0 +1,88 @@
+//! The methods that can race, and a guess at the work of each before it has been measured.
+//!
+//! A guess only decides who starts first.
+
+use super::Method;
+use super::search::Search;
+use crate::branch::{Engine, Part};
+use crate::evidence::Notes;
+use crate::exact::{AllSubsets, Subsets, Treewidth};
+use crate::graph::Graph;
+use crate::{Settings, Technique};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Size {
+    pub vertices: usize,
+    pub edges: usize,
+    pub terminals: usize,
+}
+
+impl Size {
+    pub fn of(graph: &Graph) -> Self {
+        Self {
+            vertices: graph.vertex_count(),
+            edges: graph.edges().len(),
+            terminals: graph.terminals().len(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Entrant {
+    AllSubsets,
+    Subsets,
+    Treewidth,
+    Search(Engine),
+}
+
+impl Entrant {
+    pub const ALL: [Self; 7] = [
+        Self::AllSubsets,
+        Self::Subsets,
+        Self::Treewidth,
+        Self::Search(Engine::Stars),
+        Self::Search(Engine::Flow),
+        Self::Search(Engine::Cuts),
+        Self::Search(Engine::Ascent),
+    ];
+
+    /// Infinite if it is switched off, or would not fit in memory.
+    pub fn guess(self, size: Size, settings: Settings) -> f64 {
+        let [vertices, edges, terminals] =
+            [size.vertices, size.edges, size.terminals].map(|count| count as f64);
+        let (is_allowed, work) = match self {
+            Self::AllSubsets => {
+                (settings.uses(Technique::AllSubsets) && AllSubsets::fits(size), AllSubsets::work(size))
+            }
+            Self::Subsets => (
+                settings.uses(Technique::Subsets) && Subsets::fits(size),
+                (tune("SUB0", 3_000.0) + tune("SUB1", 10.0) * terminals * terminals) * edges,
+            ),
+            Self::Treewidth => (settings.uses(Technique::Treewidth), tune("TW", 10_000.0) * edges),
+            Self::Search(engine) => (
+                engine.is_allowed(size, settings),
+                match engine {
+                    Engine::Stars => tune("STARS", 20_000.0) * edges,
+                    Engine::Flow => tune("FLOW", 1000.0) * (terminals + 48.0) * (vertices + edges / 16.0),
+                    Engine::Cuts => tune("CUTS", 60_000.0) * edges,
+                    Engine::Ascent => tune("ASC", 3_000_000.0) * edges,
+                },
+            ),
+        };
+        if is_allowed { work } else { f64::INFINITY }
+    }
+
+    /// `None` if it cannot work on this graph.
+    pub fn start(self, part: &Arc<Part>, notes: Notes) -> Option<Box<dyn Method>> {
+        let part = part.clone();
+        Some(match self {
+            Self::AllSubsets => Box::new(AllSubsets::new(part)),
+            Self::Subsets => Box::new(Subsets::new(part)),
+            Self::Treewidth => Box::new(Treewidth::new(part)),
+            Self::Search(engine) if engine.suits(part.graph()) => Box::new(Search::new(engine, part, notes)),
+            Self::Search(_) => return None,
+        })
+    }
+}
+use crate::tune;

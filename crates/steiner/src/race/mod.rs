@@ -1,0 +1,265 @@
+//! The methods that could prove a graph's optimum, run by turns until one does.
+//!
+//! Each can be stopped and continued, counts its work, and forecasts the work that it has left. The least
+//! forecast gets the next turn, and turns grow with it, so a wrong forecast costs a small factor.
+
+mod entrant;
+mod held;
+mod prospect;
+mod search;
+
+pub(crate) use entrant::Size;
+
+use crate::Settings;
+use crate::bound::dual_ascent::dual_ascent;
+use crate::branch::{Engine, Part};
+use crate::evidence::Notes;
+use crate::graph::Graph;
+use crate::heuristic::Tree;
+use ::search::{Context, Cost};
+use entrant::Entrant;
+use held::Held;
+use prospect::Prospect;
+use std::sync::Arc;
+
+/// A turn is this share of the forecast.
+const TURN: f64 = 0.125;
+/// A method that gave up is remembered as needing this many times the work that it did.
+const GAVE_UP: f64 = 1000.0;
+
+pub(crate) trait Method: Send {
+    /// Works for about `budget`, and offers the trees and bounds that it finds.
+    fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn;
+
+    /// All its work so far, in the units of [`crate::effort::Effort`].
+    fn work(&self) -> u64;
+
+    /// The work that it has left. Before the first turn nobody asks.
+    fn forecast(&self, gap: Gap) -> f64;
+
+    /// What it knows of a search that all workers could share.
+    fn prospect(&self, _: Gap) -> Option<Prospect> {
+        None
+    }
+
+    fn pruning(&self) -> Option<&Pruning> {
+        None
+    }
+}
+
+pub(crate) enum Turn {
+    Paused,
+    /// Nothing beats the cutoff, as the notes show.
+    Proved(Notes),
+    /// It cannot finish on this graph, whatever the budget.
+    GaveUp,
+}
+
+/// The best that any method has shown.
+#[derive(Clone, Copy)]
+pub(crate) struct Gap {
+    pub bound: Cost,
+    pub cutoff: Cost,
+}
+
+/// What a bound on the whole graph has ruled out.
+#[derive(Clone)]
+pub(crate) struct Pruning {
+    /// For each edge, whether a tree below the cutoff may use it.
+    pub useful: Vec<bool>,
+    /// The share of the edges that are not.
+    pub share: f64,
+    /// What it would cost to get that bound again.
+    pub work: u64,
+    pub notes: Notes,
+}
+
+/// What the last race has shown. It counts for less the more the graph has shrunk since.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Form {
+    edges: usize,
+    forecasts: [Option<f64>; Entrant::ALL.len()],
+}
+
+impl Form {
+    /// The least forecast for a race that has not begun.
+    pub fn forecast(&self, size: Size, settings: Settings) -> f64 {
+        (0..Entrant::ALL.len()).map(|lane| self.of(lane, size, settings)).fold(f64::INFINITY, f64::min)
+    }
+
+    fn of(&self, lane: usize, size: Size, settings: Settings) -> f64 {
+        let guess = Entrant::ALL[lane].guess(size, settings);
+        let kept = (size.edges as f64 / self.edges as f64).min(1.0);
+        match self.forecasts[lane] {
+            Some(last) if guess.is_finite() => guess.powf(1.0 - kept) * (last * kept).powf(kept),
+            _ => guess,
+        }
+    }
+}
+
+enum Lane {
+    Waiting { forecast: f64 },
+    Running(Box<dyn Method>),
+    Out { work: u64 },
+}
+
+pub(crate) struct Race {
+    part: Arc<Part>,
+    held: Held,
+    lanes: Vec<Lane>,
+    form: Form,
+    wants_notes: bool,
+}
+
+pub(crate) enum Outcome {
+    Undecided,
+    /// Nothing beats the cutoff, as the notes show.
+    Proved(Notes),
+    /// The best that is left is a long search with this bound.
+    Share(Engine),
+}
+
+impl Race {
+    /// No tree costs less than `bound`.
+    pub fn new(graph: Graph, tree: Tree, bound: Cost, form: Form, settings: Settings, notes: &Notes) -> Self {
+        let size = Size::of(&graph);
+        let lanes =
+            (0..Entrant::ALL.len()).map(|lane| Lane::Waiting { forecast: form.of(lane, size, settings) });
+        let part = Arc::new(Part::new(graph, tree.edges, &settings));
+        Self {
+            held: Held::new(&part, bound),
+            lanes: lanes.collect(),
+            part,
+            form,
+            wants_notes: notes.are_wanted(),
+        }
+    }
+
+    pub fn graph(&self) -> &Graph {
+        self.part.graph()
+    }
+
+    pub fn tree(&self) -> Tree {
+        Tree::new(self.graph(), self.part.edges_of(&self.held.best().bytes))
+    }
+
+    pub fn gap(&self) -> Gap {
+        self.held.gap()
+    }
+
+    /// From now on, only trees that cost less than this are wanted.
+    pub fn lower_cutoff(&mut self, cutoff: Cost) {
+        self.held.lower_cutoff(cutoff);
+    }
+
+    pub fn forecast(&self) -> f64 {
+        self.favourite().1
+    }
+
+    /// The work that ending the race would throw away.
+    pub fn stake(&self) -> u64 {
+        match &self.lanes[self.favourite().0] {
+            Lane::Running(method) => method.pruning().map_or(method.work(), |pruning| pruning.work),
+            _ => 0,
+        }
+    }
+
+    /// The one that rules out most.
+    pub fn pruning(&self) -> Option<&Pruning> {
+        self.methods().filter_map(|method| method.pruning()).max_by(|a, b| a.share.total_cmp(&b.share))
+    }
+
+    /// The bound to search with, if the race must end now.
+    pub fn leader(&self) -> Option<Engine> {
+        prospect::best(&self.methods().filter_map(|method| method.prospect(self.gap())).collect::<Vec<_>>())
+    }
+
+    pub fn form(&self) -> Form {
+        let size = Size::of(self.graph());
+        let mut form = Form { edges: size.edges, ..Form::default() };
+        for (lane, forecast) in form.forecasts.iter_mut().enumerate() {
+            *forecast = match self.lanes[lane] {
+                Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(forecast)),
+                Lane::Running(_) => Some(self.forecast_of(lane)),
+                Lane::Out { work } => Some(GAVE_UP * work.max(size.edges as u64) as f64),
+            };
+        }
+        form
+    }
+
+    /// Gives the favourite a turn, and returns the work that it did. Unless `may_share`, searches run to their end.
+    pub fn step(&mut self, may_share: bool, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
+        let (lane, forecast) = self.favourite();
+        let gap = self.gap();
+        if let Lane::Waiting { .. } = self.lanes[lane] {
+            if matches!(Entrant::ALL[lane], Entrant::Search(_)) && gap.bound == 0 {
+                return (self.ascend(stop), Outcome::Undecided);
+            }
+            let method = Entrant::ALL[lane].start(&self.part, Notes::new(self.wants_notes));
+            self.lanes[lane] = method.map_or(Lane::Out { work: 0 }, Lane::Running);
+        }
+        let Lane::Running(method) = &mut self.lanes[lane] else { return (0, Outcome::Undecided) };
+        if let Some(prospect) = method.prospect(gap).filter(|prospect| may_share && prospect.is_long) {
+            return (0, Outcome::Share(prospect.engine));
+        }
+        let before = method.work();
+        let turn = method.run((TURN * forecast) as u64 + 1, &mut self.held.context(stop));
+        let work = method.work();
+        tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(|p| format!("{:.0?}", p)));
+        let outcome = match turn {
+            Turn::Paused => Outcome::Undecided,
+            Turn::Proved(notes) => Outcome::Proved(notes),
+            Turn::GaveUp => {
+                self.lanes[lane] = Lane::Out { work };
+                Outcome::Undecided
+            }
+        };
+        (work - before, outcome)
+    }
+
+    /// Searches at their roots are judged against the best bound, so there has to be one.
+    fn ascend(&mut self, stop: &dyn Fn() -> bool) -> u64 {
+        let graph = self.part.graph();
+        let dual = dual_ascent(graph, graph.terminals()[0], stop).expect("a part is connected");
+        self.held.context(stop).raise_bound(dual.bound.max(1));
+        dual.work
+    }
+
+    fn methods(&self) -> impl Iterator<Item = &dyn Method> {
+        self.lanes.iter().filter_map(|lane| match lane {
+            Lane::Running(method) => Some(&**method),
+            _ => None,
+        })
+    }
+
+    fn favourite(&self) -> (usize, f64) {
+        let leader = self.leader();
+        // Below the root only the best of the searches goes on.
+        let is_beaten = |lane: &Lane| match lane {
+            Lane::Running(method) => {
+                method.prospect(self.gap()).is_some_and(|own| own.nodes > 0 && Some(own.engine) != leader)
+            }
+            _ => false,
+        };
+        let lanes = (0..self.lanes.len()).filter(|&lane| !is_beaten(&self.lanes[lane]));
+        let forecasts = lanes.map(|lane| (lane, self.forecast_of(lane)));
+        forecasts.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are entrants")
+    }
+
+    fn forecast_of(&self, lane: usize) -> f64 {
+        match &self.lanes[lane] {
+            Lane::Waiting { forecast } => *forecast,
+            // One that is always nearly done must not keep the others waiting.
+            Lane::Running(method) => {
+                method.forecast(self.gap()).max(method.work() as f64 / 2.0).min(f64::MAX)
+            }
+            Lane::Out { .. } => f64::INFINITY,
+        }
+    }
+}
+
+/// The forecast for a method whose `estimate` of the work left may be wrong by orders of magnitude.
+/// On that scale, it is half way to expecting as much again as it has done.
+pub(crate) fn discounted(estimate: f64, work: u64) -> f64 {
+    (estimate * work as f64).sqrt().min(crate::tune("DOUBT", 32.0) * work as f64)
+}

@@ -1,0 +1,134 @@
+//! The reductions that the schedule can choose from, and what each is expected to yield on a piece.
+
+use super::extension::{self, Reach, ReducedCosts};
+use super::network::Network;
+use super::piece::Piece;
+use super::{Run, bottleneck, degree, root_bounds, short_links};
+use crate::{Settings, Technique, tune};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reduction {
+    /// Tests that take about one pass over the edges.
+    Cheap,
+    /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
+    Light,
+    Shallow,
+    /// Bounds, heuristics and longer extensions.
+    Deep,
+}
+
+const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4 };
+const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
+const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
+
+/// The work for each edge of a pass that counts none itself.
+const PASS_WORK: u64 = 150;
+
+impl Reduction {
+    pub const ALL: [Self; 4] = [Self::Cheap, Self::Light, Self::Shallow, Self::Deep];
+
+    /// A guess at its work for each edge and at the share that it removes. It only decides which is tried first.
+    fn guess(self) -> (f64, f64) {
+        match self {
+            Self::Cheap => (300.0, 0.5),
+            Self::Light => (tune("LIGHT", 1_500.0), 0.3),
+            Self::Shallow => (tune("SHALLOW", 5_000.0), 0.3),
+            Self::Deep => (tune("DEEP", 15_000.0), 0.3),
+        }
+    }
+
+    pub fn is_allowed(self, settings: Settings) -> bool {
+        match self {
+            Self::Cheap => true,
+            Self::Light | Self::Shallow => settings.uses(Technique::Distances),
+            Self::Deep => settings.uses(Technique::Distances) || settings.uses(Technique::RootBounds),
+        }
+    }
+
+    pub fn run(self, piece: &mut Piece, run: Run) {
+        match self {
+            Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
+            Self::Light => extend(piece, None, LIGHT, run),
+            Self::Shallow => extend(piece, None, SHALLOW, run),
+            Self::Deep => {
+                let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(piece, run));
+                extend(piece, dual.flatten(), DEEP, run);
+                apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
+            }
+        }
+        tidy(&mut piece.network, run);
+    }
+}
+
+/// What a reduction did when it last ran on a piece.
+#[derive(Clone, Copy)]
+pub(super) struct Yield {
+    work_per_edge: f64,
+    /// The share of the edges that it removed, for each share that had changed before it.
+    rate: f64,
+    /// The share of the piece that has not changed since it began.
+    unchanged: f64,
+}
+
+impl Yield {
+    pub fn guess(reduction: Reduction) -> Self {
+        let (work_per_edge, rate) = reduction.guess();
+        Self { work_per_edge, rate, unchanged: 0.0 }
+    }
+
+    pub fn work(&self, edges: usize) -> f64 {
+        self.work_per_edge * edges as f64
+    }
+
+    /// The share of the edges that it is expected to remove, once a further share has changed.
+    /// It finds something new only where something has changed, by its own doing or another's.
+    pub fn share(&self, changed: f64) -> f64 {
+        self.rate * (1.0 - self.unchanged * (1.0 - changed))
+    }
+
+    pub fn record(&mut self, work: u64, edges: usize, removed: f64) {
+        let rate = (removed / (1.0 - self.unchanged)).min(tune("RATE", 1.0));
+        *self = Self { work_per_edge: work as f64 / edges as f64, rate, unchanged: 1.0 };
+    }
+
+    pub fn notice_change(&mut self, share: f64) {
+        self.unchanged *= 1.0 - share;
+    }
+}
+
+/// The tests that follow every change.
+pub(super) fn tidy(network: &mut Network, run: Run) {
+    apply(network, run, Technique::ShortLinks, short_links::reduce);
+}
+
+/// Runs one technique, and then the degree tests on what it changed.
+pub(super) fn apply(
+    network: &mut Network,
+    run: Run,
+    technique: Technique,
+    reduce: impl FnOnce(&mut Network, Run),
+) {
+    if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
+        run.count(PASS_WORK * network.edge_count() as u64);
+        reduce(network, run);
+        if run.settings.uses(Technique::Degree) {
+            degree::reduce(network, run);
+        }
+    }
+}
+
+fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {
+    apply(&mut piece.network, run, Technique::Distances, |network, run| {
+        // Reduced costs go by the present numbers.
+        if dual.is_none() {
+            network.compact();
+        }
+        let dual = dual.filter(|_| run.settings.uses(Technique::ExtensionBounds));
+        let reduce = |network: &mut Network| extension::reduce(network, dual, reach, run);
+        if run.settings.uses(Technique::TieBreaking) {
+            network.with_ties_broken(&mut piece.random, reduce);
+        } else {
+            reduce(network);
+        }
+    });
+}

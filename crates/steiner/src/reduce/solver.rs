@@ -1,0 +1,94 @@
+//! The whole solver on one thread, for a graph that some method has made. It can be stopped and continued.
+
+use super::history::History;
+use super::network::Network;
+use super::piece::Piece;
+use super::{Run, schedule};
+use crate::branch::Engine;
+use crate::evidence::Trail;
+use crate::graph::{EdgeId, Graph};
+use crate::{Assurance, Settings};
+use search::Cost;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+pub(crate) struct Solver {
+    settings: Settings,
+    cutoff: Cost,
+    history: Arc<History>,
+    open: VecDeque<Piece>,
+    solved: Vec<Piece>,
+    /// The sum of the pieces' bounds. It holds if any tree beats the cutoff.
+    bound: Cost,
+    work: u64,
+    /// The size of the largest piece that a search has closed, and its bound.
+    largest_searched: Option<(usize, Engine)>,
+}
+
+impl Solver {
+    /// The terminals must be connected. Only a tree below `cutoff` is wanted. It leaves no evidence.
+    pub fn new(graph: &Graph, cutoff: Cost, settings: Settings, seed: u64) -> Self {
+        let history = Arc::new(History::new(graph.edges().len()));
+        let piece = Piece::new(Network::new(graph, history.clone(), Trail::default()), seed);
+        Self {
+            settings: settings.with_assurance(Assurance::Plain),
+            cutoff,
+            history,
+            bound: piece.lower_bound(),
+            open: [piece].into(),
+            solved: Vec::new(),
+            work: 0,
+            largest_searched: None,
+        }
+    }
+
+    /// Whether [`Solver::best_edges`] are optimal, or else nothing beats the cutoff.
+    pub fn is_finished(&self) -> bool {
+        self.open.is_empty() || self.bound >= self.cutoff
+    }
+
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+
+    /// Works for about `budget`, on a thread of its own while this one listens for interruptions.
+    /// After one of those it must not be run again.
+    pub fn run(&mut self, budget: u64, interrupted: &dyn Fn() -> bool) {
+        // Without a thread there is only less progress, and the budget is gone.
+        if crate::share::alone(|stop| self.run_in_pool(budget, stop), interrupted).is_err() {
+            self.work = self.work.saturating_add(budget);
+        }
+    }
+
+    /// The same, for a caller that is on one of presolve's threads.
+    pub fn run_in_pool(&mut self, budget: u64, stop: &AtomicBool) {
+        let (first_tree, work) = (&OnceLock::new(), &AtomicU64::new(0));
+        let run = Run { settings: self.settings, may_share: false, stop, work, first_tree };
+        let until = self.work.saturating_add(budget);
+        while self.work < until && !self.is_finished() && !run.stopped() {
+            self.step(run);
+        }
+    }
+
+    /// The edges of the best tree that it knows, perhaps with repeats and with some to spare.
+    pub fn best_edges(&mut self) -> Vec<EdgeId> {
+        for piece in self.open.iter_mut().filter(|piece| piece.best.is_none()) {
+            piece.snapshot();
+        }
+        let trees = self.open.iter().chain(&self.solved).filter_map(|piece| piece.best.as_deref());
+        self.history.expand(trees.flat_map(|best| best.origins.iter().copied()))
+    }
+
+    fn step(&mut self, run: Run) {
+        let Some(mut piece) = self.open.pop_front() else { return };
+        self.bound -= piece.lower_bound();
+        piece.ceiling = self.cutoff - self.bound;
+        let (work, pieces) = schedule::advance(piece, run);
+        self.work += work;
+        for piece in pieces {
+            self.bound += piece.lower_bound();
+            if piece.is_solved() { self.solved.push(piece) } else { self.open.push_back(piece) }
+        }
+    }
+}
