@@ -3,6 +3,7 @@
 //! Start at [`Instance`]. Its presolve is `reduce`, which hands small pieces to `exact`, and leaves a `plan` of
 //! parts for [`branch`] to search. [`bound`], [`lp`] and [`heuristic`] serve all three, and `evidence` watches them.
 
+mod aside;
 mod bitmap;
 mod bits;
 mod bottlenecks;

@@ -79,6 +79,8 @@ techniques! {
     DualAscent = "dual-ascent",
     /// Dropping what a node's reduced costs rule out.
     ReducedCosts = "reduced-costs",
+    /// Presolving subtrees afresh, now and then.
+    Restarts = "restarts",
 }
 
 /// The techniques that the checker can follow. Any other is off when evidence is wanted, never trusted.

@@ -164,7 +164,7 @@ impl Searcher for AscentCursor {
 }
 
 /// Makes terminals of the included vertices, and cuts off the excluded ones.
-fn decide(graph: &Graph, decisions: &[Decision]) -> Graph {
+pub(super) fn decide(graph: &Graph, decisions: &[Decision]) -> Graph {
     let mut excluded = vec![false; graph.vertex_count()];
     let mut terminals = graph.terminals().to_vec();
     for decision in decisions.iter().filter(|decision| (decision.variable() as usize) < graph.vertex_count())

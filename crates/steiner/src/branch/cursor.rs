@@ -1,34 +1,147 @@
-//! The search of a part as the engine sees it.
+//! The search of a part as the engine sees it. One bound leads, and a small share of the work goes to doubting that.
+//!
+//! Each time the work has grown fourfold, a [`Trial`] lets the other bounds search a subtree that the leader has
+//! searched, and a [`Restart`] gives an open one to presolve. Both run between the leader's nodes, so that the walk
+//! can still give work away.
 
+use super::position::{Position, Sample};
+use super::restart::Restart;
+use super::trial::Trial;
 use super::{Part, Searcher};
+use crate::Technique;
 use crate::evidence::Notes;
+use crate::tune;
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
+/// The leader's work grows this many times from one round of doubt to the next.
+const GROWTH: u64 = 4;
+/// A round's subtree takes one part in this many of the leader's work so far.
+const SAMPLE: u64 = 16;
+/// While a round lasts, it gets this many times the leader's work.
+const PACE: u64 = 8;
+
 pub(super) struct PartCursor {
-    searcher: Box<dyn Searcher>,
+    part: Arc<Part>,
+    notes: Notes,
+    leader: Box<dyn Searcher>,
+    /// The depth at which the leader jumped to the current path, unless it has to jump again.
+    jumped_at: Option<usize>,
+    position: Position,
+    /// The leader's work at which the next round is due.
+    due: u64,
+    trial: Trial,
+    restart: Option<Restart>,
+    /// The work that the round may do now. It is negative after a long step.
+    credit: i64,
+    /// The depth of an ancestor in which a restart has shown that nothing beats the cutoff.
+    closed_at: Option<usize>,
 }
 
 impl PartCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
-        Self { searcher: part.engine.searcher(part, notes) }
+        let engine = part.leader();
+        Self {
+            leader: engine.searcher(part.clone(), notes.clone()),
+            jumped_at: None,
+            position: Position::default(),
+            due: 0,
+            trial: Trial::new(engine),
+            restart: None,
+            credit: 0,
+            closed_at: None,
+            part,
+            notes,
+        }
+    }
+
+    fn doubt(&mut self, context: &mut dyn Context) {
+        if !self.trial.is_running() && self.restart.is_none() {
+            self.credit = 0;
+            self.start_round_if_due();
+        }
+        if self.credit <= 0 {
+            return;
+        }
+        if self.trial.is_running() {
+            let (work, winner) = self.trial.run(&self.part, self.credit as u64, context);
+            self.credit -= work as i64;
+            if let Some(engine) = winner {
+                self.part.set_leader(engine);
+                (self.leader, self.jumped_at) =
+                    (engine.searcher(self.part.clone(), self.notes.clone()), None);
+            }
+        } else if let Some(restart) = &mut self.restart {
+            let (work, is_closed) = restart.run(&self.part, self.credit as u64, context);
+            self.credit -= work as i64;
+            if is_closed {
+                self.closed_at = Some(restart.depth());
+                self.restart = restart.higher(&self.part, &self.position, context.cutoff());
+            } else if restart.has_lost() {
+                self.restart = None;
+            }
+        }
+    }
+
+    fn start_round_if_due(&mut self) {
+        let work = self.position.work();
+        if work < self.due || work == 0 {
+            return;
+        }
+        // The first node is no measure of the others, and a short search is not worth a doubt.
+        let is_first = self.due == 0;
+        self.due = work * if is_first { tune("FIRST", 8.0) as u64 } else { GROWTH };
+        let finished = self.position.take_finished(self.due / SAMPLE);
+        let Some(open) = self.position.open(work / SAMPLE).filter(|_| !is_first) else { return };
+        let uses = |technique| self.part.settings.uses(technique);
+        if uses(Technique::Restarts) && uses(Technique::Presolve) {
+            self.restart = Restart::new(&self.part, open.clone(), self.position.cutoff());
+        }
+        let sample: Sample = finished.unwrap_or(open);
+        self.trial.start(&self.part, sample);
     }
 }
 
 impl Cursor for PartCursor {
     fn jump(&mut self, code: &[Decision]) {
-        self.searcher.jump(code);
+        self.position.jump(code);
+        (self.jumped_at, self.restart, self.closed_at) = (None, None, None);
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
-        Ok(self.searcher.expand(context, u64::MAX).unwrap_or(Expansion::Interrupted))
+        self.position.notice_cutoff(context.cutoff());
+        self.doubt(context);
+        if self.closed_at.is_some() {
+            self.jumped_at = None;
+            return Ok(Expansion::Closed);
+        }
+        if self.jumped_at.is_none() {
+            self.leader.jump(self.position.code());
+            self.jumped_at = Some(self.position.code().len());
+        }
+        let before = self.leader.work();
+        let expansion = self.leader.expand(context, u64::MAX).unwrap_or(Expansion::Interrupted);
+        let work = self.leader.work() - before;
+        self.position.count(work);
+        self.credit += (PACE * work) as i64;
+        Ok(expansion)
     }
 
     fn descend(&mut self, decision: Decision) {
-        self.searcher.descend(decision);
+        self.position.descend(decision);
+        if self.jumped_at.is_some() {
+            self.leader.descend(decision);
+        }
     }
 
     fn ascend(&mut self) {
-        self.searcher.ascend();
+        self.position.ascend();
+        let depth = self.position.code().len();
+        self.jumped_at.take_if(|&mut jumped_at| jumped_at > depth);
+        self.closed_at.take_if(|&mut closed_at| closed_at > depth);
+        self.restart.take_if(|restart| restart.depth() > depth);
+        if self.jumped_at.is_some() {
+            self.leader.ascend();
+        }
     }
 }

@@ -48,6 +48,20 @@ pub(crate) trait Searcher: Send {
 }
 
 impl Engine {
+    pub const ALL: [Self; 4] = [Self::Stars, Self::Flow, Self::Cuts, Self::Ascent];
+
+    /// A guess at the work of its root. Dual ascent's is far less, but it is the weakest, and so is tried last.
+    pub fn guess(self, size: Size) -> f64 {
+        let [vertices, edges, terminals] =
+            [size.vertices, size.edges, size.terminals].map(|count| count as f64);
+        match self {
+            Self::Stars => crate::tune("STARS", 10_000.0) * edges,
+            Self::Flow => crate::tune("FLOW", 1000.0) * (terminals + 48.0) * (vertices + edges / 16.0),
+            Self::Cuts => crate::tune("CUTS", 60_000.0) * edges,
+            Self::Ascent => crate::tune("ASC", 3_000_000.0) * edges,
+        }
+    }
+
     /// For a part on which the bounds have not raced.
     pub fn fallback(graph: &Graph, settings: Settings) -> Self {
         let fits = |engine: &Self| engine.is_allowed(Size::of(graph), settings) && engine.suits(graph);

@@ -9,15 +9,20 @@
 mod ascent_cursor;
 mod cursor;
 mod cut_cursor;
+mod depth_first;
 mod elite;
 mod engine;
 mod explorer;
 mod hints;
+mod position;
 mod relaxed;
 mod relaxed_cursor;
+mod restart;
 mod rounding;
 mod scout;
+mod trial;
 
+pub(crate) use depth_first::DepthFirst;
 pub(crate) use engine::{Engine, Searcher};
 
 use crate::bitmap;
@@ -29,10 +34,11 @@ use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, annealing::anneal};
 use crate::race::Size;
 use crate::settings::{Settings, Technique};
+use crate::share::lock;
 use cursor::PartCursor;
 use explorer::Explorer;
 use search::{Context, Cost, Cursor, Problem, Solution};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// Sweeps of annealing in one round of heuristics. Large graphs get fewer, so that it stays short.
 const MOST_SWEEPS: usize = 500;
@@ -48,8 +54,8 @@ pub struct Part {
     /// Every tree costs a multiple of this.
     divisor: Cost,
     auditor: Option<Auditor>,
-    /// The bound that a search begins with.
-    engine: Engine,
+    /// The bound that a new cursor begins with: the last to win on this machine.
+    leader: Mutex<Engine>,
 }
 
 impl Part {
@@ -59,16 +65,26 @@ impl Part {
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
         let divisor = graph.cost_divisor();
-        let engine = Engine::fallback(&graph, *settings);
-        Self { graph, first, settings: *settings, divisor, auditor: None, engine }
+        let leader = Engine::fallback(&graph, *settings).into();
+        Self { graph, first, settings: *settings, divisor, auditor: None, leader }
     }
 
     /// Has searches begin with this bound, if it can serve.
     pub(crate) fn led_by(self, engine: Option<Engine>) -> Self {
-        let fits = |engine: &Engine| {
-            engine.is_allowed(Size::of(&self.graph), self.settings) && engine.suits(&self.graph)
-        };
-        Self { engine: engine.filter(fits).unwrap_or(self.engine), ..self }
+        engine.into_iter().filter(|&engine| self.allows(engine)).for_each(|engine| self.set_leader(engine));
+        self
+    }
+
+    fn allows(&self, engine: Engine) -> bool {
+        engine.is_allowed(Size::of(&self.graph), self.settings) && engine.suits(&self.graph)
+    }
+
+    fn leader(&self) -> Engine {
+        *lock(&self.leader)
+    }
+
+    fn set_leader(&self, engine: Engine) {
+        *lock(&self.leader) = engine;
     }
 
     /// Has every node checked from now on.
@@ -147,7 +163,7 @@ impl Problem for Part {
         if !self.settings.uses(Technique::Heuristics) || self.graph.terminals().len() < 2 {
             return;
         }
-        match self.settings.uses(Technique::Exploring).then_some(self.engine) {
+        match self.settings.uses(Technique::Exploring).then(|| self.leader()) {
             Some(Engine::Stars) => Explorer::<Stars>::improve(self, seed, context),
             Some(Engine::Flow) => Explorer::<Flow>::improve(self, seed, context),
             _ => _ = self.anneal(seed, context),

@@ -2,13 +2,12 @@
 
 use super::notes::{Notes, literal};
 use super::{Rejection, failure, problem_of};
+use crate::aside::Aside;
 use crate::graph::Graph;
 use crate::{Assurance, Settings};
 use proof::format::{Move, PieceId, Record};
 use proof::search::{Problem, Search};
-use search::{
-    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Solution, Trie,
-};
+use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Trie};
 use std::sync::Arc;
 
 /// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
@@ -121,7 +120,8 @@ impl Cursor for Audit {
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
-        let claim = self.solver.expand(&mut Unheard(context))?;
+        // The solver's own bounds are dropped, since a node's bound can finish its children unseen.
+        let claim = self.solver.expand(&mut Aside(context, drop))?;
         let cutoff = context.cutoff();
         self.search.lower_target(cutoff);
         for next in self.notes.take() {
@@ -168,27 +168,4 @@ pub(super) fn numbers(next: &Move) -> usize {
     let in_layers: usize =
         dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
     1 + in_layers + dual.table.potentials.len() + 2 * dual.tolls.len()
-}
-
-/// Drops the solver's own bounds, since a node's bound can finish its children unseen.
-struct Unheard<'a>(&'a mut dyn Context);
-
-impl Context for Unheard<'_> {
-    fn cutoff(&self) -> Cost {
-        self.0.cutoff()
-    }
-
-    fn best(&self) -> Option<Arc<Solution>> {
-        self.0.best()
-    }
-
-    fn offer(&mut self, solution: Solution) {
-        self.0.offer(solution);
-    }
-
-    fn raise_bound(&mut self, _bound: Cost) {}
-
-    fn interrupted(&self) -> bool {
-        self.0.interrupted()
-    }
 }

@@ -97,24 +97,31 @@ impl BranchAndCut {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> Option<Expansion> {
-        let mut node =
-            self.path.pop().unwrap_or_else(|| effort.to_the_end(|effort| self.build(graph, held, effort)));
+        let mut node = self.path.pop().or_else(|| self.build(graph, held, effort))?;
         let expansion = self.tighten(graph, &mut node, held, effort);
         self.path.push(node);
         expansion
     }
 
-    fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Node {
+    /// `None` if the effort runs out first.
+    fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Option<Node> {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
-            let digraph = Digraph::new(graph, best_dual(graph, effort).root);
-            let mut relaxation = CutLp::new(graph, digraph, self.settings.uses(Technique::FeedRows), effort);
-            relaxation.start_from(graph, &held.tree());
-            relaxation
+            effort.to_the_end(|effort| {
+                let digraph = Digraph::new(graph, best_dual(graph, effort).root);
+                let mut relaxation =
+                    CutLp::new(graph, digraph, self.settings.uses(Technique::FeedRows), effort);
+                relaxation.start_from(graph, &held.tree());
+                relaxation
+            })
         });
         // A thread that takes one subtree will take more, so the root's rounds are worth keeping.
         if !self.code.is_empty() {
-            while !relaxation.has_its_cuts() && relaxation.rounds < WARM_ROUNDS && effort.remains() {
-                relaxation.improve(graph, effort);
+            while !relaxation.has_its_cuts() && relaxation.rounds < WARM_ROUNDS {
+                effort.to_the_end(|effort| relaxation.improve(graph, effort));
+                if !effort.remains() {
+                    self.warm_start = Some(relaxation);
+                    return None;
+                }
             }
             self.warm_start = Some(relaxation.clone());
         }
@@ -123,7 +130,7 @@ impl BranchAndCut {
         {
             relaxation.decide(decision.variable(), decision.included());
         }
-        Node::new(relaxation)
+        Some(Node::new(relaxation))
     }
 
     fn tighten(

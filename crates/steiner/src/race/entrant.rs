@@ -49,8 +49,7 @@ impl Entrant {
 
     /// Infinite if it is switched off, or would not fit in memory.
     pub fn guess(self, size: Size, settings: Settings) -> f64 {
-        let [vertices, edges, terminals] =
-            [size.vertices, size.edges, size.terminals].map(|count| count as f64);
+        let (edges, terminals) = (size.edges as f64, size.terminals as f64);
         let (is_allowed, work) = match self {
             Self::AllSubsets => {
                 (settings.uses(Technique::AllSubsets) && AllSubsets::fits(size), AllSubsets::work(size))
@@ -60,15 +59,7 @@ impl Entrant {
                 (tune("SUB0", 3_000.0) + tune("SUB1", 10.0) * terminals * terminals) * edges,
             ),
             Self::Treewidth => (settings.uses(Technique::Treewidth), tune("TW", 10_000.0) * edges),
-            Self::Search(engine) => (
-                engine.is_allowed(size, settings),
-                match engine {
-                    Engine::Stars => tune("STARS", 20_000.0) * edges,
-                    Engine::Flow => tune("FLOW", 1000.0) * (terminals + 48.0) * (vertices + edges / 16.0),
-                    Engine::Cuts => tune("CUTS", 60_000.0) * edges,
-                    Engine::Ascent => tune("ASC", 3_000_000.0) * edges,
-                },
-            ),
+            Self::Search(engine) => (engine.is_allowed(size, settings), engine.guess(size)),
         };
         if is_allowed { work } else { f64::INFINITY }
     }

@@ -158,10 +158,7 @@ impl Race {
 
     /// The work that ending the race would throw away.
     pub fn stake(&self) -> u64 {
-        match &self.lanes[self.favourite().0] {
-            Lane::Running(method) => method.pruning().map_or(method.work(), |pruning| pruning.work),
-            _ => 0,
-        }
+        self.methods().map(|method| method.pruning().map_or(method.work(), |pruning| pruning.work)).sum()
     }
 
     /// The one that rules out most.
@@ -189,7 +186,8 @@ impl Race {
 
     /// Gives the favourite a turn, and returns the work that it did. Unless `may_share`, searches run to their end.
     pub fn step(&mut self, may_share: bool, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
-        let (lane, forecast) = self.favourite();
+        let lane = self.favourite().0;
+        let forecast = self.forecast_of(lane);
         let gap = self.gap();
         if let Lane::Waiting { .. } = self.lanes[lane] {
             if matches!(Entrant::ALL[lane], Entrant::Search(_)) && gap.bound == 0 {
@@ -203,9 +201,10 @@ impl Race {
             return (0, Outcome::Share(prospect.engine));
         }
         let before = method.work();
-        let turn = method.run((TURN * forecast) as u64 + 1, &mut self.held.context(stop));
+        let budget = (TURN * forecast).min(if before > 0 { before as f64 } else { f64::MAX });
+        let turn = method.run(budget as u64 + 1, &mut self.held.context(stop));
         let work = method.work();
-        tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(|p| format!("{:.0?}", p)));
+        tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(|p| format!("gap {} node {:.2} n {} size {:.0e} {}", p.gap, p.node_work/1e6, p.nodes, p.tree_size, p.is_long)));
         let outcome = match turn {
             Turn::Paused => Outcome::Undecided,
             Turn::Proved(notes) => Outcome::Proved(notes),
@@ -234,15 +233,18 @@ impl Race {
 
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
-        // Below the root only the best of the searches goes on.
-        let is_beaten = |lane: &Lane| match lane {
+        let handicap = |lane: usize| match &self.lanes[lane] {
             Lane::Running(method) => {
-                method.prospect(self.gap()).is_some_and(|own| own.nodes > 0 && Some(own.engine) != leader)
+                match method.prospect(self.gap()).filter(|own| Some(own.engine) != leader) {
+                    // Below the root only the best of the searches goes on.
+                    Some(own) if own.nodes > 0 => f64::INFINITY,
+                    Some(_) => crate::tune("TRAIL", 8.0),
+                    None => 1.0,
+                }
             }
-            _ => false,
+            _ => 1.0,
         };
-        let lanes = (0..self.lanes.len()).filter(|&lane| !is_beaten(&self.lanes[lane]));
-        let forecasts = lanes.map(|lane| (lane, self.forecast_of(lane)));
+        let forecasts = (0..self.lanes.len()).map(|lane| (lane, handicap(lane) * self.forecast_of(lane)));
         forecasts.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are entrants")
     }
 
@@ -256,10 +258,4 @@ impl Race {
             Lane::Out { .. } => f64::INFINITY,
         }
     }
-}
-
-/// The forecast for a method whose `estimate` of the work left may be wrong by orders of magnitude.
-/// On that scale, it is half way to expecting as much again as it has done.
-pub(crate) fn discounted(estimate: f64, work: u64) -> f64 {
-    (estimate * work as f64).sqrt().min(crate::tune("DOUBT", 32.0) * work as f64)
 }

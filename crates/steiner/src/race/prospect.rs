@@ -21,6 +21,9 @@ pub(crate) struct Prospect {
 
 pub(super) fn best(prospects: &[Prospect]) -> Option<Engine> {
     let most_informed = prospects.iter().max_by_key(|prospect| prospect.nodes)?;
+    if most_informed.nodes == 0 {
+        return prospects.iter().min_by(|a, b| a.gap.total_cmp(&b.gap)).map(|prospect| prospect.engine);
+    }
     let growth = most_informed.tree_size.ln() / most_informed.gap;
     let log_work = |prospect: &Prospect| prospect.node_work.ln() + growth * prospect.gap;
     prospects.iter().min_by(|a, b| log_work(a).total_cmp(&log_work(b))).map(|prospect| prospect.engine)

@@ -44,6 +44,8 @@ pub(crate) struct Run<'a> {
     /// Whether a piece that needs a long search is left to all the workers.
     may_share: bool,
     stop: &'a AtomicBool,
+    /// The forecast of the method that is waiting for this step to end.
+    patience: f64,
     /// Of the present step.
     work: &'a AtomicU64,
     /// Which of the instance's vertices the first tree has, once it is found.
@@ -58,6 +60,12 @@ impl Run<'_> {
     /// Adds to the step's work, in the units of [`crate::effort::Effort`].
     pub fn count(&self, work: u64) {
         self.work.fetch_add(work, Ordering::Relaxed);
+    }
+
+    /// Whether a pass that has done this `work`, and removed this `share` of the edges, should go on.
+    pub fn still_pays(&self, work: u64, share: f64) -> bool {
+        !self.stopped()
+            && (work as f64) < self.patience * (crate::tune("GRACE", 0.5) + crate::tune("ALPHA", 2.0) * share)
     }
 
     fn work(&self) -> u64 {
@@ -85,7 +93,14 @@ pub(crate) fn presolve(
             let history = Arc::new(History::new(graph.edges().len()));
             let progress = Progress::new(graph, history.clone(), sender);
             let work = &AtomicU64::new(0);
-            let run = Run { settings, may_share: true, stop: &stop, work, first_tree: &first_tree };
+            let run = Run {
+                settings,
+                may_share: true,
+                patience: f64::INFINITY,
+                stop: &stop,
+                work,
+                first_tree: &first_tree,
+            };
             rayon::scope_fifo(|scope| {
                 scope.spawn_fifo(|scope| {
                     let trail = dossier.map(Dossier::first_trail).unwrap_or_default();
@@ -144,6 +159,7 @@ mod tests {
                     Run {
                         settings: Settings::default(),
                         may_share: true,
+                        patience: f64::INFINITY,
                         stop,
                         work: &AtomicU64::new(0),
                         first_tree,

@@ -68,12 +68,13 @@ pub(super) struct Yield {
     rate: f64,
     /// The share of the piece that has not changed since it began.
     unchanged: f64,
+    has_run: bool,
 }
 
 impl Yield {
     pub fn guess(reduction: Reduction) -> Self {
         let (work_per_edge, rate) = reduction.guess();
-        Self { work_per_edge, rate, unchanged: 0.0 }
+        Self { work_per_edge, rate, unchanged: 0.0, has_run: false }
     }
 
     pub fn work(&self, edges: usize) -> f64 {
@@ -83,12 +84,15 @@ impl Yield {
     /// The share of the edges that it is expected to remove, once a further share has changed.
     /// It finds something new only where something has changed, by its own doing or another's.
     pub fn share(&self, changed: f64) -> f64 {
-        self.rate * (1.0 - self.unchanged * (1.0 - changed))
+        let changed = 1.0 - self.unchanged * (1.0 - changed);
+        // The more has changed, the less its last rate says.
+        let unknown = if self.has_run { changed * changed } else { 0.0 };
+        (self.rate + (1.0 - self.rate) * unknown * crate::tune("UNK", 0.5)) * changed
     }
 
     pub fn record(&mut self, work: u64, edges: usize, removed: f64) {
         let rate = (removed / (1.0 - self.unchanged)).min(tune("RATE", 1.0));
-        *self = Self { work_per_edge: work as f64 / edges as f64, rate, unchanged: 1.0 };
+        *self = Self { work_per_edge: work as f64 / edges as f64, rate, unchanged: 1.0, has_run: true };
     }
 
     pub fn notice_change(&mut self, share: f64) {

@@ -73,7 +73,7 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
     match best_reduction(&piece, run) {
         (reduction, forecast) if forecast < racing => {
             end_race(&mut piece, run);
-            reduce(&mut piece, reduction, forecast, run);
+            reduce(&mut piece, reduction, Run { patience: racing, ..run });
         }
         _ => {
             take_turn(&mut piece, run);
@@ -93,7 +93,7 @@ fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
     let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
     let stake = race.map_or(0, Race::stake) as f64;
     let forecast = |(reduction, known): (Reduction, Yield)| {
-        let share = pruned + (1.0 - pruned) * known.share(pruned);
+        let share = known.share(pruned);
         // The other methods' work falls faster than the size of the graph.
         (reduction, (known.work(piece.network.edge_count()) + stake) / (tune("ALPHA", 2.0) * share))
     };
@@ -102,14 +102,14 @@ fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
     allowed.map(forecast).min_by(|a, b| a.1.total_cmp(&b.1)).expect("the cheap tests are always allowed")
 }
 
-fn reduce(piece: &mut Piece, reduction: Reduction, forecast: f64, run: Run) {
+fn reduce(piece: &mut Piece, reduction: Reduction, run: Run) {
     if piece.is_solved() {
         return;
     }
     let (edges, before) = (piece.network.edge_count(), run.work());
     reduction.run(piece, run);
     let (work, removed) = (run.work() - before, 1.0 - piece.network.edge_count() as f64 / edges as f64);
-    tracing::trace!(?reduction, forecast, work, edges, removed);
+    tracing::trace!(?reduction, patience = run.patience, work, edges, removed);
     piece.course.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
     piece.course.notice_change(removed);
 }

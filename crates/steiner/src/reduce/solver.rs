@@ -4,7 +4,6 @@ use super::history::History;
 use super::network::Network;
 use super::piece::Piece;
 use super::{Run, schedule};
-use crate::branch::Engine;
 use crate::evidence::Trail;
 use crate::graph::{EdgeId, Graph};
 use crate::{Assurance, Settings};
@@ -22,8 +21,6 @@ pub(crate) struct Solver {
     /// The sum of the pieces' bounds. It holds if any tree beats the cutoff.
     bound: Cost,
     work: u64,
-    /// The size of the largest piece that a search has closed, and its bound.
-    largest_searched: Option<(usize, Engine)>,
 }
 
 impl Solver {
@@ -39,7 +36,6 @@ impl Solver {
             open: [piece].into(),
             solved: Vec::new(),
             work: 0,
-            largest_searched: None,
         }
     }
 
@@ -64,7 +60,14 @@ impl Solver {
     /// The same, for a caller that is on one of presolve's threads.
     pub fn run_in_pool(&mut self, budget: u64, stop: &AtomicBool) {
         let (first_tree, work) = (&OnceLock::new(), &AtomicU64::new(0));
-        let run = Run { settings: self.settings, may_share: false, stop, work, first_tree };
+        let run = Run {
+            settings: self.settings,
+            may_share: false,
+            patience: f64::INFINITY,
+            stop,
+            work,
+            first_tree,
+        };
         let until = self.work.saturating_add(budget);
         while self.work < until && !self.is_finished() && !run.stopped() {
             self.step(run);

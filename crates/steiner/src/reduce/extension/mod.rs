@@ -53,11 +53,12 @@ pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reac
         reach.depth = 0;
     }
     network.trail.start_attempts(reach.width, reach.depth);
-    let mut pass = Pass { network, distances, dual, reach, run };
+    let mut pass = Pass { edges: network.edge_count(), work: 0, network, distances, dual, reach, run };
     pass.sweep(pass.network.edges().map(|(edge, _)| edge).collect(), test_edge);
     if run.settings.uses(Technique::Replacement) {
         pass.sweep(pass.network.vertices().collect(), test_vertex);
     }
+    run.count(pass.work);
     network.trail.finish_attempts();
 }
 
@@ -67,6 +68,9 @@ struct Pass<'a> {
     dual: Option<ReducedCosts>,
     reach: Reach,
     run: Run<'a>,
+    /// The edges at its start, and the work of the sweeps that are over.
+    edges: usize,
+    work: u64,
 }
 
 impl Pass<'_> {
@@ -77,24 +81,29 @@ impl Pass<'_> {
             items = self.sweep_together(workers, &items, test);
         }
         let (mut tester, mut next) = (Tester::new(), 0);
-        while next < items.len() && !self.run.stopped() {
+        while next < items.len() && self.still_pays(tester.prober.work) {
             let verdict = test(&mut tester.prober, &self.facts(), items[next]);
             next += tester.stride(verdict.as_ref());
             self.apply(verdict);
         }
-        self.run.count(tester.prober.work);
+        self.work += tester.prober.work;
     }
 
     /// Returns the items to test again.
     fn sweep_together(&mut self, workers: usize, items: &[u32], test: Test) -> Vec<u32> {
         let (stretches, mut outdated) = (Stretches::new(items.len()), Vec::new());
-        while !stretches.is_done() && !self.run.stopped() {
+        while !stretches.is_done() && self.still_pays(stretches.work()) {
             let facts = self.facts();
             let verdicts = stretches.round(workers, |prober, index| test(prober, &facts, items[index]));
             outdated.extend(self.apply(verdicts));
         }
-        self.run.count(stretches.work());
+        self.work += stretches.work();
         outdated
+    }
+
+    fn still_pays(&self, sweep_work: u64) -> bool {
+        self.run
+            .still_pays(self.work + sweep_work, 1.0 - self.network.edge_count() as f64 / self.edges as f64)
     }
 
     fn facts(&self) -> Facts<'_> {

@@ -1,0 +1,86 @@
+//! Chooses the bound again below the root: the others search a subtree that the leader has searched.
+//!
+//! No estimate comes into it. A bound's gap at the root says little, since a few branches may close most of it.
+//! The trial proves nothing, so it needs no evidence.
+
+use super::position::Sample;
+use super::{DepthFirst, Engine, Part, Searcher};
+use crate::aside::Aside;
+use crate::evidence::Notes;
+use crate::race::Size;
+use search::Context;
+use std::sync::Arc;
+
+/// A challenger must be this many times faster, since one subtree is a noisy measure.
+const MARGIN: u64 = 2;
+
+pub(super) struct Trial {
+    leader: Engine,
+    sample: Option<Sample>,
+    /// Those that have yet to try, last first.
+    waiting: Vec<Engine>,
+    attempt: Option<Attempt>,
+}
+
+struct Attempt {
+    engine: Engine,
+    searcher: Box<dyn Searcher>,
+    search: DepthFirst,
+    /// The work at which it has lost. Its first node is a cold start, for which it gets as much again.
+    limit: u64,
+}
+
+impl Trial {
+    pub fn new(leader: Engine) -> Self {
+        Self { leader, sample: None, waiting: Vec::new(), attempt: None }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.attempt.is_some() || !self.waiting.is_empty()
+    }
+
+    pub fn start(&mut self, part: &Part, sample: Sample) {
+        let size = Size::of(part.graph());
+        let can_afford = |engine: &Engine| engine.guess(size) <= sample.work as f64;
+        let challengers =
+            Engine::ALL.into_iter().rev().filter(|&engine| engine != self.leader && part.allows(engine));
+        self.waiting = challengers.filter(can_afford).collect();
+        self.sample = Some(sample);
+    }
+
+    /// Works for about `budget`. Returns the work, and the new leader if there is one.
+    pub fn run(&mut self, part: &Arc<Part>, budget: u64, context: &mut dyn Context) -> (u64, Option<Engine>) {
+        let Some(sample) = &self.sample else { return (0, None) };
+        let allowance = sample.work / MARGIN;
+        let next = || {
+            let engine = self.waiting.pop()?;
+            let mut searcher = engine.searcher(part.clone(), Notes::default());
+            searcher.jump(&sample.code);
+            Some(Attempt { engine, searcher, search: DepthFirst::default(), limit: allowance })
+        };
+        let Some(mut attempt) = self.attempt.take().or_else(next) else { return (0, None) };
+        let (before, is_cold) = (attempt.searcher.work(), attempt.search.nodes == 0);
+        let (notes, context) = (&Notes::default(), &mut Aside(context, drop));
+        let until = attempt.limit.min(before.saturating_add(budget));
+        let is_finished = if is_cold {
+            let expansion = attempt.searcher.expand(context, until).filter(|_| !context.interrupted());
+            attempt.limit += expansion.map_or(0, |_| attempt.searcher.work());
+            expansion
+                .is_some_and(|expansion| !attempt.search.advance(expansion, &mut *attempt.searcher, notes))
+        } else {
+            attempt.search.run(&mut *attempt.searcher, notes, context, until)
+        };
+        let work = attempt.searcher.work();
+        let is_in_time = work < attempt.limit && !context.interrupted();
+        if is_finished || !is_in_time {
+            tracing::trace!(challenger = ?attempt.engine, is_finished, work, allowance, nodes = attempt.search.nodes);
+        }
+        if is_finished && is_in_time {
+            self.leader = attempt.engine;
+            self.waiting.clear();
+            return (work - before, Some(attempt.engine));
+        }
+        self.attempt = Some(attempt).filter(|_| is_in_time);
+        (work - before, None)
+    }
+}
