@@ -85,20 +85,16 @@ impl PartCursor {
 
     fn start_round_if_due(&mut self) {
         let work = self.position.work();
-        if work < self.due || work == 0 {
-            return;
-        }
-        // The first node is no measure of the others, and a short search is not worth a doubt.
-        let is_first = self.due == 0;
-        self.due = work * if is_first { tune("FIRST", 8.0) as u64 } else { GROWTH };
+        let Some(open) = (work >= self.due).then(|| self.position.open(work / SAMPLE)).flatten() else { return };
+        self.due = work * tune("GROWTH", GROWTH as f64) as u64;
         let finished = self.position.take_finished(self.due / SAMPLE);
-        let Some(open) = self.position.open(work / SAMPLE).filter(|_| !is_first) else { return };
+        // A larger sample gets no more work, so it takes a wider margin to win.
+        let capped = |sample: Sample| Sample { work: sample.work.min(tune("CAP", 1.0) as u64 * work / SAMPLE), ..sample };
         let uses = |technique| self.part.settings.uses(technique);
         if uses(Technique::Restarts) && uses(Technique::Presolve) {
-            self.restart = Restart::new(&self.part, open.clone(), self.position.cutoff());
+            self.restart = Restart::new(&self.part, capped(open.clone()), self.position.cutoff());
         }
-        let sample: Sample = finished.unwrap_or(open);
-        self.trial.start(&self.part, sample);
+        self.trial.start(&self.part, capped(finished.unwrap_or(open)));
     }
 }
 
@@ -122,7 +118,7 @@ impl Cursor for PartCursor {
         let before = self.leader.work();
         let expansion = self.leader.expand(context, u64::MAX).unwrap_or(Expansion::Interrupted);
         let work = self.leader.work() - before;
-        self.position.count(work);
+        self.position.count_node(work);
         self.credit += (PACE * work) as i64;
         Ok(expansion)
     }

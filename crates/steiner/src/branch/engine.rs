@@ -58,7 +58,7 @@ impl Engine {
             Self::Stars => crate::tune("STARS", 10_000.0) * edges,
             Self::Flow => crate::tune("FLOW", 1000.0) * (terminals + 48.0) * (vertices + edges / 16.0),
             Self::Cuts => crate::tune("CUTS", 60_000.0) * edges,
-            Self::Ascent => crate::tune("ASC", 3_000_000.0) * edges,
+            Self::Ascent => crate::tune("ASC", 10_000_000.0) * edges,
         }
     }
 

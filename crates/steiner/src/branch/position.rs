@@ -9,12 +9,21 @@ pub(super) struct Sample {
     pub work: u64,
 }
 
+/// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
+const FEWEST_NODES: u64 = 5;
+
+#[derive(Clone, Copy, Default)]
+struct Count {
+    work: u64,
+    nodes: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Position {
     code: Code,
-    /// The work so far on entering each node of the path, from that of the last jump.
-    entered: Vec<u64>,
-    work: u64,
+    /// The count on entering each node of the path, from that of the last jump.
+    entered: Vec<Count>,
+    count: Count,
     cutoff: Cost,
     /// Of the finished subtrees, the one whose work is nearest to `wanted`.
     finished: Option<Sample>,
@@ -32,38 +41,39 @@ impl Position {
     }
 
     pub fn work(&self) -> u64 {
-        self.work
+        self.count.work
     }
 
     pub fn cutoff(&self) -> Cost {
         self.cutoff
     }
 
-    pub fn count(&mut self, work: u64) {
-        self.work += work;
+    pub fn count_node(&mut self, work: u64) {
+        self.count = Count { work: self.count.work + work, nodes: self.count.nodes + 1 };
     }
 
     /// Work under a higher cutoff says nothing of what a subtree takes now.
     pub fn notice_cutoff(&mut self, cutoff: Cost) {
         if std::mem::replace(&mut self.cutoff, cutoff) != cutoff {
-            self.entered.fill(self.work);
+            self.entered.fill(self.count);
             self.finished = None;
         }
     }
 
     pub fn jump(&mut self, code: &[Decision]) {
-        (self.code, self.entered) = (code.to_vec(), vec![self.work]);
+        (self.code, self.entered) = (code.to_vec(), vec![self.count]);
     }
 
     pub fn descend(&mut self, decision: Decision) {
         self.code.push(decision);
-        self.entered.push(self.work);
+        self.entered.push(self.count);
     }
 
     pub fn ascend(&mut self) {
-        let work = self.work - self.entered.pop().unwrap_or(self.work);
         let miss = |work: u64| (work as f64 / self.wanted as f64).ln().abs();
-        if work >= self.wanted / 4 && self.finished.as_ref().is_none_or(|known| miss(work) < miss(known.work))
+        if let Some(work) = self.entered.pop().and_then(|entered| self.work_since(entered))
+            && work >= self.wanted / 4
+            && self.finished.as_ref().is_none_or(|known| miss(work) < miss(known.work))
         {
             self.finished = Some(Sample { code: self.code.clone(), work });
         }
@@ -76,9 +86,14 @@ impl Position {
         self.finished.take()
     }
 
-    /// The deepest node of the path that has had this much work, which is then all that is claimed for it.
-    pub fn open(&self, work: u64) -> Option<Sample> {
-        let index = self.entered.iter().rposition(|entered| self.work - entered >= work)?;
+    /// The deepest node of the path that has had at least this much work.
+    pub fn open(&self, least: u64) -> Option<Sample> {
+        let mut works = self.entered.iter().map(|&entered| self.work_since(entered)).enumerate().rev();
+        let (index, work) = works.find_map(|(index, work)| Some((index, work.filter(|&work| work >= least)?)))?;
         Some(Sample { code: self.code[..self.top() + index].to_vec(), work })
+    }
+
+    fn work_since(&self, entered: Count) -> Option<u64> {
+        (self.count.nodes - entered.nodes >= FEWEST_NODES).then(|| self.count.work - entered.work)
     }
 }

@@ -11,7 +11,6 @@ mod search;
 pub(crate) use entrant::Size;
 
 use crate::Settings;
-use crate::bound::dual_ascent::dual_ascent;
 use crate::branch::{Engine, Part};
 use crate::evidence::Notes;
 use crate::graph::Graph;
@@ -44,6 +43,11 @@ pub(crate) trait Method: Send {
 
     fn pruning(&self) -> Option<&Pruning> {
         None
+    }
+
+    /// The part of its work that it would need to do again on a changed graph.
+    fn root_work(&self) -> u64 {
+        self.work()
     }
 }
 
@@ -158,7 +162,7 @@ impl Race {
 
     /// The work that ending the race would throw away.
     pub fn stake(&self) -> u64 {
-        self.methods().map(|method| method.pruning().map_or(method.work(), |pruning| pruning.work)).sum()
+        self.methods().map(|method| method.root_work()).sum()
     }
 
     /// The one that rules out most.
@@ -174,11 +178,17 @@ impl Race {
     pub fn form(&self) -> Form {
         let size = Size::of(self.graph());
         let mut form = Form { edges: size.edges, ..Form::default() };
+        let leader = self.leader();
         for (lane, forecast) in form.forecasts.iter_mut().enumerate() {
-            *forecast = match self.lanes[lane] {
-                Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(forecast)),
-                Lane::Running(_) => Some(self.forecast_of(lane)),
-                Lane::Out { work } => Some(GAVE_UP * work.max(size.edges as u64) as f64),
+            *forecast = match &self.lanes[lane] {
+                Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(*forecast)),
+                Lane::Running(method) => Some(match method.prospect(self.gap()) {
+                    // The leader's root is the first thing to do again.
+                    Some(own) if Some(own.engine) == leader => crate::tune("AGAIN", 2.0) * method.root_work() as f64,
+                    Some(_) => crate::tune("TRAIL", 8.0) * self.forecast_of(lane),
+                    None => self.forecast_of(lane),
+                }),
+                Lane::Out { work } => Some(GAVE_UP * (*work).max(size.edges as u64) as f64),
             };
         }
         form
@@ -190,9 +200,6 @@ impl Race {
         let forecast = self.forecast_of(lane);
         let gap = self.gap();
         if let Lane::Waiting { .. } = self.lanes[lane] {
-            if matches!(Entrant::ALL[lane], Entrant::Search(_)) && gap.bound == 0 {
-                return (self.ascend(stop), Outcome::Undecided);
-            }
             let method = Entrant::ALL[lane].start(&self.part, Notes::new(self.wants_notes));
             self.lanes[lane] = method.map_or(Lane::Out { work: 0 }, Lane::Running);
         }
@@ -216,14 +223,6 @@ impl Race {
         (work - before, outcome)
     }
 
-    /// Searches at their roots are judged against the best bound, so there has to be one.
-    fn ascend(&mut self, stop: &dyn Fn() -> bool) -> u64 {
-        let graph = self.part.graph();
-        let dual = dual_ascent(graph, graph.terminals()[0], stop).expect("a part is connected");
-        self.held.context(stop).raise_bound(dual.bound.max(1));
-        dual.work
-    }
-
     fn methods(&self) -> impl Iterator<Item = &dyn Method> {
         self.lanes.iter().filter_map(|lane| match lane {
             Lane::Running(method) => Some(&**method),
@@ -233,19 +232,18 @@ impl Race {
 
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
-        let handicap = |lane: usize| match &self.lanes[lane] {
-            Lane::Running(method) => {
-                match method.prospect(self.gap()).filter(|own| Some(own.engine) != leader) {
-                    // Below the root only the best of the searches goes on.
-                    Some(own) if own.nodes > 0 => f64::INFINITY,
-                    Some(_) => crate::tune("TRAIL", 8.0),
-                    None => 1.0,
-                }
-            }
-            _ => 1.0,
-        };
-        let forecasts = (0..self.lanes.len()).map(|lane| (lane, handicap(lane) * self.forecast_of(lane)));
+        let forecasts = (0..self.lanes.len()).map(|lane| (lane, self.handicap(lane, leader) * self.forecast_of(lane)));
         forecasts.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are entrants")
+    }
+
+    /// A search that trails may go on at its root, where its bound may yet win. Below the root only the leader does.
+    fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
+        let Lane::Running(method) = &self.lanes[lane] else { return 1.0 };
+        match method.prospect(self.gap()).filter(|own| Some(own.engine) != leader) {
+            Some(own) if own.nodes > 0 => f64::INFINITY,
+            Some(_) => crate::tune("TRAIL", 8.0),
+            None => 1.0,
+        }
     }
 
     fn forecast_of(&self, lane: usize) -> f64 {

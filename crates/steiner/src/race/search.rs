@@ -78,10 +78,6 @@ impl Search {
         self.tree.as_ref().map_or(1.0, |(tree, then)| tree.size().powf(self.gap(cutoff) / self.gap(*then)))
     }
 
-    fn root_work(&self) -> u64 {
-        self.pruning.as_ref().map_or(self.work(), |pruning| pruning.work)
-    }
-
     /// A node starts from its parent, so until some are measured it is taken to cost a fraction of the root.
     fn node_work(&self) -> f64 {
         let nodes = self.earlier_nodes + self.tree.as_ref().map_or(0, |(tree, _)| tree.nodes);
@@ -127,6 +123,10 @@ impl Method for Search {
             tree_size: self.tree_size(gap.cutoff),
             is_long: self.tree.as_ref().is_some_and(is_known) && self.is_long(gap.cutoff),
         })
+    }
+
+    fn root_work(&self) -> u64 {
+        self.pruning.as_ref().map_or(self.work(), |pruning| pruning.work)
     }
 
     fn pruning(&self) -> Option<&Pruning> {
