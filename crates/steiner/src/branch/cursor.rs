@@ -85,11 +85,16 @@ impl PartCursor {
 
     fn start_round_if_due(&mut self) {
         let work = self.position.work();
-        let Some(open) = (work >= self.due).then(|| self.position.open(work / SAMPLE)).flatten() else { return };
+        let Some(open) = (work >= self.due).then(|| self.position.open(work / SAMPLE)).flatten() else {
+            return;
+        };
         self.due = work * tune("GROWTH", GROWTH as f64) as u64;
         let finished = self.position.take_finished(self.due / SAMPLE);
         // A larger sample gets no more work, so it takes a wider margin to win.
-        let capped = |sample: Sample| Sample { work: sample.work.min(tune("CAP", 1.0) as u64 * work / SAMPLE), ..sample };
+        let capped = |sample: Sample| Sample {
+            work: sample.work.min(tune("CAP", 1.0) as u64 * work / SAMPLE),
+            ..sample
+        };
         let uses = |technique| self.part.settings.uses(technique);
         if uses(Technique::Restarts) && uses(Technique::Presolve) {
             self.restart = Restart::new(&self.part, capped(open.clone()), self.position.cutoff());

@@ -89,7 +89,8 @@ impl Position {
     /// The deepest node of the path that has had at least this much work.
     pub fn open(&self, least: u64) -> Option<Sample> {
         let mut works = self.entered.iter().map(|&entered| self.work_since(entered)).enumerate().rev();
-        let (index, work) = works.find_map(|(index, work)| Some((index, work.filter(|&work| work >= least)?)))?;
+        let (index, work) =
+            works.find_map(|(index, work)| Some((index, work.filter(|&work| work >= least)?)))?;
         Some(Sample { code: self.code[..self.top() + index].to_vec(), work })
     }
 

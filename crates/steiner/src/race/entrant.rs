@@ -59,7 +59,9 @@ impl Entrant {
                 (tune("SUB0", 3_000.0) + tune("SUB1", 10.0) * terminals * terminals) * edges,
             ),
             Self::Treewidth => (settings.uses(Technique::Treewidth), tune("TW", 10_000.0) * edges),
-            Self::Search(engine) => (engine.is_allowed(size, settings), engine.guess(size) + tune("WAIT", 30_000.0) * edges),
+            Self::Search(engine) => {
+                (engine.is_allowed(size, settings), engine.guess(size) + tune("WAIT", 30_000.0) * edges)
+            }
         };
         if is_allowed { work } else { f64::INFINITY }
     }

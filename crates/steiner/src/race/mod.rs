@@ -184,7 +184,9 @@ impl Race {
                 Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(*forecast)),
                 Lane::Running(method) => Some(match method.prospect(self.gap()) {
                     // The leader's root is the first thing to do again.
-                    Some(own) if Some(own.engine) == leader => crate::tune("AGAIN", 2.0) * method.root_work() as f64,
+                    Some(own) if Some(own.engine) == leader => {
+                        crate::tune("AGAIN", 2.0) * method.root_work() as f64
+                    }
                     Some(_) => crate::tune("TRAIL", 8.0) * self.forecast_of(lane),
                     None => self.forecast_of(lane),
                 }),
@@ -196,17 +198,24 @@ impl Race {
 
     /// Gives the favourite a turn, and returns the work that it did. Unless `may_share`, searches run to their end.
     pub fn step(&mut self, may_share: bool, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
-        let lane = self.favourite().0;
+        let mut lane = self.favourite().0;
+        if let Some(search) = self.prospect(lane).filter(|search| search.is_long) {
+            // The shared search goes on doubting its bound, but it cannot take up the other methods' work on the root.
+            let others =
+                (0..self.lanes.len()).filter(|&lane| !matches!(Entrant::ALL[lane], Entrant::Search(_)));
+            match least(others.map(|lane| (lane, self.forecast_of(lane)))) {
+                (other, forecast) if forecast < (search.work * self.forecast_of(lane)).sqrt() => lane = other,
+                (_, forecast) if forecast.is_finite() && !search.has_dived => {}
+                _ if may_share => return (0, Outcome::Share(search.engine)),
+                _ => {}
+            }
+        }
         let forecast = self.forecast_of(lane);
-        let gap = self.gap();
         if let Lane::Waiting { .. } = self.lanes[lane] {
             let method = Entrant::ALL[lane].start(&self.part, Notes::new(self.wants_notes));
             self.lanes[lane] = method.map_or(Lane::Out { work: 0 }, Lane::Running);
         }
         let Lane::Running(method) = &mut self.lanes[lane] else { return (0, Outcome::Undecided) };
-        if let Some(prospect) = method.prospect(gap).filter(|prospect| may_share && prospect.is_long) {
-            return (0, Outcome::Share(prospect.engine));
-        }
         let before = method.work();
         let budget = (TURN * forecast).min(if before > 0 { before as f64 } else { f64::MAX });
         let turn = method.run(budget as u64 + 1, &mut self.held.context(stop));
@@ -232,14 +241,17 @@ impl Race {
 
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
-        let forecasts = (0..self.lanes.len()).map(|lane| (lane, self.handicap(lane, leader) * self.forecast_of(lane)));
-        forecasts.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are entrants")
+        least((0..self.lanes.len()).map(|lane| (lane, self.handicap(lane, leader) * self.forecast_of(lane))))
+    }
+
+    fn prospect(&self, lane: usize) -> Option<Prospect> {
+        let Lane::Running(method) = &self.lanes[lane] else { return None };
+        method.prospect(self.gap())
     }
 
     /// A search that trails may go on at its root, where its bound may yet win. Below the root only the leader does.
     fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
-        let Lane::Running(method) = &self.lanes[lane] else { return 1.0 };
-        match method.prospect(self.gap()).filter(|own| Some(own.engine) != leader) {
+        match self.prospect(lane).filter(|own| Some(own.engine) != leader) {
             Some(own) if own.nodes > 0 => f64::INFINITY,
             Some(_) => crate::tune("TRAIL", 8.0),
             None => 1.0,
@@ -256,4 +268,8 @@ impl Race {
             Lane::Out { .. } => f64::INFINITY,
         }
     }
+}
+
+fn least(forecasts: impl Iterator<Item = (usize, f64)>) -> (usize, f64) {
+    forecasts.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are entrants of each kind")
 }

@@ -15,6 +15,9 @@ pub(crate) struct Prospect {
     /// Those that it has expanded, and an estimate of all.
     pub nodes: u64,
     pub tree_size: f64,
+    /// The work that is left by that estimate, which is too low until a dive has ended.
+    pub work: f64,
+    pub has_dived: bool,
     /// Whether starting it afresh would lose next to nothing.
     pub is_long: bool,
 }

@@ -121,6 +121,8 @@ impl Method for Search {
             node_work: self.node_work(),
             nodes: self.tree.as_ref().map_or(0, |(tree, _)| tree.nodes),
             tree_size: self.tree_size(gap.cutoff),
+            work: self.estimate(gap.cutoff),
+            has_dived: self.tree.as_ref().is_some_and(|(tree, _)| tree.leaves > 0),
             is_long: self.tree.as_ref().is_some_and(is_known) && self.is_long(gap.cutoff),
         })
     }
