@@ -66,9 +66,10 @@ pub struct Standing {
 impl Standing {
     pub fn of<'a>(fixed_cost: Cost, ledgers: impl IntoIterator<Item = &'a Ledger>) -> Self {
         let mut sum = Self { upper_bound: fixed_cost, lower_bound: fixed_cost, nodes: 0, share_done: 1.0 };
-        for Ledger { best, trie, .. } in ledgers {
+        for Ledger { problem, best, trie } in ledgers {
             sum.upper_bound = sum.upper_bound.saturating_add(best.cost);
-            sum.lower_bound = sum.lower_bound.saturating_add(trie.lower_bound().min(best.cost));
+            let bound = trie.lower_bound().max(problem.first_bound());
+            sum.lower_bound = sum.lower_bound.saturating_add(bound.min(best.cost));
             sum.nodes = sum.nodes.saturating_add(trie.nodes());
             sum.share_done = sum.share_done.min(trie.share_done());
         }

@@ -124,6 +124,11 @@ pub trait Problem: Send + Sync {
     /// Any solution, at once. Usually the best that presolve saw.
     fn first_solution(&self) -> Solution;
 
+    /// A bound on the optimum that is known before any search. It is shown, and finishes nothing.
+    fn first_bound(&self) -> Cost {
+        0
+    }
+
     /// One thread's working state. It is reused from task to task.
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor>;
 

@@ -1,9 +1,10 @@
-use gridwise_search::local::{Options, Outcome, solve};
+use gridwise_search::local::{Options, Outcome, Progress, solve};
 use gridwise_search::synthetic::{Subtree, Synthetic};
 use gridwise_search::{
     Context, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Presolved, Problem, Trie,
 };
 use std::sync::Arc;
+use std::time::Duration;
 
 #[test]
 fn threads_expand_the_whole_tree_and_find_the_planted_leaf() {
@@ -94,4 +95,48 @@ fn lures_keep_solutions_coming_but_only_the_planted_leaf_holds_the_optimum() {
         solutions += bests.len();
     }
     assert!((2300..3300).contains(&solutions), "{solutions}");
+}
+
+/// A plan whose first part never ends.
+struct Unequal(Vec<Arc<dyn Problem>>);
+
+impl Instance for Unequal {
+    fn cost_of(&self, _: &[u8]) -> Option<Cost> {
+        Some(0)
+    }
+
+    fn presolve(&self, _: usize, _: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
+        Ok(Presolved::Plan(Vec::new()))
+    }
+
+    fn open(&self, _: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
+        Ok(Arc::new(Self(self.0.clone())))
+    }
+}
+
+impl Plan for Unequal {
+    fn parts(&self) -> &[Arc<dyn Problem>] {
+        &self.0
+    }
+
+    fn fixed_cost(&self) -> Cost {
+        0
+    }
+
+    fn assemble(&self, _: &[&[u8]]) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn a_hard_part_starves_no_other() {
+    let plan = Unequal(vec![Arc::new(Synthetic::new(1 << 50, 1)), Arc::new(Synthetic::new(101, 2))]);
+    let options = Options { time_limit: Some(Duration::from_secs(60)), ..Options::default() };
+    let mut bound = 0;
+    let watch = |progress: Progress| {
+        bound = progress.lower_bound;
+        bound == 0
+    };
+    solve(&plan, &options, watch).unwrap();
+    assert_eq!(bound, Synthetic::OPTIMUM, "the small part was never finished");
 }

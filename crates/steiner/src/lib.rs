@@ -28,14 +28,3 @@ mod share;
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};
 pub use settings::{Assurance, Settings, Technique};
-
-/// TEMPORARY
-pub(crate) fn tune(name: &'static str, default: f64) -> f64 {
-    static VARS: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new();
-    let vars = VARS.get_or_init(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    vars.iter().find(|v| v.0 == name).map_or(default, |v| v.1)
-}

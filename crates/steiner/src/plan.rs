@@ -35,6 +35,8 @@ pub(crate) struct PartBlueprint {
     pub piece: Option<PieceId>,
     /// The bound to begin with, if the bounds have raced on it.
     pub engine: Option<Engine>,
+    /// On its optimum.
+    pub bound: Cost,
 }
 
 impl Blueprint {
@@ -72,6 +74,7 @@ impl PartBlueprint {
         self.edges.extend(other.edges.iter().map(|edge| Edge { ends: edge.ends.map(place), ..*edge }));
         self.terminals.extend(other.terminals[1..].iter().copied().map(place));
         self.origins.extend(other.origins);
+        self.bound += other.bound;
     }
 
     /// Whether it can be opened for `graph` without a panic.
@@ -125,7 +128,11 @@ impl Plan {
             let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
             let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));
             (
-                Arc::new(Part::new(graph, part.first_tree, settings).led_by(part.engine).audited_by(auditor)),
+                Arc::new(
+                    Part::new(graph, part.first_tree, settings)
+                        .after_race(part.engine, part.bound)
+                        .audited_by(auditor),
+                ),
                 part.origins,
             )
         };

@@ -8,10 +8,10 @@ use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::heuristic::{self, Tree};
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, local};
+use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, Step, Walk, local};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -127,6 +127,39 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
             settings = settings.without(Technique::ALL.iter().copied().filter(|_| random.random_bool(0.2)));
         }
         assert_eq!(shared_optimum(graph, settings, &mut random), optimum, "seed {seed}");
+    }
+}
+
+/// Walks the whole tree, and now and then leaves a subtree to a later walk. Returns the optimum and the nodes.
+fn walked_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> (Cost, u64) {
+    let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+    let (mut cursor, mut machine) = (part.clone().cursor(), Machine::new(&part));
+    let (mut open, mut nodes) = (vec![Code::new()], 0);
+    while let Some(code) = open.pop() {
+        let mut walk = Walk::new(code);
+        while walk.step(&mut *cursor, &mut machine).unwrap() == Step::Expanded {
+            nodes += 1;
+            open.extend(random.random_ratio(1, 3000).then(|| walk.give_away()).flatten());
+        }
+    }
+    (machine.best.cost, nodes)
+}
+
+/// With no bound and no heuristic, the search alone would try millions of sets of vertices.
+#[test]
+fn presolving_subtrees_afresh_keeps_the_optimum_and_cuts_a_hopeless_search_short() {
+    use Technique::{CutLp, DualAscent, FlowBound, Heuristics, ReducedCosts, StarBound};
+    let settings =
+        Settings::default().without([CutLp, DualAscent, FlowBound, Heuristics, ReducedCosts, StarBound]);
+    for seed in 0..40 {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let ends = (0..40).flat_map(|from| [[from, from + 1], [from, from + 5]]).filter(|ends| ends[1] < 40);
+        let edges: Vec<_> = ends.map(|[from, to]| (from, to, random.random_range(1..=1 + seed))).collect();
+        let terminals = (0..40).choose_multiple(&mut random, 7);
+        let case = Case { vertices: 40, edges, terminals, decimals: 0 };
+        let (optimum, nodes) = walked_optimum(graph_of(&case), settings, &mut random);
+        assert_eq!(Some(optimum), case.optimum(), "seed {seed}");
+        assert!(nodes < 200_000, "seed {seed}: {nodes} nodes");
     }
 }
 

@@ -9,13 +9,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+/// A walk then makes way for another part, if one is waiting. Each turn is twice as long as the last.
+const FIRST_TURN: Duration = Duration::from_millis(250);
 const IDLE_POLL: Duration = Duration::from_millis(20);
 
 pub struct Pool<'a> {
     archive: Option<&'a Archive>,
     fixed_cost: Cost,
     parts: Vec<Part>,
-    queue: Mutex<VecDeque<(usize, Code)>>,
+    queue: Mutex<VecDeque<Task>>,
     /// The queue's length, for walks to read without the lock.
     queued: AtomicUsize,
     /// Threads without a node.
@@ -23,6 +25,20 @@ pub struct Pool<'a> {
     /// Tasks that are queued or running.
     unfinished: AtomicUsize,
     work_arrived: Condvar,
+}
+
+struct Task {
+    part: usize,
+    walk: Walk,
+    /// The walk's own, if it has begun and made way.
+    cursor: Option<Box<dyn Cursor>>,
+    turn: Duration,
+}
+
+impl Task {
+    fn new(part: usize, code: Code) -> Self {
+        Self { part, walk: Walk::new(code), cursor: None, turn: FIRST_TURN }
+    }
 }
 
 struct Part {
@@ -45,7 +61,7 @@ impl<'a> Pool<'a> {
     /// It will search what the ledgers leave open.
     pub fn new(fixed_cost: Cost, ledgers: Vec<Ledger>, archive: Option<&'a Archive>) -> Self {
         let open = |(part, ledger): (usize, &Ledger)| {
-            ledger.trie().frontier(&[]).into_iter().map(move |code| (part, code))
+            ledger.trie().frontier(&[]).into_iter().map(move |code| Task::new(part, code))
         };
         let queue: VecDeque<_> = ledgers.iter().enumerate().flat_map(open).collect();
         let part = |ledger: Ledger| Part {
@@ -90,12 +106,16 @@ impl<'a> Pool<'a> {
     }
 
     fn work(&self, seeds: &AtomicU64, stop: &AtomicBool) -> Result<(), Failure> {
-        let mut cursor: Option<(usize, Box<dyn Cursor>)> = None;
-        while let Some((part, code)) = self.next_task(seeds, stop) {
-            let kept = cursor.take().filter(|(last, _)| *last == part);
-            let fresh = || (part, lock(&self.parts[part].ledger).problem().clone().cursor());
-            let (_, cursor) = cursor.insert(kept.unwrap_or_else(fresh));
-            self.walk(part, Walk::new(code), &mut **cursor, stop)?;
+        let mut last: Option<(usize, Box<dyn Cursor>)> = None;
+        while let Some(mut task) = self.next_task(seeds, stop) {
+            let kept = last.take().filter(|(part, _)| *part == task.part).map(|(_, cursor)| cursor);
+            let fresh = || lock(&self.parts[task.part].ledger).problem().clone().cursor();
+            let mut cursor = task.cursor.take().or(kept).unwrap_or_else(fresh);
+            if !self.walk(&mut task, &mut *cursor, stop)? {
+                self.enqueue(Task { cursor: Some(cursor), turn: 2 * task.turn, ..task });
+                continue;
+            }
+            last = Some((task.part, cursor));
             if self.unfinished.fetch_sub(1, Relaxed) == 1 {
                 let _queue = lock(&self.queue);
                 self.work_arrived.notify_all();
@@ -104,7 +124,7 @@ impl<'a> Pool<'a> {
         Ok(())
     }
 
-    fn next_task(&self, seeds: &AtomicU64, stop: &AtomicBool) -> Option<(usize, Code)> {
+    fn next_task(&self, seeds: &AtomicU64, stop: &AtomicBool) -> Option<Task> {
         self.hungry.fetch_add(1, Relaxed);
         let task = loop {
             let mut queue = lock(&self.queue);
@@ -132,13 +152,31 @@ impl<'a> Pool<'a> {
         }
     }
 
-    fn walk(
-        &self,
-        index: usize,
-        mut walk: Walk,
-        cursor: &mut dyn Cursor,
-        stop: &AtomicBool,
-    ) -> Result<(), Failure> {
+    fn enqueue(&self, task: Task) {
+        let mut queue = lock(&self.queue);
+        queue.push_back(task);
+        self.queued.store(queue.len(), Relaxed);
+        self.work_arrived.notify_one();
+    }
+
+    /// Whether another part is waiting. Only one walk of a part waits at a time, since each holds a cursor.
+    fn should_make_way(&self, part: usize) -> bool {
+        let queue = lock(&self.queue);
+        queue.iter().any(|task| task.part != part)
+            && !queue.iter().any(|task| task.part == part && task.cursor.is_some())
+    }
+
+    fn keep_fragment(&self, part: usize, cursor: &mut dyn Cursor, however_small: bool) {
+        if let Some(archive) = self.archive
+            && let Some(fragment) = cursor.take_fragment(however_small)
+        {
+            archive.keep(part, &fragment);
+        }
+    }
+
+    /// False if the walk is not over, and makes way for another.
+    fn walk(&self, task: &mut Task, cursor: &mut dyn Cursor, stop: &AtomicBool) -> Result<bool, Failure> {
+        let (index, walk, started) = (task.part, &mut task.walk, Instant::now());
         let part = &self.parts[index];
         let mut context = PartContext { part, interrupted: || stop.load(Relaxed) };
         let mut published = Instant::now();
@@ -148,27 +186,24 @@ impl<'a> Pool<'a> {
                 part.at_root.store(false, Relaxed);
             }
             let is_over = step != Step::Expanded || stop.load(Relaxed);
-            if let Some(archive) = self.archive
-                && let Some(fragment) = cursor.take_fragment(is_over)
-            {
-                archive.keep(index, &fragment);
-            }
+            self.keep_fragment(index, cursor, is_over);
             if is_over {
                 part.publish(&walk.progress());
-                return Ok(());
+                return Ok(true);
             }
             if self.hungry.load(Relaxed) > self.queued.load(Relaxed)
                 && let Some(code) = walk.give_away()
             {
                 self.unfinished.fetch_add(1, Relaxed);
-                let mut queue = lock(&self.queue);
-                queue.push_back((index, code));
-                self.queued.store(queue.len(), Relaxed);
-                self.work_arrived.notify_one();
+                self.enqueue(Task::new(index, code));
             }
             if published.elapsed() > PUBLISH_EVERY {
                 part.publish(&walk.progress());
                 published = Instant::now();
+                if started.elapsed() > task.turn && self.should_make_way(index) {
+                    self.keep_fragment(index, cursor, true);
+                    return Ok(false);
+                }
             }
         }
     }

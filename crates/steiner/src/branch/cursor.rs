@@ -10,7 +10,6 @@ use super::trial::Trial;
 use super::{Part, Searcher};
 use crate::Technique;
 use crate::evidence::Notes;
-use crate::tune;
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
@@ -88,13 +87,10 @@ impl PartCursor {
         let Some(open) = (work >= self.due).then(|| self.position.open(work / SAMPLE)).flatten() else {
             return;
         };
-        self.due = work * tune("GROWTH", GROWTH as f64) as u64;
+        self.due = work * GROWTH;
         let finished = self.position.take_finished(self.due / SAMPLE);
         // A larger sample gets no more work, so it takes a wider margin to win.
-        let capped = |sample: Sample| Sample {
-            work: sample.work.min(tune("CAP", 1.0) as u64 * work / SAMPLE),
-            ..sample
-        };
+        let capped = |sample: Sample| Sample { work: sample.work.min(work / SAMPLE), ..sample };
         let uses = |technique| self.part.settings.uses(technique);
         if uses(Technique::Restarts) && uses(Technique::Presolve) {
             self.restart = Restart::new(&self.part, capped(open.clone()), self.position.cutoff());
@@ -144,5 +140,52 @@ impl Cursor for PartCursor {
         if self.jumped_at.is_some() {
             self.leader.ascend();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::branch::Engine;
+    use crate::graph::{Edge, Graph};
+    use crate::{Settings, heuristic};
+    use search::{Cost, Problem, Solution, Step, Walk};
+
+    struct Best(Arc<Solution>);
+
+    impl Context for Best {
+        fn cutoff(&self) -> Cost {
+            self.0.cost
+        }
+
+        fn best(&self) -> Option<Arc<Solution>> {
+            Some(self.0.clone())
+        }
+
+        fn offer(&mut self, solution: Solution) {
+            self.0 = Arc::new(solution);
+        }
+
+        fn raise_bound(&mut self, _bound: Cost) {}
+
+        fn interrupted(&self) -> bool {
+            false
+        }
+    }
+
+    /// The even corners of a hypercube are a cover, on which the cut LP is hundreds of times slower than it need be.
+    #[test]
+    fn a_bad_choice_of_bound_is_mended_below_the_root() {
+        let ends = (0..64u32).flat_map(|from| (0..6).map(move |bit| [from, from | 1 << bit]));
+        let edge = |ends: [u32; 2]| Edge { ends, cost: 100 + Cost::from(ends[0] * 7 + ends[1] * 3) % 11 };
+        let edges = ends.filter(|ends| ends[0] != ends[1]).map(edge).collect();
+        let graph = Graph::new(64, edges, (0..64u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
+        let tree = heuristic::random_start(&graph, 0, &|| false).unwrap();
+        let part = Part::new(graph, tree.edges, &Settings::default().without([Technique::Restarts]));
+        let part = Arc::new(part.after_race(Some(Engine::Cuts), 0));
+        let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
+        let mut walk = Walk::new(Vec::new());
+        while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {}
+        assert_ne!(part.leader(), Engine::Cuts);
     }
 }

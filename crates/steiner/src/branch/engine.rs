@@ -55,10 +55,10 @@ impl Engine {
         let [vertices, edges, terminals] =
             [size.vertices, size.edges, size.terminals].map(|count| count as f64);
         match self {
-            Self::Stars => crate::tune("STARS", 10_000.0) * edges,
-            Self::Flow => crate::tune("FLOW", 1000.0) * (terminals + 48.0) * (vertices + edges / 16.0),
-            Self::Cuts => crate::tune("CUTS", 60_000.0) * edges,
-            Self::Ascent => crate::tune("ASC", 10_000_000.0) * edges,
+            Self::Stars => 10_000.0 * edges,
+            Self::Flow => 1_000.0 * (terminals + 48.0) * (vertices + edges / 16.0),
+            Self::Cuts => 60_000.0 * edges,
+            Self::Ascent => 10_000_000.0 * edges,
         }
     }
 

@@ -50,6 +50,7 @@ const MOST_SWEPT_EDGES: usize = 5_000_000;
 pub struct Part {
     graph: Graph,
     first: Solution,
+    first_bound: Cost,
     settings: Settings,
     /// Every tree costs a multiple of this.
     divisor: Cost,
@@ -66,13 +67,13 @@ impl Part {
             .expect("a part is connected");
         let divisor = graph.cost_divisor();
         let leader = Engine::fallback(&graph, *settings).into();
-        Self { graph, first, settings: *settings, divisor, auditor: None, leader }
+        Self { graph, first, first_bound: 0, settings: *settings, divisor, auditor: None, leader }
     }
 
-    /// Has searches begin with this bound, if it can serve.
-    pub(crate) fn led_by(self, engine: Option<Engine>) -> Self {
+    /// Has searches begin with this engine, if it can serve. No tree costs less than `first_bound`.
+    pub(crate) fn after_race(self, engine: Option<Engine>, first_bound: Cost) -> Self {
         engine.into_iter().filter(|&engine| self.allows(engine)).for_each(|engine| self.set_leader(engine));
-        self
+        Self { first_bound, ..self }
     }
 
     fn allows(&self, engine: Engine) -> bool {
@@ -150,6 +151,10 @@ impl Problem for Part {
 
     fn first_solution(&self) -> Solution {
         self.first.clone()
+    }
+
+    fn first_bound(&self) -> Cost {
+        self.first_bound
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {

@@ -81,9 +81,7 @@ impl Rounding {
         let support = graph.with_edges((0..).zip(kept).filter_map(|(edge, kept)| kept.then_some(edge)));
         let settings = self.settings.without([Technique::LpSupport]);
         let mut solver = Solver::new(&support, Cost::MAX, settings, self.calls as u64);
-        solver.run((crate::tune("SUPPORT", 1.0) * self.work_since_search as f64) as u64, &|| {
-            effort.interrupted()
-        });
+        solver.run(self.work_since_search, &|| effort.interrupted());
         effort.spend(solver.work());
         Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()))
     }

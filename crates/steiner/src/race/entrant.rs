@@ -11,6 +11,9 @@ use crate::graph::Graph;
 use crate::{Settings, Technique};
 use std::sync::Arc;
 
+/// For each edge. A search needs the tree and the bound that the deep reductions find, so it starts after them.
+const SEARCH_WAITS: f64 = 30_000.0;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
     pub vertices: usize,
@@ -56,11 +59,11 @@ impl Entrant {
             }
             Self::Subsets => (
                 settings.uses(Technique::Subsets) && Subsets::fits(size),
-                (tune("SUB0", 3_000.0) + tune("SUB1", 10.0) * terminals * terminals) * edges,
+                (3_000.0 + 10.0 * terminals * terminals) * edges,
             ),
-            Self::Treewidth => (settings.uses(Technique::Treewidth), tune("TW", 10_000.0) * edges),
+            Self::Treewidth => (settings.uses(Technique::Treewidth), 10_000.0 * edges),
             Self::Search(engine) => {
-                (engine.is_allowed(size, settings), engine.guess(size) + tune("WAIT", 30_000.0) * edges)
+                (engine.is_allowed(size, settings), engine.guess(size) + SEARCH_WAITS * edges)
             }
         };
         if is_allowed { work } else { f64::INFINITY }
@@ -78,4 +81,3 @@ impl Entrant {
         })
     }
 }
-use crate::tune;

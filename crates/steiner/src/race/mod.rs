@@ -23,6 +23,10 @@ use std::sync::Arc;
 
 /// A turn is this share of the forecast.
 const TURN: f64 = 0.125;
+/// The forecast of a search that does not lead counts this many times.
+const TRAILING: f64 = 8.0;
+/// A dynamic program has taken up to 100 MB by the time that it has done this much work.
+const HEAVY: u64 = 400_000_000;
 /// A method that gave up is remembered as needing this many times the work that it did.
 const GAVE_UP: f64 = 1000.0;
 
@@ -165,6 +169,11 @@ impl Race {
         self.methods().map(|method| method.root_work()).sum()
     }
 
+    /// Whether a dynamic program may hold much memory by now. Such a race should end before another's goes on.
+    pub fn is_heavy(&self) -> bool {
+        self.methods().any(|method| method.prospect(self.gap()).is_none() && method.work() > HEAVY)
+    }
+
     /// The one that rules out most.
     pub fn pruning(&self) -> Option<&Pruning> {
         self.methods().filter_map(|method| method.pruning()).max_by(|a, b| a.share.total_cmp(&b.share))
@@ -184,10 +193,8 @@ impl Race {
                 Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(*forecast)),
                 Lane::Running(method) => Some(match method.prospect(self.gap()) {
                     // The leader's root is the first thing to do again.
-                    Some(own) if Some(own.engine) == leader => {
-                        crate::tune("AGAIN", 2.0) * method.root_work() as f64
-                    }
-                    Some(_) => crate::tune("TRAIL", 8.0) * self.forecast_of(lane),
+                    Some(own) if Some(own.engine) == leader => search::UNFINISHED * method.root_work() as f64,
+                    Some(_) => TRAILING * self.forecast_of(lane),
                     None => self.forecast_of(lane),
                 }),
                 Lane::Out { work } => Some(GAVE_UP * (*work).max(size.edges as u64) as f64),
@@ -220,7 +227,7 @@ impl Race {
         let budget = (TURN * forecast).min(if before > 0 { before as f64 } else { f64::MAX });
         let turn = method.run(budget as u64 + 1, &mut self.held.context(stop));
         let work = method.work();
-        tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(|p| format!("gap {} node {:.2} n {} size {:.0e} {}", p.gap, p.node_work/1e6, p.nodes, p.tree_size, p.is_long)));
+        tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));
         let outcome = match turn {
             Turn::Paused => Outcome::Undecided,
             Turn::Proved(notes) => Outcome::Proved(notes),
@@ -253,7 +260,7 @@ impl Race {
     fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
         match self.prospect(lane).filter(|own| Some(own.engine) != leader) {
             Some(own) if own.nodes > 0 => f64::INFINITY,
-            Some(_) => crate::tune("TRAIL", 8.0),
+            Some(_) => TRAILING,
             None => 1.0,
         }
     }

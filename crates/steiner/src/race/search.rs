@@ -7,10 +7,13 @@ use super::{Gap, Method, Prospect, Pruning, Turn};
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Part, Searcher};
 use crate::evidence::Notes;
-use crate::tune;
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
 
+/// A root that is not finished is expected to take this many times its work so far.
+pub(super) const UNFINISHED: f64 = 2.0;
+/// An estimate is believed up to this many times the work behind it, so that the other methods get no more.
+const BELIEVED: f64 = 32.0;
 /// A search is long if it has this many times its work so far to go.
 const LONG: f64 = 8.0;
 
@@ -70,7 +73,7 @@ impl Search {
     /// The work that is left. At the root, that is a guess from the work so far.
     fn estimate(&self, cutoff: Cost) -> f64 {
         let below = self.tree.as_ref().map_or(0.0, |(tree, _)| self.tree_size(cutoff) - tree.nodes as f64);
-        (self.node_work() * below).max(tune("LINDY", 2.0) * self.root_work() as f64)
+        (self.node_work() * below).max(UNFINISHED * self.root_work() as f64)
     }
 
     /// The logarithm of a tree's size goes by its gap.
@@ -107,7 +110,7 @@ impl Method for Search {
 
     fn forecast(&self, gap: Gap) -> f64 {
         let lag = (self.gap(gap.cutoff) / (gap.cutoff - gap.bound).max(1) as f64).max(1.0);
-        self.estimate(gap.cutoff).min(tune("DOUBT", 32.0) * self.work() as f64) * lag
+        self.estimate(gap.cutoff).min(BELIEVED * self.work() as f64) * lag
     }
 
     fn prospect(&self, gap: Gap) -> Option<Prospect> {

@@ -37,6 +37,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 
+/// Removing a share of the edges saves the other methods this many times that share of their work.
+const LEVERAGE: f64 = 2.0;
+/// A pass may take this share of the waiting method's forecast before it has removed anything.
+const GRACE: f64 = 0.5;
+
 /// What every technique is run with.
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
@@ -64,8 +69,7 @@ impl Run<'_> {
 
     /// Whether a pass that has done this `work`, and removed this `share` of the edges, should go on.
     pub fn still_pays(&self, work: u64, share: f64) -> bool {
-        !self.stopped()
-            && (work as f64) < self.patience * (crate::tune("GRACE", 0.5) + crate::tune("ALPHA", 2.0) * share)
+        !self.stopped() && (work as f64) < self.patience * (GRACE + LEVERAGE * share)
     }
 
     fn work(&self) -> u64 {
@@ -134,7 +138,11 @@ fn work_on<'a>(piece: Piece, run: Run<'a>, progress: &'a Progress, scope: &rayon
     let (name, work) = (piece.name, piece.network.edge_count());
     let (_, pieces) = schedule::advance(piece, run);
     for piece in progress.update(name, work, pieces, run.stopped()) {
-        scope.spawn_fifo(move |scope| work_on(piece, run, progress, scope));
+        if piece.is_heavy() {
+            work_on(piece, run, progress, scope);
+        } else {
+            scope.spawn_fifo(move |scope| work_on(piece, run, progress, scope));
+        }
     }
 }
 

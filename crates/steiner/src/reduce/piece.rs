@@ -64,6 +64,11 @@ impl Piece {
         self.is_solved() || self.is_handed_over
     }
 
+    /// Whether it should keep its turn, so that the memory of several races does not add up.
+    pub fn is_heavy(&self) -> bool {
+        self.race.as_ref().is_some_and(|race| race.is_heavy())
+    }
+
     pub fn lower_bound(&self) -> Cost {
         self.bound.max(self.network.fixed_cost)
     }
@@ -135,6 +140,7 @@ impl Piece {
             terminals: graph.terminals().to_vec(),
             first_tree: tree.edges,
             engine: self.engine,
+            bound: self.lower_bound() - self.network.fixed_cost,
             origins: self
                 .network
                 .edges()

@@ -4,7 +4,7 @@ use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, degree, root_bounds, short_links};
-use crate::{Settings, Technique, tune};
+use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Reduction {
@@ -31,9 +31,9 @@ impl Reduction {
     fn guess(self) -> (f64, f64) {
         match self {
             Self::Cheap => (300.0, 0.5),
-            Self::Light => (tune("LIGHT", 1_500.0), 0.3),
-            Self::Shallow => (tune("SHALLOW", 5_000.0), 0.3),
-            Self::Deep => (tune("DEEP", 15_000.0), 0.3),
+            Self::Light => (1_500.0, 0.3),
+            Self::Shallow => (5_000.0, 0.3),
+            Self::Deep => (15_000.0, 0.3),
         }
     }
 
@@ -87,11 +87,11 @@ impl Yield {
         let changed = 1.0 - self.unchanged * (1.0 - changed);
         // The more has changed, the less its last rate says.
         let unknown = if self.has_run { changed * changed } else { 0.0 };
-        (self.rate + (1.0 - self.rate) * unknown * crate::tune("UNK", 0.5)) * changed
+        (self.rate + (1.0 - self.rate) * unknown * 0.5) * changed
     }
 
     pub fn record(&mut self, work: u64, edges: usize, removed: f64) {
-        let rate = (removed / (1.0 - self.unchanged)).min(tune("RATE", 1.0));
+        let rate = (removed / (1.0 - self.unchanged)).min(1.0);
         *self = Self { work_per_edge: work as f64 / edges as f64, rate, unchanged: 1.0, has_run: true };
     }
 

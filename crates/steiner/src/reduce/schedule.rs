@@ -6,9 +6,9 @@
 
 use super::piece::Piece;
 use super::reduction::{Reduction, Yield, apply, tidy};
-use super::{Run, degree, split};
+use super::{LEVERAGE, Run, degree, split};
+use crate::Technique;
 use crate::race::{Form, Outcome, Race};
-use crate::{Technique, tune};
 use std::sync::atomic::AtomicU64;
 
 /// What any step costs, however small the piece.
@@ -94,8 +94,7 @@ fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
     let stake = race.map_or(0, Race::stake) as f64;
     let forecast = |(reduction, known): (Reduction, Yield)| {
         let share = known.share(pruned);
-        // The other methods' work falls faster than the size of the graph.
-        (reduction, (known.work(piece.network.edge_count()) + stake) / (tune("ALPHA", 2.0) * share))
+        (reduction, (known.work(piece.network.edge_count()) + stake) / (LEVERAGE * share))
     };
     let allowed =
         Reduction::ALL.into_iter().zip(piece.course.yields).filter(|pair| pair.0.is_allowed(run.settings));

@@ -91,7 +91,13 @@ impl Solver {
         self.work += work;
         for piece in pieces {
             self.bound += piece.lower_bound();
-            if piece.is_solved() { self.solved.push(piece) } else { self.open.push_back(piece) }
+            if piece.is_solved() {
+                self.solved.push(piece)
+            } else if piece.is_heavy() {
+                self.open.push_front(piece)
+            } else {
+                self.open.push_back(piece)
+            }
         }
     }
 }

@@ -151,7 +151,7 @@ impl Method for Subsets {
         let whole_size =
             self.size_work[0] as f64 * (1.0 + self.sets.len() as f64 / self.sets_done.max(1) as f64);
         let sizes_left = (self.part.graph().terminals().len() - self.size) as f64;
-        whole_size.max(self.size_work[1] as f64) * sizes_left * crate::tune("SUBF", 0.5)
+        whole_size.max(self.size_work[1] as f64) * sizes_left / 2.0
     }
 }
 

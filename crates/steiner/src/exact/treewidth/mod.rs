@@ -25,6 +25,8 @@ use table::{Input, Output, Table};
 
 /// What is remembered takes at most this many bytes.
 const MOST_BYTES: usize = 512 << 20;
+/// Equal eliminations are free, so the weights are believed only up to this many times the work so far.
+const BELIEVED: f64 = 64.0;
 /// An elimination weighs this many times more for each further neighbour.
 const GROWTH: f64 = 4.0;
 
@@ -108,7 +110,7 @@ impl Method for Treewidth {
     fn forecast(&self, _: Gap) -> f64 {
         let Some(Eliminations { weights, outputs, .. }) = &self.state else { return f64::INFINITY };
         let (done, all) = (weights[outputs.len() + 1], weights[weights.len() - 1]);
-        (self.work as f64 * ((all - done) / done).min(crate::tune("TWD", 64.0))).max(self.allowance as f64)
+        (self.work as f64 * ((all - done) / done).min(BELIEVED)).max(self.allowance as f64)
     }
 }
 
