@@ -19,7 +19,7 @@ metadata:
   name: gridwise-api
 spec:
   selector: {app: gridwise}
-  # A site that is cut off can still say `awaiting_second_site`.
+  # A site that is cut off can still say why it refuses.
   publishNotReadyAddresses: true
   ports:
     - {name: api, port: 7401}

@@ -26,6 +26,16 @@ def expect_proof(bench, peers, job, instance, what, *flags, within=90):
     return outcome
 
 
+def expect_refusal(bench, peers, job, reason, seconds, what):
+    deadline = time.monotonic() + seconds
+    while True:
+        outcome = bench.ask(peers, "status", job, "--patience", "0", new_client=True)
+        is_refused = outcome.code == 4 and reason in outcome.stderr
+        if is_refused or time.monotonic() > deadline:
+            return bench.expect(is_refused, what, outcome)
+        time.sleep(0.3)
+
+
 def everyday_use(bench, pieces):
     peers = bench.fleet("everyday", "a,b,c", 2)
     batch = {f"batch-{number}": instances.small() for number in range(40)}
@@ -114,12 +124,17 @@ def a_lone_survivor(bench, pieces):
     )
     bench.expect(first.get("status") == "running", "the kills come in mid-search", first)
     kill([peer for peer in peers if peer is not survivor], wipe=True)
-    awaiting = has_status("awaiting_second_site")
-    bench.expect_status([survivor], job, awaiting, 120, "a lone peer awaits a second site")
+    expect_refusal(bench, [survivor], job, "awaiting_second_site", 120, "a lone peer awaits a second site")
     kill([survivor])
-    bench.expect_status([survivor.start(peers[:1])], job, awaiting, 60, "and still does after a kill")
+    survivor.start(peers[:1])
+    expect_refusal(bench, [survivor], job, "awaiting_second_site", 60, "and still does after a kill")
     empty = Peer(bench, "lone", "b" if survivor.site == "c" else "c").start([survivor])
-    expect_proof(bench, [empty], job, instance, "an empty peer delivers", within=60)
+    done = expect_proof(bench, [empty], job, instance, "an empty peer delivers", "--without-quorum", within=60)
+    bench.expect(done.answer.get("acknowledged") == "without_quorum", "and says on whose word", done)
+    expect_refusal(bench, [empty], job, "gridwise recover", 10, "but only to a client that asks")
+    done = bench.ask([survivor], "recover")
+    bench.expect(done.code == 0, "an operator recovers the fleet", done)
+    expect_proof(bench, [empty], job, instance, "and then it delivers to all", within=60)
     done = bench.ask([empty, survivor], "submit", bench.put("next.stp", pieces.easy[0].text()), "--wait")
     bench.expect(done.proves(pieces.easy[0]), "the two take a new job", done)
     kill([survivor, empty])

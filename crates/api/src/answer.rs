@@ -59,8 +59,6 @@ pub type Edge = (u32, u32, Decimal);
 pub enum Status {
     Queued,
     Running,
-    /// The search is over, but no second site has stored the answer.
-    AwaitingSecondSite,
     Optimal,
     /// Optimal for the rounded costs. For the file's own, the optimum is between the lower bound and the cost.
     OptimalRounded,
@@ -74,7 +72,7 @@ pub enum Status {
 
 impl Status {
     pub fn has_ended(self) -> bool {
-        !matches!(self, Self::Queued | Self::Running | Self::AwaitingSecondSite)
+        !matches!(self, Self::Queued | Self::Running)
     }
 
     pub fn is_proved(self) -> bool {
@@ -92,9 +90,9 @@ impl fmt::Display for Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Acknowledged {
-    /// A quorum of the job's keepers has stored it, in two sites or more.
+    /// A quorum of the keepers has stored it, in two sites or more.
     ByQuorum,
-    /// Two sites have stored it, but no quorum of keepers could be reached.
+    /// Two sites have stored it, but no quorum answered. Only a read with `without_quorum` is shown this.
     WithoutQuorum,
     /// The fleet is configured with one site.
     ByOneSite,

@@ -4,7 +4,7 @@
 use crate::connection::{Call, Connections};
 use crate::{
     Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters,
-    ResumeParameters, SubmitParameters, Ticket, Upload,
+    Recovery, ResumeParameters, SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -123,6 +123,13 @@ impl Client {
         self.json(call(Method::GET, "/v1/fleet".into())).await
     }
 
+    pub async fn recover(&self) -> Result<Recovery, Error> {
+        // It takes seconds, and should not be raced at a second peer. So one that answers is found first.
+        self.fleet().await?;
+        self.json(Call { expected: Duration::from_secs(20), ..call(Method::POST, "/v1/recover".into()) })
+            .await
+    }
+
     async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
         serde_json::from_slice(&self.fail_over(&call).await?)
             .map_err(|error| ErrorKind::Unavailable.because(format!("an unreadable reply: {error}")))
@@ -173,11 +180,16 @@ fn is_one_peers_fault(kind: ErrorKind) -> bool {
 }
 
 fn summarise(failures: &[(&str, Error)]) -> Error {
-    let shown = failures.iter().take(4).map(|(peer, error)| format!("{peer}: {error}"));
+    // A peer that lacks other peers says what to do, so those come first, and each text once.
+    let mut shown: Vec<_> = failures.iter().collect();
+    shown.sort_by_key(|(_, error)| error.reason.is_none());
+    shown.dedup_by(|(_, one), (_, other)| one.reason.is_some() && one.message == other.message);
+    let reason = shown.first().and_then(|(_, error)| error.reason);
+    let shown = shown.iter().take(4).map(|(peer, error)| format!("{peer}: {error}"));
     let reasons = shown.collect::<Vec<_>>().join("; ");
     match failures.iter().all(|(_, error)| error.kind == ErrorKind::Unauthorized) {
         true => ErrorKind::Unauthorized.because(format!("refused ({reasons})")),
-        false => ErrorKind::Unavailable.because(format!("unavailable ({reasons})")),
+        false => Error { reason, ..ErrorKind::Unavailable.because(format!("unavailable ({reasons})")) },
     }
 }
 

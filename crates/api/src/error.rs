@@ -9,6 +9,18 @@ pub struct Error {
     #[serde(rename = "error")]
     pub kind: ErrorKind,
     pub message: String,
+    /// Set if the peer is well, and lacks other peers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// Too few of the keepers answer.
+    NoQuorum,
+    /// The search is over, but no second site has stored the answer.
+    AwaitingSecondSite,
 }
 
 /// Each with its HTTP status.
@@ -28,6 +40,6 @@ pub enum ErrorKind {
 
 impl ErrorKind {
     pub fn because(self, message: impl ToString) -> Error {
-        Error { kind: self, message: message.to_string() }
+        Error { kind: self, message: message.to_string(), reason: None }
     }
 }

@@ -10,6 +10,29 @@ pub struct Fleet {
     pub site: String,
     /// Every configured site, even one with no peers.
     pub sites: Vec<Site>,
+    /// A fleet has none until its first job.
+    pub keepers: Option<Keepers>,
+}
+
+/// The peers that store answers before any client is shown them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Keepers {
+    /// It grows with each change of keepers.
+    pub epoch: u64,
+    /// How often an operator has had to recover the fleet.
+    pub recoveries: u32,
+    pub addresses: Vec<String>,
+    /// A later epoch has been proposed.
+    pub changing: bool,
+    /// Whether enough of them look alive.
+    pub quorum: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Recovery {
+    /// False if a quorum answered, so that nothing was changed.
+    pub was_needed: bool,
+    pub keepers: Option<Keepers>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -20,6 +43,8 @@ pub struct Site {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Member {
+    /// It stays with the peer's disk, whatever the address.
+    pub identity: String,
     pub address: String,
     pub alive: bool,
     pub threads: u16,

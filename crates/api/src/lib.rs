@@ -17,8 +17,8 @@ pub use client::Client;
 pub use connection::cryptography;
 pub use credential::{Credential, CredentialError, SERVER_NAME, parse_secret_toml};
 pub use decimal::Decimal;
-pub use error::{Error, ErrorKind};
-pub use fleet::{Fleet, Member, Site};
+pub use error::{Error, ErrorKind, Reason};
+pub use fleet::{Fleet, Keepers, Member, Recovery, Site};
 pub use request::{
     Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, ResumeParameters, SubmitParameters,
     Ticket, Upload, job_name,

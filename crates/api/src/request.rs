@@ -86,6 +86,8 @@ pub struct ReadParameters {
     pub wait: Option<f64>,
     #[param(inline)]
     pub edges: Option<Edges>,
+    /// If no quorum of the keepers answers, accept a proved answer that two sites have stored.
+    pub without_quorum: Option<bool>,
 }
 
 /// Whether an answer lists its edges. Watching is cheaper without them.

@@ -32,12 +32,17 @@ pub struct Remote {
     /// Print JSON, one object a line
     #[arg(long)]
     pub json: bool,
+
+    /// Only `result` has the flag.
+    #[arg(skip)]
+    pub without_quorum: bool,
 }
 
 pub struct Session {
     pub client: Client,
     patience_while_waiting: Duration,
     polls: Semaphore,
+    without_quorum: bool,
 }
 
 impl Remote {
@@ -47,6 +52,7 @@ impl Remote {
             client: client.patience(self.patience.unwrap_or(PATIENCE)),
             patience_while_waiting: self.patience.unwrap_or(PATIENCE_WHILE_WAITING),
             polls: Semaphore::new(POLLS_AT_ONCE),
+            without_quorum: self.without_quorum,
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let outcome = runtime.block_on(body(&session));
@@ -82,13 +88,17 @@ impl Session {
     }
 
     pub async fn read(&self, job: &str, edges: Edges) -> Result<Answer, api::Error> {
-        self.client.status(job, &reading(job, edges)).await.inspect(seen::remember)
+        self.client.status(job, &self.reading(job, edges)).await.inspect(seen::remember)
+    }
+
+    fn reading(&self, job: &str, edges: Edges) -> ReadParameters {
+        ReadParameters { without_quorum: self.without_quorum.then_some(true), ..reading(job, edges) }
     }
 
     /// Follows a job until it ends. `known` is its latest answer, if there has been one.
     pub async fn wait(&self, job: &str, known: Option<&Answer>, line: &Line) -> Result<Answer, api::Error> {
         let client = self.client.clone().patience(Duration::ZERO);
-        let mut parameters = reading(job, Edges::OnceEnded);
+        let mut parameters = self.reading(job, Edges::OnceEnded);
         parameters.wait = Some(PROGRESS_EVERY.as_secs_f64());
         let mut latest = known.cloned();
         let mut heard = Instant::now();
@@ -121,7 +131,11 @@ impl Session {
 }
 
 pub fn reading(job: &str, edges: Edges) -> ReadParameters {
-    ReadParameters { seen: seen::recall(job).map(|cost| cost.to_string()), wait: None, edges: Some(edges) }
+    ReadParameters {
+        seen: seen::recall(job).map(|cost| cost.to_string()),
+        edges: Some(edges),
+        ..Default::default()
+    }
 }
 
 pub fn address(text: &str) -> Result<String, &'static str> {

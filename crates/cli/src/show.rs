@@ -1,6 +1,6 @@
 //! Answers on standard output, for people or as JSON.
 
-use api::{Acknowledged, Answer, Assurance, Decimal, Fleet, Status};
+use api::{Acknowledged, Answer, Assurance, Decimal, Fleet, Keepers, Status};
 use std::io::{Result, Write, stdout};
 
 /// Enough of a job's id to name it.
@@ -94,7 +94,17 @@ pub fn sites(fleet: &Fleet) -> Result<()> {
             [alive, site.peers.len() - alive, threads, busy].map(|count| count.to_string());
         [site.name.clone(), alive, dead, threads, busy]
     });
-    table(["site", "live peers", "dead", "threads", "busy"], 1..5, rows)
+    table(["site", "live peers", "dead", "threads", "busy"], 1..5, rows)?;
+    fleet.keepers.iter().try_for_each(keepers)
+}
+
+pub fn keepers(keepers: &Keepers) -> Result<()> {
+    let state = match (keepers.quorum, keepers.changing) {
+        (false, _) => ", of which too few look alive for a quorum",
+        (true, true) => ", handing over to new ones",
+        (true, false) => "",
+    };
+    line(format_args!("{} keepers in epoch {}{state}", keepers.addresses.len(), keepers.epoch))
 }
 
 fn table<const COLUMNS: usize>(

@@ -9,7 +9,6 @@ use serde_json::value::RawValue;
 pub enum Status {
     Queued,
     Running,
-    AwaitingSecondSite,
     Optimal,
     Infeasible,
     TimeLimit,
@@ -24,11 +23,6 @@ impl Status {
     }
 
     pub fn has_ended(self) -> bool {
-        !matches!(self, Self::Queued | Self::Running | Self::AwaitingSecondSite)
-    }
-
-    /// Whether there is nothing left to search, though the answer may still await its second site.
-    pub fn search_is_over(self) -> bool {
         !matches!(self, Self::Queued | Self::Running)
     }
 }
@@ -37,9 +31,18 @@ impl Status {
 #[serde(rename_all = "snake_case")]
 pub enum Acknowledged {
     ByQuorum,
-    /// Two sites stored the final answer, but its keepers could not be reached.
+    /// Only for a client that asks, which the recording ones never do.
     WithoutQuorum,
     ByOneSite,
+}
+
+/// Why a peer refused to show a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    NoQuorum,
+    /// The search is over, but no second site has stored the answer.
+    AwaitingSecondSite,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -57,10 +60,6 @@ pub struct Answer {
 impl Answer {
     pub fn parse(body: &str) -> Result<Self, String> {
         serde_json::from_str(body).map_err(|error| error.to_string())
-    }
-
-    pub fn is_without_quorum(&self) -> bool {
-        self.acknowledged == Some(Acknowledged::WithoutQuorum)
     }
 
     pub fn cost(&self) -> Option<Cost> {

@@ -11,10 +11,10 @@ mod record;
 mod recorder;
 mod recovery;
 
-pub use answer::{Acknowledged, Answer, Status};
+pub use answer::{Acknowledged, Answer, Reason, Status};
 pub use check::{Verdict, Violation, check, check_with_control};
 pub use clients::{Clients, Workload};
 pub use cost::Cost;
 pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};
-pub use recorder::{Moment, Recorder, Sighting};
+pub use recorder::{Moment, Recorder};
 pub use recovery::seconds_to_recover;

@@ -1,6 +1,6 @@
 //! The format of a history: one JSON object a line, all timed by one clock.
 
-use crate::{Answer, Cost};
+use crate::{Answer, Cost, Reason};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -196,6 +196,12 @@ impl Reply {
             Self::Http { code: 200..300, body } => Some(body),
             _ => None,
         }
+    }
+
+    /// The reason that a refusal gave, if any.
+    pub fn reason(&self) -> Option<Reason> {
+        let Self::Http { code: 503, body } = self else { return None };
+        Reason::deserialize(serde_json::from_str::<serde_json::Value>(body).ok()?.get("reason")?).ok()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The one clock and the one log that the clients and the fault injector share.
 
 use crate::fleet::Fleet;
-use crate::{Answer, Event, History, PeerIndex, Record, Seconds, Status};
+use crate::{Call, Event, History, PeerIndex, Reason, Record, Seconds, Status};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
@@ -24,8 +24,8 @@ struct Log {
     file: File,
     write_error: Option<io::Error>,
     fleet: Fleet,
-    /// By job, each answer that brought a new status or cost.
-    sightings: HashMap<String, Vec<Sighting>>,
+    /// By job, each moment that has come, with the first peer to tell of it.
+    sightings: HashMap<String, Vec<(Moment, PeerIndex)>>,
 }
 
 /// A point in a job's life, as some client sees it, at which to aim a fault.
@@ -35,14 +35,7 @@ pub enum Moment {
     SolutionAcknowledged,
     Status(Status),
     Ended,
-}
-
-#[derive(Clone, Debug)]
-pub struct Sighting {
-    pub at: Seconds,
-    /// The peer that gave the answer.
-    pub peer: PeerIndex,
-    pub answer: Answer,
+    Refused(Reason),
 }
 
 impl Recorder {
@@ -65,24 +58,25 @@ impl Recorder {
     }
 
     pub fn record(&self, event: Event) {
-        let answer = if let Event::Call(call) = &event { call.answer().and_then(Result::ok) } else { None };
+        let moments = if let Event::Call(call) = &event { Moment::all_in(call) } else { Vec::new() };
         let mut log = self.log();
         let record = Record { at: self.now(), event };
         log.fleet.apply(&record);
-        if let (Event::Call(call), Some(answer)) = (&record.event, answer) {
+        if let Event::Call(call) = &record.event {
             let known = log.sightings.entry(call.job.clone()).or_default();
-            let gist = |answer: &Answer| (answer.status, answer.cost());
-            if known.iter().all(|earlier| gist(&earlier.answer) != gist(&answer)) {
-                known.push(Sighting { at: record.at, peer: call.peer, answer });
-                self.0.sighted.notify_all();
+            for moment in moments {
+                if known.iter().all(|&(earlier, _)| earlier != moment) {
+                    known.push((moment, call.peer));
+                    self.0.sighted.notify_all();
+                }
             }
         }
         log.append(record);
     }
 
-    /// Returns the first sighting of the moment as soon as there is one, or `None` after the timeout.
-    pub fn wait_for(&self, job: &str, moment: Moment, timeout: Duration) -> Option<Sighting> {
-        let find = |log: &Log| log.sightings.get(job)?.iter().find(|seen| moment.is(&seen.answer)).cloned();
+    /// Returns the first peer to tell of the moment as soon as there is one, or `None` after the timeout.
+    pub fn wait_for(&self, job: &str, moment: Moment, timeout: Duration) -> Option<PeerIndex> {
+        let find = |log: &Log| Some(log.sightings.get(job)?.iter().find(|seen| seen.0 == moment)?.1);
         let waited = self.0.sighted.wait_timeout_while(self.log(), timeout, |log| find(log).is_none());
         find(&waited.unwrap_or_else(PoisonError::into_inner).0)
     }
@@ -117,12 +111,13 @@ impl Log {
 }
 
 impl Moment {
-    fn is(self, answer: &Answer) -> bool {
-        match self {
-            Self::JobAcknowledged => true,
-            Self::SolutionAcknowledged => answer.cost().is_some(),
-            Self::Status(status) => answer.status == status,
-            Self::Ended => answer.status.has_ended(),
-        }
+    fn all_in(call: &Call) -> Vec<Self> {
+        let Some(Ok(answer)) = call.answer() else {
+            return call.reply.reason().map(Self::Refused).into_iter().collect();
+        };
+        let mut moments = vec![Self::JobAcknowledged, Self::Status(answer.status)];
+        moments.extend(answer.cost().map(|_| Self::SolutionAcknowledged));
+        moments.extend(answer.status.has_ended().then_some(Self::Ended));
+        moments
     }
 }

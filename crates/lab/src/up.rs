@@ -135,7 +135,7 @@ fn describe(fleet: &Fleet, links: &[Measured], dir: &Path) -> String {
 
 fn describe_as_json(fleet: &Fleet, links: &[Measured], dir: &Path) -> String {
     let peers = fleet.machines.iter().enumerate().map(|(peer, machine)| {
-        json!({"peer": peer, "site": fleet.site_name(peer), "api": machine.api, "listen": machine.listen,
+        json!({"peer": peer, "site": fleet.site_name(peer), "api": machine.api, "listen": machine.listen(),
                "pid": machine.pid(), "data": machine.data.to_string_lossy(), "log": machine.log.to_string_lossy()})
     });
     json!({"client": fleet.client_file().to_string_lossy(), "peer": fleet.apis(), "dir": dir.to_string_lossy(),

@@ -6,11 +6,6 @@ import { write } from "./dom.js";
 const STATUSES = {
   queued: ["Queued", "active", "Stored, and waiting for its first tree."],
   running: ["Searching", "active", "No tree can cost less than the lower bound."],
-  awaiting_second_site: [
-    "Awaiting a site",
-    "wary",
-    "The search is over. Its answer is final once a second site has stored it.",
-  ],
   optimal: ["Optimal", "good", "Proved: no tree over these routes costs less."],
   optimal_rounded: [
     "Optimal if rounded",
@@ -39,8 +34,7 @@ export function showStatus(badge, job) {
 }
 
 export const isSearching = (answer) => ["queued", "running"].includes(answer?.status);
-export const hasEnded = (answer) =>
-  !!answer && !isSearching(answer) && answer.status !== "awaiting_second_site";
+export const hasEnded = (answer) => !!answer && !isSearching(answer);
 
 /** Groups the digits, and never rounds. */
 export const number = (value) =>

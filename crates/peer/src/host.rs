@@ -192,6 +192,18 @@ impl Host {
             Note::Rescued { job, subtrees, holders, .. } => {
                 tracing::info!(job, subtrees, ?holders, "rescued work")
             }
+            Note::Keepers { epoch, recoveries, keepers, silent } => {
+                tracing::info!(epoch, recoveries, ?keepers, ?silent, "keepers changed")
+            }
+            Note::TrustedDisks { epoch, restarted, unheard } => {
+                let restarted: Vec<_> = restarted.iter().map(|keeper| keeper.peer).collect();
+                tracing::info!(
+                    epoch,
+                    ?restarted,
+                    unheard,
+                    "took over from the disks of keepers that had restarted"
+                )
+            }
             Note::Trouble { job, message } => tracing::error!(job, "{message}"),
             note => tracing::debug!(?note),
         }

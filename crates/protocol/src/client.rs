@@ -1,6 +1,6 @@
 //! What a client may ask of any peer, and what it gets back.
 
-use crate::{Bytes, JobId, JobOptions, PeerId, Ticket};
+use crate::{Bytes, Identity, JobId, JobOptions, PeerId, Process, Ticket};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -20,6 +20,10 @@ pub enum Request {
     Status {
         job: JobId,
         seen: Option<Cost>,
+    },
+    /// The same, but if the keepers do not answer, a proved answer that two sites have stored will do.
+    StatusWithoutQuorum {
+        job: JobId,
     },
     Cancel {
         job: JobId,
@@ -42,6 +46,8 @@ pub enum Request {
         job: JobId,
     },
     Fleet,
+    /// An operator's word that the keepers which do not answer are gone for good. Whatever only they held is lost.
+    Recover,
 }
 
 #[derive(Clone, Debug)]
@@ -51,11 +57,25 @@ pub enum Reply {
     Job(Box<JobView>),
     List(Vec<(JobId, JobOptions)>),
     File(JobOptions, Bytes),
-    Fleet(Vec<MemberView>),
+    /// A fleet has no keepers until its first ticket.
+    Fleet(Vec<MemberView>, Option<KeepersView>),
+    Recovered {
+        was_needed: bool,
+        keepers: Option<KeepersView>,
+    },
+    /// Like `Unavailable`, for want of other peers. The text says what to do.
+    Withheld(Obstacle, String),
     /// This peer cannot be sure, for this reason. Another peer, or this one later, may be.
     Unavailable(String),
     /// The request can never succeed as it stands.
     Refused(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    NoQuorum,
+    /// The search is over, but no second site has stored the answer.
+    AwaitingSecondSite,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,8 +84,6 @@ pub enum Status {
     /// Accepted, and not yet presolved.
     Queued,
     Running,
-    /// The search is over, but no second site has stored the answer.
-    AwaitingSecondSite,
     Optimal,
     Infeasible,
     /// Stopped unproved, at the job's time limit or gap.
@@ -79,7 +97,7 @@ pub enum Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Acknowledged {
-    /// Two sites have stored it, but no quorum of the job's keepers could be reached (rule 9's last resort).
+    /// It is proved and two sites have stored it, but no quorum answered. Only a client that asks is shown this.
     WithoutQuorum,
     /// A quorum of keepers has stored it. That spans two sites, unless the fleet is configured with one.
     ByQuorum,
@@ -90,10 +108,9 @@ pub struct JobView {
     pub job: JobId,
     pub options: JobOptions,
     pub status: Status,
-    /// Only ever an acknowledged solution. `AwaitingSecondSite` withholds any but the optimum.
+    /// Only ever an acknowledged solution.
     pub best: Option<Arc<Solution>>,
-    /// `None` with `AwaitingSecondSite`.
-    pub acknowledged: Option<Acknowledged>,
+    pub acknowledged: Acknowledged,
     pub lower_bound: Cost,
     /// The size of the search tree so far, without repeated work.
     pub nodes: u64,
@@ -114,10 +131,23 @@ pub struct Glance {
     pub share_done: f64,
 }
 
+/// The last epoch that this peer knows to be installed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct KeepersView {
+    pub epoch: u64,
+    pub recoveries: u32,
+    pub keepers: Vec<Process>,
+    /// A later one has been proposed.
+    pub is_changing: bool,
+    /// A hint, some seconds old.
+    pub has_quorum: bool,
+}
+
 /// A hint, some seconds old.
 #[derive(Clone, Copy, Debug)]
 pub struct MemberView {
     pub peer: PeerId,
+    pub identity: Identity,
     pub alive: bool,
     pub threads: u16,
     pub busy: u16,

@@ -41,17 +41,11 @@ pub struct Timing {
     pub beat: Duration,
     /// How long a request may wait before it is answered `Unavailable`.
     pub request: Duration,
-    /// How long an ended job waits for a quorum of its keepers before two sites suffice (rule 9).
-    pub quorum: Duration,
 }
 
 impl Default for Timing {
     fn default() -> Self {
-        Self {
-            beat: Duration::from_secs(1),
-            request: Duration::from_secs(3),
-            quorum: Duration::from_secs(30),
-        }
+        Self { beat: Duration::from_secs(1), request: Duration::from_secs(3) }
     }
 }
 
@@ -64,6 +58,21 @@ impl Timing {
     /// A neighbour that has not answered for this long is replaced.
     pub(crate) fn silence(&self) -> Duration {
         self.beat * 5 / 2
+    }
+
+    /// A keeper that has answered no ping for this long is replaced.
+    pub(crate) fn attendance(&self) -> Duration {
+        self.beat * 3 / 2
+    }
+
+    /// How long the other keepers are waited for before a quorum of restarted ones will do, whose disks may be old.
+    pub(crate) fn patience(&self) -> Duration {
+        self.beat * 5
+    }
+
+    /// How long `recover` may wait before it is answered `Unavailable`.
+    pub(crate) fn recovery(&self) -> Duration {
+        self.beat * 20
     }
 
     pub(crate) fn lease(&self) -> Duration {

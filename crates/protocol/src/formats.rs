@@ -3,14 +3,15 @@
 //! `formats/` describes each, in a file named after its version. The description is derived from the types, and from
 //! samples of what is encoded by hand.
 
+use crate::answers::{Change, Epochs};
 use crate::catch_up::Completeness;
 use crate::fleet::Attachment;
 use crate::job::{Checkpoint, JobRecord, Sketch};
 use crate::message::{Body, Envelope, Scope};
 use crate::record::{FORMAT, seal};
-use crate::register::{EndKind, KeeperState};
+use crate::verdict::EndKind;
 use crate::work::Activity;
-use crate::{Acknowledged, Digest, JobOptions, Lane, PeerId, VERSION};
+use crate::{Digest, Identity, JobOptions, Lane, PeerId, VERSION};
 use search::{Decision, Trie};
 use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
 use std::fs;
@@ -74,12 +75,11 @@ fn compare(kind: &str, version: u32, constant: &str, mut lines: Vec<String>) {
 fn messages_change_only_with_the_version() {
     let lines = describe!(
         SocketAddr,
-        Acknowledged,
         Activity,
         Attachment,
         Completeness,
         EndKind,
-        KeeperState,
+        Change,
         Lane,
         Scope,
         Sketch,
@@ -91,7 +91,8 @@ fn messages_change_only_with_the_version() {
 
 #[test]
 fn records_change_only_with_the_format() {
-    let mut lines = describe!(SocketAddr, Acknowledged, EndKind, Vec<PeerId>, JobRecord, Checkpoint);
+    let mut lines =
+        describe!(SocketAddr, EndKind, Vec<(PeerId, Identity)>, (Identity, Epochs), JobRecord, Checkpoint);
     lines.push(format!("a sealed record: {:?}", seal(&(300u32, "text"))));
     compare("disk", FORMAT.into(), "FORMAT in record.rs", lines);
 }

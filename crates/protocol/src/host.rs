@@ -1,6 +1,6 @@
 //! The contract between a peer and whatever hosts it: a process or the simulator.
 
-use crate::{Chore, ChoreDone, Death, JobId, Key, Order, PeerId, Reply, Report, Request, Task};
+use crate::{Chore, ChoreDone, Death, JobId, Key, Order, PeerId, Process, Reply, Report, Request, Task};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -112,6 +112,10 @@ pub enum Note {
     Yielded { job: String },
     /// The peer learned that the job's search is over.
     Ended { job: String, status: crate::Status },
+    /// The peer learned of new keepers. Those of `silent` sites stay until their sites can replace them.
+    Keepers { epoch: u64, recoveries: u32, keepers: Vec<PeerId>, silent: Vec<PeerId> },
+    /// The peer installed the epoch from the disks of keepers that had restarted, without hearing so many others.
+    TrustedDisks { epoch: u64, restarted: Vec<Process>, unheard: usize },
     /// A solver's or a disk's error.
     Trouble { job: Option<String>, message: String },
 }

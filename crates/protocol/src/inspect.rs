@@ -1,5 +1,6 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
+use crate::answers::Change;
 use crate::job::{Checkpoint, JobRecord};
 use crate::message::{Body, Envelope};
 use crate::record::unseal;
@@ -36,11 +37,13 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
     match codec::decode(bytes).map(|Envelope { body, .. }| body) {
         Some(Body::Forward(parcel)) => purpose(&parcel.message),
         Some(Body::Beat(_) | Body::IsDiskEmpty(_) | Body::DiskIsEmpty(_)) => "membership",
+        Some(Body::Change(Change::Ping(_) | Change::Pong(_))) => "membership",
         Some(Body::Summaries(_) | Body::Comparison(_) | Body::Differences(_)) => "catalog",
         Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
         Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_)) => "ledgers",
         Some(Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_)) => "register",
+        Some(Body::Change(_)) => "keepers",
         Some(_) => "stealing",
         None => "nothing",
     }

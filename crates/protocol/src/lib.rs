@@ -1,9 +1,10 @@
 //! A peer as a pure state machine: events and the time go in, ordered effects come out.
 //! It knows nothing of sockets, clocks, threads or Steiner trees.
 //!
-//! Truth and scheduling are kept apart. `job` and `register` hold what must be right. `fleet` and `work`
+//! Truth and scheduling are kept apart. `job` and `answers` hold what must be right. `fleet` and `work`
 //! hold hints about who is alive and who does what, and a wrong hint costs only time.
 
+mod answers;
 mod catch_up;
 mod chore;
 mod client;
@@ -20,20 +21,20 @@ mod names;
 mod outbox;
 mod peer;
 mod record;
-mod register;
 mod requests;
 mod spec;
+mod verdict;
 mod work;
 
 pub use catch_up::NotReady;
 pub use chore::{Chore, ChoreDone, Loader};
-pub use client::{Acknowledged, Glance, JobView, MemberView, Reply, Request, Status};
+pub use client::{Acknowledged, Glance, JobView, KeepersView, MemberView, Obstacle, Reply, Request, Status};
 pub use config::{Config, Timing};
 pub use host::{
     Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Mib, Note, RequestId, Stats, Time,
     WorkerId, WriteId,
 };
-pub use names::{BadDigest, Digest, Incarnation, JobId, PeerId, Site};
+pub use names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use peer::Peer;
 pub use record::{Key, OtherFormat, check_format};
 pub use spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
@@ -41,4 +42,4 @@ pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Wor
 pub use work::{Assignment, Death};
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;

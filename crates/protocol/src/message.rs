@@ -1,11 +1,12 @@
 //! Everything that peers say to each other. Any message may be lost, repeated or late.
 
+use crate::answers::{Change, Epochs};
 use crate::catch_up::{Comparison, Differences};
 use crate::fleet::{Attachment, RosterEntry};
 use crate::job::{Catalog, KeptOffer, Outgrown, Outlook, PlanOffer, Snapshot};
-use crate::register::{KeeperState, Mark, Verdict};
+use crate::verdict::{Mark, Verdict};
 use crate::work::{SetbackReport, Subtree, WireLease};
-use crate::{Acknowledged, BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
+use crate::{BlobId, Digest, Incarnation, JobId, Lane, PeerId, Spec};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -58,6 +59,7 @@ pub enum Body {
     WantVerdict(JobId),
     Keep(Box<Keep>),
     Vote(Vote),
+    Change(Change),
 
     // Stealing.
     Steal(Steal),
@@ -100,6 +102,7 @@ impl Body {
             Self::Forward(parcel) => parcel.lane,
             Self::Chunk { .. } | Self::Kept(..) | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
+            Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,
             _ => Lane::Urgent,
         }
@@ -114,7 +117,15 @@ pub struct Beat {
     /// A leaf has no use for whole ledgers.
     pub is_leaf: bool,
     pub members: Vec<RosterEntry>,
+    pub digests: Digests,
+}
+
+/// Of what neighbours should hold alike. Every beat carries them, so that lost news is repaired for ever.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Digests {
     pub catalog: Catalog,
+    #[serde(with = "postcard::fixint::le")]
+    pub epochs: u64,
 }
 
 /// What the sender has of a job, so that the receiver can ask for what it lacks.
@@ -131,8 +142,8 @@ pub struct Summary {
     pub outgrown: Outgrown,
     /// The sender's verdict, once the job has ended.
     pub ended: Option<Mark>,
-    /// Set once that verdict is final and acknowledged.
-    pub settled: Option<Acknowledged>,
+    /// Whether that verdict is final and acknowledged.
+    pub settled: bool,
 }
 
 /// Ledgers of different plans never merge (rule 3), so every fact names its plan.
@@ -185,6 +196,8 @@ pub struct Keep {
     pub spec: Spec,
     pub has_file: bool,
     pub round: u64,
+    /// The digest of the sender's epochs.
+    pub epochs: u64,
     /// The sender wants to hear when this is stored.
     pub mark: Mark,
     /// Whether it also wants any verdict that the mark does not cover.
@@ -197,14 +210,14 @@ pub struct Keep {
 pub struct Vote {
     pub job: JobId,
     pub round: u64,
-    pub incarnation: Incarnation,
-    pub state: KeeperState,
+    /// Left out if the vote must not count towards a quorum.
+    pub incarnation: Option<Incarnation>,
+    /// Set if the voter's differ from the asker's.
+    pub epochs: Option<Epochs>,
     /// Set if the voter was read, and knows more than the asker.
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file.
     pub stored: Option<Mark>,
-    /// The voter has already waited in vain for a quorum, so the asker need not wait all over again.
-    pub gave_up: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,7 +12,29 @@ pub type Site = u8;
 /// Random, and fresh at every boot (rule 7).
 pub type Incarnation = u64;
 
-/// A peer's name. It outlives a boot and a disk.
+/// A peer's name. It is random and kept on the peer's disk, so it outlives a boot and an address, but not the disk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Identity(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// One boot of one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Process {
+    pub peer: PeerId,
+    pub identity: Identity,
+    pub incarnation: Incarnation,
+}
+
+/// Names the first keepers of a fleet. Only they and their successors may answer for its jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Founding(pub u64);
+
+/// Where a peer is for now. Links and other hints go by it, and nothing that must be right.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId {
     pub site: Site,
@@ -48,6 +70,10 @@ impl Digest {
         let mut digest = [0; 16];
         blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut digest);
         Self(digest)
+    }
+
+    pub(crate) fn short(self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
     }
 }
 

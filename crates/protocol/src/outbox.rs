@@ -3,7 +3,8 @@
 use crate::fleet::Routes;
 use crate::message::{Body, Envelope};
 use crate::{
-    Assignment, Bytes, Config, Effect, Key, Lane, Note, PeerId, Stats, Time, Timing, WriteId, codec,
+    Assignment, Bytes, Config, Effect, Identity, Key, Lane, Note, PeerId, Process, Stats, Time, Timing,
+    WriteId, codec,
 };
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
@@ -17,6 +18,8 @@ pub const EPOCH: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub struct Outbox {
     pub config: Config,
+    /// A new one, until the boot finds one on the disk.
+    pub identity: Identity,
     pub timing: Timing,
     pub now: Time,
     pub rng: Pcg64Mcg,
@@ -39,6 +42,7 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(config: Config, now: Time) -> Self {
         Self {
+            identity: Identity(search::mix(config.incarnation)),
             timing: config.timing,
             now,
             rng: Pcg64Mcg::seed_from_u64(config.incarnation),
@@ -58,6 +62,10 @@ impl Outbox {
 
     pub fn me(&self) -> PeerId {
         self.config.me
+    }
+
+    pub fn process(&self) -> Process {
+        Process { peer: self.me(), identity: self.identity, incarnation: self.config.incarnation }
     }
 
     pub fn is_abroad(&self, peer: PeerId) -> bool {
@@ -135,6 +143,13 @@ impl Outbox {
             Config { me, incarnation, sites: 3, threads: 1, memory: 4096, join: Vec::new(), timing },
             EPOCH,
         )
+    }
+}
+
+#[cfg(test)]
+impl Process {
+    pub fn for_test(site: crate::Site, number: u16) -> Self {
+        Outbox::for_test(site, number).process()
     }
 }
 

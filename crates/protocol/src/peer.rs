@@ -1,15 +1,17 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
+use crate::answers::Answers;
 use crate::catch_up::{NotReady, Passes, Readiness};
 use crate::fleet::Overlay;
 use crate::job::{Downloads, Job, Jobs};
-use crate::message::{Body, Envelope};
+use crate::message::{Body, Digests, Envelope};
 use crate::outbox::{EPOCH, Outbox};
 use crate::record::{seal, unseal};
 use crate::requests::Requests;
 use crate::work::{Crew, Giver, RollCall, Setbacks, Thief, place_by_memory, rescue, share_fleet};
 use crate::{
-    BlobId, Bytes, Config, Effect, Event, Glance, JobId, Key, Note, PeerId, Stats, Time, WriteId, codec,
+    BlobId, Bytes, Config, Effect, Event, Glance, Identity, JobId, KeepersView, Key, Note, PeerId, Stats,
+    Time, WriteId, codec,
 };
 use search::Ledger;
 
@@ -23,6 +25,7 @@ pub struct Peer {
     out: Outbox,
     overlay: Overlay,
     jobs: Jobs,
+    answers: Answers,
     downloads: Downloads,
     passes: Passes,
     readiness: Readiness,
@@ -42,8 +45,11 @@ impl Peer {
         let mut out = Outbox::new(config, now + EPOCH);
         let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
         let mut is_filled = false;
+        let record = records.iter().find(|(key, _)| *key == Key::Keepers);
+        let answers = Answers::boot(record.map(|(_, bytes)| &bytes[..]), &mut out);
         for (key, bytes) in records {
             match key {
+                Key::Keepers => {}
                 Key::Roster => overlay.roster.remember(unseal(&bytes).unwrap_or_default(), &out),
                 Key::Filled => is_filled = unseal::<()>(&bytes).is_some(),
                 _ => jobs.restore(key, &bytes, &mut out),
@@ -57,6 +63,7 @@ impl Peer {
             out,
             overlay,
             jobs,
+            answers,
             downloads,
             crew,
             thief,
@@ -104,7 +111,10 @@ impl Peer {
                 self.readiness.on_resolved(name, addresses);
             }
             Event::ShortOfMemory { requests } => crew.on_short_of_memory(requests, jobs, out),
-            Event::Leave => crew.leave(out),
+            Event::Leave => {
+                crew.leave(out);
+                self.answers.leave();
+            }
         }
         self.advance(false);
     }
@@ -159,9 +169,17 @@ impl Peer {
         Some((search.offer.id, search.ledgers().collect()))
     }
 
-    /// Whether this peer votes as one of the job's keepers, with all that it knows on its disk.
-    pub fn is_caught_up(&self, job: JobId) -> bool {
-        self.jobs.get(job).is_some_and(Job::is_caught_up)
+    pub fn identity(&self) -> Identity {
+        self.out.identity
+    }
+
+    pub fn keepers(&self) -> Option<KeepersView> {
+        self.answers.view(&self.overlay, &self.out)
+    }
+
+    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows.
+    pub fn would_suffice(&self, identities: &[Identity]) -> bool {
+        self.answers.would_suffice(identities, &self.jobs)
     }
 
     /// Whether the fleet can rely on this peer, so that another may be taken down.
@@ -178,10 +196,7 @@ impl Peer {
             return Err(NotReady::Fetching(jobs.all().count()));
         }
         self.readiness.check(jobs, overlay, out)?;
-        match jobs.all().filter(|job| job.owes_its_vote()).count() {
-            0 => Ok(()),
-            jobs => Err(NotReady::Keeper(jobs)),
-        }
+        self.answers.unsteady(overlay, out).map_or(Ok(()), |why| Err(NotReady::Keepers(why)))
     }
 
     fn set_time(&mut self, now: Time) {
@@ -195,8 +210,8 @@ impl Peer {
     }
 
     fn beat(&mut self) {
-        let Self { out, overlay, jobs, crew, .. } = self;
-        overlay.beat(jobs.catalog(), out);
+        let Self { out, overlay, jobs, answers, crew, .. } = self;
+        overlay.beat(digests(jobs, answers), out);
         crew.renew_claims(jobs, out);
         rescue(crew, jobs, overlay, out);
         crew.release_reserve_of_poor_jobs(jobs, overlay, out);
@@ -214,16 +229,17 @@ impl Peer {
 
     fn advance(&mut self, on_beat: bool) {
         loop {
-            let Self { out, overlay, jobs, crew, downloads, .. } = self;
+            let Self { out, overlay, jobs, answers, crew, downloads, .. } = self;
             if !self.has_left {
-                overlay.greet_arrivals(jobs.catalog(), out);
+                overlay.greet_arrivals(digests(jobs, answers), out);
             }
-            self.requests.advance(jobs, crew, overlay, out);
-            jobs.advance(overlay, downloads, out);
+            self.requests.advance(jobs, answers, crew, overlay, out);
+            answers.advance(jobs, overlay, out);
+            jobs.advance(overlay, downloads, out, |job, out| answers.advance_job(job, overlay, out));
             let Some(body) = out.to_self.pop_front() else { break };
             self.receive(self.out.me(), body);
         }
-        let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        let Self { out, overlay, jobs, answers, crew, downloads, .. } = self;
         crew.throttle(jobs, out);
         jobs.announce(overlay, out);
         self.passes.advance(jobs, overlay, out);
@@ -247,7 +263,7 @@ impl Peer {
         jobs.gossip(on_beat, is_leaving_now, overlay, out);
         if is_leaving_now {
             self.has_left = true;
-            overlay.leave(jobs.catalog(), out);
+            overlay.leave(digests(jobs, answers), out);
             jobs.for_each_running(|job| job.checkpoint_now(out));
         }
     }
@@ -267,14 +283,15 @@ impl Peer {
     }
 
     fn receive(&mut self, from: PeerId, body: Body) {
-        let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        let Self { out, overlay, jobs, answers, crew, downloads, .. } = self;
         match body {
             Body::Beat(_) if self.has_left => {}
             Body::Beat(beat) => {
-                overlay.on_beat(from, &beat, jobs.catalog(), out);
+                overlay.on_beat(from, &beat, digests(jobs, answers), out);
+                answers.on_digest(from, beat.digests.epochs, out);
                 // A stranger learns of the jobs from the parents that it is about to find.
                 let is_comparing = self.readiness.is_comparing();
-                if overlay.is_linked(from) && (is_comparing || beat.catalog != jobs.catalog()) {
+                if overlay.is_linked(from) && (is_comparing || beat.digests.catalog != jobs.catalog()) {
                     self.passes.begin(from, is_comparing);
                 }
             }
@@ -304,9 +321,10 @@ impl Peer {
             Body::Gossip(batch) => jobs.on_gossip(from, batch, overlay, out),
             Body::Keep(keep) => {
                 if let Some(job) = jobs.learn(keep.spec.clone(), out) {
-                    job.on_keep(from, &keep, downloads, out);
+                    answers.on_keep(from, &keep, job, downloads, out);
                 }
             }
+            Body::Change(change) => answers.on_change(from, change, jobs, out),
             Body::Steal(steal) => self.giver.on_steal(from, steal, crew, jobs, out),
             Body::NoLongerHungry => self.giver.forget(from),
             Body::Gift(gift) => self.thief.on_gift(from, gift, crew, jobs, out),
@@ -335,7 +353,7 @@ impl Peer {
             Body::WantKept(_) => job.kept.on_asked(from, out),
             Body::Verdict(_, verdict) => _ = job.merge(&verdict, out),
             Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict.clone())),
-            Body::Vote(vote) => job.on_vote(from, &vote, out),
+            Body::Vote(vote) => self.answers.on_vote(from, &vote, job, out),
             _ => {}
         }
     }
@@ -348,6 +366,7 @@ impl Peer {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
             }
             None if key == Key::Filled => self.readiness.on_written(result.is_ok()),
+            None if key == Key::Keepers => self.answers.on_written(result.is_ok(), out),
             None => self.overlay.roster.unsaved |= result.is_err(),
         }
         if let (Err(error), None) = (&result, &out.stats.disk_error) {
@@ -355,4 +374,8 @@ impl Peer {
         }
         out.stats.disk_error = result.err();
     }
+}
+
+fn digests(jobs: &Jobs, answers: &Answers) -> Digests {
+    Digests { catalog: jobs.catalog(), epochs: answers.digest() }
 }

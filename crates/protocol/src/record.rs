@@ -9,7 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 
 /// The version of all records. A peer reads no other.
-pub(crate) const FORMAT: u8 = 2;
+pub(crate) const FORMAT: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("its records are in format {0}, and this release reads only format {FORMAT}")]
@@ -21,6 +21,8 @@ pub enum Key {
     Roster,
     /// Present once this disk has held all of the fleet's jobs.
     Filled,
+    /// This peer's identity, and the epochs of the keepers.
+    Keepers,
     /// The spec and the register. Losing this or the file loses what was acknowledged.
     Job(JobId),
     File(JobId),
@@ -32,14 +34,14 @@ pub enum Key {
 impl Key {
     pub fn job(self) -> Option<JobId> {
         match self {
-            Self::Roster | Self::Filled => None,
+            Self::Roster | Self::Filled | Self::Keepers => None,
             Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) => Some(job),
         }
     }
 
     /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
     pub fn is_read_at_boot(self) -> bool {
-        matches!(self, Self::Roster | Self::Filled | Self::Job(_))
+        matches!(self, Self::Roster | Self::Filled | Self::Keepers | Self::Job(_))
     }
 }
 
@@ -49,6 +51,7 @@ impl fmt::Display for Key {
         match self {
             Self::Roster => write!(f, "roster"),
             Self::Filled => write!(f, "filled"),
+            Self::Keepers => write!(f, "keepers"),
             Self::Job(job) => write!(f, "{job}.job"),
             Self::File(job) => write!(f, "{job}.file"),
             Self::Plan(job) => write!(f, "{job}.plan"),
@@ -62,7 +65,10 @@ impl FromStr for Key {
 
     fn from_str(name: &str) -> Result<Self, ()> {
         let Some((job, kind)) = name.split_once('.') else {
-            return [Self::Roster, Self::Filled].into_iter().find(|key| key.to_string() == name).ok_or(());
+            return [Self::Roster, Self::Filled, Self::Keepers]
+                .into_iter()
+                .find(|key| key.to_string() == name)
+                .ok_or(());
         };
         let job = job.parse().map_err(drop)?;
         match kind {

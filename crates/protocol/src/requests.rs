@@ -1,12 +1,12 @@
 //! Clients' requests.
 
+use crate::answers::{Answers, Waiter};
 use crate::fleet::Overlay;
-use crate::job::{Job, Jobs, Waiter};
+use crate::job::{Job, Jobs};
 use crate::outbox::Outbox;
-use crate::register::{EndKind, choose_keepers};
+use crate::verdict::EndKind;
 use crate::work::{Crew, Subtree};
-use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Ticket, Time};
-use rand::Rng;
+use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time};
 use std::time::Duration;
 
 const MOST_WAITING: usize = 4096;
@@ -25,7 +25,7 @@ enum Handled {
     Replied(Reply),
     /// The job will reply.
     Passed,
-    NotYet(Request, &'static str),
+    NotYet(Request, Reply),
 }
 
 impl Requests {
@@ -37,29 +37,48 @@ impl Requests {
         }
     }
 
-    pub fn advance(&mut self, jobs: &mut Jobs, crew: &mut Crew, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(
+        &mut self,
+        jobs: &mut Jobs,
+        answers: &mut Answers,
+        crew: &mut Crew,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
         self.resumed.retain(|&job| !start(job, jobs, crew, overlay, out));
         for (id, request, deadline) in std::mem::take(&mut self.waiting) {
             let handled = match request {
-                Request::Ticket => ticket(deadline, overlay, out),
+                Request::Ticket => match answers.ticket(out.is_due(deadline - out.timing.beat), overlay, out)
+                {
+                    Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
+                    Err(refusal) => Handled::NotYet(request, refusal),
+                },
                 Request::Submit { ticket, options, file } => {
-                    submit(id, ticket, options, file, jobs, crew, out)
+                    let spec = Spec { ticket, options, file: BlobId::of(&file) };
+                    submit(id, spec, file, jobs, answers, crew, out)
                 }
                 Request::Resume { job, time_limit, gap_ppm } => {
-                    self.resume(id, job, time_limit, gap_ppm, jobs, out)
+                    self.resume(id, job, (time_limit, gap_ppm), jobs, answers, out)
                 }
                 Request::List => Handled::Replied(list(jobs, out)),
-                Request::Fleet => Handled::Replied(Reply::Fleet(overlay.roster.view(out))),
+                Request::Fleet => {
+                    Handled::Replied(Reply::Fleet(overlay.roster.view(out), answers.view(overlay, out)))
+                }
+                Request::Recover => {
+                    answers.recover(id, out);
+                    Handled::Passed
+                }
                 Request::Status { job, .. }
+                | Request::StatusWithoutQuorum { job }
                 | Request::Cancel { job }
                 | Request::Forget { job }
-                | Request::File { job } => about_job(id, job, request, deadline, jobs, out),
+                | Request::File { job } => about_job(id, job, request, deadline, jobs, answers, out),
             };
             match handled {
                 Handled::Replied(reply) => out.effects.push(Effect::Reply(id, reply)),
                 Handled::Passed => {}
-                Handled::NotYet(_, why) if out.is_due(deadline) => {
-                    out.effects.push(Effect::Reply(id, Reply::Unavailable(why.into())));
+                Handled::NotYet(_, refusal) if out.is_due(deadline) => {
+                    out.effects.push(Effect::Reply(id, refusal));
                 }
                 Handled::NotYet(request, _) => self.waiting.push((id, request, deadline)),
             }
@@ -70,25 +89,31 @@ impl Requests {
         &mut self,
         id: RequestId,
         job: JobId,
-        time_limit: Option<Duration>,
-        gap_ppm: Option<u32>,
+        (time_limit, gap_ppm): (Option<Duration>, Option<u32>),
         jobs: &mut Jobs,
+        answers: &mut Answers,
         out: &mut Outbox,
     ) -> Handled {
         let again = Request::Resume { job, time_limit, gap_ppm };
         let Some(stopped) = jobs.wake(job).filter(|job| !job.is_running()) else {
-            return Handled::NotYet(again, "this peer has not heard that the job has stopped");
+            return Handled::NotYet(
+                again,
+                Reply::Unavailable("this peer has not heard that the job has stopped".into()),
+            );
         };
         let lineage = stopped.spec.options.next_in_line(job);
         if lineage.is_none() || stopped.verdict.mark().is_forgotten() {
             return Handled::Replied(Reply::Refused("the job is forgotten, or was resumed too often".into()));
         }
         if !stopped.file.is_held() || !stopped.kept.load(out) {
-            return Handled::NotYet(again, "this peer is still fetching the job's file or progress");
+            return Handled::NotYet(
+                again,
+                Reply::Unavailable("this peer is still fetching the job's file or progress".into()),
+            );
         }
         let mut spec = stopped.spec.clone();
         spec.options = JobOptions { time_limit, gap_ppm, lineage, ..spec.options };
-        match admit(id, spec, jobs, out) {
+        match admit(id, spec, jobs, answers, out) {
             Ok((successor, is_new)) => self.resumed.extend(is_new.then_some(successor.id)),
             Err(reply) => return Handled::Replied(reply),
         }
@@ -116,34 +141,16 @@ fn overloaded() -> Reply {
     Reply::Unavailable("too many requests are waiting at this peer".into())
 }
 
-/// Keepers are named for good, so a peer that is still meeting the fleet waits a moment for more of it.
-fn ticket(deadline: Time, overlay: &Overlay, out: &mut Outbox) -> Handled {
-    let ticket = Ticket { nonce: out.rng.random(), keepers: choose_keepers(overlay, out) };
-    let all_sites = ticket.sites() == usize::from(out.config.sites);
-    let calm = if all_sites { out.timing.beat / 4 } else { out.timing.beat * 2 };
-    if !ticket.is_valid(out) {
-        Handled::NotYet(
-            Request::Ticket,
-            "a job must be stored at two sites, and no second site can be reached",
-        )
-    } else if out.is_due((overlay.roster.last_arrival + calm).min(deadline - out.timing.beat)) {
-        Handled::Replied(Reply::Ticket(ticket))
-    } else {
-        Handled::NotYet(Request::Ticket, "this peer is still joining the fleet")
-    }
-}
-
 fn submit(
     id: RequestId,
-    ticket: Ticket,
-    options: JobOptions,
+    spec: Spec,
     file: Bytes,
     jobs: &mut Jobs,
+    answers: &mut Answers,
     crew: &mut Crew,
     out: &mut Outbox,
 ) -> Handled {
-    let spec = Spec { ticket, options, file: BlobId::of(&file) };
-    let (job, is_new) = match admit(id, spec, jobs, out) {
+    let (job, is_new) = match admit(id, spec, jobs, answers, out) {
         Ok(admitted) => admitted,
         Err(reply) => return Handled::Replied(reply),
     };
@@ -160,6 +167,7 @@ fn admit<'a>(
     id: RequestId,
     spec: Spec,
     jobs: &'a mut Jobs,
+    answers: &mut Answers,
     out: &mut Outbox,
 ) -> Result<(&'a mut Job, bool), Reply> {
     let is_new = jobs.get(spec.id()).is_none();
@@ -173,10 +181,10 @@ fn admit<'a>(
     let Some(job) = jobs.learn(spec, out) else {
         return Err(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
     };
-    if job.waiters() >= MOST_WAITING {
+    if answers.waiters(job.id) >= MOST_WAITING {
         return Err(overloaded());
     }
-    job.wait(Waiter::submitter(id, deadline));
+    answers.wait(Waiter::new(id, None, deadline), job, out);
     Ok((job, is_new))
 }
 
@@ -192,16 +200,20 @@ fn about_job(
     request: Request,
     deadline: Time,
     jobs: &mut Jobs,
+    answers: &mut Answers,
     out: &mut Outbox,
 ) -> Handled {
     // A peer cannot tell a job that does not exist from one that it has not heard of.
-    let Some(job) = jobs.wake(job) else { return Handled::NotYet(request, "this peer knows of no such job") };
-    if job.waiters() >= MOST_WAITING {
+    let Some(job) = jobs.wake(job) else {
+        return Handled::NotYet(request, Reply::Unavailable("this peer knows of no such job".into()));
+    };
+    if answers.waiters(job.id) + job.file.requests.len() >= MOST_WAITING {
         return Handled::Replied(overloaded());
     }
-    let mut seen = None;
+    let mut waiter = Waiter::new(id, None, deadline);
     match request {
-        Request::Status { seen: cost, .. } => seen = cost,
+        Request::Status { seen, .. } => waiter = Waiter::new(id, seen, deadline),
+        Request::StatusWithoutQuorum { .. } => waiter = waiter.without_quorum(),
         Request::Cancel { .. } if job.is_running() => job.end(EndKind::Cancelled, None, out),
         Request::Forget { .. } if job.is_running() => {
             return Handled::Replied(Reply::Refused("the job is still running: cancel it first".into()));
@@ -214,6 +226,6 @@ fn about_job(
         }
         _ => {}
     }
-    job.wait(Waiter::new(id, seen, deadline));
+    answers.wait(waiter, job, out);
     Handled::Passed
 }

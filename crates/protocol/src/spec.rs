@@ -1,6 +1,6 @@
 //! The part of a job that never changes.
 
-use crate::{Digest, Incarnation, JobId, Mib, PeerId};
+use crate::{Digest, Founding, JobId, Mib, Process};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -57,12 +57,13 @@ pub struct Needs {
     pub to_work: Mib,
 }
 
-/// Makes a submission unique, and names the job's keepers.
+/// Makes a submission unique, and says whose keepers answer for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     pub nonce: u128,
-    /// Each with its incarnation at the time. Any later one may have lost its disk.
-    pub keepers: Vec<(PeerId, Incarnation)>,
+    pub founding: Founding,
+    /// The first keepers, in a ticket that was issued before they were known to have heard of it. Otherwise empty.
+    pub founders: Vec<Process>,
 }
 
 /// Names a file or a plan.

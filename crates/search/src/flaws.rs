@@ -19,16 +19,22 @@ pub enum Flaw {
     RoundedBounds,
     /// Rule 7: records are believed without their checksums.
     NoChecksum,
-    /// Rule 7: a keeper that has booted votes without catching up.
+    /// Rule 7: a keeper's vote counts though it has booted since its epoch began.
     VotesAtBoot,
     /// Rule 8: a peer vouches for what it has only in memory.
     AcknowledgesUnsynced,
     /// Rule 9: a poll shows what it has read without writing it back.
     NoWriteBack,
-    /// Rule 9: a poll does not confirm that the keepers that it wrote to are still in the same boot.
-    NoConfirmation,
     /// Rule 9: a poll writes what its own peer holds without reading the keepers.
     NoRead,
+    /// Rule 9: a poll asks only the installed epoch, though a handover may have read it already.
+    IgnoresPendingEpochs,
+    /// Rule 9: a handover reads only the installed epoch, though a rival one may have been installed elsewhere.
+    IgnoresRivalEpochs,
+    /// Rule 9: an epoch is installed before its keepers hold what was acknowledged.
+    InstallsEmpty,
+    /// Rule 9: keepers that stay silent are replaced, even if the rest are no quorum.
+    SealsWithoutQuorum,
 }
 
 #[cfg(feature = "flaws")]

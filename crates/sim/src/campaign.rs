@@ -32,8 +32,11 @@ pub struct Tally {
     pub jobs_destroyed: u64,
     /// Jobs that were cancelled instead of proved, because their search had no bound and grew too large.
     pub jobs_given_up: u64,
-    /// Pairs of answers that went back in one of the ways that `docs/promises.md` states.
-    pub reads_back_without_quorum: u64,
+    /// Installed epochs of keepers, beyond each run's first.
+    pub changes_of_keepers: u64,
+    /// Runs that lost a quorum for good, so that an operator had to recover them.
+    pub recoveries: u64,
+    /// Pairs of answers that went back within the limit that `docs/promises.md` states.
     pub reads_back_after_lost_disks: u64,
     /// A digest of every message and its time. A replay has the same one.
     pub fingerprint: u64,
@@ -54,7 +57,8 @@ impl Tally {
         self.jobs_resumed += other.jobs_resumed;
         self.jobs_destroyed += other.jobs_destroyed;
         self.jobs_given_up += other.jobs_given_up;
-        self.reads_back_without_quorum += other.reads_back_without_quorum;
+        self.changes_of_keepers += other.changes_of_keepers;
+        self.recoveries += other.recoveries;
         self.reads_back_after_lost_disks += other.reads_back_after_lost_disks;
         self.fingerprint ^= other.fingerprint;
     }
@@ -70,6 +74,9 @@ impl Onlooker for Counter<'_> {
         match sighting {
             Sighting::Noted(Note::Stole { .. }) => self.tally.steals += 1,
             Sighting::Noted(Note::Rescued { .. }) => self.tally.rescues += 1,
+            Sighting::Noted(Note::Keepers { epoch, .. }) => {
+                self.tally.changes_of_keepers = self.tally.changes_of_keepers.max(epoch - 1)
+            }
             Sighting::Replied(..) => self.tally.replies += 1,
             Sighting::Sent { message, .. } => {
                 let digest = message
@@ -93,7 +100,8 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
     let mut counter = Counter { tally: Tally::default(), transcript };
     let played = catch_unwind(AssertUnwindSafe(|| {
         let mut dice = Dice::new(seed);
-        let setup = Setup::random(&mut dice).with_sick_peers(Dice::new(!seed));
+        let setup =
+            Setup::random(&mut dice).with_sick_peers(Dice::new(!seed)).with_turnover(Dice::new(mix(seed)));
         let mut run = Run::new(setup, &mut counter, &mut dice);
         let checked = run.play();
         let time = run.world.now();
@@ -118,7 +126,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
             jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up && job.cancel_sent).count()
                 as u64,
-            reads_back_without_quorum: run.checks.reads.back_without_quorum,
+            recoveries: run.operator.recoveries,
             reads_back_after_lost_disks: run.checks.reads.back_after_lost_disks,
             ..Tally::default()
         }

@@ -3,7 +3,8 @@
 use crate::dice::Dice;
 use crate::world::World;
 use protocol::{
-    BlobId, Event, JobId, JobOptions, JobView, Lineage, Reply, Request, RequestId, Spec, Status, Ticket, Time,
+    Acknowledged, BlobId, Event, JobId, JobOptions, JobView, Lineage, Obstacle, Reply, Request, RequestId,
+    Spec, Status, Ticket, Time,
 };
 use search::Cost;
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +62,7 @@ pub(crate) enum Ask {
     Ticket,
     Submit,
     Status { seen: Option<Cost> },
+    StatusWithoutQuorum,
     Cancel,
     Forget,
     File,
@@ -99,7 +101,7 @@ pub(crate) struct Clients {
 }
 
 pub(crate) fn has_ended(status: Status) -> bool {
-    !matches!(status, Status::Queued | Status::Running | Status::AwaitingSecondSite)
+    !matches!(status, Status::Queued | Status::Running)
 }
 
 impl Clients {
@@ -183,6 +185,8 @@ impl Clients {
             Ask::Forget
         } else if self.dice.percent(4) {
             self.dice.pick(&[Ask::File, Ask::List])
+        } else if self.dice.percent(5) {
+            Ask::StatusWithoutQuorum
         } else {
             Ask::Status {
                 seen: self.clients[client].seen.as_ref().and_then(|seen| seen.get(&index).copied()),
@@ -207,6 +211,7 @@ impl Clients {
                 Request::Submit { ticket, options: job.errand.options.clone(), file }
             }
             (Ask::Status { seen }, Some((_, job))) => Request::Status { job, seen },
+            (Ask::StatusWithoutQuorum, Some((_, job))) => Request::StatusWithoutQuorum { job },
             (Ask::Cancel, Some((_, job))) => Request::Cancel { job },
             (Ask::Forget, Some((_, job))) => Request::Forget { job },
             (Ask::File, Some((_, job))) => Request::File { job },
@@ -251,8 +256,11 @@ impl Clients {
                     Some(Spec { ticket: ticket.clone(), options: job.errand.options.clone(), file }.id());
                 job.ticket = Some(ticket.clone());
             }
-            Reply::Job(view) => {
-                job.acknowledged |= view.acknowledged.is_some() || call.ask == Ask::Submit;
+            Reply::Withheld(Obstacle::AwaitingSecondSite, _) if self.site_is_alone => {
+                job.unsettled.iter_mut().for_each(|unsettled| _ = unsettled.remove(&call.machine));
+            }
+            Reply::Job(view) if view.acknowledged == Acknowledged::ByQuorum => {
+                job.acknowledged = true;
                 job.latest = Some(view.status);
                 job.nodes = job.nodes.max(view.nodes);
                 if !self.site_is_alone && world.library.subjects[call.job].is_hopeless(job.nodes) {
@@ -262,9 +270,7 @@ impl Clients {
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
                     seen.entry(call.job).and_modify(|cost| *cost = best.cost.min(*cost)).or_insert(best.cost);
                 }
-                let is_final = has_ended(view.status)
-                    || (self.site_is_alone && view.status == Status::AwaitingSecondSite);
-                if let Some(unsettled) = job.unsettled.as_mut().filter(|_| is_final) {
+                if let Some(unsettled) = job.unsettled.as_mut().filter(|_| has_ended(view.status)) {
                     unsettled.remove(&call.machine);
                 }
                 if has_ended(view.status) {

@@ -4,6 +4,7 @@ use crate::checks::{Checked, Checks, Promise, require};
 use crate::clients::{Clients, Job};
 use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
+use crate::operator::{self, Operator};
 use crate::setup::Setup;
 use crate::workload::Library;
 use crate::world::{AMPLE_MEMORY, Sighting, World};
@@ -11,10 +12,10 @@ use protocol::{Key, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// In the calm phase, some new node is searched at least this often. It is promise 5's minute, and rule 9's wait for
-/// the keepers must fit in it too.
+/// In the calm phase, some new node is searched at least this often. It is promise 5's minute, and an operator's
+/// recovery must fit in it too.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
-/// Busy clients may hand a job over late. It still gets rule 9's 30 s, and time for them to ask for the answer.
+/// Busy clients may hand a job over late. It still gets time for a recovery, and for them to ask for the answer.
 const LEAST_FOR_A_JOB: Duration = Duration::from_secs(45);
 
 /// No peer needs this many steps in one beat unless it spins.
@@ -33,6 +34,7 @@ pub(crate) struct Run<'a> {
     pub checks: Checks,
     pub nemesis: Nemesis,
     pub clients: Clients,
+    pub operator: Operator,
     pub steps: u64,
     onlooker: &'a mut dyn Onlooker,
     calm_at: Time,
@@ -63,6 +65,7 @@ impl<'a> Run<'a> {
             checks: Checks::default(),
             nemesis,
             clients,
+            operator: Operator::default(),
             steps: 0,
             onlooker,
             calm_at: setup.calm_at,
@@ -251,6 +254,18 @@ impl<'a> Run<'a> {
         self.world.set_alarm(self.next_audit);
         self.onlooker.audit(&self.world);
         self.steps_at_audit = self.steps;
+        let (is_calm, lost_disks) = (self.nemesis.is_calm, &mut self.checks.reads.lost_disks);
+        let all_are_up = self.world.live().count() == self.world.machines.len();
+        if !self.operator.is_waiting && (is_calm || all_are_up) {
+            lost_disks.all_are_up(&self.world);
+        }
+        // While every disk is there, the fleet must mend itself.
+        if is_calm
+            && (self.checks.durability.saw_damage || !all_are_up)
+            && self.operator.look(&mut self.world)
+        {
+            lost_disks.recovering();
+        }
     }
 
     /// Checks all that was sighted, and only then lets the nemesis at it.
@@ -279,6 +294,7 @@ impl<'a> Run<'a> {
         match sighting {
             Sighting::Searched { time, .. } if !time.is_zero() => self.last_search = self.world.now(),
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
+            Sighting::Replied(operator::REQUEST, _) => self.operator.is_waiting = false,
             Sighting::Replied(id, reply) => {
                 let call = self.clients.end_call(*id, &mut self.world);
                 let call =

@@ -2,7 +2,7 @@
 
 use crate::clients::Errand;
 use crate::dice::Dice;
-use crate::faults::{Fault, keeper_trial, random_faults, sick_peers, split_brain};
+use crate::faults::{Fault, keeper_trial, random_faults, sick_peers, split_brain, turnover};
 use crate::workload::Subject;
 use crate::world::Physics;
 use protocol::{JobOptions, Site, Time, Timing};
@@ -38,6 +38,15 @@ impl Setup {
     pub fn with_sick_peers(mut self, mut dice: Dice) -> Self {
         if dice.percent(25) {
             self.faults.extend(sick_peers(self.machines.len(), self.calm_at, &mut dice));
+        }
+        self
+    }
+
+    /// One run in four also has machines that move or are replaced.
+    pub fn with_turnover(mut self, mut dice: Dice) -> Self {
+        if dice.percent(25) {
+            self.faults.extend(turnover(self.calm_at, &mut dice));
+            self.clients = self.clients.max(dice.pick(&[1, 6]));
         }
         self
     }

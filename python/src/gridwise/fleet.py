@@ -22,7 +22,7 @@ else:
 
 # Every peer's certificate holds this name, whatever its address.
 SERVER_NAME = "gridwise"
-OPEN_STATUSES = ("queued", "running", "awaiting_second_site")
+OPEN_STATUSES = ("queued", "running")
 
 WAIT_SECONDS = 5
 GIVE_UP_SECONDS = 5

@@ -31,6 +31,7 @@ mod import;
 mod init;
 mod lab;
 mod peer;
+mod recover;
 mod result;
 mod resume;
 mod sim;
@@ -52,6 +53,7 @@ commands! {
     Cancel => cancel,
     Resume => resume,
     Forget => forget,
+    Recover => recover,
     Lab => lab,
     Bench => bench,
     Completions => completions,

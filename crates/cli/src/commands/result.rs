@@ -22,6 +22,10 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
 
+    /// If no quorum of the keepers answers, accept a proved answer that two sites have stored. It is labelled so
+    #[arg(long = "without-quorum")]
+    accepts_two_sites: bool,
+
     /// Collect the proof of a job that was submitted with --certify, for `check`
     #[arg(long, value_name = "OUT")]
     certificate: Option<PathBuf>,
@@ -30,7 +34,8 @@ pub struct Args {
     plan_files: PlanFiles,
 }
 
-pub fn run(args: Args) -> anyhow::Result<Exit> {
+pub fn run(mut args: Args) -> anyhow::Result<Exit> {
+    args.remote.without_quorum = args.accepts_two_sites;
     output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.remote.client])?;
     let (answer, atlas) = args.remote.session(async |session| {
         let job = session.find(&args.job).await?;

@@ -40,7 +40,11 @@ fn most_peers_are_wiped_in_mid_search() {
     let mut fleet = Fleet::of("aabbcc");
     let job = submit_and_let_run(&fleet, 30_001);
     [0, 2, 3, 4].into_iter().for_each(|peer| fleet.wipe(peer));
+    eventually("there is no quorum", || fleet.http(1, &format!("GET /v1/jobs/{job}"), b"").0 == 503);
+    fleet.ask(&format!("status {job} --patience 0")).complains(4, "gridwise recover");
+    assert_eq!(fleet.ask("recover").exits(0).answer()["was_needed"], true);
     assert_whole_tree(&fleet, &job, 30_001);
+    assert_eq!(fleet.ask("recover").exits(0).answer()["was_needed"], false);
 }
 
 #[test]
@@ -77,13 +81,23 @@ fn a_lone_site_awaits_a_second() {
     eventually("the survivor finishes", || {
         let (_, answer) = fleet.http(0, &format!("GET /v1/jobs/{job}"), b"");
         assert!(!answer.contains("optimal"), "{answer}");
-        answer.contains("awaiting_second_site")
+        answer.contains(r#""reason":"awaiting_second_site""#)
     });
-    // This client was told a cost while the job ran, and sends it along.
-    assert_eq!(fleet.ask(&format!("status {job}")).exits(0).answer()["status"], "awaiting_second_site");
+    for command in [format!("status {job}"), format!("result {job} --without-quorum")] {
+        fleet.ask(&format!("{command} --patience 0")).complains(4, "awaiting_second_site");
+    }
+    fleet.ask("recover --patience 0").complains(4, "Start a peer in another site");
     eventually("it is not ready", || fleet.http(0, "GET /readyz", b"").0 == 503);
     fleet.start(1);
+    let answer = fleet.ask(&format!("result {job} --wait --without-quorum")).exits(0).answer();
+    assert_eq!(
+        (&answer["cost"], &answer["acknowledged"]),
+        (&Synthetic::OPTIMUM.into(), &"without_quorum".into())
+    );
+    fleet.ask(&format!("status {job} --patience 0")).complains(4, "--without-quorum");
+    fleet.ask("recover").exits(0);
     assert_whole_tree(&fleet, &job, 9001);
+    assert_whole_tree(&fleet, &fleet.submit(&tree(101)), 101);
 }
 
 #[test]

@@ -20,9 +20,8 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
 
 fn has_ended(story: &Story, can_acknowledge: bool) -> Result<(), String> {
     let last = story.answers.last().ok_or("it was never acknowledged")?;
-    let mut statuses = story.answers.iter().map(|told| told.answer.status);
-    let ended =
-        statuses.any(|status| if can_acknowledge { status.has_ended() } else { status.search_is_over() });
+    let ended = story.answers.iter().any(|told| told.answer.status.has_ended())
+        || (!can_acknowledge && !story.finished_alone.is_empty());
     require!(ended, "it never ended: last, {last}");
     Ok(())
 }

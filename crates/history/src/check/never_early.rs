@@ -9,13 +9,17 @@ use crate::{Request, Seconds, Status};
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
     for story in evidence.jobs.values() {
         let earliest = earliest_proof(evidence, story);
-        for told in story.answers.iter().filter(|told| told.answer.status.search_is_over()) {
-            let outcome = if told.claims_a_proof() {
+        for told in story.answers.iter().filter(|told| told.answer.status.has_ended()) {
+            let outcome = if told.answer.status.is_proved() {
                 is_complete(story, told, earliest)
             } else {
                 was_asked_for(story, told)
             };
             findings.judge_answer(told, outcome);
+        }
+        for (call, at) in &story.finished_alone {
+            let fault = format!("peer {} called the search over before it can have been", call.peer);
+            findings.judge(&call.job, *at, (earliest <= *at).then_some(()).ok_or(fault));
         }
     }
 }
@@ -31,10 +35,7 @@ pub fn earliest_proof(evidence: &Evidence, story: &Story) -> Seconds {
 fn is_complete(story: &Story, told: &Told, earliest: Seconds) -> Result<(), String> {
     let Ok(File::Synthetic { nodes }) = story.file else { return Ok(()) };
     let counted = told.answer.nodes.unwrap_or(0);
-    require!(
-        !told.answer.status.is_proved() || counted == nodes,
-        "it counts {counted} of the tree's {nodes} nodes"
-    );
+    require!(counted == nodes, "it counts {counted} of the tree's {nodes} nodes");
     require!(earliest <= told.returned, "the fleet had not yet expanded {nodes} nodes");
     Ok(())
 }

@@ -35,7 +35,9 @@ fn is_optimal(told: &Told, best: Option<Cost>, feasible: bool) -> Result<(), Str
     match (told.answer.status, told.answer.cost().zip(best)) {
         (Status::Infeasible, _) if feasible => Err("the terminals can be connected".into()),
         (Status::Optimal, None) => Err("an optimum has a cost".into()),
-        (_, Some((cost, best))) if told.claims_a_proof() && cost > best => Err(format!("{best} is possible")),
+        (_, Some((cost, best))) if told.answer.status.is_proved() && cost > best => {
+            Err(format!("{best} is possible"))
+        }
         _ => Ok(()),
     }
 }

@@ -1,7 +1,7 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 
 use super::evidence::prices::{self, Surplus, Weighings};
-use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Work};
+use super::evidence::{SPREAD, Story, Timeline, Work};
 use super::{Evidence, Findings, quantile, require};
 use crate::{Event, Seconds, Status, seconds_to_recover};
 
@@ -152,14 +152,16 @@ fn within(windows: &[Window], from: Seconds, to: Seconds) -> &[Window] {
 
 /// From the job's acknowledgement to the tail of its search, when there is too little left for every worker.
 fn busy_span(evidence: &Evidence, story: &Story) -> Option<Span> {
-    let ended = match story.answers.iter().find(|told| told.answer.status.search_is_over()) {
-        Some(told) if told.answer.is_without_quorum() => told.returned - SPREAD - QUORUM_WAIT,
-        Some(told) => told.returned - SPREAD,
-        None => {
-            let still_running = story.answers.iter().rfind(|told| told.answer.status == Status::Running)?;
-            evidence.end.unwrap_or(Seconds::MAX).min(still_running.call.invoked)
-        }
-    };
+    let told = story.answers.iter().find(|told| told.answer.status.has_ended()).map(|told| told.returned);
+    let ended =
+        match told.into_iter().chain(story.finished_alone.first().map(|&(_, at)| at)).reduce(Seconds::min) {
+            Some(over) => over - SPREAD,
+            None => {
+                let still_running =
+                    story.answers.iter().rfind(|told| told.answer.status == Status::Running)?;
+                evidence.end.unwrap_or(Seconds::MAX).min(still_running.call.invoked)
+            }
+        };
     Some((story.answers.first()?.returned, ended))
 }
 

@@ -3,17 +3,22 @@
 //! A history does not show the disks. So news is let spread as fast as the faults allow, and an acknowledgement
 //! is wrong if even then its peer could not have heard that two sites had stored it.
 
-use super::evidence::{QUORUM_WAIT, SPREAD, Story, Timeline, Told};
+use super::evidence::{SPREAD, Story, Timeline, Told};
 use super::never_early::earliest_proof;
 use super::{Evidence, Findings, require};
 use crate::fleet::Fleet;
-use crate::{Acknowledged, Event, PeerIndex, Request, Seconds, Status};
+use crate::{Acknowledged, Event, PeerIndex, Request, Seconds};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
     let timeline = &evidence.timeline;
     for story in evidence.jobs.values() {
         let proved_from = earliest_proof(evidence, story);
+        for (call, at) in &story.finished_alone {
+            let has_second = timeline.last().sites_needed() > 1;
+            let fault = format!("peer {} awaits a second site, and the fleet has none", call.peer);
+            findings.judge(&call.job, *at, has_second.then_some(()).ok_or(fault));
+        }
         let mut previous: HashMap<PeerIndex, &Told> = HashMap::new();
         for told in &story.answers {
             findings.judge_answer(told, is_marked_truly(timeline.last(), told));
@@ -29,14 +34,13 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
 
 fn is_marked_truly(fleet: &Fleet, told: &Told) -> Result<(), String> {
     let (answer, one_site) = (&told.answer, fleet.sites_needed() == 1);
-    require!(!one_site || answer.status != Status::AwaitingSecondSite, "the fleet has no second site");
     require!(answer.acknowledged.is_some() || !answer.status.is_proved(), "it is not marked as acknowledged");
     let true_to_the_sites =
         answer.acknowledged.is_none_or(|how| (how == Acknowledged::ByOneSite) == one_site);
     require!(true_to_the_sites, "its mark does not fit a fleet of {} sites", fleet.sites.len());
     require!(
-        !answer.is_without_quorum() || answer.status.search_is_over(),
-        "only a final answer may lack a quorum"
+        answer.acknowledged != Some(Acknowledged::WithoutQuorum),
+        "it lacks a quorum, and nobody asked for that"
     );
     Ok(())
 }
@@ -52,6 +56,19 @@ fn could_be_stored(
     if shows_a_result || matches!(told.call.request, Request::Submit { .. }) {
         let sources: Vec<_> = story.submissions().map(|call| (Some(call.peer), call.invoked)).collect();
         require!(could_confirm(timeline, &sources, told), "no second site can have confirmed the job");
+    }
+    // A peer that had said that no second site had the answer has heard from one since.
+    let refusals = story
+        .finished_alone
+        .iter()
+        .filter(|(call, at)| call.peer == told.call.peer && *at < told.call.invoked);
+    if let Some(since) =
+        refusals.map(|(call, _)| call.invoked - SPREAD).next_back().filter(|_| shows_a_result)
+    {
+        require!(
+            could_confirm(timeline, &[(None, since)], told),
+            "no second site has been in reach since {since:.0} s"
+        );
     }
     if told.answer.status.is_proved() && proved_from <= told.returned {
         let confirmed = could_confirm(timeline, &[(None, proved_from)], told);
@@ -71,8 +88,7 @@ fn could_be_stored(
 
 /// A peer that changes its answer has heard of a recent acknowledgement, unless a repair brought it an old one.
 fn news_since(timeline: &Timeline, earlier: &Told, told: &Told) -> Option<Seconds> {
-    let held_back = if told.answer.is_without_quorum() { QUORUM_WAIT } else { 0.0 };
-    let since = earlier.call.invoked - SPREAD - held_back;
+    let since = earlier.call.invoked - SPREAD;
     let mut recent = timeline.changes.iter().filter(|change| (since..=told.returned).contains(&change.at));
     let repaired = recent.any(|change| matches!(change.event, Event::Started { .. } | Event::Resumed { .. }));
     (!repaired).then_some(since)

@@ -1,4 +1,4 @@
-//! The closing reads, by new clients, which show whether everything acknowledged is still there.
+//! Reads by new clients, above all the closing ones, which show whether everything acknowledged is still there.
 
 use super::client::Client;
 use super::{Shared, Tracked};
@@ -21,6 +21,23 @@ pub fn read_everything(shared: &Arc<Shared>, deadline: Instant) {
             scope.spawn(move || shared.client().call(peer, None, Request::List));
         }
     });
+}
+
+pub fn read_anywhere(shared: &Arc<Shared>, tracked: &Tracked, deadline: Instant) -> bool {
+    let Some(receipt) = tracked.receipt.get() else { return false };
+    let is_shown_at = |peer| {
+        let mut client = shared.client();
+        let request = Request::Read { id: receipt.id.clone(), seen: None, edges: true };
+        while Instant::now() < deadline && client.ask(peer, &tracked.job, request.clone()).is_none() {
+            client.pause();
+        }
+        Instant::now() < deadline
+    };
+    std::thread::scope(|scope| {
+        let readers: Vec<_> =
+            latest_started(shared).into_iter().map(|peer| scope.spawn(move || is_shown_at(peer))).collect();
+        readers.into_iter().all(|reader| reader.join().expect("a client panicked"))
+    })
 }
 
 /// The running peers of each site that have had the least time to catch up.

@@ -49,7 +49,6 @@ fn a_final_answer_must_be_the_optimum() {
     Script::star().ends(says("optimal", Some(10))).breaks(&["optimal", "lower_bounds"]);
     Script::star().ends(says("optimal", None)).breaks(&["optimal", "lower_bounds"]);
     Script::star().ends(says("infeasible", None)).breaks(&["optimal"]);
-    Script::star().read(3, says("awaiting_second_site", Some(10))).ends(optimal()).breaks(&["optimal"]);
 }
 
 #[test]

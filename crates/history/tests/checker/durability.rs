@@ -35,10 +35,21 @@ fn an_earlier_attempt_may_have_reached_the_second_site() {
 
 #[test]
 fn a_lone_survivor_delivers_only_once_a_second_site_is_back() {
-    let awaiting = Script::star().kill(1..9).wait(60.0).read(0, says("awaiting_second_site", None)).wait(5.0);
-    awaiting.clone().start([3]).ends(without_quorum()).holds();
-    awaiting.clone().ends(without_quorum()).breaks(&["two_sites"]);
-    awaiting.ends(says("awaiting_second_site", None)).holds();
+    let awaiting = Script::star().kill(1..9).wait(60.0).awaits_second_site(0).wait(5.0);
+    awaiting.clone().start([3]).ends(optimal()).holds();
+    awaiting.clone().ends(optimal()).breaks(&["two_sites"]);
+    awaiting.close(|script| script.awaits_second_site(0)).holds();
+}
+
+#[test]
+fn no_answer_lacks_a_quorum_unless_the_client_asks() {
+    Script::star().ends(without_quorum()).breaks(&["two_sites"]);
+}
+
+#[test]
+fn a_refusal_does_not_call_a_search_over_too_soon() {
+    let begun = Script::synthetic(10_000).work(2, 0..9, 100);
+    begun.awaits_second_site(0).work(12, 0..9, 100).ends(synthetic_optimum(10_000)).breaks(&["never_early"]);
 }
 
 #[test]
@@ -67,7 +78,7 @@ fn the_configured_sites_decide_whether_one_is_enough() {
 #[test]
 fn an_acknowledged_job_ends() {
     Script::star().wait(99.0).ends(says("running", Some(9))).breaks(&["jobs_end"]);
-    Script::star().wait(99.0).ends(says("awaiting_second_site", None)).breaks(&["jobs_end"]);
+    Script::star().wait(99.0).close(|script| script.awaits_second_site(0)).breaks(&["jobs_end"]);
     Script::star()
         .wait(20.0)
         .kill(1..9)

@@ -19,9 +19,8 @@ pub fn says(status: &str, cost: Option<u64>) -> Value {
         Some(_) => json!([]),
     };
     let lower_bound = if status == "optimal" { cost } else { Some(0) };
-    let acknowledged = (status != "awaiting_second_site").then_some("by_quorum");
     json!({"job": "id", "status": status, "cost": cost, "edges": edges, "lower_bound": lower_bound,
-           "acknowledged": acknowledged})
+           "acknowledged": "by_quorum"})
 }
 
 pub fn optimal() -> Value {
@@ -143,6 +142,10 @@ impl Script {
 
     pub fn read(self, peer: usize, answer: Value) -> Self {
         self.call(peer, reading(None), 200, answer)
+    }
+
+    pub fn awaits_second_site(self, peer: usize) -> Self {
+        self.call(peer, reading(None), 503, json!({"error": "unavailable", "reason": "awaiting_second_site"}))
     }
 
     pub fn unavailable(self, peer: usize) -> Self {

@@ -16,12 +16,13 @@ const LEAVING: Duration = Duration::from_secs(20);
 
 pub struct Machine {
     pub site: usize,
-    pub listen: SocketAddr,
     pub api: SocketAddr,
     pub data: PathBuf,
     pub log: PathBuf,
     state: Mutex<State>,
-    _ports: Ports,
+    host: IpAddr,
+    /// All that it has had, so that none is given out again. It listens on the last.
+    ports: Mutex<Vec<Ports>>,
 }
 
 #[derive(Default)]
@@ -34,13 +35,25 @@ impl Machine {
     pub(super) fn new(index: usize, site: usize, address: IpAddr, ports: Ports, dir: &Path) -> Self {
         Self {
             site,
-            listen: (address, ports.listen).into(),
             api: (Ipv4Addr::LOCALHOST, ports.api).into(),
             data: dir.join(format!("data/{index}")),
             log: dir.join(format!("logs/{index}.log")),
             state: Mutex::default(),
-            _ports: ports,
+            host: address,
+            ports: Mutex::new(vec![ports]),
         }
+    }
+
+    pub fn listen(&self) -> SocketAddr {
+        let ports = self.ports.lock().unwrap_or_else(PoisonError::into_inner);
+        (self.host, ports.last().map_or(0, |ports| ports.listen)).into()
+    }
+
+    /// Other peers will find it at a new address. Clients reach it as before, as through a service's name.
+    pub fn relocate(&self) -> Result<()> {
+        ensure!(self.pid().is_none(), "the peer at {} must be down to move", self.api);
+        self.ports.lock().unwrap_or_else(PoisonError::into_inner).extend(Ports::claim(1)?);
+        Ok(())
     }
 
     pub fn pid(&self) -> Option<u32> {

@@ -155,13 +155,27 @@ impl Fleet {
         Machine::kill_all(peers.iter().map(|&peer| &self.machines[peer]));
     }
 
+    /// Runs `gridwise recover`. Returns whether it was needed.
+    pub fn recover(&self) -> Result<bool> {
+        let running = self.machines.iter().filter(|machine| machine.is_running());
+        let apis: Vec<_> = running.map(|machine| machine.api.to_string()).collect();
+        let mut command = self.binary.command("recover");
+        let output = command
+            .arg("--client")
+            .arg(self.client_file())
+            .args(["--json", "--peer", &apis.join(",")])
+            .output()?;
+        ensure!(output.status.success(), "no recovery: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(serde_json::from_slice::<serde_json::Value>(&output.stdout)?["was_needed"] == true)
+    }
+
     fn peer_command(&self, peer: usize) -> Result<Command> {
         let machine = &self.machines[peer];
         let log = File::options().create(true).append(true).open(&machine.log)?;
         let mut command = self.binary.command("peer");
         command.arg("--fleet").arg(self.dir.join("fleet.toml")).arg("--data").arg(&machine.data);
         command.args(["--site", &self.site_name(peer), "--threads", &self.layout.threads.to_string()]);
-        command.args(["--listen", &machine.listen.to_string(), "--api", &machine.api.to_string()]);
+        command.args(["--listen", &machine.listen().to_string(), "--api", &machine.api.to_string()]);
         command.args(["--join", &self.contacts()]).stdout(log.try_clone()?).stderr(log);
         // Not the flag, which an older `--binary` would not know.
         command.env("GRIDWISE_ALLOW_SYNTHETIC", "1");
@@ -177,7 +191,7 @@ impl Fleet {
         let (first, others) = self.machines.split_at(self.layout.peers().min(CONTACTS * self.layout.sites));
         let running =
             others.iter().filter(|machine| machine.is_running()).choose_multiple(&mut rand::rng(), CONTACTS);
-        first.iter().chain(running).map(|machine| machine.listen.to_string()).collect::<Vec<_>>().join(",")
+        first.iter().chain(running).map(|machine| machine.listen().to_string()).collect::<Vec<_>>().join(",")
     }
 
     fn await_route(&self, peer: usize, route: &str, deadline: Instant) -> Result<()> {

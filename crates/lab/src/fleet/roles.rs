@@ -35,7 +35,7 @@ impl Fleet {
             return Ok(running);
         }
         let peer_at = |address: &Value| {
-            running.iter().copied().find(|&peer| *address == self.machines[peer].listen.to_string())
+            running.iter().copied().find(|&peer| *address == self.machines[peer].listen().to_string())
         };
         // A peer that has only just started may know few of the others.
         let order = running

@@ -4,7 +4,7 @@ use super::session::{Play, time_until};
 use crate::fleet::Fleet;
 use crate::scenario::{Action, Choice, Fault, Group, Step};
 use anyhow::{Context, Result, ensure};
-use history::{Event, Moment, Recorder, Seconds, Status};
+use history::{Event, Moment, Reason, Recorder, Seconds};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::Duration;
+
+const READABLE_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Stage<'a> {
     pub fleet: &'a Fleet,
@@ -94,14 +96,27 @@ impl<'a> Script<'a> {
             Step::Until(moment, job) => {
                 let job = job.as_deref().unwrap_or(first_job);
                 let sighting = recorder.wait_for(job, *moment, time_until(play.deadline));
-                self.witness =
-                    Some(sighting.with_context(|| format!("no client saw {moment:?} of {job}"))?.peer);
+                self.witness = Some(sighting.with_context(|| format!("no client saw {moment:?} of {job}"))?);
             }
             Step::ExpectRunning(job) => {
                 let job = job.as_deref().unwrap_or(first_job);
                 let seen = |moment| recorder.wait_for(job, moment, Duration::ZERO).is_some();
-                let over = seen(Moment::Ended) || seen(Moment::Status(Status::AwaitingSecondSite));
+                let over = seen(Moment::Ended) || seen(Moment::Refused(Reason::AwaitingSecondSite));
                 ensure!(!over, "the search of {job} was over too soon");
+            }
+            Step::ExpectReadable(job) => {
+                let (job, began) = (job.as_deref().unwrap_or(first_job), recorder.now());
+                ensure!(
+                    play.clients.can_read(job, READABLE_WITHIN),
+                    "{job} was not readable in {READABLE_WITHIN:?}"
+                );
+                self.stage.record(Event::Note {
+                    text: format!("{job} was readable in {:.2} s", recorder.now() - began),
+                });
+            }
+            Step::Recover => {
+                self.stage.record(Event::Note { text: "an operator recovers the fleet".into() });
+                ensure!(self.stage.fleet.recover()?, "there was nothing to recover");
             }
             Step::Pick(choice) => {
                 self.picked.clear();
@@ -193,6 +208,10 @@ impl<'a> Script<'a> {
                 machines.try_for_each(|machine| machine.wipe())?;
                 stage.record(Event::Wiped { peers });
             }
+            Action::Move => {
+                machines.try_for_each(|machine| machine.relocate())?;
+                stage.record(Event::Note { text: format!("peers {peers:?} have new addresses") });
+            }
             Action::BackUp => {
                 self.backed_up = Some(stage.recorder.now());
                 machines.try_for_each(|machine| machine.back_up())?;
@@ -219,7 +238,7 @@ impl<'a> Script<'a> {
             Action::Pause => machine.is_running(),
             Action::Resume => machine.pid().is_some() && !machine.is_running(),
             Action::Sicken(None) => machine.has_been_sick(),
-            Action::Wipe | Action::BackUp | Action::Restore | Action::Sicken(_) => true,
+            Action::Wipe | Action::BackUp | Action::Restore | Action::Move | Action::Sicken(_) => true,
         }
     }
 

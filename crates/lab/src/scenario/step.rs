@@ -3,7 +3,7 @@
 use crate::fleet::{Layout, Role, Symptom};
 use crate::network::site_name;
 use anyhow::{Context, Result, bail, ensure};
-use history::{Moment, Status};
+use history::{Moment, Reason, Status};
 use serde::Deserialize;
 use std::time::Duration;
 
@@ -18,6 +18,10 @@ pub enum Step {
     Until(Moment, JobName),
     /// Fails the scenario if the job's search is over, since the faults before this step would have tested little.
     ExpectRunning(JobName),
+    /// Fails the scenario unless new clients are shown the job in time, at peers of every site that runs.
+    ExpectReadable(JobName),
+    /// Runs `gridwise recover`, and fails the scenario unless it was needed.
+    Recover,
     /// Replaces the picked peers.
     Pick(Choice),
     Add(Choice),
@@ -44,6 +48,7 @@ pub enum Action {
     Restore,
     /// `None` is the cure.
     Sicken(Option<Symptom>),
+    Move,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,6 +88,8 @@ impl Step {
             ["wait", seconds] => Self::Wait(crate::parse_seconds(seconds)?),
             ["until", name, ref rest @ ..] => Self::Until(moment(name)?, job(rest)),
             ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),
+            ["expect", "readable", ref rest @ ..] => Self::ExpectReadable(job(rest)),
+            ["recover"] => Self::Recover,
             ["pick", ref rest @ ..] => Self::Pick(choice(rest)?),
             ["add", ref rest @ ..] => Self::Add(choice(rest)?),
             ["except", ref rest @ ..] => Self::Except(choice(rest)?),
@@ -98,6 +105,7 @@ impl Step {
             ["sicken", "threads"] => Self::Act(Action::Sicken(Some(Symptom::NoThreads))),
             ["sicken", "memory"] => Self::Act(Action::Sicken(Some(Symptom::NoMemory))),
             ["cure"] => Self::Act(Action::Sicken(None)),
+            ["move"] => Self::Act(Action::Move),
             ["cut", from, "to", to] => Self::Cut(vec![(site(from)?, site(to)?)]),
             ["cut", one, other] => Self::Cut(vec![(site(one)?, site(other)?), (site(other)?, site(one)?)]),
             ["confine", "clients"] => Self::ConfineClients,
@@ -113,7 +121,7 @@ impl Step {
             Ok(())
         };
         match self {
-            Self::Until(_, job) | Self::ExpectRunning(job) => {
+            Self::Until(_, job) | Self::ExpectRunning(job) | Self::ExpectReadable(job) => {
                 let name = job.as_deref().or(jobs.first().copied()).unwrap_or("to wait for");
                 ensure!(jobs.contains(&name), "there is no job {name}");
             }
@@ -126,7 +134,7 @@ impl Step {
                 ensure!(from != to, "a link joins two different sites");
                 has_site(from.max(to))
             })?,
-            Self::Wait(_) | Self::Act(_) | Self::ConfineClients | Self::Heal => {}
+            Self::Wait(_) | Self::Act(_) | Self::ConfineClients | Self::Heal | Self::Recover => {}
         }
         Ok(())
     }
@@ -137,6 +145,8 @@ fn moment(name: &str) -> Result<Moment> {
         "job_acknowledged" => Moment::JobAcknowledged,
         "solution_acknowledged" => Moment::SolutionAcknowledged,
         "ended" => Moment::Ended,
+        "awaiting_second_site" => Moment::Refused(Reason::AwaitingSecondSite),
+        "no_quorum" => Moment::Refused(Reason::NoQuorum),
         status => Moment::Status(serde_json::from_value::<Status>(status.into())?),
     })
 }

@@ -42,7 +42,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         gap: cost.map(|cost| gap(cost, view.lower_bound)),
         share_done: view.share_done,
         priority: view.options.priority,
-        acknowledged: view.acknowledged.map(|acknowledged| match acknowledged {
+        acknowledged: Some(match view.acknowledged {
             _ if state.sites.len() == 1 => api::Acknowledged::ByOneSite,
             Acknowledged::ByQuorum => api::Acknowledged::ByQuorum,
             Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
@@ -72,7 +72,6 @@ fn status(status: Status) -> api::Status {
     match status {
         Status::Queued => api::Status::Queued,
         Status::Running => api::Status::Running,
-        Status::AwaitingSecondSite => api::Status::AwaitingSecondSite,
         Status::Optimal => api::Status::Optimal,
         Status::Infeasible => api::Status::Infeasible,
         Status::TimeLimit => api::Status::TimeLimit,

@@ -29,7 +29,7 @@ async fn order(state: &State, job: JobId) -> Outcome<Order> {
     let view = view(state, Request::Status { job, seen: None }).await?;
     match view.status {
         Status::Optimal | Status::Infeasible => {}
-        Status::Queued | Status::Running | Status::AwaitingSecondSite => {
+        Status::Queued | Status::Running => {
             return Err(ErrorKind::Unavailable.because("the job has no final answer yet").into());
         }
         _ => return Err(ErrorKind::Refused.because("the job is not proved, or is forgotten").into()),
@@ -40,7 +40,7 @@ async fn order(state: &State, job: JobId) -> Outcome<Order> {
     }
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
     let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
-    let members = state.members().await?.into_iter().filter(|member| member.alive);
+    let members = state.members().await?.0.into_iter().filter(|member| member.alive);
     let others = members.map(|member| member.peer).filter(|&peer| peer != state.me);
     let predecessors = view.options.predecessors().collect();
     Ok(Order { job, predecessors, instance, peers: others.chain([state.me]).collect() })

@@ -11,7 +11,7 @@ use tokio::sync::broadcast::Receiver;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 const LONGEST_WAIT_SECONDS: f64 = 60.0;
-/// Nothing signals that an ended job has reached its second site, so it is asked after, ever less often.
+/// An end that was signalled may be another job's, so from then on this one is asked after, ever less often.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
@@ -47,12 +47,16 @@ pub async fn read(
     let mut pause = FIRST_PAUSE;
     let mut has_ended = false;
     loop {
-        let view = view(&state, Request::Status { job, seen: None }).await?;
+        let request = match parameters.without_quorum {
+            Some(true) => Request::StatusWithoutQuorum { job },
+            _ => Request::Status { job, seen: None },
+        };
+        let view = view(&state, request).await?;
         let is_searching = matches!(view.status, Status::Queued | Status::Running);
-        if Instant::now() >= deadline || !(is_searching || view.status == Status::AwaitingSecondSite) {
+        if Instant::now() >= deadline || !is_searching {
             return reply(&state, view, &parameters).await;
         }
-        if is_searching && !has_ended {
+        if !has_ended {
             has_ended = timeout_at(deadline, ending(&mut endings, job)).await.is_ok();
         } else {
             sleep_until(deadline.min(Instant::now() + pause)).await;
@@ -77,7 +81,7 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
         let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
         let is_behind = |view: &JobView| match &view.best {
             Some(best) => best.cost > seen,
-            None => !matches!(view.status, Status::AwaitingSecondSite | Status::Forgotten),
+            None => view.status != Status::Forgotten,
         };
         if is_behind(&latest) {
             latest = view(state, Request::Status { job: latest.job, seen: Some(seen) }).await?;

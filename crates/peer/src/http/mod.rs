@@ -27,7 +27,7 @@ use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use protocol::{JobId, JobOptions, MemberView, PeerId, Reply, Request};
+use protocol::{JobId, JobOptions, KeepersView, MemberView, Obstacle, PeerId, Reply, Request};
 use std::sync::Arc;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use utoipa::OpenApi;
@@ -96,9 +96,9 @@ impl State {
         }
     }
 
-    async fn members(&self) -> Outcome<Vec<MemberView>> {
+    async fn members(&self) -> Outcome<(Vec<MemberView>, Option<KeepersView>)> {
         match self.ask(Request::Fleet).await? {
-            Reply::Fleet(members) => Ok(members),
+            Reply::Fleet(members, keepers) => Ok((members, keepers)),
             other => Err(other.into()),
         }
     }
@@ -134,6 +134,7 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(watch::history))
         .routes(routes!(watch::plan::plan))
         .routes(routes!(operations::fleet))
+        .routes(routes!(operations::recover))
         .routes(routes!(operations::metrics))
         .route_layer(middleware::from_fn_with_state(state.clone(), gate::require_token));
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
@@ -173,6 +174,13 @@ impl From<Reply> for Refusal {
         Self(match reply {
             Reply::Refused(reason) => ErrorKind::Refused.because(reason),
             Reply::Unavailable(reason) => ErrorKind::Unavailable.because(reason),
+            Reply::Withheld(obstacle, message) => {
+                let reason = match obstacle {
+                    Obstacle::NoQuorum => api::Reason::NoQuorum,
+                    Obstacle::AwaitingSecondSite => api::Reason::AwaitingSecondSite,
+                };
+                api::Error { kind: ErrorKind::Unavailable, message, reason: Some(reason) }
+            }
             _ => ErrorKind::Unavailable.because("the peer answered another question"),
         })
     }

@@ -1,24 +1,26 @@
 //! For operators: the fleet, health, readiness and metrics.
 
 use super::{Outcome, Shared};
-use api::{ErrorKind, Fleet, Member, Site};
+use api::{ErrorKind, Fleet, Keepers, Member, Recovery, Site};
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::{counter::ConstCounter, family::Family};
 use prometheus_client::registry::Registry;
+use protocol::{KeepersView, Reply, Request};
 
 /// This peer's view of the fleet, some seconds old
 #[utoipa::path(get, path = "/v1/fleet", responses((status = 200, body = Fleet), (status = "default", body = api::Error)))]
 pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
-    let members = state.members().await?;
+    let (members, keepers) = state.members().await?;
     let mut sites: Vec<_> =
         state.sites.iter().map(|name| Site { name: name.clone(), peers: Vec::new() }).collect();
     for member in members {
         if let Some(site) = sites.get_mut(usize::from(member.peer.site)) {
             let address = member.peer.address.to_string();
             site.peers.push(Member {
+                identity: format!("{:?}", member.identity),
                 address,
                 alive: member.alive,
                 threads: member.threads,
@@ -27,7 +29,29 @@ pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
         }
     }
     let site = state.sites[usize::from(state.me.site)].clone();
-    Ok(Json(Fleet { peer: state.me.address.to_string(), site, sites }))
+    Ok(Json(Fleet { peer: state.me.address.to_string(), site, sites, keepers: keepers.map(describe) }))
+}
+
+fn describe(view: KeepersView) -> Keepers {
+    Keepers {
+        epoch: view.epoch,
+        recoveries: view.recoveries,
+        addresses: view.keepers.iter().map(|keeper| keeper.peer.address.to_string()).collect(),
+        changing: view.is_changing,
+        quorum: view.has_quorum,
+    }
+}
+
+/// Declare that the keepers which do not answer are gone for good. It changes nothing while a quorum answers
+#[utoipa::path(post, path = "/v1/recover", responses((status = 200, body = Recovery), (status = "default", body = api::Error)))]
+pub async fn recover(state: Shared) -> Outcome<Json<Recovery>> {
+    tracing::warn!("an operator declares the missing keepers gone");
+    match state.ask(Request::Recover).await? {
+        Reply::Recovered { was_needed, keepers } => {
+            Ok(Json(Recovery { was_needed, keepers: keepers.map(describe) }))
+        }
+        other => Err(other.into()),
+    }
 }
 
 /// Succeeds while the protocol's thread responds
@@ -83,7 +107,17 @@ pub async fn metrics(state: Shared) -> Outcome<impl IntoResponse> {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
     let live_peers = Family::<[(&str, String); 1], Gauge>::default();
-    for site in fleet(state).await?.0.sites {
+    let Json(fleet) = fleet(state).await?;
+    if let Some(keepers) = fleet.keepers {
+        registry.register(
+            "keepers_epoch",
+            "Grows with each change of keepers",
+            ConstGauge::new(keepers.epoch as i64),
+        );
+        let quorum = ConstGauge::new(i64::from(keepers.quorum));
+        registry.register("keepers_quorum", "1 if a quorum of the keepers looks alive", quorum);
+    }
+    for site in fleet.sites {
         live_peers.get_or_create(&[("site", site.name.clone())]).set(site.alive().count() as i64);
     }
     registry.register("live_peers", "Peers that this one believes to be alive", live_peers);

@@ -49,7 +49,7 @@ pub async fn submit(
     let (body, _room) = receive(&state, body).await?;
     let library = state.library.clone();
     let allow_synthetic = state.allow_synthetic;
-    let peers = state.members().await?.into_iter().map(|member| member.memory);
+    let peers = state.members().await?.0.into_iter().map(|member| member.memory);
     let largest = peers.fold(state.memory.for_jobs(), u32::max);
     let check = move || {
         let file: Bytes = if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() };

@@ -47,8 +47,8 @@ pub enum NotReady {
          or take it out of --join"
     )]
     SilentSeed(String),
-    #[error("catching up: as a keeper of {0} jobs, it has yet to hear from enough of their other keepers")]
-    Keeper(usize),
+    #[error("{0}")]
+    Keepers(String),
 }
 
 pub struct Readiness {

@@ -7,8 +7,7 @@ use super::extent::{Extent, FRONT_ABROAD};
 use super::role::{FLAT_SITE, GATEWAYS, Role, wanted_links};
 use super::roster::Teller;
 use super::{Roster, Routes};
-use crate::job::Catalog;
-use crate::message::{Beat, Body};
+use crate::message::{Beat, Body, Digests};
 use crate::outbox::Outbox;
 use crate::{PeerId, Site, Time};
 use serde::{Deserialize, Serialize};
@@ -68,8 +67,7 @@ pub struct Overlay {
     gateway_since: Option<Time>,
     /// When a leaf's first relay last told it of the roster.
     relay_heard: Option<Time>,
-    /// When this peer last found that it had stood still.
-    woke: Option<Time>,
+    is_keeper: bool,
     beats: u64,
     last_greeting: Time,
 }
@@ -80,10 +78,26 @@ impl Overlay {
         self.place
     }
 
-    /// A leaf is one of many that nobody relies on, so it does without whole ledgers and may be slow to store.
+    /// A leaf is one of many, so it does without whole ledgers.
     /// A peer that ranks as one acts as a relay for as long as another takes it for one.
     pub fn is_leaf(&self) -> bool {
         self.role == Role::Leaf && self.attached.is_empty()
+    }
+
+    pub fn set_keeper(&mut self, is_keeper: bool) {
+        self.is_keeper = is_keeper;
+    }
+
+    /// Nobody relies on the disk of a leaf that is no keeper, so it may be slow to store, and do without large files.
+    pub fn may_put_off(&self) -> bool {
+        self.is_leaf() && !self.is_keeper
+    }
+
+    /// The gateways and relays of a site that has leaves.
+    pub fn backbone(&self, site: Site) -> &[PeerId] {
+        let usable = self.usable(site);
+        let first_leaf = (0..usable.len()).find(|&place| Role::at(place, usable.len()) == Role::Leaf);
+        &usable[..first_leaf.unwrap_or(0)]
     }
 
     pub fn gateway_since(&self) -> Option<Time> {
@@ -93,7 +107,6 @@ impl Overlay {
     /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
     pub fn wake_from_pause(&mut self, out: &Outbox) {
         self.gateway_since = self.gateway_since.map(|_| out.now);
-        self.woke = Some(out.now);
     }
 
     pub fn usable(&self, site: Site) -> &[PeerId] {
@@ -119,16 +132,6 @@ impl Overlay {
     pub fn doubts_itself(&self, out: &Outbox) -> bool {
         let lately = self.roster.site(out.me().site).filter(|member| !member.is_lost(out)).count();
         lately > FLAT_SITE && 2 * self.usable(out.me().site).len() < lately
-    }
-
-    /// Whether every other site has gone silent, and the fault is not this peer's own.
-    pub fn is_site_alone(&self, out: &Outbox) -> bool {
-        let mut others = (0..out.config.sites).filter(|&site| site != out.me().site);
-        let has_listened = self.woke.is_none_or(|woke| out.since(woke) > out.timing.fresh());
-        out.config.sites > 1
-            && others.all(|site| self.usable(site).is_empty())
-            && has_listened
-            && !self.doubts_itself(out)
     }
 
     pub fn links(&self) -> impl Iterator<Item = PeerId> {
@@ -175,7 +178,7 @@ impl Overlay {
         self.chosen.contains_key(&peer) || self.attached.contains_key(&peer)
     }
 
-    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, catalog: Catalog, out: &mut Outbox) {
+    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, digests: Digests, out: &mut Outbox) {
         self.merge_members(from, beat, out);
         self.silent.remove(&from);
         let answer = match beat.attachment {
@@ -187,7 +190,7 @@ impl Overlay {
             Attachment::Leaving => {
                 self.attached.remove(&from);
                 self.pass_over(from, out);
-                self.choose(catalog, out);
+                self.choose(digests, out);
                 false
             }
             attachment => {
@@ -202,9 +205,9 @@ impl Overlay {
         if answer {
             let is_child = beat.attachment == Attachment::Primary && !out.is_abroad(from);
             let extent = if is_child { Extent::Fleet } else { Extent::Fronts };
-            self.send_beat([from], self.attachment_to(from), extent, catalog, out);
+            self.send_beat([from], self.attachment_to(from), extent, digests, out);
         } else if self.is_parent(from, out) && self.is_below_gateways(out) {
-            self.echo(from, catalog, out);
+            self.echo(from, digests, out);
         }
     }
 
@@ -223,28 +226,28 @@ impl Overlay {
     }
 
     /// Waking is most of what an idle relay costs. If its children beat when it does, it wakes for all at once.
-    fn echo(&mut self, parent: PeerId, catalog: Catalog, out: &mut Outbox) {
+    fn echo(&mut self, parent: PeerId, digests: Digests, out: &mut Outbox) {
         if self.echoed.get(&parent).is_none_or(|&last| out.since(last) > out.timing.beat / 2) {
             self.echoed.insert(parent, out.now);
             self.roster.refresh_me(out);
-            self.send_beat([parent], self.attachment_to(parent), Extent::Family, catalog, out);
+            self.send_beat([parent], self.attachment_to(parent), Extent::Family, digests, out);
         }
     }
 
     /// Acts on arrivals without waiting for the next beat.
-    pub fn greet_arrivals(&mut self, catalog: Catalog, out: &mut Outbox) {
+    pub fn greet_arrivals(&mut self, digests: Digests, out: &mut Outbox) {
         if self.roster.last_arrival >= self.last_greeting
             && out.is_due(self.last_greeting + out.timing.moment())
         {
-            self.choose(catalog, out);
+            self.choose(digests, out);
             if self.roster.len() <= SMALL_FLEET {
-                self.beat_links(true, catalog, out);
+                self.beat_links(true, digests, out);
             }
             self.last_greeting = out.now + std::time::Duration::from_nanos(1);
         }
     }
 
-    pub fn beat(&mut self, catalog: Catalog, out: &mut Outbox) {
+    pub fn beat(&mut self, digests: Digests, out: &mut Outbox) {
         let quiet = |link: &Link, out: &Outbox| out.since(link.heard) > out.timing.silence();
         self.attached.retain(|_, link| !quiet(link, out));
         self.silent.retain(|_, until| *until > out.now);
@@ -258,24 +261,27 @@ impl Overlay {
         if !self.attached.is_empty() {
             self.roster.look_for_news(out);
         }
-        self.choose(catalog, out);
+        if self.beats.is_multiple_of(WHOLE_ROSTER_EVERY_BEATS) {
+            self.roster.forget_the_gone(out);
+        }
+        self.choose(digests, out);
         let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
-        self.beat_links(whole, catalog, out);
-        self.probe(catalog, out);
+        self.beat_links(whole, digests, out);
+        self.probe(digests, out);
         self.beats += 1;
     }
 
-    fn probe(&self, catalog: Catalog, out: &mut Outbox) {
+    fn probe(&self, digests: Digests, out: &mut Outbox) {
         let addresses = self.addresses_to_probe(self.beats, out);
         if !addresses.is_empty() {
-            let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, catalog, out));
+            let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, digests, out));
             let message = out.encode(&probe);
             addresses.into_iter().for_each(|address| out.post_to_address(address, probe.lane(), &message));
         }
     }
 
-    pub fn leave(&mut self, catalog: Catalog, out: &mut Outbox) {
-        self.send_beat(self.links(), Attachment::Leaving, Extent::Me, catalog, out);
+    pub fn leave(&mut self, digests: Digests, out: &mut Outbox) {
+        self.send_beat(self.links(), Attachment::Leaving, Extent::Me, digests, out);
     }
 
     fn pass_over(&mut self, peer: PeerId, out: &Outbox) {
@@ -283,7 +289,7 @@ impl Overlay {
         self.silent.insert(peer, out.now + out.timing.fresh() + out.timing.silence());
     }
 
-    fn choose(&mut self, catalog: Catalog, out: &mut Outbox) {
+    fn choose(&mut self, digests: Digests, out: &mut Outbox) {
         self.roster.refresh_me(out);
         let me = out.me();
         let usable = |site| {
@@ -308,7 +314,7 @@ impl Overlay {
             let heard = known.map_or(out.now, |link| link.heard);
             self.chosen.insert(peer, Link { attachment, is_leaf: false, heard });
             if is_new_leaf || known.is_none_or(|link| link.attachment != attachment) {
-                let beat = self.new_beat(attachment, Extent::Fronts, catalog, out);
+                let beat = self.new_beat(attachment, Extent::Fronts, digests, out);
                 out.multicast([peer], Body::Beat(Beat { is_greeting: true, ..beat }));
             }
         }
@@ -318,7 +324,7 @@ impl Overlay {
         self.chosen.get(&peer).map_or(Attachment::None, |link| link.attachment)
     }
 
-    fn beat_links(&self, whole: bool, catalog: Catalog, out: &mut Outbox) {
+    fn beat_links(&self, whole: bool, digests: Digests, out: &mut Outbox) {
         let mut groups = BTreeMap::<(Attachment, Extent), Vec<PeerId>>::new();
         let owes_a_beat = |peer: &PeerId| !self.echoed.contains_key(peer) || self.attached.contains_key(peer);
         for peer in self.links().filter(owes_a_beat) {
@@ -328,7 +334,7 @@ impl Overlay {
                 .push(peer);
         }
         for ((attachment, extent), peers) in groups {
-            self.send_beat(peers, attachment, extent, catalog, out);
+            self.send_beat(peers, attachment, extent, digests, out);
         }
     }
 
@@ -357,14 +363,14 @@ impl Overlay {
         to: impl IntoIterator<Item = PeerId>,
         attachment: Attachment,
         extent: Extent,
-        catalog: Catalog,
+        digests: Digests,
         out: &mut Outbox,
     ) {
-        out.multicast(to, Body::Beat(self.new_beat(attachment, extent, catalog, out)));
+        out.multicast(to, Body::Beat(self.new_beat(attachment, extent, digests, out)));
     }
 
-    fn new_beat(&self, attachment: Attachment, extent: Extent, catalog: Catalog, out: &Outbox) -> Beat {
+    fn new_beat(&self, attachment: Attachment, extent: Extent, digests: Digests, out: &Outbox) -> Beat {
         let members = self.roster.entries(extent, self.attached.keys().copied(), out);
-        Beat { attachment, is_greeting: false, is_leaf: self.is_leaf(), members, catalog }
+        Beat { attachment, is_greeting: false, is_leaf: self.is_leaf(), members, digests }
     }
 }

@@ -6,14 +6,18 @@
 use crate::job::Capacity;
 use crate::outbox::{EPOCH, Outbox};
 use crate::work::Holder;
-use crate::{Incarnation, MemberView, Mib, PeerId, Site, Time};
+use crate::{Identity, Incarnation, MemberView, Mib, PeerId, Process, Site, Time};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const MOST_MEMBERS: usize = 20_000;
 
 /// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
 const LOST_AFTER_BEATS: u32 = 25;
+/// A lost member is forgotten after this long, but for the last few of each site, by which a partition is healed.
+const FORGOTTEN_AFTER_BEATS: u32 = 600;
+const LOST_KEPT_PER_SITE: usize = 8;
 /// A leaf hears of about this many members a beat, each in its turn.
 const MEMBERS_PER_TURN: usize = 64;
 const FEWEST_TURNS: usize = 10;
@@ -23,6 +27,7 @@ const TELLINGS: u8 = 3;
 #[derive(Clone, Copy)]
 pub struct Member {
     pub peer: PeerId,
+    identity: Identity,
     pub incarnation: Incarnation,
     rank: u64,
     heard: Time,
@@ -40,6 +45,7 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RosterEntry {
     peer: PeerId,
+    identity: Identity,
     #[serde(with = "postcard::fixint::le")]
     incarnation: Incarnation,
     /// In tolls.
@@ -69,6 +75,8 @@ pub struct Roster {
     /// When a peer last joined, restarted or came back.
     pub last_arrival: Time,
     pub unsaved: bool,
+    /// The members from the disk count as silent since then.
+    booted: Time,
 }
 
 impl Roster {
@@ -76,14 +84,15 @@ impl Roster {
         self.members.len()
     }
 
-    pub fn addresses(&self) -> Vec<PeerId> {
-        self.members.iter().map(|member| member.peer).collect()
+    pub fn addresses(&self) -> Vec<(PeerId, Identity)> {
+        self.members.iter().map(|member| (member.peer, member.identity)).collect()
     }
 
     /// Adds addresses from the disk, as long silent.
-    pub fn remember(&mut self, peers: Vec<PeerId>, out: &Outbox) {
-        let entry = |peer| RosterEntry {
+    pub fn remember(&mut self, peers: Vec<(PeerId, Identity)>, out: &Outbox) {
+        let entry = |(peer, identity)| RosterEntry {
             peer,
+            identity,
             incarnation: 0,
             age: 0,
             is_alive: false,
@@ -92,8 +101,34 @@ impl Roster {
             is_unfit: false,
             memory: 0,
         };
-        let peers = peers.into_iter().filter(|peer| peer.site < out.config.sites);
+        let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config.sites);
         self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
+        self.booted = out.now;
+    }
+
+    /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
+    pub fn forget_the_gone(&mut self, out: &Outbox) {
+        let is_alive = self.judge(out);
+        let mut lost: Vec<Member> =
+            self.all().filter(|one| one.is_lost(out) && !is_alive(one)).copied().collect();
+        if lost.is_empty() {
+            return;
+        }
+        let living: BTreeSet<Identity> =
+            self.all().filter(|one| is_alive(one)).map(|one| one.identity).collect();
+        let (mut kept, mut gone) = (BTreeMap::<Site, usize>::new(), BTreeSet::new());
+        lost.sort_by_key(|member| std::cmp::Reverse(member.heard));
+        for member in lost {
+            let is_old = out.since(member.heard.max(self.booted)) > out.timing.beat * FORGOTTEN_AFTER_BEATS;
+            let kept = kept.entry(member.peer.site).or_default();
+            if living.contains(&member.identity) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
+                gone.insert(member.peer);
+            } else {
+                *kept += 1;
+            }
+        }
+        self.unsaved |= !gone.is_empty();
+        self.members.retain(|member| !gone.contains(&member.peer));
     }
 
     pub fn refresh_me(&mut self, out: &Outbox) {
@@ -101,6 +136,7 @@ impl Roster {
         let (threads, busy) = (count(out.config.threads), count(out.stats.busy));
         let entry = RosterEntry {
             peer: out.me(),
+            identity: out.identity,
             incarnation: out.config.incarnation,
             age: 0,
             is_alive: true,
@@ -131,6 +167,7 @@ impl Roster {
                 continue;
             };
             let known = &mut self.members[index];
+            self.unsaved |= known.identity != member.identity && known.heard <= member.heard;
             if known.hear(&member, out) {
                 self.last_arrival = out.now;
             }
@@ -185,6 +222,28 @@ impl Roster {
         Some(&self.members[self.index_of((peer.site, peer.rank()))?])
     }
 
+    /// What was last heard of at this address.
+    pub fn process(&self, peer: PeerId) -> Option<Process> {
+        self.get(peer).map(|&Member { peer, identity, incarnation, .. }| Process {
+            peer,
+            identity,
+            incarnation,
+        })
+    }
+
+    pub fn is_running(&self, process: &Process, out: &Outbox) -> bool {
+        self.get(process.peer)
+            .is_some_and(|one| one.incarnation == process.incarnation && self.judge(out)(one))
+    }
+
+    /// Where to look for a peer: at its old address if anyone is there, and wherever it has been heard since.
+    pub fn addresses_of(&self, old: &Process, out: &Outbox) -> Vec<PeerId> {
+        let is_alive = self.judge(out);
+        let may_be_it =
+            |one: &&Member| (one.peer == old.peer || one.identity == old.identity) && is_alive(one);
+        self.all().filter(may_be_it).map(|one| one.peer).collect()
+    }
+
     /// In order of rank.
     pub fn site(&self, site: Site) -> std::slice::Iter<'_, Member> {
         let start = self.members.partition_point(|member| member.peer.site < site);
@@ -233,13 +292,8 @@ impl Roster {
         let is_alive = self.judge(out);
         let view = |member: &Member| {
             let alive = is_alive(member);
-            MemberView {
-                peer: member.peer,
-                alive,
-                threads: member.threads,
-                busy: member.busy,
-                memory: member.memory,
-            }
+            let Member { peer, identity, threads, busy, memory, .. } = *member;
+            MemberView { peer, identity, alive, threads, busy, memory }
         };
         (0..out.config.sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
@@ -255,12 +309,13 @@ pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::
 
 impl Member {
     fn new(
-        RosterEntry { peer, incarnation, is_alive, threads, busy, is_unfit, memory, .. }: RosterEntry,
+        RosterEntry { peer, identity, incarnation, is_alive, threads, busy, is_unfit, memory, .. }: RosterEntry,
         heard: Time,
     ) -> Self {
         let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), is_alive, false, 0);
         Self {
             peer,
+            identity,
             incarnation,
             rank,
             heard,
@@ -292,6 +347,7 @@ impl Member {
         if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
             self.tellings_left = TELLINGS;
         }
+        self.identity = told.identity;
         (self.incarnation, self.heard, self.threads, self.busy) =
             (told.incarnation, told.heard, told.threads, told.busy);
         self.memory = told.memory;
@@ -324,9 +380,9 @@ impl Member {
     }
 
     pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
-        let Self { peer, incarnation, threads, busy, is_unfit, memory, .. } = *self;
+        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
-        RosterEntry { peer, incarnation, age, is_alive, threads, busy, is_unfit, memory }
+        RosterEntry { peer, identity, incarnation, age, is_alive, threads, busy, is_unfit, memory }
     }
 }
 
@@ -339,6 +395,7 @@ mod tests {
     fn tell(roster: &mut Roster, age: u16, teller: Teller, out: &Outbox) {
         let entry = RosterEntry {
             peer: PeerId::for_test(0, OTHER),
+            identity: Identity(1),
             incarnation: 1,
             age,
             is_alive: age < 70,
@@ -368,6 +425,21 @@ mod tests {
         assert!(!is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Relay, out)));
         assert!(!is_present_later(Teller::Relay, |roster, _| roster.forget_vouches()));
         assert!(!is_present_later(Teller::Relay, |_, out| out.now += out.timing.beat * 30));
+    }
+
+    #[test]
+    fn an_address_is_forgotten_once_its_peer_has_moved_or_it_has_long_been_silent() {
+        let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
+        roster.remember(
+            (1..=40).map(|port| (PeerId::for_test(0, port + OTHER), Identity(port.into()))).collect(),
+            &out,
+        );
+        tell(&mut roster, 0, Teller::Other, &out);
+        roster.forget_the_gone(&out);
+        assert!(roster.len() == 40 && roster.get(PeerId::for_test(0, 1 + OTHER)).is_none());
+        out.now += out.timing.beat * (FORGOTTEN_AFTER_BEATS + 1);
+        roster.forget_the_gone(&out);
+        assert!(roster.len() == LOST_KEPT_PER_SITE && roster.get(PeerId::for_test(0, OTHER)).is_some());
     }
 
     #[test]

@@ -9,7 +9,7 @@ use super::{Downloads, Job, Jobs, KeptOffer, Outgrown};
 use crate::fleet::Overlay;
 use crate::message::{Body, Summary};
 use crate::outbox::Outbox;
-use crate::register::Mark;
+use crate::verdict::Mark;
 use crate::{BlobId, JobId, PeerId, Time, codec};
 use std::collections::BTreeSet;
 
@@ -24,14 +24,7 @@ pub type Gist = (bool, Option<BlobId>, Option<KeptOffer>, Outgrown, Option<Mark>
 
 impl Summary {
     pub fn gist(&self) -> Gist {
-        (
-            self.has_file,
-            self.plan.map(|offer| offer.id),
-            self.kept,
-            self.outgrown,
-            self.ended,
-            self.settled.is_some(),
-        )
+        (self.has_file, self.plan.map(|offer| offer.id), self.kept, self.outgrown, self.ended, self.settled)
     }
 }
 
@@ -159,8 +152,8 @@ impl Jobs {
             if !job.verdict.mark().covers(mark) {
                 job.announcements.wanted = Some((from, mark));
             }
-            if let Some(how) = settled.filter(|_| mark.is_final()) {
-                job.reading.record(mark, how);
+            if settled && mark.is_final() {
+                job.acknowledge(mark);
             }
         }
     }
@@ -200,13 +193,7 @@ impl Job {
         self.announcements.from_above.is_some_and(|(.., settled)| settled)
     }
 
-    pub(super) fn on_file_offer(
-        &self,
-        from: PeerId,
-        has_file: bool,
-        downloads: &mut Downloads,
-        out: &Outbox,
-    ) {
+    pub fn on_file_offer(&self, from: PeerId, has_file: bool, downloads: &mut Downloads, out: &Outbox) {
         if has_file
             && self.fit.can_fetch(self.spec.file)
             && !self.file.is_held()
@@ -226,7 +213,7 @@ impl Job {
             kept: self.kept.offer(),
             outgrown: if self.is_running() { self.fit.outgrown() } else { Outgrown::default() },
             ended: Some(self.verdict.mark()).filter(|mark| mark.end.is_some()),
-            settled: self.settled(),
+            settled: self.is_settled(),
         }
     }
 

@@ -241,7 +241,7 @@ impl Download {
     /// One after another, they never all stall at once, the first are searching long before all could have finished
     /// side by side, and leaves whose turn comes after the job's end are spared the file.
     fn turn(&self, blob: BlobId, overlay: &Overlay, out: &Outbox) -> Time {
-        let pace = if overlay.is_leaf() { LEAVES_CHUNKS_PER_BEAT } else { RELAYS_CHUNKS_PER_BEAT };
+        let pace = if overlay.may_put_off() { LEAVES_CHUNKS_PER_BEAT } else { RELAYS_CHUNKS_PER_BEAT };
         let beats = f64::from(chunk_count(blob).saturating_sub(PROMPT_CHUNKS)) / pace;
         let place = search::mix(out.me().rank() ^ u64::from(blob.length)) as f64 / u64::MAX as f64;
         self.since + out.timing.beat.mul_f64(if self.next > 0 { 0.0 } else { beats * place })

@@ -5,7 +5,7 @@ use super::{Downloads, Job, Uptake};
 use crate::chore::{Chore, Input};
 use crate::fleet::Overlay;
 use crate::outbox::Outbox;
-use crate::register::Verdict;
+use crate::verdict::Verdict;
 use crate::{BlobId, Bytes, Effect, Key, PeerId, Reply, RequestId, Time};
 use search::Instance;
 use std::sync::Arc;
@@ -105,6 +105,13 @@ impl File {
         self.bytes_needed_until = out.now + out.timing.beat * LINGER_BEATS;
     }
 
+    /// Before this peer vouches for a file that it has not read since the boot.
+    pub fn verify_on_disk(&mut self, out: &Outbox) {
+        if self.on_disk == OnDisk::Perhaps {
+            self.need_bytes(out);
+        }
+    }
+
     pub fn need_instance(&mut self, out: &Outbox) {
         self.need_bytes(out);
         self.instance_needed_until = self.bytes_needed_until;
@@ -157,7 +164,7 @@ impl Job {
         if self.is_asked_for() {
             self.file.awaited_until = out.now + out.timing.beat * LINGER_BEATS;
         }
-        let is_kept_above = self.is_settled_above() && overlay.is_leaf();
+        let is_kept_above = self.is_settled_above() && overlay.may_put_off();
         self.file.need = if out.now < self.file.awaited_until {
             Need::Awaited
         } else if self.file.is_held() || !self.is_said_to_have_ended() {

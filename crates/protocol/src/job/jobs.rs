@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Forgotten jobs do not count. Each leaves a small record, so that an old disk cannot bring it back.
 const MOST_JOBS: usize = 100_000;
+const MOST_FOUNDERS: usize = 2048;
 const MOST_TEXT_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -94,12 +95,19 @@ impl Jobs {
         self.touched.append(&mut self.awake);
     }
 
-    pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) {
+    /// `answer` takes its turn at each job, and says whether it has more to wait for.
+    pub fn advance(
+        &mut self,
+        overlay: &Overlay,
+        downloads: &mut Downloads,
+        out: &mut Outbox,
+        mut answer: impl FnMut(&mut Job, &mut Outbox) -> bool,
+    ) {
         while let Some(id) = self.touched.pop_first() {
             let successor = self.hand_over(id, overlay.is_leaf(), out);
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
-            if job.advance(overlay, downloads, out) {
+            if job.advance(overlay, downloads, out) | answer(job, out) {
                 self.awake.insert(id);
             }
             self.herald.notice(job, out);
@@ -120,27 +128,31 @@ impl Jobs {
 impl Spec {
     pub(crate) fn is_valid(&self, out: &Outbox) -> bool {
         let text = self.options.name.len().max(self.options.settings.len());
-        self.file.length as usize <= MAX_BLOB_BYTES && text <= MOST_TEXT_BYTES && self.ticket.is_valid(out)
+        self.file.length as usize <= MAX_BLOB_BYTES
+            && text <= MOST_TEXT_BYTES
+            && self.ticket.founders.iter().all(|one| one.peer.site < out.config.sites)
+            && self.ticket.founders.len() <= MOST_FOUNDERS
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::register::EndKind;
-    use crate::{BlobId, PeerId, Ticket};
+    use crate::verdict::EndKind;
+    use crate::{BlobId, Ticket};
 
     #[test]
     fn forgetting_a_job_frees_its_place() {
         let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
-        let spec = |nonce| {
-            let keepers = (0..3).map(|site| (PeerId::for_test(site, 1), 0)).collect();
-            Spec { ticket: Ticket { nonce, keepers }, options: Default::default(), file: BlobId::of(&[]) }
+        let spec = |nonce| Spec {
+            ticket: Ticket { nonce, founding: crate::Founding(0), founders: Vec::new() },
+            options: Default::default(),
+            file: BlobId::of(&[]),
         };
         (0..MOST_JOBS as u128).for_each(|nonce| _ = jobs.learn(spec(nonce), &mut out).unwrap());
         assert!(jobs.is_full());
         jobs.wake(spec(0).id()).unwrap().end(EndKind::Forgotten, None, &mut out);
-        jobs.advance(&Overlay::default(), &mut Downloads::default(), &mut out);
+        jobs.advance(&Overlay::default(), &mut Downloads::default(), &mut out, |_, _| false);
         assert!(!jobs.is_full());
     }
 }

@@ -7,7 +7,6 @@
 use super::kept::{KeptOffer, Progress};
 use super::{Job, Jobs};
 use crate::outbox::Outbox;
-use crate::register::Keeper;
 use crate::{Effect, JobId};
 
 /// What a stopped job's successor has been given.
@@ -22,7 +21,6 @@ impl Jobs {
     /// same keepers, so then no quorum can show it worse than one has shown the predecessor.
     pub(super) fn follow_predecessor(&self, job: &mut Job, out: &mut Outbox) {
         if let Some(predecessor) = job.predecessor().and_then(|id| self.all.get(&id)) {
-            job.keeper = Keeper::new(&job.spec.ticket, predecessor.keeper.has_its_votes(), out);
             job.take_verdict(predecessor, out);
         }
     }

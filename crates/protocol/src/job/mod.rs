@@ -1,6 +1,6 @@
 //! Everything that a peer holds of one job.
 
-mod acknowledge;
+mod acknowledged;
 mod catalog;
 mod digests;
 mod download;
@@ -18,7 +18,6 @@ mod snapshot;
 mod solutions;
 
 pub use self::search::Search;
-pub use acknowledge::Waiter;
 pub use catalog::{Catalog, Gist};
 pub use digests::{Difference, Sketch, Span};
 pub use download::Downloads;
@@ -32,7 +31,7 @@ pub use snapshot::Snapshot;
 
 use crate::fleet::Overlay;
 use crate::outbox::{EPOCH, Outbox};
-use crate::register::{End, EndKind, Keeper, Mark, Verdict};
+use crate::verdict::{End, EndKind, Mark, Verdict};
 use crate::work::{Activity, Claims, Quarantine, Subtree};
 use crate::{Acknowledged, Digest, Glance, JobId, JobView, Note, Spec, Status, Time};
 use ::search::{Cost, Failure, Instance, Solution, Standing, Trie};
@@ -58,8 +57,12 @@ pub struct Job {
     pub disturbed: bool,
     pub submitted: Time,
     pub quarantine: Quarantine,
-    keeper: Keeper,
-    reading: acknowledge::Reading,
+    /// The verdict should reach the keepers though no client is waiting.
+    pub write_through: bool,
+    /// A client, or a peer that polls for one, waits for the verdict to be stored here.
+    pub is_awaited: bool,
+    /// The greatest verdict known to be acknowledged.
+    acknowledged: Option<Mark>,
     adoption: plan::Adoption,
     handover: lineage::Handover,
     cadence: gossip::Cadence,
@@ -72,9 +75,7 @@ pub struct Job {
 enum Origin {
     /// From a client or another peer.
     Told,
-    Disk {
-        had_its_votes: bool,
-    },
+    Disk,
 }
 
 impl Job {
@@ -93,8 +94,9 @@ impl Job {
             disturbed: false,
             submitted: out.now,
             quarantine: Quarantine::default(),
-            keeper: Keeper::new(&spec.ticket, origin == Origin::Disk { had_its_votes: true }, out),
-            reading: Default::default(),
+            write_through: false,
+            is_awaited: false,
+            acknowledged: None,
             adoption: Default::default(),
             handover: Default::default(),
             cadence: Default::default(),
@@ -196,17 +198,16 @@ impl Job {
         let loading = self.advance_file(downloads, out);
         self.merge_unverified(out);
         self.advance_plan(downloads, out);
-        let saving = self.save(overlay.is_leaf(), out);
+        let saving = self.save(overlay, out);
         let keeping = !self.is_running() && self.kept.advance(self.id, out);
-        let voting = self.advance_register(overlay, out);
         let fetching = self.fetch_verdict(out);
-        self.is_running() || loading || saving || keeping || voting || fetching
+        self.is_running() || loading || saving || keeping || fetching
     }
 
     /// A whole solution from this peer's own presolve.
     pub fn found_whole(&mut self, best: Arc<Solution>, out: &mut Outbox) {
         self.merge(&Verdict { best: Some(best), end: None }, out);
-        self.reading.write_through = true;
+        self.write_through = true;
     }
 
     /// Merges a verdict, and returns whether all of it could be verified.
@@ -238,7 +239,7 @@ impl Job {
         let Standing { lower_bound, nodes, .. } = self.standing();
         let end = End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure };
         self.merge(&Verdict { best: self.verdict.best.clone(), end: Some(end) }, out);
-        self.reading.write_through = true;
+        self.write_through = true;
     }
 
     /// Sets the job aside for the whole fleet. One peer's trouble is never reason enough (rule 11).
@@ -280,7 +281,7 @@ impl Job {
     }
 
     /// Brings the verdict up to date with the parts' best solutions. It is done only when someone will look.
-    fn assemble_best(&mut self, out: &mut Outbox) {
+    pub fn assemble_best(&mut self, out: &mut Outbox) {
         let (Some(search), Some(instance)) = (&mut self.search, &self.file.instance) else { return };
         if std::mem::take(&mut search.improved) {
             let instance: &dyn Instance = &**instance;
@@ -310,7 +311,7 @@ impl Job {
         Glance { elapsed: self.elapsed(out), cost, lower_bound, share_done }
     }
 
-    fn view(&self, shown: &Verdict, acknowledged: Option<Acknowledged>, out: &Outbox) -> JobView {
+    pub fn view(&self, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {
         let Mark { cost, end } = shown.mark();
         let figures = shown.end.as_ref().or(self.verdict.end.as_ref());
         let standing = match figures {

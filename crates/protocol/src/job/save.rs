@@ -3,10 +3,11 @@
 use super::file::OnDisk;
 use super::kept::Progress;
 use super::{Job, Jobs, Origin, Snapshot};
+use crate::fleet::Overlay;
 use crate::outbox::Outbox;
 use crate::record::{seal, unseal};
-use crate::register::{Mark, Verdict};
-use crate::{Acknowledged, BlobId, Bytes, Effect, JobId, Key, Spec, Time};
+use crate::verdict::{Mark, Verdict};
+use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
@@ -19,9 +20,7 @@ const LEAF_LAZINESS: u32 = 20;
 pub struct JobRecord {
     pub spec: Spec,
     pub verdict: Verdict,
-    settled: Option<Acknowledged>,
-    /// False while a keeper that lost its disk is catching up. Another boot must not make it look whole.
-    has_its_votes: bool,
+    settled: bool,
 }
 
 /// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
@@ -67,8 +66,8 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     }
 }
 
-/// The verdict, whether it is settled, and whether the keeper has its votes.
-type RecordVersion = (Mark, Option<Acknowledged>, bool);
+/// The verdict, and whether it is settled.
+type RecordVersion = (Mark, bool);
 
 #[derive(Default)]
 pub struct Disk {
@@ -135,21 +134,15 @@ impl Job {
             && self.kept.unsaved().is_none()
     }
 
-    /// Whether this peer is a keeper whose vote may be needed, and that cannot give it or would forget that it can.
-    pub fn owes_its_vote(&self) -> bool {
-        let is_saved_as_empty = self.disk.record.stored.is_some_and(|(.., has_its_votes)| !has_its_votes);
-        self.settled().is_none() && (self.keeper.is_catching_up() || is_saved_as_empty)
-    }
-
     pub(super) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
-        let JobRecord { spec, verdict, settled, has_its_votes } = unseal(bytes)?;
+        let JobRecord { spec, verdict, settled } = unseal(bytes)?;
         if Key::Job(spec.id()) != key || !spec.is_valid(out) {
             return None;
         }
-        let mut job = Self::new(spec, Origin::Disk { had_its_votes: has_its_votes }, out);
-        job.disk.record.stored = Some((verdict.mark(), settled, has_its_votes));
-        if let Some(how) = settled {
-            job.reading.record(verdict.mark(), how);
+        let mut job = Self::new(spec, Origin::Disk, out);
+        job.disk.record.stored = Some((verdict.mark(), settled));
+        if settled {
+            job.acknowledge(verdict.mark());
         }
         job.verdict = verdict;
         if job.is_running() {
@@ -160,12 +153,18 @@ impl Job {
     }
 
     /// The verdict that is synced to this peer's disk, along with the file.
-    pub(super) fn stored(&self) -> Option<Mark> {
+    pub fn stored(&self) -> Option<Mark> {
         if is_planted(Flaw::AcknowledgesUnsynced) {
             return Some(self.verdict.mark());
         }
         let (mark, ..) = self.disk.record.stored?;
         (self.file.on_disk == OnDisk::Yes || mark.is_forgotten()).then_some(mark)
+    }
+
+    /// The same, but it takes a file that has not been read since the boot to be intact.
+    pub fn on_disk(&self) -> Option<Mark> {
+        let (mark, ..) = self.disk.record.stored?;
+        (self.file.on_disk != OnDisk::No || mark.is_forgotten()).then_some(mark)
     }
 
     pub fn on_read(&mut self, key: Key, bytes: Option<Bytes>, out: &mut Outbox) {
@@ -190,7 +189,7 @@ impl Job {
                     self.on_plan_bytes(BlobId::of(&bytes), bytes);
                 }
             }
-            Key::Job(_) | Key::Roster | Key::Filled => {}
+            Key::Job(_) | Key::Roster | Key::Filled | Key::Keepers => {}
         }
     }
 
@@ -205,7 +204,7 @@ impl Job {
                     self.file.on_disk = OnDisk::Yes;
                 }
             }
-            Key::Roster | Key::Filled => {}
+            Key::Roster | Key::Filled | Key::Keepers => {}
         }
     }
 
@@ -215,25 +214,17 @@ impl Job {
     }
 
     /// Returns whether anything is still unsaved.
-    pub(super) fn save(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
-        let (id, mark, settled) = (self.id, self.verdict.mark(), self.settled());
-        let has_its_votes = self.keeper.has_its_votes();
-        if is_leaf && self.may_put_off((mark, settled, has_its_votes), out) {
+    pub(super) fn save(&mut self, overlay: &Overlay, out: &mut Outbox) -> bool {
+        let (id, mark, settled) = (self.id, self.verdict.mark(), self.is_settled());
+        if overlay.may_put_off() && self.may_put_off((mark, settled), out) {
             return true;
         }
-        let record = || {
-            seal(&JobRecord {
-                spec: self.spec.clone(),
-                verdict: self.verdict.clone(),
-                settled,
-                has_its_votes,
-            })
-        };
-        let mut unsaved = self.disk.record.keep((mark, settled, has_its_votes), Key::Job(id), record, out);
+        let record = || seal(&JobRecord { spec: self.spec.clone(), verdict: self.verdict.clone(), settled });
+        let mut unsaved = self.disk.record.keep((mark, settled), Key::Job(id), record, out);
         if let (Some(bytes), OnDisk::No) = (&self.file.bytes, self.file.on_disk) {
             unsaved |= self.disk.file.keep((), Key::File(id), || bytes.clone(), out);
         }
-        self.checkpoint(is_leaf, out);
+        self.checkpoint(overlay.is_leaf(), out);
         self.save_kept(out);
         // On a full disk, deleting is what makes room for the record.
         let may_tidy = !unsaved || out.stats.disk_error.is_some();

@@ -20,7 +20,6 @@ pub(super) fn status(status: Status, subject: usize, job: &Job, world: &World) -
     let has_reason = match status {
         Status::Queued | Status::Running => true,
         Status::Optimal | Status::Infeasible => is_searched(),
-        Status::AwaitingSecondSite => has_limit || job.cancel_sent || is_searched(),
         Status::TimeLimit => has_limit,
         Status::Cancelled => job.cancel_sent,
         Status::Forgotten => job.forget_sent,

@@ -1,7 +1,7 @@
 //! Promise 4 and rule 8: whatever is acknowledged was first synced, with its file, at two sites.
 
 use super::{Breach, Checked, Promise::Durable, require};
-use crate::clients::{Ask, Job, has_ended};
+use crate::clients::{Job, has_ended};
 use crate::world::World;
 use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};
 use search::Cost;
@@ -32,10 +32,7 @@ impl Durability {
         self.holders.retain(|&(_, holder)| holder != machine);
     }
 
-    pub fn answer(&self, ask: Ask, view: &JobView, world: &World) -> Checked {
-        if view.status == Status::AwaitingSecondSite && view.best.is_none() && ask != Ask::Submit {
-            return Ok(());
-        }
+    pub fn answer(&self, view: &JobView, world: &World) -> Checked {
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let end = has_ended(view.status).then(|| strength(view.status));
         let copies = self.copies.get(&view.job).into_iter().flatten();
@@ -76,7 +73,7 @@ fn held(machine: usize, job: JobId, world: &World) -> Option<inspect::Stored> {
 /// An end may only be replaced by a stronger one (rule 7).
 pub(super) fn strength(status: Status) -> u8 {
     match status {
-        Status::Queued | Status::Running | Status::AwaitingSecondSite => 0,
+        Status::Queued | Status::Running => 0,
         Status::TimeLimit | Status::Failed => 1,
         Status::Cancelled => 2,
         Status::Optimal | Status::Infeasible => 3,

@@ -16,7 +16,7 @@ use crate::clients::{Call, Job};
 use crate::world::{Sighting, World};
 use coverage::Coverage;
 use progress::Progress;
-use protocol::{Reply, Time};
+use protocol::{Obstacle, Reply, Status, Time};
 use reads::Reads;
 use serde::Serialize;
 use std::fmt;
@@ -79,16 +79,18 @@ impl Checks {
         self.progress.see(machine, sighting);
         match sighting {
             Sighting::Acted => {
-                self.reads.lost_disks.acted(machine, jobs, world);
                 self.coverage.ledgers(machine, jobs, world)?;
             }
             Sighting::Damaged(damage) => {
                 self.durability.damaged(machine);
-                self.reads.lost_disks.damaged(machine, *damage, jobs, world);
+                self.reads.lost_disks.damaged(machine, *damage);
             }
             Sighting::Booted => self.reads.lost_disks.booted(machine, world),
             Sighting::Synced(key) => self.durability.synced(machine, *key, world),
-            Sighting::Noted(note) => completion::note(note, jobs, world)?,
+            Sighting::Noted(note) => {
+                self.reads.lost_disks.noted(note, world);
+                completion::note(note, jobs, world)?;
+            }
             Sighting::Searched { time, repeated: false } => self.recovery.searched(*time),
             Sighting::Misbehaved(how) => {
                 return Err((Promise::Contract, format!("machine {machine}: {how}")));
@@ -113,7 +115,10 @@ impl Checks {
             Reply::Job(view) => {
                 optimum::answer(view, subject)?;
                 completion::status(view.status, call.job, job, world)?;
-                self.durability.answer(call.ask, view, world)?;
+                self.durability.answer(view, world)?;
+            }
+            Reply::Withheld(Obstacle::AwaitingSecondSite, _) => {
+                completion::status(Status::Optimal, call.job, job, world)?
             }
             _ => {}
         }

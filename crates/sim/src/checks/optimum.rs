@@ -16,7 +16,6 @@ pub(super) fn answer(view: &JobView, subject: &Subject) -> Checked {
     let is_right = match view.status {
         Status::Optimal => cost.is_some() && cost == optimum,
         Status::Infeasible => optimum.is_none(),
-        Status::AwaitingSecondSite => cost.is_none() || cost >= optimum,
         Status::Failed => false,
         _ => true,
     };

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 struct Shown {
     cost: Cost,
     status: Status,
-    how: Option<Acknowledged>,
 }
 
 #[derive(Default)]
@@ -21,8 +20,7 @@ pub(crate) struct Reads {
     /// For each job, every distinct answer, and when it was first asked for and first given.
     shown: BTreeMap<usize, Vec<(Time, Time, Shown)>>,
     pub lost_disks: LostDisks,
-    /// The pairs of answers that went back within the stated gaps.
-    pub back_without_quorum: u64,
+    /// The pairs of answers that went back within the stated limit.
     pub back_after_lost_disks: u64,
 }
 
@@ -46,6 +44,11 @@ impl Reads {
                 format!("a client that had seen {seen} was shown {now:?}")
             })?;
         }
+        let lacks_quorum = view.acknowledged == Acknowledged::WithoutQuorum;
+        let is_proved = matches!(view.status, Status::Optimal | Status::Infeasible);
+        require(!lacks_quorum || (call.ask == Ask::StatusWithoutQuorum && is_proved), NeverWorse, || {
+            format!("{call:?} was shown {now:?} without a quorum")
+        })?;
         // A resumed job must also keep the tree that the stopped job showed.
         let histories = [call.job].into_iter().chain(job.errand.resumes);
         let answers =
@@ -54,17 +57,19 @@ impl Reads {
             if now.follows(&earlier) || (of != call.job && now.keeps(earlier.cost)) {
                 continue;
             }
-            if earlier.lacks_quorum() || now.lacks_quorum() {
-                self.back_without_quorum += 1;
-                continue;
-            }
-            require(self.lost_disks.may_have_forgotten(of, asked), NeverWorse, || {
+            require(self.lost_disks.may_have_forgotten(asked), NeverWorse, || {
                 format!("{call:?} was shown {now:?}, after {earlier:?} at {given:.3?}")
             })?;
             self.back_after_lost_disks += 1;
         }
+        // Such an answer is not acknowledged. It must not go back itself, but binds no later one.
+        // And one that has been forgotten within the limit is promised again once it is shown again.
+        let binds = |(asked, _, earlier): &(_, _, Shown)| {
+            *earlier == now && !self.lost_disks.may_have_forgotten(*asked)
+        };
         let shown = self.shown.entry(call.job).or_default();
-        if shown.iter().all(|(_, _, earlier)| *earlier != now) {
+        if !lacks_quorum && !shown.iter().any(binds) {
+            shown.retain(|(_, _, earlier)| *earlier != now);
             shown.push((call.sent_at, world.now(), now));
         }
         Ok(())
@@ -74,24 +79,17 @@ impl Reads {
 impl Shown {
     fn of(view: &JobView) -> Self {
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
-        Self { cost, status: view.status, how: view.acknowledged }
+        Self { cost, status: view.status }
     }
 
-    fn lacks_quorum(&self) -> bool {
-        self.how == Some(Acknowledged::WithoutQuorum)
-    }
-
-    /// A peer that says it awaits a second site, and shows no solution, claims nothing.
     fn keeps(&self, cost: Cost) -> bool {
-        let withheld = self.status == Status::AwaitingSecondSite && self.cost == Cost::MAX;
-        self.cost <= cost || withheld || self.status == Status::Forgotten
+        self.cost <= cost || self.status == Status::Forgotten
     }
 
     fn follows(&self, earlier: &Self) -> bool {
-        let is_sure = self.status != Status::AwaitingSecondSite;
         // Deleting reaches each peer in its own time. Until then that peer shows the final answer.
         let least =
             strength(if earlier.status == Status::Forgotten { Status::Optimal } else { earlier.status });
-        self.keeps(earlier.cost) && (!is_sure || strength(self.status) >= least)
+        self.keeps(earlier.cost) && strength(self.status) >= least
     }
 }

@@ -4,7 +4,7 @@ mod nemesis;
 mod schedule;
 
 pub(crate) use nemesis::Nemesis;
-pub(crate) use schedule::{keeper_trial, random_faults, sick_peers, split_brain};
+pub(crate) use schedule::{keeper_trial, random_faults, sick_peers, split_brain, turnover};
 
 use crate::world::{Damage, Sickness, Weather};
 use protocol::Time;
@@ -43,6 +43,8 @@ pub(crate) enum Moment {
     LastSubtree,
     SearchEnded,
     Boot,
+    /// A peer has synced a change of keepers.
+    Handover,
 }
 
 /// Who is hit, given the machine that the fault is aimed at.
@@ -62,6 +64,12 @@ pub(crate) enum Harm {
     Crash(Damage),
     /// The machine and its disk never return.
     Death,
+    /// A power cut, then a restart from the same disk at another address, which may have been another victim's.
+    Move {
+        reuses_addresses: bool,
+    },
+    /// A new machine takes its place, with another address and an empty disk.
+    Replace,
     /// An orderly stop, then a restart.
     Leave,
     Pause,

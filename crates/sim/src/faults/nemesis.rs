@@ -19,7 +19,7 @@ pub(crate) struct Nemesis {
     deeds: Agenda<Deed>,
     dead: BTreeSet<usize>,
     pub struck: usize,
-    is_calm: bool,
+    pub is_calm: bool,
     dice: Dice,
 }
 
@@ -50,6 +50,7 @@ impl Nemesis {
             Sighting::Noted(Note::Rescued { .. }) => Moment::Rescue,
             Sighting::Noted(Note::Ended { .. }) => Moment::SearchEnded,
             Sighting::Synced(Key::Job(_)) => Moment::Stored,
+            Sighting::Synced(Key::Keepers) => Moment::Handover,
             Sighting::Replied(_, Reply::Job(_)) => Moment::Acknowledgement,
             Sighting::Booted if world.now() > Time::ZERO => Moment::Boot,
             _ => return,
@@ -120,6 +121,10 @@ impl Nemesis {
                 let revolving = if let Cut::Revolving(turn) = cut { Some(turn) } else { None };
                 world.network.partition(Partition { sides, one_way, flapping, revolving }, until);
             }
+            Harm::Move { reuses_addresses } => {
+                victims.iter().for_each(|&victim| world.crash(victim, Damage::None));
+                world.relocate(&victims, reuses_addresses);
+            }
             harm => victims.iter().for_each(|&victim| self.hurt(harm, victim, until, world)),
         }
         self.plan(until, Deed::Repair(fault.harm, victims), world);
@@ -132,6 +137,11 @@ impl Nemesis {
                 self.dead.extend(Some(victim).filter(|&victim| victim != self.contact));
                 world.crash(victim, Damage::None);
             }
+            Harm::Replace => {
+                world.crash(victim, Damage::Wiped);
+                world.machines[victim].sickness = None;
+                world.relocate(&[victim], false);
+            }
             Harm::Leave => world.ask_to_leave(victim),
             Harm::Pause => world.pause(victim),
             Harm::Straggle { slowdown } => world.machines[victim].slowdown = slowdown,
@@ -139,13 +149,13 @@ impl Nemesis {
             Harm::Sick(_) if victim == self.contact => {}
             Harm::Sick(sickness) => world.machines[victim].sickness = Some(sickness),
             Harm::Clock { jump, percent } => world.upset_clock(victim, jump, percent),
-            Harm::Weather(_) | Harm::Partition { .. } => {}
+            Harm::Weather(_) | Harm::Partition { .. } | Harm::Move { .. } => {}
         }
     }
 
     fn repair(&mut self, harm: Harm, victim: usize, world: &mut World) {
         match harm {
-            Harm::Crash(_) | Harm::Death | Harm::Leave => {
+            Harm::Crash(_) | Harm::Death | Harm::Leave | Harm::Move { .. } | Harm::Replace => {
                 if world.machines[victim].process.as_ref().is_some_and(|process| process.leaving) {
                     world.crash(victim, Damage::None);
                 }

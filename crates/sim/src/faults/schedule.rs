@@ -104,6 +104,31 @@ pub(crate) fn keeper_trial(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
     faults
 }
 
+/// Keepers change again and again, while partitions give rival gateways different ideas of who should be one.
+pub(crate) fn turnover(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
+    let count = calm_at.as_secs() / dice.pick(&[2, 4, 16]);
+    let fault = |_| {
+        let trigger = if dice.percent(50) {
+            Trigger::At(dice.up_to(calm_at))
+        } else {
+            Trigger::On { moment: Moment::Handover, skip: dice.below(60), delay: dice.millis(0.05, 300.0) }
+        };
+        let (harm, victims, longest) = match dice.below(6) {
+            0 => (Harm::Replace, Victims::Target, 2000.0),
+            1 => (Harm::Replace, Victims::TargetsSite, 2000.0),
+            2 => (
+                Harm::Move { reuses_addresses: dice.percent(50) },
+                if dice.percent(30) { Victims::Share(100) } else { some(dice) },
+                2000.0,
+            ),
+            3 => (partition(Cut::BetweenTwoSites, dice), Victims::Target, 10_000.0),
+            _ => (partition(Cut::AroundVictims, dice), Victims::Share(40), 10_000.0),
+        };
+        Fault { trigger, victims, harm, lasts: dice.millis(longest / 20.0, longest) }
+    };
+    (0..=count).map(fault).collect()
+}
+
 /// Rules 1 and 3 are at their weakest when sides that have searched apart for long meet again.
 pub(crate) fn split_brain(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
     let mut start = dice.up_to(Duration::from_secs(3));

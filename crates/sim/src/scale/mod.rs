@@ -136,8 +136,8 @@ impl Scenario {
         let node_time = Duration::from_micros(self.node_micros);
         let shortest = node_time.mul_f64(nodes as f64 / (machines.len() * fleet.threads) as f64);
         let stretch = (shortest / fleet.most_beats).as_secs_f64().ceil().max(1.0) as u32;
-        let Timing { beat, request, quorum } = Timing::default();
-        let timing = Timing { beat: beat * stretch, request: request * stretch, quorum: quorum * stretch };
+        let Timing { beat, request } = Timing::default();
+        let timing = Timing { beat: beat * stretch, request: request * stretch };
 
         let (improvements, solution_bytes) = (self.improvements, self.solution_bytes);
         let tree = Synthetic { improvements, solution_bytes, ..Synthetic::new(nodes, dice.number()) };

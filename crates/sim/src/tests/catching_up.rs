@@ -1,8 +1,8 @@
 //! Tests of when a peer says that it is ready, and of what it costs to get there.
 
 use super::stage::{Stage, job};
-use crate::world::{Damage, Partition, Sighting};
-use protocol::{Event, JobId, Key, NotReady, Reply, Request, Site, Status, Time, inspect};
+use crate::world::{Damage, Sighting};
+use protocol::{Event, JobId, Key, NotReady, Reply, Request, Site, Status, inspect};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -50,12 +50,6 @@ fn nodes_shown(fleet: &mut Stage, job: JobId) -> u64 {
         Reply::Job(view) => view.nodes,
         reply => panic!("{reply:?}"),
     }
-}
-
-fn cut_off(fleet: &mut Stage, machines: &[usize]) {
-    let sides = (0..fleet.ranked.len()).map(|machine| Some(machines.contains(&machine).into())).collect();
-    let partition = Partition { sides, one_way: false, flapping: None, revolving: None };
-    fleet.world.network.partition(partition, Time::MAX);
 }
 
 #[test]
@@ -140,7 +134,7 @@ fn wiped_peers_that_reach_only_each_other_are_not_ready() {
     for (sites, wiped, reason) in cases {
         let (mut fleet, jobs) = fleet_with_history(sites, 3, 5);
         wiped.iter().for_each(|&machine| fleet.world.machines[machine].join.extend(wiped));
-        cut_off(&mut fleet, wiped);
+        fleet.cut_off(wiped);
         // Having booted on a disk does not fill it.
         for damage in [Damage::Wiped, Damage::None] {
             restart(&mut fleet, wiped, damage);
@@ -152,6 +146,14 @@ fn wiped_peers_that_reach_only_each_other_are_not_ready() {
         let why = readiness(&fleet, wiped[0]).unwrap_err().to_string();
         assert!(why.contains(reason), "{why}");
         fleet.world.network.heal();
+        if 2 * wiped.len() > fleet.ranked.len() {
+            fleet.wait(20.0);
+            assert!(
+                matches!(readiness(&fleet, wiped[0]), Err(NotReady::Keepers(_))),
+                "most keepers are gone"
+            );
+            fleet.ask(0, Request::Recover);
+        }
         await_ready(&mut fleet, wiped, 20);
         assert!(wiped.iter().all(|&machine| holds_answers(&fleet, machine, &jobs)));
     }
@@ -202,7 +204,7 @@ fn catching_up_costs_what_is_missing() {
         await_ready(&mut fleet, &site, 30);
         assert!(site.iter().all(|&machine| holds_answers(&fleet, machine, &jobs)));
         fleet.wait(10.0);
-        let (crossed, most) = (crossed(&fleet), if lost == FINISHED { 2 * disk } else { disk / 10 });
+        let (crossed, most) = (crossed(&fleet), if lost == FINISHED { 2 * disk } else { 55 * FINISHED });
         assert!(
             crossed.values().sum::<usize>() <= most,
             "{crossed:?} for {lost} jobs, with a disk of {disk}"

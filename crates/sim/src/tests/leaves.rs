@@ -35,6 +35,15 @@ fn leaves_that_fetched(site: &Stage) -> usize {
     leaves(site).iter().filter(|&&leaf| site.chunks().any(|(_, to)| to == leaf)).count()
 }
 
+/// Five of the leaves. A client waits for them, so they take no turns.
+fn keepers(site: &Stage) -> usize {
+    let keepers = site.world.peer(0).and_then(|peer| peer.keepers()).unwrap().keepers;
+    leaves(site)
+        .iter()
+        .filter(|&&leaf| keepers.iter().any(|one| one.peer == site.world.machines[leaf].id))
+        .count()
+}
+
 /// When the last leaf came to hold a solution as good as this.
 fn reached_all_leaves(site: &Stage, found: Cost) -> Option<Time> {
     let is_as_good =
@@ -70,7 +79,7 @@ fn leaves_store_a_job_one_after_another_within_twenty_beats() {
     let file = Key::File(site.submit(site.ranked[0], 0..1)[0]);
     site.wait(2.0);
     assert_eq!(site.have_stored(upper(&site), file), ABOVE_LEAVES);
-    assert!(site.have_stored(leaves(&site), file) <= LEAVES / 3);
+    assert!(site.have_stored(leaves(&site), file) - keepers(&site) <= (LEAVES - keepers(&site)) / 3);
     site.wait(20.0);
     assert_eq!(site.have_stored(leaves(&site), file), LEAVES);
 }
@@ -94,7 +103,7 @@ fn busy_leaves_take_turns_at_a_large_file() {
     site.wait(3.0);
     site.submit(site.ranked[0], 1..2);
     site.wait(2.0);
-    assert!(leaves_that_fetched(&site) <= LEAVES / 3);
+    assert!(leaves_that_fetched(&site) - keepers(&site) <= (LEAVES - keepers(&site)) / 3);
     site.wait(11.0);
     assert_eq!(leaves_that_fetched(&site), LEAVES);
 }

@@ -38,7 +38,7 @@ fn mistakes(world: &mut World) -> [usize; 2] {
         world.tell(machine, Event::Request(0, Request::Fleet));
         let mut believed = [false; PEERS];
         for (_, sighting) in &world.sightings {
-            if let Sighting::Replied(_, Reply::Fleet(members)) = sighting {
+            if let Sighting::Replied(_, Reply::Fleet(members, _)) = sighting {
                 for member in members {
                     believed[world.machine_at(member.peer.address).unwrap()] = member.alive;
                 }

@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod ending;
+mod keepers;
 mod leaves;
 mod membership;
 mod memory;

@@ -96,7 +96,7 @@ fn both_sides_of_a_partition_resume_one_job() {
     fleet.wait(5.0);
     fleet.cut_off_the_last_site();
     let impatient = Request::Resume { job, time_limit: Some(Duration::from_secs(1000)), gap_ppm: None };
-    assert!(matches!(fleet.ask(fleet.ranked[5], impatient), Reply::Unavailable(_)));
+    assert!(matches!(fleet.ask(fleet.ranked[5], impatient), Reply::Withheld(..)));
     let resumed = fleet.shown(0, resume(job)).job;
     fleet.world.network.heal();
     fleet.wait(5.0);

@@ -5,7 +5,7 @@ use crate::dice::Dice;
 use crate::setup::options;
 use crate::workload::{Library, Subject};
 use crate::world::{Sighting, World};
-use protocol::{BlobId, Event, JobId, Key, Reply, Request, RequestId, Site, Spec, Time};
+use protocol::{BlobId, Event, JobId, Key, Reply, Request, RequestId, Site, Spec, Ticket, Time};
 use search::synthetic::Synthetic;
 use std::ops::Range;
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub struct Stage {
     pub ranked: Vec<usize>,
     /// All that they have done since the last submission.
     pub log: Vec<(Time, usize, Sighting)>,
+    /// Of that submission.
+    pub ticket: Option<Ticket>,
 }
 
 impl Stage {
@@ -32,7 +34,7 @@ impl Stage {
         let mut ranked: Vec<usize> = homes.map(|site| world.add_machine(site, 1, vec![0])).collect();
         ranked.iter().for_each(|&machine| world.boot(machine));
         ranked.sort_by_key(|&machine| (world.machines[machine].id.site, world.machines[machine].id.rank()));
-        let mut stage = Self { world, ranked, log: Vec::new() };
+        let mut stage = Self { world, ranked, log: Vec::new(), ticket: None };
         stage.wait(10.0);
         stage
     }
@@ -72,7 +74,12 @@ impl Stage {
     /// Hands the subjects to one peer at the same instant, and waits for no answer.
     pub fn submit(&mut self, machine: usize, subjects: Range<usize>) -> Vec<JobId> {
         let Reply::Ticket(ticket) = self.ask(machine, Request::Ticket) else { panic!("no ticket") };
+        self.submit_with(ticket, machine, subjects)
+    }
+
+    pub fn submit_with(&mut self, ticket: Ticket, machine: usize, subjects: Range<usize>) -> Vec<JobId> {
         self.log.clear();
+        self.ticket = Some(ticket.clone());
         let submit = |subject| {
             let (options, file) = (options(subject), self.world.library.subjects[subject].file.clone());
             let spec = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(&file) };

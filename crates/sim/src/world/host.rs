@@ -2,7 +2,7 @@
 
 use super::disk::Operation;
 use super::thread::Thread;
-use super::{Clock, Damage, Happening, Input, Process, Sighting, World, address_of};
+use super::{Clock, Damage, Happening, Input, Process, Sighting, World};
 use protocol::{
     Bytes, Config, Effect, Event, Key, Lane, MAX_MESSAGE_BYTES, Order, Peer, Report, Task, WorkerId,
 };
@@ -17,6 +17,8 @@ const MOST_DISK_OPERATIONS: usize = 8;
 
 impl World {
     pub fn boot(&mut self, index: usize) {
+        let join =
+            self.machines[index].join.iter().map(|&contact| self.machines[contact].id.address).collect();
         let (now, machine) = (self.now(), &mut self.machines[index]);
         if machine.process.is_some() {
             return;
@@ -27,10 +29,10 @@ impl World {
             sites: self.physics.sites,
             threads: machine.threads,
             memory: machine.memory,
-            join: machine.join.iter().copied().map(address_of).collect(),
+            join,
             timing: self.physics.timing,
         };
-        machine.boot = config.boot();
+        (machine.boot, machine.incarnation) = (config.boot(), config.incarnation);
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
         machine.clock = Clock::new(now, uptime);
         let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();

@@ -24,14 +24,16 @@ use clock::Clock;
 use disk::Disk;
 use network::Network;
 use protocol::{
-    Bytes, Chore, Death, Event, Key, Mib, Note, Peer, PeerId, Reply, RequestId, Site, Time, Timing,
+    Bytes, Chore, Death, Event, Incarnation, Key, Mib, Note, Peer, PeerId, Reply, RequestId, Site, Time,
+    Timing,
 };
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 use thread::Thread;
 
-/// Machine number zero's IP address. The others count up from it.
+/// The first IP address that is given out. The others count up from it.
 const FIRST_ADDRESS: u32 = 0x0a00_0001;
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +63,7 @@ pub(crate) struct Machine {
     pub join: Vec<usize>,
     /// What rescues call its latest life.
     pub boot: u32,
+    pub incarnation: Incarnation,
     clock: Clock,
     /// Counts crashes, so that what was scheduled for an earlier process is dropped.
     life: u32,
@@ -127,6 +130,8 @@ pub(crate) struct World {
     pub library: Library,
     pub sightings: Vec<(usize, Sighting)>,
     worker_memory: memory::WorkerMemory,
+    /// For each address that was ever given out, the machine that has it now.
+    owners: Vec<Option<usize>>,
     agenda: Agenda<Happening>,
     dice: Dice,
 }
@@ -141,6 +146,7 @@ impl World {
             library,
             sightings: Vec::new(),
             worker_memory: Default::default(),
+            owners: Vec::new(),
             agenda: Agenda::new(),
             dice,
         }
@@ -152,7 +158,7 @@ impl World {
 
     /// Adds a machine with an empty disk. It is not booted yet.
     pub fn add_machine(&mut self, site: Site, threads: usize, join: Vec<usize>) -> usize {
-        let id = PeerId { site, address: address_of(self.machines.len()) };
+        let id = PeerId { site, address: self.new_address(self.machines.len()) };
         let clock = Clock::new(self.now(), Time::ZERO);
         let disk = Disk::default();
         self.machines.push(Machine {
@@ -167,6 +173,7 @@ impl World {
             deaths: Vec::new(),
             join,
             boot: 0,
+            incarnation: 0,
             clock,
             life: 0,
         });
@@ -175,7 +182,40 @@ impl World {
 
     pub fn machine_at(&self, address: SocketAddr) -> Option<usize> {
         let IpAddr::V4(ip) = address.ip() else { return None };
-        Some(ip.to_bits().checked_sub(FIRST_ADDRESS)? as usize).filter(|&index| index < self.machines.len())
+        *self.owners.get(ip.to_bits().checked_sub(FIRST_ADDRESS)? as usize)?
+    }
+
+    fn new_address(&mut self, machine: usize) -> SocketAddr {
+        self.owners.push(Some(machine));
+        (Ipv4Addr::from_bits(FIRST_ADDRESS + self.owners.len() as u32 - 1), 7000).into()
+    }
+
+    /// Gives machines that are down other addresses. With `reuse`, each takes that of the last one of its site.
+    /// `--join` has names, so the peers that run hear of the moves.
+    pub fn relocate(&mut self, movers: &[usize], reuse: bool) {
+        let mut vacated = BTreeMap::new();
+        for &mover in movers {
+            let (site, old) =
+                (self.machines[mover].id.site, self.owners.iter().position(|&owner| owner == Some(mover)));
+            old.into_iter().for_each(|old| self.owners[old] = None);
+            let left = vacated.insert(site, (old, self.machines[mover].id.address));
+            self.machines[mover].id.address = match left {
+                Some((Some(index), address)) if reuse => {
+                    self.owners[index] = Some(mover);
+                    address
+                }
+                _ => self.new_address(mover),
+            };
+            let followers: Vec<_> =
+                self.live().filter(|&other| self.machines[other].join.contains(&mover)).collect();
+            for follower in followers {
+                let addresses = vec![self.machines[mover].id.address];
+                self.tell(
+                    follower,
+                    Event::Resolved { name: self.machines[mover].id.address.to_string(), addresses },
+                );
+            }
+        }
     }
 
     /// The machines that have a process, even a paused one.
@@ -250,8 +290,4 @@ impl fmt::Display for Sighting {
             Self::Searched { .. } => write!(f, "searches"),
         }
     }
-}
-
-fn address_of(machine: usize) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_ADDRESS + machine as u32), 7000).into()
 }

@@ -1,8 +1,8 @@
 //! A history, sorted into the forms that the checks ask about.
 
 mod file;
-mod gaps;
 pub mod prices;
+mod survival;
 mod timeline;
 mod work;
 
@@ -10,14 +10,12 @@ pub use file::File;
 pub use timeline::Timeline;
 pub use work::Work;
 
-use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Record, Request, Seconds, Status};
+use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Reason, Record, Request, Seconds};
 use std::collections::BTreeMap;
 use std::fmt;
 
 /// The time that the checks allow for news to reach a peer over working links.
 pub const SPREAD: Seconds = 10.0;
-/// How long a final answer waits for its keepers before two sites are enough.
-pub const QUORUM_WAIT: Seconds = 30.0;
 
 pub struct Evidence<'a> {
     pub records: &'a [Record],
@@ -40,6 +38,8 @@ pub struct Story<'a> {
     pub calls: Vec<&'a Call>,
     /// Every answer, in order of return.
     pub answers: Vec<Told<'a>>,
+    /// The refusals that said that the search was over and awaited a second site, each with its time.
+    pub finished_alone: Vec<(&'a Call, Seconds)>,
 }
 
 /// A call that was answered.
@@ -55,12 +55,21 @@ impl<'a> Evidence<'a> {
         let mut jobs = BTreeMap::new();
         for Record { at, event } in records {
             if let Event::Job(job) = event {
-                let story = Story { job, file: File::parse(&job.file), calls: vec![], answers: vec![] };
+                let story = Story {
+                    job,
+                    file: File::parse(&job.file),
+                    calls: vec![],
+                    answers: vec![],
+                    finished_alone: vec![],
+                };
                 jobs.entry(job.name.as_str()).or_insert(story);
             } else if let Event::Call(call) = event
                 && let Some(story) = jobs.get_mut(call.job.as_str())
             {
                 story.calls.push(call);
+                story
+                    .finished_alone
+                    .extend((call.reply.reason() == Some(Reason::AwaitingSecondSite)).then_some((call, *at)));
                 let answer = call.answer().and_then(Result::ok);
                 story.answers.extend(answer.map(|answer| Told { call, returned: *at, answer }));
             }
@@ -106,13 +115,6 @@ impl<'a> Story<'a> {
     /// The answers that had come back when this one was asked for.
     pub fn before(&self, told: &Told) -> &[Told<'a>] {
         &self.answers[..self.answers.partition_point(|earlier| earlier.returned < told.call.invoked)]
-    }
-}
-
-impl Told<'_> {
-    /// Whether it says that the search found and proved an answer, acknowledged or not.
-    pub fn claims_a_proof(&self) -> bool {
-        self.answer.status.is_proved() || self.answer.status == Status::AwaitingSecondSite
     }
 }
 

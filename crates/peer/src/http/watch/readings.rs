@@ -94,9 +94,7 @@ impl Readings {
 
 impl Reading {
     fn is_running(&self) -> bool {
-        let is_open =
-            |status| matches!(status, Status::Queued | Status::Running | Status::AwaitingSecondSite);
-        self.view.as_ref().is_some_and(|view| is_open(view.status))
+        self.view.as_ref().is_some_and(|view| matches!(view.status, Status::Queued | Status::Running))
     }
 
     fn is_outdated(&self, now: Instant) -> bool {

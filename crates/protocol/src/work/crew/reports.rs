@@ -5,7 +5,7 @@ use crate::fleet::Overlay;
 use crate::job::{Job, Jobs};
 use crate::message::PartId;
 use crate::outbox::Outbox;
-use crate::register::EndKind;
+use crate::verdict::EndKind;
 use crate::work::{Activity, Subtree};
 use crate::{Effect, Ending, Order, PeerId, Progress, Report, WorkerId};
 use search::{Code, Solution, Trie};

@@ -7,7 +7,7 @@ use super::Activity;
 use super::candidates::{Candidates, sites_of};
 use crate::job::Job;
 use crate::work::Holder;
-use crate::{JobId, PeerId, Time};
+use crate::{Identity, JobId, MemberView, PeerId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -31,6 +31,7 @@ pub struct Setback {
 pub struct SetbackReport {
     pub job: JobId,
     pub peer: PeerId,
+    pub identity: Identity,
     pub boot: Holder,
     pub serial: u64,
     pub setbacks: Vec<Setback>,
@@ -77,6 +78,18 @@ impl Evidence {
 
     pub fn forget_before(&mut self, moment: Time) {
         self.heard.retain(|_, (_, heard)| *heard >= moment);
+    }
+
+    /// A peer that has moved must count once, and not also for whoever has its old address.
+    pub fn follow_moves(&mut self, fleet: &[MemberView]) {
+        self.heard.retain(|_, (report, _)| {
+            let its_addresses = fleet.iter().filter(|member| member.identity == report.identity);
+            match its_addresses.max_by_key(|member| member.alive) {
+                Some(member) => report.peer = member.peer,
+                None => return fleet.iter().all(|member| member.peer != report.peer),
+            }
+            true
+        });
     }
 
     pub fn is_empty(&self) -> bool {

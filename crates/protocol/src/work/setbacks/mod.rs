@@ -168,7 +168,14 @@ impl Setbacks {
                 self.serial += 1;
                 case.next_report = out.now + out.timing.beat * REPEAT_BEATS;
                 let (peer, boot, setbacks) = (out.me(), Holder::me(out), case.evidence.own().to_vec());
-                let report = SetbackReport { job: id, peer, boot, serial: self.serial, setbacks };
+                let report = SetbackReport {
+                    job: id,
+                    peer,
+                    identity: out.identity,
+                    boot,
+                    serial: self.serial,
+                    setbacks,
+                };
                 spread(report, None, job, overlay, out);
             }
         }
@@ -185,7 +192,8 @@ impl Setbacks {
                 let mut deaths = case.evidence.standing(job, me).filter(|(_, setback)| setback.is_death);
                 deaths.any(|(peer, setback)| peer == me || setback.activity.is_handed_on())
             });
-            if let Some(job) = job.filter(|_| on_beat && overlay.gateway_since().is_some())
+            let job = job.filter(|_| on_beat && overlay.gateway_since().is_some());
+            if let Some(job) = job.inspect(|_| case.evidence.follow_moves(&overlay.roster.view(out)))
                 && let Some(why) = case.evidence.blame(job, me, &Candidates::new(job, overlay, out))
                 && let Some(job) = jobs.wake(id)
             {

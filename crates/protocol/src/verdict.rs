@@ -1,4 +1,4 @@
-//! The register's value: the best whole solution, and how the job ended.
+//! What clients are told of a job: its best whole solution, and how it ended. It only grows.
 
 use crate::Status;
 use search::{Cost, Instance, Solution};
@@ -56,6 +56,19 @@ impl Mark {
     /// Whether this says at least as much as `other`.
     pub fn covers(self, other: Self) -> bool {
         self.is_forgotten() || (self.cost <= other.cost && self.end >= other.end)
+    }
+
+    /// The least mark that covers both.
+    pub fn join(self, other: Self) -> Self {
+        let end = self.end.max(other.end);
+        Self {
+            cost: if end == Some(EndKind::Forgotten) { Cost::MAX } else { self.cost.min(other.cost) },
+            end,
+        }
+    }
+
+    pub fn is_proved(self) -> bool {
+        matches!(self.end, Some(EndKind::Infeasible | EndKind::Optimal))
     }
 
     /// No search can change it.

@@ -1,0 +1,178 @@
+//! One set of keepers, and which of them are enough.
+//!
+//! Each site's weight is shared equally by its keepers, and a quorum has more than half of all weight. So any two
+//! quorums meet, and each spans two sites.
+
+use crate::outbox::Outbox;
+use crate::{Digest, Founding, Process, Site, codec};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+pub const KEEPERS_PER_SITE: usize = 5;
+
+/// Both are divisible by any number of keepers that a site can have.
+const SITE_WEIGHT: usize = 600;
+/// A site that has gone silent must not make the others' quorums harder to find. But if it returns just as another
+/// is lost, it should tip the balance.
+const SILENT_SITE_WEIGHT: usize = 60;
+
+/// Epochs are totally ordered, by their fields in turn, so rival proposals need no agreement: the greatest wins.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    /// However far the keepers that an operator gave up on have counted since, they stay behind.
+    recoveries: u32,
+    number: u64,
+    /// It answers for the jobs whose tickets name one of these.
+    foundings: BTreeSet<Founding>,
+    /// Each is one boot of one peer. Only that boot's votes count, since any later one may have an old disk.
+    keepers: Vec<Process>,
+    silent_sites: BTreeSet<Site>,
+}
+
+impl Epoch {
+    /// Peers that found a fleet with the same keepers found the same one.
+    pub fn first(mut keepers: Vec<Process>) -> Self {
+        keepers.sort();
+        let founding = Founding(Digest::of(&codec::encode(&keepers)).short());
+        Self { recoveries: 0, number: 1, foundings: [founding].into(), keepers, silent_sites: [].into() }
+    }
+
+    /// The epoch after this one, with the `chosen` keepers. A site that has none among them keeps those that it had.
+    pub fn next(&self, foundings: BTreeSet<Founding>, mut chosen: Vec<Process>) -> Self {
+        let stays = |old: &&Process| {
+            chosen.iter().all(|new| new.peer.site != old.peer.site && new.identity != old.identity)
+        };
+        let staying: Vec<Process> = self.keepers.iter().filter(stays).copied().collect();
+        let silent_sites = staying.iter().map(|keeper| keeper.peer.site).collect();
+        chosen.extend(staying);
+        chosen.sort();
+        let (recoveries, number) = (self.recoveries, self.number.saturating_add(1));
+        Self { recoveries, number, foundings, keepers: chosen, silent_sites }
+    }
+
+    /// The same, as an operator's recovery. The keepers of silent sites are gone, and get no say if they return.
+    pub fn recovered(mut self) -> Self {
+        let silent = std::mem::take(&mut self.silent_sites);
+        self.keepers.retain(|keeper| !silent.contains(&keeper.peer.site));
+        Self { recoveries: self.recoveries.saturating_add(1), ..self }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn recoveries(&self) -> u32 {
+        self.recoveries
+    }
+
+    pub fn foundings(&self) -> &BTreeSet<Founding> {
+        &self.foundings
+    }
+
+    pub fn keepers(&self) -> &[Process] {
+        &self.keepers
+    }
+
+    pub fn is_silent(&self, site: Site) -> bool {
+        self.silent_sites.contains(&site)
+    }
+
+    /// Whether only their numbers differ.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.foundings, &self.keepers, &self.silent_sites)
+            == (&other.foundings, &other.keepers, &other.silent_sites)
+    }
+
+    /// Whether its quorums satisfy rule 8 in this fleet.
+    pub fn is_valid(&self, out: &Outbox) -> bool {
+        let identities: BTreeSet<_> = self.keepers.iter().map(|keeper| keeper.identity).collect();
+        let sites: BTreeSet<Site> = self.keepers.iter().map(|keeper| keeper.peer.site).collect();
+        identities.len() == self.keepers.len()
+            && !self.foundings.is_empty()
+            && sites.iter().all(|&site| site < out.config.sites && self.count_at(site) <= KEEPERS_PER_SITE)
+            && sites.difference(&self.silent_sites).count() >= out.sites_to_store()
+    }
+
+    pub fn is_quorum(&self, among: impl Fn(&Process) -> bool) -> bool {
+        2 * self.weight(among) > self.weight(|_| true)
+    }
+
+    /// Whether these keepers share one with every quorum. Exactly half of the weight does, and is none itself.
+    pub fn meets_every_quorum(&self, among: impl Fn(&Process) -> bool) -> bool {
+        !self.is_quorum(|keeper| !among(keeper))
+    }
+
+    fn weight(&self, among: impl Fn(&Process) -> bool) -> usize {
+        let of =
+            |site| if self.is_silent(site) { SILENT_SITE_WEIGHT } else { SITE_WEIGHT } / self.count_at(site);
+        self.keepers.iter().filter(|keeper| among(keeper)).map(|keeper| of(keeper.peer.site)).sum()
+    }
+
+    pub fn count_at(&self, site: Site) -> usize {
+        self.keepers.iter().filter(|keeper| keeper.peer.site == site).count()
+    }
+}
+
+#[cfg(test)]
+impl Epoch {
+    /// With so many keepers in each site.
+    pub fn keepers_for_test(per_site: [u16; 3]) -> Vec<Process> {
+        let site = |(site, count)| (0..count).map(move |number| Process::for_test(site, number));
+        (0..).zip(per_site).flat_map(site).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first(per_site: [u16; 3]) -> Epoch {
+        Epoch::first(Epoch::keepers_for_test(per_site))
+    }
+
+    fn without_site_c(per_site: [u16; 3]) -> Epoch {
+        first(per_site)
+            .next(first(per_site).foundings, Epoch::keepers_for_test([per_site[0], per_site[1], 0]))
+    }
+
+    /// Each as the bits of a number.
+    fn quorums(epoch: &Epoch) -> Vec<u32> {
+        (0..1 << epoch.keepers.len())
+            .filter(|&set| epoch.is_quorum(|keeper| has(epoch, set, keeper)))
+            .collect()
+    }
+
+    fn has(epoch: &Epoch, set: u32, keeper: &Process) -> bool {
+        epoch.keepers.iter().position(|other| other == keeper).is_some_and(|index| set >> index & 1 == 1)
+    }
+
+    #[test]
+    fn quorums_meet_and_span_two_sites_however_uneven_the_sites_are() {
+        let shapes = [[3, 3, 3], [5, 1, 1], [4, 2, 0], [1, 1, 1], [2, 3, 4]];
+        for epoch in shapes.into_iter().flat_map(|shape| [first(shape), without_site_c(shape)]) {
+            let sets = quorums(&epoch);
+            for &set in &sets {
+                assert!(sets.iter().all(|other| other & set != 0), "{epoch:?}");
+                let members = epoch.keepers.iter().filter(|keeper| has(&epoch, set, keeper));
+                assert!(
+                    members.map(|keeper| keeper.peer.site).collect::<BTreeSet<_>>().len() >= 2,
+                    "{epoch:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn any_site_or_any_four_of_nine_may_die() {
+        assert!((0..3).all(|lost| first([5, 1, 1]).is_quorum(|keeper| keeper.peer.site != lost)));
+        assert_eq!(quorums(&first([3, 3, 3])).iter().filter(|set| set.count_ones() == 5).count(), 126);
+    }
+
+    #[test]
+    fn a_silent_site_is_no_burden_and_still_breaks_a_tie() {
+        let survives = |keeper: &Process| keeper.peer.site != 2 && *keeper != Process::for_test(0, 0);
+        assert!(!first([2, 2, 2]).is_quorum(survives));
+        assert!(without_site_c([2, 2, 2]).is_quorum(survives));
+        assert!((0..3).all(|lost| without_site_c([2, 2, 2]).is_quorum(|keeper| keeper.peer.site != lost)));
+    }
+}

@@ -1,0 +1,219 @@
+//! Makes a pending epoch fit to be installed.
+//!
+//! 1. **Seal** a quorum of each earlier epoch: they sync the proposal, and then list the verdicts on their disks.
+//!    Whatever is acknowledged later goes to the new keepers too, since some voter will tell of them.
+//! 2. **Fill**: wait until a quorum of the new keepers has all of those verdicts on its disks.
+//!
+//! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
+
+use super::Epochs;
+use super::epoch::Epoch;
+use super::inventory::{Buckets, Inventory, Page, Survey, bucket};
+use crate::verdict::Mark;
+use crate::{JobId, PeerId, Process};
+use search::Cost;
+use search::flaws::{Flaw, is_planted};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
+pub struct Handover {
+    round: u64,
+    target: Epoch,
+    earlier: BTreeSet<Epoch>,
+    /// Set for an operator's recovery: these are all that is left, and no quorum is needed.
+    survivors: Option<Vec<Process>>,
+    /// The most that any sealed disk holds of each job, and who has its best solution.
+    wanted: Inventory,
+    holders: BTreeMap<JobId, PeerId>,
+    /// Of what was wanted when this phase began.
+    digests: BTreeMap<u8, u64>,
+    /// For each peer that has answered in this phase, the buckets that are done with.
+    done: BTreeMap<Process, Buckets>,
+    /// Those in which a sealed peer held just what this one did. Unless more is wanted there, they need no filling.
+    alike: BTreeMap<Process, Buckets>,
+    lacking: BTreeMap<PeerId, Vec<(JobId, Mark, PeerId)>>,
+    /// Set once the sealing is over.
+    trust: Option<Trust>,
+}
+
+/// What a handover had to take on trust, for want of a quorum that had run throughout.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Trust {
+    /// Keepers that had restarted. Nobody can tell whether such a disk is an old one.
+    pub restarted: BTreeSet<Process>,
+    pub unheard: BTreeSet<Process>,
+}
+
+impl Handover {
+    /// `round` is random. `own` is what the disk of the peer `me` holds, which spares the others listing the same.
+    pub fn new(target: Epoch, epochs: &Epochs, me: PeerId, own: Inventory, round: u64) -> Self {
+        Self {
+            round,
+            earlier: epochs.before(&target),
+            target,
+            survivors: None,
+            holders: own.marks().map(|(job, _)| (job, me)).collect(),
+            digests: own.digests(),
+            wanted: own,
+            done: BTreeMap::new(),
+            alike: BTreeMap::new(),
+            lacking: BTreeMap::new(),
+            trust: None,
+        }
+    }
+
+    pub fn with_survivors(self, survivors: Vec<Process>) -> Self {
+        Self { survivors: Some(survivors), ..self }
+    }
+
+    pub fn target(&self) -> &Epoch {
+        &self.target
+    }
+
+    pub fn is_recovery(&self) -> bool {
+        self.survivors.is_some()
+    }
+
+    pub fn is_sealing(&self) -> bool {
+        self.trust.is_none()
+    }
+
+    /// Whether it can go on, now that these are the epochs. Otherwise it must begin again, or is not needed.
+    pub fn fits(&self, epochs: &Epochs) -> bool {
+        epochs.is_pending(&self.target) && (!self.is_sealing() || epochs.before(&self.target) == self.earlier)
+    }
+
+    /// The keepers that this phase needs to hear from, if those that are `present` answer.
+    pub fn subjects(&self, present: &[Process]) -> Vec<Process> {
+        match &self.survivors {
+            _ if !self.is_sealing() => self.target.keepers().to_vec(),
+            Some(survivors) => survivors.clone(),
+            None => {
+                let of_epoch = |epoch: &Epoch| {
+                    let is_steady = epoch.is_quorum(|keeper| present.contains(keeper));
+                    Vec::from_iter(
+                        epoch
+                            .keepers()
+                            .iter()
+                            .copied()
+                            .filter(|keeper| !is_steady || present.contains(keeper)),
+                    )
+                };
+                self.earlier.iter().flat_map(of_epoch).collect()
+            }
+        }
+    }
+
+    /// What to ask of whoever is at this address, if anything is left.
+    pub fn survey(&self, peer: PeerId, epochs: &Epochs) -> Option<Survey> {
+        // After a restart the address has two entries, and it is not known which is the later.
+        let done = self.done.iter().filter(|(process, _)| process.peer == peer).map(|(_, &done)| done);
+        let buckets = !done.reduce(|one, other| one & other).unwrap_or(0);
+        let mut digests = self.digests.clone();
+        digests.retain(|&index, _| buckets >> index & 1 == 1);
+        let fetch = self.lacking.get(&peer).cloned().unwrap_or_default();
+        (buckets != 0).then(|| Survey {
+            round: self.round,
+            epochs: epochs.clone(),
+            buckets,
+            lists: true,
+            digests,
+            fetch,
+        })
+    }
+
+    /// Returns whether it has come any further.
+    pub fn on_page(&mut self, from: PeerId, page: &Page) -> bool {
+        if page.round != self.round {
+            return false;
+        }
+        let mut finished = page.same | page.listed;
+        let process = Process { peer: from, identity: page.identity, incarnation: page.incarnation };
+        if self.is_sealing() {
+            *self.alike.entry(process).or_default() |= page.same;
+            for &(job, mark) in &page.marks {
+                if self.wanted.raise(job, mark) {
+                    self.holders.insert(job, from);
+                }
+            }
+        } else {
+            let held: Inventory = page.marks.iter().copied().collect();
+            let mut lacking = Vec::new();
+            for (job, mark) in self.wanted.marks() {
+                if page.listed & bucket(job) != 0 && !held.covers(job, mark) {
+                    finished &= !bucket(job);
+                    let is_fetched = mark.end.is_none() && mark.cost < Cost::MAX;
+                    lacking.extend(self.holders.get(&job).filter(|_| is_fetched).map(|&at| (job, mark, at)));
+                }
+            }
+            self.lacking.insert(from, lacking);
+        }
+        let done = self.done.entry(process).or_default();
+        std::mem::replace(done, *done | finished) != *done
+    }
+
+    /// Returns what it took on trust, once the target may be installed. `epochs` must take in what every page has
+    /// told. `is_given_up` names the keepers that are not worth waiting for.
+    pub fn advance(&mut self, epochs: &Epochs, is_given_up: impl Fn(&Process) -> bool) -> Option<&Trust> {
+        if !self.fits(epochs) {
+            return None;
+        }
+        if self.is_sealing() {
+            self.trust = Some(self.seal(is_given_up)?);
+            let own = std::mem::replace(&mut self.digests, self.wanted.digests());
+            let raised = self.digests.iter().filter(|&(index, digest)| own.get(index) != Some(digest));
+            let raised: Buckets = raised.map(|(index, _)| 1 << index).sum();
+            self.done = std::mem::take(&mut self.alike);
+            self.done.values_mut().for_each(|done| *done &= !raised);
+            self.round = self.round.wrapping_add(1);
+        }
+        let is_filled = self.target.is_quorum(|keeper| self.is_done(keeper));
+        self.trust.as_ref().filter(|_| is_filled || is_planted(Flaw::InstallsEmpty))
+    }
+
+    fn seal(&self, is_given_up: impl Fn(&Process) -> bool) -> Option<Trust> {
+        if let Some(survivors) = &self.survivors {
+            return survivors.iter().all(|survivor| self.is_done(survivor)).then(Trust::default);
+        }
+        let done: Vec<Process> = self.done.keys().copied().filter(|process| self.is_done(process)).collect();
+        let mut trust = Trust::default();
+        for epoch in self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper))) {
+            // One old disk can only mislead if the keepers that know better are not heard, so they are waited for.
+            let is_heard = |keeper: &Process| has_disk(&done, keeper);
+            let mut unheard = epoch.keepers().iter().filter(|keeper| !is_heard(keeper));
+            if !can_seal(epoch, &done) || !unheard.all(&is_given_up) {
+                return None;
+            }
+            for &keeper in epoch.keepers().iter().filter(|keeper| !self.is_done(keeper)) {
+                if is_heard(&keeper) { &mut trust.restarted } else { &mut trust.unheard }.insert(keeper);
+            }
+        }
+        Some(trust)
+    }
+
+    fn is_done(&self, process: &Process) -> bool {
+        self.done.get(process) == Some(&Buckets::MAX)
+    }
+}
+
+/// Whether the disks of these peers hold all that the epoch acknowledged, and no other peers' could say the same.
+///
+/// A quorum does. So does exactly half, as when one site of two is wiped, if other peers now sit at all the other
+/// half's addresses: that half is not merely cut off.
+pub fn can_seal(epoch: &Epoch, present: &[Process]) -> bool {
+    let is_in_place = |keeper: &Process| {
+        present.iter().any(|one| (one.peer, one.identity) == (keeper.peer, keeper.identity))
+    };
+    epoch.is_quorum(|keeper| has_disk(present, keeper))
+        || is_planted(Flaw::SealsWithoutQuorum)
+        || (epoch.meets_every_quorum(is_in_place)
+            && epoch.keepers().iter().all(|keeper| is_in_place(keeper) || is_displaced(present, keeper)))
+}
+
+pub fn has_disk(present: &[Process], keeper: &Process) -> bool {
+    present.iter().any(|one| one.identity == keeper.identity)
+}
+
+pub fn is_displaced(present: &[Process], keeper: &Process) -> bool {
+    present.iter().any(|one| one.peer == keeper.peer && one.identity != keeper.identity)
+}

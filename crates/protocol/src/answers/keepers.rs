@@ -1,0 +1,240 @@
+//! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
+
+use super::attendance::candidates;
+use super::epoch::{Epoch, KEEPERS_PER_SITE};
+use super::{Change, Epochs, refusal};
+use crate::fleet::Overlay;
+use crate::job::Jobs;
+use crate::message::Body;
+use crate::outbox::Outbox;
+use crate::record::{seal, unseal};
+use crate::{
+    Founding, Identity, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply, Ticket, Time,
+};
+use rand::Rng;
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub struct Keepers {
+    epochs: Epochs,
+    digest: u64,
+    /// What the disk has, beside the identity, and what is on its way there.
+    stored: Option<Saved>,
+    writing: Option<Saved>,
+    next_write: Time,
+    /// An epoch has been installed since the neighbours were told. Of a proposal, those who need to hear from votes.
+    is_untold: bool,
+    /// The epochs or the disk have changed since the registers last looked.
+    is_news: bool,
+    /// The first epoch, if this peer founded it and no quorum is yet known to have heard of it.
+    unconfirmed: Option<Epoch>,
+    is_leaving: bool,
+    last_awake: Time,
+    abstains_until: Time,
+}
+
+struct Saved {
+    digest: u64,
+    foundings: BTreeSet<Founding>,
+}
+
+impl Keepers {
+    pub fn boot(record: Option<&[u8]>, out: &mut Outbox) -> Self {
+        let record = record.and_then(unseal::<(Identity, Epochs)>).filter(|(_, epochs)| epochs.is_valid(out));
+        let mut keepers = Self { last_awake: out.now, is_news: true, ..Self::default() };
+        let was_stored = record.map(|(identity, epochs)| (out.identity, keepers.epochs) = (identity, epochs));
+        keepers.digest = keepers.epochs.digest();
+        keepers.stored = was_stored.map(|()| keepers.saved());
+        keepers
+    }
+
+    pub fn epochs(&self) -> &Epochs {
+        &self.epochs
+    }
+
+    /// All that are known here, if only from the ticket of a job that still needs its keepers.
+    pub fn foundings_with(&self, jobs: &Jobs) -> BTreeSet<Founding> {
+        let of_jobs = jobs.all().filter(|job| !job.is_settled()).map(|job| job.spec.ticket.founding);
+        self.epochs.foundings().into_iter().chain(of_jobs).collect()
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn learn(&mut self, told: &Epochs, out: &mut Outbox) {
+        let before: Vec<Epoch> = self.epochs.installed().cloned().collect();
+        if !told.is_valid(out) || !self.epochs.merge(told) {
+            return;
+        }
+        (self.digest, self.is_news) = (self.epochs.digest(), true);
+        for epoch in self.epochs.installed().filter(|epoch| !before.contains(epoch)) {
+            self.is_untold = true;
+            let keepers = epoch.keepers().iter().map(|keeper| keeper.peer);
+            let (silent, keepers) = keepers.partition(|keeper| epoch.is_silent(keeper.site));
+            out.note(Note::Keepers {
+                epoch: epoch.number(),
+                recoveries: epoch.recoveries(),
+                keepers,
+                silent,
+            });
+        }
+    }
+
+    /// A fleet's first tickets carry its first epoch, so a job does not depend on the peer that founded it.
+    pub fn learn_from(&mut self, ticket: &Ticket, out: &mut Outbox) {
+        if !ticket.founders.is_empty() && self.epochs.chain(ticket.founding).is_empty() {
+            self.learn(&Epochs::with_installed(Epoch::first(ticket.founders.clone())), out);
+        }
+    }
+
+    /// A quorum has acknowledged something.
+    pub fn confirm(&mut self) {
+        self.unconfirmed = None;
+    }
+
+    /// The epochs, for a peer whose digest of them is another.
+    pub fn unless_known(&self, theirs: u64) -> Option<Epochs> {
+        (theirs != self.digest).then(|| self.epochs.clone())
+    }
+
+    pub fn tell_if_different(&self, to: PeerId, theirs: u64, out: &mut Outbox) {
+        if let Some(epochs) = self.unless_known(theirs).filter(|epochs| epochs.all().next().is_some()) {
+            out.send(to, Body::Change(Change::Epochs(epochs)));
+        }
+    }
+
+    pub fn leave(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity.
+    pub fn is_able(&self, out: &Outbox) -> Option<bool> {
+        let is_unable = self.is_leaving || out.stats.disk_error.is_some();
+        (is_unable || self.stored.is_some()).then_some(!is_unable)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.digest == self.digest)
+    }
+
+    /// What to sign a vote with, if it may count. After a blackout the disk must say whose vote it was, and in which
+    /// fleet. And a peer that has stood still listens first, in case an operator has given up on it meanwhile.
+    pub fn signature(&self, founding: Founding, out: &mut Outbox) -> Option<Incarnation> {
+        let is_stored = self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding));
+        (is_stored && !self.has_stood_still(out) && out.is_due(self.abstains_until))
+            .then_some(out.config.incarnation)
+    }
+
+    fn has_stood_still(&self, out: &Outbox) -> bool {
+        out.since(self.last_awake) > out.timing.lease() / 2
+    }
+
+    pub fn on_written(&mut self, synced: bool, out: &Outbox) {
+        match self.writing.take() {
+            Some(saved) if synced => (self.stored, self.is_news) = (Some(saved), true),
+            _ => self.next_write = out.now + out.timing.beat,
+        }
+    }
+
+    /// Returns whether there is news for the registers.
+    pub fn advance(&mut self, is_surveyed: bool, overlay: &mut Overlay, out: &mut Outbox) -> bool {
+        if self.has_stood_still(out) {
+            self.abstains_until = out.now + out.timing.silence();
+        }
+        self.last_awake = out.now;
+        if self.is_news {
+            let mut keepers = self.epochs.all().flat_map(Epoch::keepers);
+            overlay.set_keeper(keepers.any(|keeper| keeper.identity == out.identity));
+        }
+        if std::mem::take(&mut self.is_untold) {
+            out.multicast(overlay.links(), Body::Change(Change::Epochs(self.epochs.clone())));
+        }
+        if !self.is_synced() && self.writing.is_none() {
+            // Hundreds of leaves need not sync at every change. Their old epochs do no harm.
+            let is_wanted = is_surveyed
+                || !overlay.may_put_off()
+                || self.stored.as_ref().is_none_or(|stored| stored.foundings != self.epochs.foundings());
+            if is_wanted && out.is_due(self.next_write) {
+                self.writing = Some(self.saved());
+                out.write(Key::Keepers, seal(&(out.identity, &self.epochs)));
+            }
+        }
+        std::mem::take(&mut self.is_news)
+    }
+
+    fn saved(&self) -> Saved {
+        Saved { digest: self.digest, foundings: self.epochs.foundings() }
+    }
+
+    /// Whether the roster has enough of the keepers alive for a poll to be worth sending.
+    pub fn look_reachable(&self, founding: Founding, overlay: &Overlay, out: &Outbox) -> bool {
+        self.epochs.has_quorums(founding, |keeper| overlay.roster.is_running(keeper, out))
+    }
+
+    /// The founding that new jobs should belong to.
+    fn current(&self, overlay: &Overlay, out: &Outbox) -> Option<Founding> {
+        let foundings = self.epochs.installed().filter_map(|epoch| epoch.foundings().first().copied());
+        foundings.max_by_key(|&founding| self.look_reachable(founding, overlay, out))
+    }
+
+    /// A peer that knows of no keepers founds a fleet, once it has stopped meeting new peers or it `is_urgent`.
+    pub fn ticket(&mut self, is_urgent: bool, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
+        if self.epochs.installed().next().is_none() {
+            let chosen =
+                candidates(KEEPERS_PER_SITE, overlay, out).filter_map(|peer| overlay.roster.process(peer));
+            let first = Epoch::first(chosen.collect());
+            let has_all_sites = (0..out.config.sites).all(|site| first.count_at(site) > 0);
+            let calm = if has_all_sites { out.timing.beat / 4 } else { out.timing.beat * 2 };
+            if !first.is_valid(out) {
+                let why = "a job must be stored at two sites, and no second site can be reached";
+                return Err(Reply::Unavailable(why.into()));
+            } else if !is_urgent && !out.is_due(overlay.roster.last_arrival + calm) {
+                return Err(Reply::Unavailable("this peer is still joining the fleet".into()));
+            }
+            self.learn(&Epochs::with_installed(first.clone()), out);
+            self.unconfirmed = Some(first);
+        }
+        let founding = self.current(overlay, out).expect("an installed epoch has a founding");
+        if !self.look_reachable(founding, overlay, out) {
+            return Err(Reply::Withheld(
+                Obstacle::NoQuorum,
+                refusal::no_quorum(&self.epochs.chain(founding), overlay, out),
+            ));
+        }
+        let first = self.unconfirmed.as_ref().filter(|first| first.foundings().contains(&founding));
+        let founders = first.map_or(Vec::new(), |first| first.keepers().to_vec());
+        Ok(Ticket { nonce: out.rng.random(), founding, founders })
+    }
+
+    pub fn unsteady(&self, overlay: &Overlay, out: &Outbox) -> Option<String> {
+        let founding = self.current(overlay, out)?;
+        let (chain, me) = (self.epochs.chain(founding), out.process());
+        let epoch = chain.first()?;
+        let is_stale =
+            |keeper: &Process| *keeper != me && (keeper.peer == me.peer || keeper.identity == me.identity);
+        let has_room = epoch.is_silent(me.peer.site) || epoch.count_at(me.peer.site) < KEEPERS_PER_SITE;
+        if !self.look_reachable(founding, overlay, out) {
+            Some(refusal::no_quorum(&chain, overlay, out))
+        } else if chain.len() > 1 {
+            Some("the keepers are handing over to new ones".into())
+        } else if epoch.keepers().iter().any(is_stale) || (has_room && !epoch.keepers().contains(&me)) {
+            Some("this peer has yet to take its place among the keepers".into())
+        } else {
+            None
+        }
+    }
+
+    pub fn view(&self, overlay: &Overlay, out: &Outbox) -> Option<KeepersView> {
+        let founding = self.current(overlay, out)?;
+        let chain = self.epochs.chain(founding);
+        let epoch = chain.first()?;
+        Some(KeepersView {
+            epoch: epoch.number(),
+            recoveries: epoch.recoveries(),
+            keepers: epoch.keepers().to_vec(),
+            is_changing: chain.len() > 1,
+            has_quorum: self.look_reachable(founding, overlay, out),
+        })
+    }
+}

@@ -1,0 +1,175 @@
+//! What clients are told about a job, and how it is kept from going back (rules 8 and 9).
+//!
+//! A job's [`Verdict`](crate::verdict::Verdict) only grows, so its copies at the fleet's keepers form a register that
+//! needs no consensus. A client is shown a verdict only after a `poll` has read a quorum of them and written it back.
+//!
+//! The keepers change in numbered `epochs`. A first gateway (`upkeep`) proposes one when a keeper dies, restarts or
+//! moves, or a site gains peers, and a `handover` installs it. Until then a poll needs a quorum of both.
+//!
+//! Safety rests on `epoch`, `epochs`, `poll` and `handover` alone. They read no clock, and `model` checks them.
+
+mod attendance;
+mod epoch;
+mod epochs;
+mod handover;
+mod inventory;
+mod keepers;
+#[cfg(test)]
+mod model;
+mod poll;
+mod recovery;
+mod refusal;
+mod register;
+mod upkeep;
+
+pub use attendance::{Ping, Pong};
+pub use epochs::Epochs;
+pub use inventory::{Page, Survey};
+pub use register::Waiter;
+
+use crate::fleet::Overlay;
+use crate::job::{Downloads, Job, Jobs};
+use crate::message::{Keep, Vote};
+use crate::outbox::Outbox;
+use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
+use inventory::Surveys;
+use keepers::Keepers;
+use register::Register;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use upkeep::Upkeep;
+
+/// What peers say to each other about who the keepers are.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    Epochs(Epochs),
+    Ping(Ping),
+    Pong(Pong),
+    Survey(Survey),
+    Page(Page),
+}
+
+pub struct Answers {
+    keepers: Keepers,
+    upkeep: Upkeep,
+    surveys: Surveys,
+    /// Only for jobs that run, or that someone is waiting for.
+    registers: BTreeMap<JobId, Register>,
+}
+
+impl Answers {
+    /// Also gives the peer its identity, which is a new one unless the disk has this record intact.
+    pub fn boot(record: Option<&[u8]>, out: &mut Outbox) -> Self {
+        let (upkeep, surveys, registers) = Default::default();
+        Self { keepers: Keepers::boot(record, out), upkeep, surveys, registers }
+    }
+
+    /// For beats. Neighbours whose digests differ tell each other their epochs.
+    pub fn digest(&self) -> u64 {
+        self.keepers.digest()
+    }
+
+    pub fn on_digest(&self, from: PeerId, theirs: u64, out: &mut Outbox) {
+        self.keepers.tell_if_different(from, theirs, out);
+    }
+
+    pub fn on_written(&mut self, synced: bool, out: &Outbox) {
+        self.keepers.on_written(synced, out);
+    }
+
+    pub fn on_change(&mut self, from: PeerId, change: Change, jobs: &mut Jobs, out: &mut Outbox) {
+        match change {
+            Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
+            Change::Ping(ping) => self.upkeep.on_ping(from, &ping, &self.keepers, out),
+            Change::Pong(pong) => self.upkeep.on_pong(from, &pong, &mut self.keepers, out),
+            Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
+            Change::Page(page) => self.upkeep.on_page(from, &page, &mut self.keepers, out),
+        }
+    }
+
+    pub fn on_keep(
+        &mut self,
+        from: PeerId,
+        keep: &Keep,
+        job: &mut Job,
+        downloads: &mut Downloads,
+        out: &mut Outbox,
+    ) {
+        self.keepers.learn_from(&job.spec.ticket, out);
+        job.on_file_offer(from, keep.has_file, downloads, out);
+        self.registers.entry(job.id).or_default().on_keep(from, keep, job, &self.keepers, out);
+    }
+
+    pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &mut Job, out: &mut Outbox) {
+        // First, so that no poll counts a vote without heeding the epochs that its voter knew of.
+        if let Some(epochs) = &vote.epochs {
+            self.keepers.learn(epochs, out);
+        }
+        let is_verified = vote.verdict.as_ref().is_none_or(|verdict| job.merge(verdict, out));
+        if let Some(register) = self.registers.get_mut(&job.id).filter(|_| is_verified) {
+            register.on_vote(from, vote, job, out);
+        }
+    }
+
+    /// Or else why none can be had yet.
+    pub fn ticket(&mut self, is_urgent: bool, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
+        self.keepers.ticket(is_urgent, overlay, out)
+    }
+
+    /// The client gets its reply by the waiter's deadline.
+    pub fn wait(&mut self, waiter: Waiter, job: &mut Job, out: &mut Outbox) {
+        self.keepers.learn_from(&job.spec.ticket, out);
+        self.registers.entry(job.id).or_default().wait(waiter, job);
+    }
+
+    pub fn waiters(&self, job: JobId) -> usize {
+        self.registers.get(&job).map_or(0, Register::waiters)
+    }
+
+    /// An operator declares that the keepers which do not answer are gone for good.
+    pub fn recover(&mut self, request: RequestId, out: &mut Outbox) {
+        self.upkeep.recover(request, out);
+    }
+
+    /// The peer is about to stop, so it should be replaced.
+    pub fn leave(&mut self) {
+        self.keepers.leave();
+    }
+
+    /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
+    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+        self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
+        if self.keepers.advance(!self.surveys.is_empty(), overlay, out) {
+            self.registers.keys().for_each(|&job| _ = jobs.wake(job));
+        }
+        self.surveys.answer(&self.keepers, jobs, out);
+    }
+
+    /// Does what is due about one job. Returns whether there is more to wait for.
+    pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
+        let register = self.registers.entry(job.id).or_default();
+        let is_busy = register.advance(job, &mut self.keepers, overlay, out);
+        if !is_busy && !job.is_running() {
+            self.registers.remove(&job.id);
+        }
+        is_busy
+    }
+
+    /// Why the keepers could not be counted on to outlive one more peer, if so.
+    pub fn unsteady(&self, overlay: &Overlay, out: &Outbox) -> Option<String> {
+        self.keepers.unsteady(overlay, out)
+    }
+
+    pub fn view(&self, overlay: &Overlay, out: &Outbox) -> Option<KeepersView> {
+        self.keepers.view(overlay, out)
+    }
+
+    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows.
+    pub fn would_suffice(&self, identities: &[Identity], jobs: &Jobs) -> bool {
+        let is_among = |keeper: &Process| identities.contains(&keeper.identity);
+        self.keepers
+            .foundings_with(jobs)
+            .into_iter()
+            .all(|one| self.keepers.epochs().has_quorums(one, is_among))
+    }
+}

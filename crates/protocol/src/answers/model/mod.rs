@@ -1,0 +1,328 @@
+//! Rules 7 to 9 while the keepers change, checked over every interleaving at small size.
+//!
+//! The real [`Poll`], [`Handover`], [`Epochs`] and quorums make every decision. The model adds only the disks and the
+//! glue. These keep it small without hiding a behaviour:
+//!
+//! - A read that goes back involves two polls, one after the other. The first writes a solution. The second begins
+//!   at a peer that knows nothing, and is shown as soon as its read is over.
+//! - A poll or a handover changes nothing by hearing, so a slow answer is the same as a prompt one to a slow asker.
+//! - No time passes. Every keeper may be given up on at any moment.
+
+mod properties;
+
+use super::Epochs;
+use super::epoch::Epoch;
+use super::handover::Handover;
+use super::inventory::Inventory;
+use super::poll::Poll;
+use crate::message::Vote;
+use crate::verdict::Verdict;
+use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
+use search::Problem;
+use search::flaws::{self, Flaw};
+use search::synthetic::Synthetic;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const JOB: JobId = Digest([0; 16]);
+
+#[derive(Clone)]
+struct Fleet {
+    /// Each machine's site.
+    sites: Vec<Site>,
+    first: Epoch,
+    /// For each gateway, the machines that it may propose as keepers, once.
+    proposals: Vec<Vec<usize>>,
+    /// How many crashes there may be, and what each may do to its disk.
+    crashes: u8,
+    damages: Vec<Damage>,
+    /// Whether a handover may go on without hearing every keeper, when it has to rely on restarted ones.
+    gives_up: bool,
+    /// Whether a keeper may vote before it has stored the value.
+    slow_disks: bool,
+    flaw: Option<Flaw>,
+    solved: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Damage {
+    None,
+    Wiped,
+    RolledBack,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Machine {
+    process: Process,
+    /// Both are on its disk.
+    has_solution: bool,
+    epochs: Arc<Epochs>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Gateway {
+    epochs: Arc<Epochs>,
+    has_proposed: bool,
+    handover: Option<Arc<Handover>>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct State {
+    machines: Vec<Machine>,
+    gateways: Vec<Gateway>,
+    /// With the epochs that its peer knows.
+    poll: (Arc<Poll>, Arc<Epochs>),
+    /// Whether each client was shown the solution.
+    shown: Vec<bool>,
+    crashes: u8,
+    /// For the properties alone.
+    sites_synced: BTreeSet<Site>,
+    old_disks: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    /// The machine votes. With `stores`, it first syncs the poll's value.
+    Ask {
+        machine: usize,
+        stores: bool,
+    },
+    Propose {
+        gateway: usize,
+    },
+    /// The machine answers a survey. With `stores`, it first syncs the solution.
+    Survey {
+        gateway: usize,
+        machine: usize,
+        stores: bool,
+    },
+    /// A gateway's epochs reach another, or else the polling peer.
+    Tell {
+        gateway: usize,
+        to: Option<usize>,
+    },
+    Crash {
+        machine: usize,
+        damage: Damage,
+    },
+}
+
+fn process(machine: usize, site: Site) -> Process {
+    Process {
+        peer: PeerId::for_test(site, machine as u16),
+        identity: Identity(machine as u64),
+        incarnation: 0,
+    }
+}
+
+impl Fleet {
+    /// The first `keepers` of the machines found it. There are no faults and no changes.
+    fn new(sites: &[Site], keepers: usize) -> Self {
+        Self {
+            sites: sites.to_vec(),
+            first: Epoch::first((0..keepers).map(|machine| process(machine, sites[machine])).collect()),
+            proposals: Vec::new(),
+            crashes: 0,
+            damages: Vec::new(),
+            gives_up: true,
+            slow_disks: false,
+            flaw: None,
+            solved: Verdict { best: Some(Synthetic::new(1, 0).first_solution().into()), end: None },
+        }
+    }
+
+    fn founding(&self) -> Founding {
+        *self.first.foundings().first().unwrap()
+    }
+
+    fn first_epochs(&self) -> Arc<Epochs> {
+        Epochs::with_installed(self.first.clone()).into()
+    }
+
+    fn verdict(&self, is_solved: bool) -> Verdict {
+        if is_solved { self.solved.clone() } else { Verdict::default() }
+    }
+
+    fn new_poll(&self, is_solved: bool) -> (Arc<Poll>, Arc<Epochs>) {
+        (Poll::new(self.verdict(is_solved), &[&self.first], 0).into(), self.first_epochs())
+    }
+
+    fn first_state(&self) -> State {
+        flaws::plant(self.flaw);
+        let machine = |(index, &site)| Machine {
+            process: process(index, site),
+            has_solution: false,
+            epochs: self.first_epochs(),
+        };
+        State {
+            machines: self.sites.iter().enumerate().map(machine).collect(),
+            gateways: vec![
+                Gateway { epochs: self.first_epochs(), has_proposed: false, handover: None };
+                self.proposals.len()
+            ],
+            poll: self.new_poll(true),
+            shown: Vec::new(),
+            crashes: 0,
+            sites_synced: BTreeSet::new(),
+            old_disks: 0,
+        }
+    }
+
+    fn possible_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.shown.len() == 2 {
+            return;
+        }
+        let (is_writing, polled) = (state.shown.is_empty(), state.poll.0.keepers());
+        for (machine, Machine { process, .. }) in state.machines.iter().enumerate() {
+            if polled.contains(&process.peer) {
+                actions.push(Action::Ask { machine, stores: is_writing });
+                actions.extend(
+                    (is_writing && self.slow_disks).then_some(Action::Ask { machine, stores: false }),
+                );
+            }
+            if state.crashes < self.crashes {
+                actions.extend(self.damages.iter().map(|&damage| Action::Crash { machine, damage }));
+            }
+            for (gateway, Gateway { handover, .. }) in state.gateways.iter().enumerate() {
+                let is_subject =
+                    |it: &&Arc<Handover>| it.subjects(&[]).iter().any(|keeper| keeper.peer == process.peer);
+                if let Some(handover) = handover.as_ref().filter(is_subject) {
+                    actions.push(Action::Survey { gateway, machine, stores: false });
+                    actions.extend((!handover.is_sealing()).then_some(Action::Survey {
+                        gateway,
+                        machine,
+                        stores: true,
+                    }));
+                }
+            }
+        }
+        for (gateway, Gateway { has_proposed, .. }) in state.gateways.iter().enumerate() {
+            let others = (0..state.gateways.len()).filter(|&other| other != gateway).map(Some);
+            match has_proposed {
+                true => actions.extend(others.chain([None]).map(|to| Action::Tell { gateway, to })),
+                false => actions.push(Action::Propose { gateway }),
+            }
+        }
+    }
+
+    fn apply(&self, state: &mut State, action: Action) -> Option<()> {
+        flaws::plant(self.flaw);
+        match action {
+            Action::Ask { machine, stores } => {
+                state.store(machine, stores);
+                self.vote(state, machine);
+                self.advance_poll(state);
+            }
+            Action::Propose { gateway } => {
+                let chosen = self.proposals[gateway].iter().map(|&machine| state.machines[machine].process);
+                let (chosen, gateway) = (chosen.collect(), &mut state.gateways[gateway]);
+                let target = gateway.epochs.all().max()?.next([self.founding()].into(), chosen);
+                learn(&mut gateway.epochs, &Epochs::with_pending(target.clone()));
+                gateway.has_proposed = true;
+                gateway.begin(target);
+            }
+            Action::Survey { gateway, machine, stores } => {
+                state.store(machine, stores);
+                self.survey(&mut state.gateways[gateway], &mut state.machines[machine])?;
+                state.gateways[gateway].advance(self.gives_up, &state.machines);
+            }
+            Action::Tell { gateway, to } => {
+                let told = state.gateways[gateway].epochs.clone();
+                learn(to.map_or(&mut state.poll.1, |to| &mut state.gateways[to].epochs), &told);
+                match to {
+                    Some(to) => state.gateways[to].advance(self.gives_up, &state.machines),
+                    None => self.advance_poll(state),
+                }
+            }
+            Action::Crash { machine, damage } => self.crash(state, machine, damage),
+        }
+        Some(())
+    }
+
+    fn vote(&self, state: &mut State, machine: usize) {
+        let Machine { process, has_solution, epochs } = &state.machines[machine];
+        let (poll, held) = (Arc::make_mut(&mut state.poll.0), self.verdict(*has_solution));
+        let vote = Vote {
+            job: JOB,
+            round: poll.round(),
+            incarnation: Some(process.incarnation),
+            epochs: None,
+            stored: Some(held.mark()),
+            verdict: Some(held).filter(|held| !poll.value().mark().covers(held.mark())),
+        };
+        learn(&mut state.poll.1, epochs);
+        poll.on_vote(process.peer, &vote, &self.solved);
+    }
+
+    fn advance_poll(&self, state: &mut State) {
+        let poll = Arc::make_mut(&mut state.poll.0);
+        if poll.advance(&state.poll.1.chain(self.founding()))
+            || (state.shown.len() == 1 && !poll.is_reading())
+        {
+            state.shown.push(poll.value().best.is_some());
+            state.poll = self.new_poll(false);
+        }
+    }
+
+    fn survey(&self, gateway: &mut Gateway, machine: &mut Machine) -> Option<()> {
+        let handover = Arc::make_mut(gateway.handover.as_mut()?);
+        let survey = handover.survey(machine.process.peer, &gateway.epochs)?;
+        learn(&mut machine.epochs, &survey.epochs);
+        let inventory: Inventory =
+            machine.has_solution.then(|| (JOB, self.solved.mark())).into_iter().collect();
+        let mut page = inventory.page(&survey, machine.process, &machine.epochs);
+        page.epochs.iter().for_each(|epochs| learn(&mut gateway.epochs, epochs));
+        // A page that lacks the solution is as good as none to a handover that wants it, and only adds states.
+        page.listed &= if handover.is_sealing() || machine.has_solution { u64::MAX } else { 0 };
+        handover.on_page(machine.process.peer, &page);
+        (page.same | page.listed == survey.buckets).then_some(())
+    }
+
+    fn crash(&self, state: &mut State, machine: usize, damage: Damage) {
+        state.crashes += 1;
+        state.old_disks += u8::from(damage == Damage::RolledBack);
+        let machine = &mut state.machines[machine];
+        machine.process.incarnation += 1;
+        machine.process.identity.0 += if damage == Damage::Wiped { 100 } else { 0 };
+        if damage != Damage::None {
+            (machine.has_solution, machine.epochs) = (false, self.first_epochs());
+        }
+    }
+}
+
+fn learn(known: &mut Arc<Epochs>, told: &Epochs) {
+    if **known != *told {
+        Arc::make_mut(known).merge(told);
+    }
+}
+
+impl Gateway {
+    /// A round is never used twice, so none needs telling apart here.
+    fn begin(&mut self, target: Epoch) {
+        let me = PeerId::for_test(0, u16::MAX);
+        self.handover = Some(Handover::new(target, &self.epochs, me, Inventory::default(), 0).into());
+    }
+
+    fn advance(&mut self, gives_up: bool, machines: &[Machine]) {
+        let Some(mut handover) = self.handover.take() else { return };
+        let target = handover.target().clone();
+        let is_given_up =
+            |keeper: &Process| gives_up || machines.iter().all(|one| one.process.identity != keeper.identity);
+        if Arc::make_mut(&mut handover).advance(&self.epochs, is_given_up).is_some() {
+            learn(&mut self.epochs, &Epochs::with_installed(target));
+        } else if handover.fits(&self.epochs) {
+            self.handover = Some(handover);
+        } else if self.epochs.is_pending(&target) {
+            self.begin(target);
+        }
+    }
+}
+
+impl State {
+    fn store(&mut self, machine: usize, stores: bool) {
+        self.machines[machine].has_solution |= stores;
+        if stores && self.shown.is_empty() && self.sites_synced.len() < 2 {
+            self.sites_synced.insert(self.machines[machine].process.peer.site);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! What must hold in every state, and the tests that say where it does and where it does not.
+
+use super::{Action, Damage, Fleet, State};
+use search::flaws::Flaw;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const TWO_SITES: &str = "what is acknowledged was synced at two sites";
+const NEVER_BACK: &str = "no read goes back while no disk is an old one";
+const BOTH_ANSWERED: &str = "new keepers can show what the old ones acknowledged";
+const ANSWERED_AFTER_BLACKOUT: &str = "all can crash, and a client still be answered";
+const OLD_DISK: &str = "a read goes back after an old disk";
+
+const INTACT_OR_LOST: [Damage; 2] = [Damage::None, Damage::Wiped];
+
+impl Model for Fleet {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![self.first_state()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        self.possible_actions(state, actions);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        self.apply(&mut next, action).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(TWO_SITES, |_, state: &State| {
+                state.shown.is_empty() || state.sites_synced.len() >= 2
+            }),
+            Property::always(NEVER_BACK, |_, state: &State| {
+                state.shown != [true, false] || state.old_disks > 0
+            }),
+            Property::sometimes(OLD_DISK, |_, state: &State| {
+                state.shown == [true, false] && state.old_disks > 0
+            }),
+            Property::sometimes(BOTH_ANSWERED, |_, state: &State| {
+                let has_installed =
+                    |gateway: &super::Gateway| gateway.has_proposed && gateway.handover.is_none();
+                state.shown == [true, true] && state.gateways.iter().all(has_installed)
+            }),
+            Property::sometimes(ANSWERED_AFTER_BLACKOUT, |_, state: &State| {
+                state.shown.len() == 2 && state.machines.iter().all(|machine| machine.process.incarnation > 0)
+            }),
+        ]
+    }
+}
+
+impl Fleet {
+    fn with_crashes(self, crashes: u8, damages: &[Damage]) -> Self {
+        Self { crashes, damages: damages.to_vec(), ..self }
+    }
+
+    fn with_proposals(self, proposals: &[&[usize]]) -> Self {
+        Self { proposals: proposals.iter().map(|machines| machines.to_vec()).collect(), ..self }
+    }
+
+    /// Visits every state, and asserts that exactly these things can happen.
+    fn allows_only(self, expected: &[&str]) {
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+        let checker = self.checker().threads(threads).spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        if let Some((name, path)) =
+            checker.discoveries().into_iter().find(|(name, _)| !expected.contains(name))
+        {
+            panic!("unexpected: {name}: {:#?}", path.into_actions());
+        }
+        assert_eq!(checker.discoveries().len(), expected.len(), "only {:?}", checker.discoveries().keys());
+    }
+
+    fn finds(self, property: &'static str) {
+        let checker = self.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+        assert!(checker.discovery(property).is_some(), "not found: {property}");
+    }
+}
+
+/// Three keepers, whom a gateway would name again in their present boots.
+fn three() -> Fleet {
+    Fleet::new(&[0, 1, 2], 3).with_proposals(&[&[0, 1, 2]])
+}
+
+/// Two of three keepers are replaced at once, so old and new quorums need not meet.
+fn replaced() -> Fleet {
+    Fleet::new(&[0, 1, 2, 0, 1], 3).with_proposals(&[&[3, 4, 2]])
+}
+
+/// Two gateways propose keepers that have nothing in common.
+fn rivals() -> Fleet {
+    Fleet::new(&[0, 1, 0, 1], 2).with_proposals(&[&[2, 3], &[0, 1]])
+}
+
+#[test]
+fn no_read_goes_back_while_most_keepers_are_replaced() {
+    Fleet { slow_disks: true, ..replaced() }.allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn rival_proposals_need_no_agreement() {
+    rivals().allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn rival_proposals_that_reach_different_quorums_need_none_either() {
+    Fleet::new(&[0, 1, 2, 0, 1], 3).with_proposals(&[&[3, 1, 2], &[0, 4, 2]]).allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+fn a_restart_or_a_lost_disk_does_no_harm() {
+    three().with_crashes(1, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_do_any_three_of_them_even_a_blackout() {
+    three().with_crashes(3, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED, ANSWERED_AFTER_BLACKOUT]);
+}
+
+#[test]
+fn one_site_of_two_may_be_wiped() {
+    let two = Fleet::new(&[0, 1], 2).with_proposals(&[&[0, 1]]);
+    two.with_crashes(2, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED, ANSWERED_AFTER_BLACKOUT]);
+}
+
+#[test]
+fn an_old_disk_misleads_only_if_the_keeper_that_knows_better_is_given_up_on() {
+    Fleet { gives_up: false, ..three() }.with_crashes(1, &[Damage::RolledBack]).allows_only(&[BOTH_ANSWERED]);
+    three().with_crashes(1, &[Damage::RolledBack]).finds(OLD_DISK);
+}
+
+#[test]
+fn every_safeguard_is_needed() {
+    let without = |flaw, fleet| Fleet { flaw: Some(flaw), slow_disks: flaw == Flaw::NoWriteBack, ..fleet };
+    without(Flaw::NoWriteBack, three()).finds(TWO_SITES);
+    without(Flaw::NoRead, three()).finds(NEVER_BACK);
+    without(Flaw::VotesAtBoot, three()).with_crashes(1, &[Damage::Wiped]).finds(NEVER_BACK);
+    without(Flaw::IgnoresPendingEpochs, replaced()).finds(NEVER_BACK);
+    without(Flaw::SealsWithoutQuorum, replaced()).finds(NEVER_BACK);
+    without(Flaw::InstallsEmpty, replaced()).finds(NEVER_BACK);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn a_handover_must_read_its_rivals() {
+    Fleet { flaw: Some(Flaw::IgnoresRivalEpochs), ..rivals() }.finds(NEVER_BACK);
+}

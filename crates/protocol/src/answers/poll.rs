@@ -1,0 +1,93 @@
+//! One read of a job's register, with write-back.
+//!
+//! 1. Read a quorum of each epoch of the job's chain. That finds everything acknowledged before the poll began.
+//! 2. Write the result until a quorum of each has stored it.
+//!
+//! One round of votes can do both. A vote also tells of any epoch that its voter knows, so a poll either reaches a
+//! keeper before a handover does, which then finds the value there, or goes on to the new keepers too.
+
+use super::epoch::Epoch;
+use crate::message::Vote;
+use crate::verdict::{Mark, Verdict};
+use crate::{Incarnation, PeerId, Process};
+use search::flaws::{Flaw, is_planted};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
+pub struct Poll {
+    round: u64,
+    /// What will be acknowledged. It is fixed once the read is over.
+    value: Verdict,
+    is_reading: bool,
+    chain: Vec<Epoch>,
+    /// The most that each voter has said it stores.
+    votes: BTreeMap<(PeerId, Incarnation), Option<Mark>>,
+}
+
+impl Poll {
+    /// The `round` is random, so that no vote from before this moment counts.
+    pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
+        let chain = chain.iter().copied().cloned().collect();
+        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, votes: BTreeMap::new() }
+    }
+
+    pub fn round(&self) -> u64 {
+        self.round
+    }
+
+    pub fn value(&self) -> &Verdict {
+        &self.value
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.is_reading
+    }
+
+    pub fn keepers(&self) -> BTreeSet<PeerId> {
+        self.chain.iter().flat_map(Epoch::keepers).map(|keeper| keeper.peer).collect()
+    }
+
+    /// `merged` is this peer's verdict, which must already cover the vote's.
+    pub fn on_vote(&mut self, from: PeerId, vote: &Vote, merged: &Verdict) {
+        let Some(incarnation) = vote.incarnation.filter(|_| vote.round == self.round) else { return };
+        let known = self.votes.entry((from, incarnation)).or_default();
+        *known = vote.stored.filter(|new| known.is_none_or(|old| new.covers(old))).or(*known);
+        let theirs = vote.verdict.as_ref().map(Verdict::mark);
+        debug_assert!(theirs.is_none_or(|theirs| merged.mark().covers(theirs)));
+        if self.is_reading && theirs.is_some_and(|theirs| !self.value.mark().covers(theirs)) {
+            self.value = merged.clone();
+        }
+    }
+
+    /// Returns whether the value may now be shown. `chain` must take in what every vote so far has told of epochs.
+    pub fn advance(&mut self, chain: &[&Epoch]) -> bool {
+        if !self.chain.iter().eq(chain.iter().copied()) {
+            // A new keeper may have voted before the handover reached it.
+            *self = Self::new(std::mem::take(&mut self.value), chain, self.round.wrapping_add(1));
+        }
+        self.is_reading &= !self.has_quorums(|_| true);
+        let mark = self.value.mark();
+        let holds = |stored: Option<Mark>| {
+            stored.is_some_and(|stored| stored.covers(mark))
+                || (is_planted(Flaw::NoWriteBack) && self.value.best.is_some())
+        };
+        !self.is_reading && self.has_quorums(holds)
+    }
+
+    pub fn is_stored_at(&self, peer: PeerId) -> bool {
+        let mut stored = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).filter_map(|(_, &mark)| mark);
+        stored.any(|stored| stored.covers(self.value.mark()))
+    }
+
+    fn has_quorums(&self, counts: impl Fn(Option<Mark>) -> bool) -> bool {
+        let has_voted = |keeper: &Process| {
+            let boots = match is_planted(Flaw::VotesAtBoot) {
+                true => (keeper.peer, 0)..=(keeper.peer, Incarnation::MAX),
+                false => (keeper.peer, keeper.incarnation)..=(keeper.peer, keeper.incarnation),
+            };
+            self.votes.range(boots).any(|(_, &stored)| counts(stored))
+        };
+        let heeded = if is_planted(Flaw::IgnoresPendingEpochs) { 1 } else { usize::MAX };
+        !self.chain.is_empty() && self.chain.iter().take(heeded).all(|epoch| epoch.is_quorum(has_voted))
+    }
+}

@@ -1,0 +1,56 @@
+//! What a client is told when there is no quorum: why, and what to do.
+
+use super::epoch::Epoch;
+use crate::fleet::Overlay;
+use crate::outbox::Outbox;
+use crate::{Obstacle, Reply};
+
+const RECOVER: &str = "If they are gone for good, run `gridwise recover`";
+
+/// How far this peer's copy of the job has come.
+#[derive(Clone, Copy)]
+pub enum Progress {
+    Unproved,
+    ProvedAtOneSite,
+    ProvedAtTwoSites,
+}
+
+pub fn of_read(progress: Progress, chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> Reply {
+    let why = no_quorum(chain, overlay, out);
+    match progress {
+        Progress::Unproved => Reply::Withheld(Obstacle::NoQuorum, why),
+        Progress::ProvedAtOneSite => Reply::Withheld(
+            Obstacle::AwaitingSecondSite,
+            format!(
+                "the search is over, but no second site has stored the answer (awaiting_second_site){}. \
+                 Mend the link, or start a peer in another site: an empty one will do",
+                own_disk(out)
+            ),
+        ),
+        Progress::ProvedAtTwoSites => Reply::Withheld(
+            Obstacle::NoQuorum,
+            format!("{why}. The search is over, and `gridwise result --without-quorum` gives its answer now"),
+        ),
+    }
+}
+
+pub fn no_quorum(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> String {
+    let is_running = |keeper: &_| overlay.roster.is_running(keeper, out);
+    let Some(epoch) = chain.iter().find(|epoch| !epoch.is_quorum(is_running)).or(chain.first()) else {
+        return format!("no quorum: this peer has yet to meet the keepers of this job. {RECOVER}");
+    };
+    let (all, number) = (epoch.keepers(), epoch.number());
+    let missing: Vec<_> =
+        all.iter().filter(|keeper| !is_running(keeper)).map(|keeper| keeper.peer.address).collect();
+    let mut why =
+        format!("no quorum: too few of the {} keepers of epoch {number} answer, or can store", all.len());
+    if !missing.is_empty() {
+        why += &format!(". These are silent or have restarted: {missing:?}");
+    }
+    why += &own_disk(out);
+    format!("{why}. Ask another peer, or bring the keepers back with their disks. {RECOVER}")
+}
+
+fn own_disk(out: &Outbox) -> String {
+    out.stats.disk_error.as_ref().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
+}

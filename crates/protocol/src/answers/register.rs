@@ -1,0 +1,272 @@
+//! One job's register at one peer: it votes for other peers' polls, and polls the keepers for its own clients.
+
+use super::keepers::Keepers;
+use super::poll::Poll;
+use super::refusal::{self, Progress};
+use crate::fleet::Overlay;
+use crate::job::Job;
+use crate::message::{Body, Keep, Vote};
+use crate::outbox::Outbox;
+use crate::verdict::{Mark, Verdict};
+use crate::{Acknowledged, Effect, PeerId, Reply, RequestId, Site, Time};
+use rand::Rng;
+use search::Cost;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const MOST_ASKERS: usize = 1024;
+/// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.
+const STAND_INS: usize = 3;
+
+/// A client that waits to be shown the job.
+pub struct Waiter {
+    request: RequestId,
+    seen: Option<Cost>,
+    deadline: Time,
+    /// Only a poll that began after the request can answer it.
+    in_poll: bool,
+    accepts_two_sites: bool,
+}
+
+impl Waiter {
+    pub fn new(request: RequestId, seen: Option<Cost>, deadline: Time) -> Self {
+        Self { request, seen, deadline, in_poll: false, accepts_two_sites: false }
+    }
+
+    /// If the keepers do not answer, it takes a proved answer that two sites have stored.
+    pub fn without_quorum(self) -> Self {
+        Self { accepts_two_sites: true, ..self }
+    }
+}
+
+/// A peer that waits to hear that its mark is stored here.
+#[derive(Clone, Copy)]
+struct Asker {
+    round: u64,
+    mark: Mark,
+    read: bool,
+    epochs: u64,
+    until: Time,
+}
+
+#[derive(Default)]
+pub struct Register {
+    askers: BTreeMap<PeerId, Asker>,
+    waiters: Vec<Waiter>,
+    polling: Option<Polling>,
+    next_poll: Time,
+}
+
+/// A poll, and when to send for it.
+struct Polling {
+    poll: Poll,
+    started: Time,
+    /// The round and the mark that were last sent, and when to repeat them.
+    sent: Option<(u64, Mark)>,
+    next_send: Time,
+    /// When the value itself, and not only its mark, was last sent.
+    sent_value: Option<(Mark, Time)>,
+    /// When each site last said that it stores the proved answer.
+    proof_stored: BTreeMap<Site, Time>,
+}
+
+impl Register {
+    pub fn wait(&mut self, waiter: Waiter, job: &mut Job) {
+        self.waiters.push(waiter);
+        job.is_awaited = true;
+    }
+
+    pub fn waiters(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn on_keep(&mut self, from: PeerId, keep: &Keep, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
+        if let Some(verdict) = &keep.verdict {
+            job.merge(verdict, out);
+        }
+        job.assemble_if_short_of(keep.mark, out);
+        job.file.verify_on_disk(out);
+        let Keep { round, mark, read, epochs, .. } = *keep;
+        let asker = Asker { round, mark, read, epochs, until: out.now + out.timing.request };
+        vote(from, asker, job, keepers, out);
+        if !can_vouch_for(mark, job, keepers, out) && self.askers.len() < MOST_ASKERS {
+            self.askers.insert(from, asker);
+            job.is_awaited = true;
+        }
+    }
+
+    /// The job's verdict must already cover the vote's.
+    pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &Job, out: &Outbox) {
+        let Some(polling) = &mut self.polling else { return };
+        polling.poll.on_vote(from, vote, &job.verdict);
+        if vote.stored.is_some_and(Mark::is_proved) {
+            polling.proof_stored.insert(from.site, out.now);
+        }
+    }
+
+    /// Returns whether there is more to wait for.
+    pub fn advance(
+        &mut self,
+        job: &mut Job,
+        keepers: &mut Keepers,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) -> bool {
+        self.answer_askers(job, keepers, out);
+        let mark = job.verdict.mark();
+        job.write_through &= !job.is_acknowledged(mark);
+        let is_duty =
+            job.write_through || (mark.end.is_some() && overlay.place() == 0 && !job.is_acknowledged(mark));
+        if job.is_settled() {
+            self.polling = None;
+            self.show(|_| true, &job.verdict, Acknowledged::ByQuorum, job, out);
+        } else if !self.waiters.is_empty()
+            // With no client waiting, a peer does not call for ever on keepers that are gone.
+            || (is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out))
+        {
+            self.advance_poll(job, keepers, overlay, out);
+            self.refuse_late_waiters(job, keepers, overlay, out);
+        } else {
+            self.polling = None;
+        }
+        job.is_awaited = !self.waiters.is_empty() || !self.askers.is_empty();
+        job.is_awaited || is_duty
+    }
+
+    fn answer_askers(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
+        self.askers.retain(|&peer, &mut asker| {
+            job.assemble_if_short_of(asker.mark, out);
+            let can_vouch = can_vouch_for(asker.mark, job, keepers, out);
+            if can_vouch {
+                vote(peer, asker, job, keepers, out);
+            }
+            !can_vouch && out.now < asker.until
+        });
+    }
+
+    fn advance_poll(&mut self, job: &mut Job, keepers: &mut Keepers, overlay: &Overlay, out: &mut Outbox) {
+        // The end of the job is what everyone waits for, so it does not queue behind an older poll.
+        let end = job.verdict.mark().end;
+        self.polling.take_if(|polling| polling.poll.value().mark().end != end);
+        if self.polling.is_none() && end.is_none() && !out.is_due(self.next_poll) {
+            return;
+        }
+        let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
+        if polling.poll.advance(&keepers.epochs().chain(job.spec.ticket.founding)) {
+            keepers.confirm();
+            job.acknowledge(polling.poll.value().mark());
+            self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);
+            out.timer(Duration::from_micros(1));
+            return;
+        }
+        // A proved answer is no worse than any that was shown, whatever the keepers hold.
+        if matches!(polling.progress(out), Progress::ProvedAtTwoSites)
+            && out.is_due(polling.started + out.timing.beat)
+        {
+            let value = polling.poll.value();
+            self.show(|waiter| waiter.accepts_two_sites, value, Acknowledged::WithoutQuorum, job, out);
+        }
+        polling.send(job, keepers, overlay, out);
+        self.polling = Some(polling);
+    }
+
+    fn start_poll(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) -> Polling {
+        job.assemble_best(out);
+        self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
+        // However many clients watch, the keepers see a few polls a beat.
+        self.next_poll = out.now + out.timing.beat / 10;
+        let chain = keepers.epochs().chain(job.spec.ticket.founding);
+        let poll = Poll::new(job.verdict.clone(), &chain, out.rng.random());
+        let (sent, sent_value, proof_stored) = Default::default();
+        Polling { poll, started: out.now, sent, next_send: out.now, sent_value, proof_stored }
+    }
+
+    fn show(
+        &mut self,
+        to: impl Fn(&Waiter) -> bool,
+        shown: &Verdict,
+        how: Acknowledged,
+        job: &Job,
+        out: &mut Outbox,
+    ) {
+        let mut view = None;
+        for Waiter { request, seen, .. } in self.waiters.extract_if(.., |waiter| to(waiter)) {
+            let reply = if seen.is_some_and(|seen| !shown.mark().covers(Mark { cost: seen, end: None })) {
+                Reply::Unavailable("this peer has yet to learn of the solution that you have seen".into())
+            } else {
+                Reply::Job(view.get_or_insert_with(|| Box::new(job.view(shown, how, out))).clone())
+            };
+            out.effects.push(Effect::Reply(request, reply));
+        }
+    }
+
+    fn refuse_late_waiters(&mut self, job: &Job, keepers: &Keepers, overlay: &Overlay, out: &mut Outbox) {
+        let late: Vec<Waiter> = self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline)).collect();
+        for Waiter { request, .. } in late {
+            let progress = self.polling.as_ref().map_or(Progress::Unproved, |polling| polling.progress(out));
+            let reply =
+                refusal::of_read(progress, &keepers.epochs().chain(job.spec.ticket.founding), overlay, out);
+            out.effects.push(Effect::Reply(request, reply));
+        }
+    }
+}
+
+impl Polling {
+    fn progress(&self, out: &Outbox) -> Progress {
+        let sites =
+            self.proof_stored.values().filter(|&&heard| out.since(heard) <= out.timing.silence()).count();
+        match self.poll.value().mark().is_proved() {
+            true if sites >= out.sites_to_store() => Progress::ProvedAtTwoSites,
+            true if out.config.sites > 1 => Progress::ProvedAtOneSite,
+            _ => Progress::Unproved,
+        }
+    }
+
+    fn send(&mut self, job: &Job, keepers: &Keepers, overlay: &Overlay, out: &mut Outbox) {
+        let (poll, age) = (&self.poll, out.since(self.started));
+        let (round, mark, is_slow) = (poll.round(), poll.value().mark(), age >= out.timing.retry());
+        if self.sent.replace((round, mark)) == Some((round, mark)) && !out.is_due(self.next_send) {
+            return;
+        }
+        self.next_send = out.timer((age / 4).clamp(out.timing.retry(), out.timing.beat));
+        let mut peers = poll.keepers();
+        if mark.is_proved() && is_slow {
+            let stand_ins =
+                (0..out.config.sites).flat_map(|site| overlay.usable(site).iter().take(STAND_INS));
+            peers.extend(stand_ins.chain([&out.me()]));
+        }
+        // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway.
+        // And one that is slow is more likely waiting for its disk than for another copy.
+        let must_send = (mark.end.is_some()
+            || is_slow
+            || (job.search.is_none() && !job.is_acknowledged(mark)))
+            && self.sent_value.is_none_or(|(sent, at)| sent != mark || out.since(at) >= out.timing.silence());
+        if must_send {
+            self.sent_value = Some((mark, out.now));
+        }
+        let (lacking, others): (Vec<_>, Vec<_>) =
+            peers.into_iter().partition(|&peer| must_send && !poll.is_stored_at(peer));
+        for (to, verdict) in [(lacking, must_send.then(|| poll.value().clone())), (others, None)] {
+            let (spec, has_file, read) = (job.spec.clone(), job.file.is_held(), poll.is_reading());
+            let keep = Keep { spec, has_file, round, epochs: keepers.digest(), mark, read, verdict };
+            out.send_to_all(&to, Body::Keep(Box::new(keep)));
+        }
+    }
+}
+
+fn can_vouch_for(mark: Mark, job: &Job, keepers: &Keepers, out: &mut Outbox) -> bool {
+    keepers.signature(job.spec.ticket.founding, out).is_some()
+        && job.stored().is_some_and(|stored| stored.covers(mark))
+}
+
+fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
+    let vote = Vote {
+        job: job.id,
+        round: asker.round,
+        incarnation: keepers.signature(job.spec.ticket.founding, out),
+        epochs: keepers.unless_known(asker.epochs),
+        verdict: (asker.read && !asker.mark.covers(job.verdict.mark())).then(|| job.verdict.clone()),
+        stored: job.stored(),
+    };
+    out.send(to, Body::Vote(vote));
+}

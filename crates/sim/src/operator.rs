@@ -1,0 +1,34 @@
+//! Runs `gridwise recover` once the faults are over, but only if a quorum of keepers is really gone for good.
+
+use crate::world::World;
+use protocol::{Event, Request, RequestId};
+
+/// The clients' requests count up from 1.
+pub(crate) const REQUEST: RequestId = 0;
+
+/// A peer that has been away may know only of old keepers. It has this long to learn better.
+const PATIENCE_BEATS: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    beats_without_quorum: u32,
+    pub is_waiting: bool,
+    pub recoveries: u64,
+}
+
+impl Operator {
+    /// Call it once a beat. Returns whether it has just stepped in.
+    pub fn look(&mut self, world: &mut World) -> bool {
+        let peers = || world.live().filter_map(|machine| Some((machine, world.peer(machine)?)));
+        let disks: Vec<_> = peers().map(|(_, peer)| peer.identity()).collect();
+        let stuck = peers().find(|(_, peer)| !peer.would_suffice(&disks)).map(|(machine, _)| machine);
+        self.beats_without_quorum =
+            if stuck.is_some() && !self.is_waiting { self.beats_without_quorum + 1 } else { 0 };
+        let Some(machine) = stuck.filter(|_| self.beats_without_quorum >= PATIENCE_BEATS) else {
+            return false;
+        };
+        (self.is_waiting, self.recoveries) = (true, 1);
+        world.tell(machine, Event::Request(REQUEST, Request::Recover));
+        true
+    }
+}

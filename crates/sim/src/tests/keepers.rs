@@ -1,0 +1,207 @@
+//! Tests that the keepers follow the fleet, so that a running job stays readable.
+
+use super::stage::{Stage, job};
+use crate::world::{Damage, Partition};
+use protocol::{JobId, Reply, Request, Site, Status, Time};
+use search::Cost;
+use std::time::Duration;
+
+/// Between two steps of a test.
+const CALM: f64 = 4.0;
+
+/// A fleet, its one endless job, and the best cost that any client was shown.
+struct Trial {
+    fleet: Stage,
+    job: JobId,
+    shown: Cost,
+}
+
+fn fleet(peers_per_site: usize) -> Stage {
+    Stage::new(3, peers_per_site, Duration::from_millis(200), vec![job(1 << 20, 0), job(1 << 20, 0)])
+}
+
+impl Trial {
+    fn begin(mut fleet: Stage) -> Self {
+        let job = fleet.submit(0, 0..1)[0];
+        fleet.wait(CALM);
+        Self { fleet, job, shown: Cost::MAX }
+    }
+
+    fn is_readable_at(&mut self, machine: usize) -> bool {
+        let Reply::Job(view) = self.fleet.ask(machine, Request::Status { job: self.job, seen: None }) else {
+            return false;
+        };
+        let cost = view.best.map_or(Cost::MAX, |best| best.cost);
+        assert!(cost <= self.shown && view.status == Status::Running, "{cost} after {}", self.shown);
+        self.shown = cost;
+        true
+    }
+
+    fn is_soon_readable_everywhere(&mut self) {
+        let began = self.fleet.world.now();
+        for machine in self.fleet.world.live().collect::<Vec<_>>() {
+            while !self.is_readable_at(machine) {
+                assert!(self.fleet.world.now() < began + Duration::from_secs(15), "not at machine {machine}");
+            }
+        }
+        let took = self.fleet.world.now() - began;
+        println!("read everywhere in {took:.2?}");
+        assert!(took < Duration::from_secs(15));
+    }
+
+    fn lose(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| self.fleet.world.crash(machine, Damage::Wiped));
+    }
+
+    fn add(&mut self, site: Site) {
+        let contacts = self.fleet.world.live().take(2).collect();
+        let machine = self.fleet.world.add_machine(site, 1, contacts);
+        self.fleet.world.boot(machine);
+    }
+}
+
+#[test]
+fn a_job_that_was_submitted_to_two_peers_outlives_one_of_them() {
+    let mut fleet = fleet(1);
+    fleet.world.crash(2, Damage::Wiped);
+    fleet.wait(10.0);
+    let mut trial = Trial::begin(fleet);
+    trial.is_soon_readable_everywhere();
+    (0..10).for_each(|newcomer| trial.add(newcomer % 3));
+    trial.fleet.wait(CALM);
+    trial.lose(&[0]);
+    trial.is_soon_readable_everywhere();
+}
+
+#[test]
+fn a_job_that_was_submitted_without_one_site_outlives_another() {
+    let mut fleet = fleet(3);
+    fleet.cut_off(&[6, 7, 8]);
+    fleet.wait(30.0);
+    let mut trial = Trial::begin(fleet);
+    assert!(trial.is_readable_at(0));
+    trial.fleet.world.network.heal();
+    trial.fleet.wait(CALM);
+    trial.lose(&[0, 1, 2]);
+    trial.is_soon_readable_everywhere();
+}
+
+#[test]
+fn every_peer_may_restart_at_another_address() {
+    for (peers_per_site, reuses_addresses) in [(1, false), (3, false), (3, true), (20, true)] {
+        let mut trial = Trial::begin(fleet(peers_per_site));
+        assert!(trial.is_readable_at(0));
+        let all = trial.fleet.ranked.clone();
+        all.iter().for_each(|&machine| trial.fleet.world.crash(machine, Damage::None));
+        trial.fleet.world.relocate(&all, reuses_addresses);
+        all.iter().for_each(|&machine| trial.fleet.world.boot(machine));
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn every_machine_may_be_replaced_in_turn() {
+    for peers_per_site in [1, 2, 3, 18] {
+        let mut trial = Trial::begin(fleet(peers_per_site));
+        for machine in 0..3 * peers_per_site {
+            assert!(trial.is_readable_at(machine));
+            trial.lose(&[machine]);
+            trial.add(trial.fleet.world.machines[machine].id.site);
+            trial.fleet.wait(CALM);
+        }
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn keepers_may_be_lost_one_by_one_until_two_sites_have_one_each() {
+    for (peers_per_site, losses) in [(3, 7), (5, 13), (20, 30)] {
+        let mut trial = Trial::begin(fleet(peers_per_site));
+        for _ in 0..losses {
+            let (world, witness) = (&trial.fleet.world, trial.fleet.world.live().last().unwrap());
+            let keepers = world.peer(witness).and_then(|peer| peer.keepers()).unwrap().keepers;
+            let live: Vec<usize> = world
+                .live()
+                .filter(|&one| keepers.iter().any(|it| it.peer == world.machines[one].id))
+                .collect();
+            let is_spare = |&one: &usize| {
+                let site = world.machines[one].id.site;
+                site == 0 || world.live().any(|other| other != one && world.machines[other].id.site == site)
+            };
+            trial.lose(&[live.into_iter().find(is_spare).unwrap()]);
+            trial.fleet.wait(CALM);
+        }
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn one_site_of_two_may_come_back_empty() {
+    let mut trial = Trial::begin(Stage::new(2, 2, Duration::from_millis(200), vec![job(1 << 20, 0)]));
+    assert!(trial.is_readable_at(0));
+    trial.lose(&[0, 1]);
+    trial.fleet.wait(CALM);
+    assert!(!trial.is_readable_at(2));
+    [0, 1].into_iter().for_each(|machine| trial.fleet.world.boot(machine));
+    trial.is_soon_readable_everywhere();
+}
+
+#[test]
+fn wiped_peers_that_found_a_fleet_of_their_own_do_not_answer_for_the_old_ones_job() {
+    let mut trial = Trial::begin(fleet(3));
+    assert!(trial.is_readable_at(1));
+    let (ticket, wiped) = (trial.fleet.ticket.clone().unwrap(), [0, 3, 6]);
+    trial.fleet.cut_off(&wiped);
+    trial.lose(&wiped);
+    wiped.into_iter().for_each(|machine| trial.fleet.world.boot(machine));
+    trial.fleet.wait(CALM);
+    let (old, new) = (trial.job, trial.fleet.submit(0, 1..2)[0]);
+    assert_eq!(trial.fleet.submit_with(ticket, 0, 0..1), [old]);
+    trial.fleet.wait(60.0);
+    assert!(!trial.is_readable_at(0) && trial.is_readable_at(1));
+    assert!(matches!(trial.fleet.ask(3, Request::Status { job: new, seen: None }), Reply::Job(_)));
+
+    trial.fleet.world.network.heal();
+    trial.is_soon_readable_everywhere();
+    trial.fleet.wait(CALM);
+    trial.lose(&[0, 3]);
+    trial.is_soon_readable_everywhere();
+    (trial.job, trial.shown) = (new, Cost::MAX);
+    trial.is_soon_readable_everywhere();
+}
+
+#[test]
+fn a_fleet_without_a_quorum_refuses_until_it_is_recovered_and_then_fences_off_the_old_keepers() {
+    let mut trial = Trial::begin(fleet(3));
+    let recover = |trial: &mut Trial| match trial.fleet.ask(0, Request::Recover) {
+        Reply::Recovered { was_needed, .. } => was_needed,
+        other => panic!("{other:?}"),
+    };
+    assert!(!recover(&mut trial) && trial.is_readable_at(0));
+    let missing = [1, 2, 4, 5, 6, 7, 8];
+    missing.into_iter().for_each(|machine| trial.fleet.world.pause(machine));
+    trial.fleet.wait(600.0);
+    assert!(!trial.is_readable_at(0));
+    assert!(recover(&mut trial) && trial.is_readable_at(3));
+    let job = trial.job;
+    assert!(matches!(trial.fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+
+    // They are still a quorum of the epoch that they know.
+    missing.into_iter().for_each(|machine| trial.fleet.world.resume(machine));
+    for machine in missing {
+        let reply = trial.fleet.ask(machine, Request::Status { job, seen: None });
+        assert!(!matches!(&reply, Reply::Job(view) if view.status != Status::Cancelled), "{reply:?}");
+    }
+    trial.fleet.wait(CALM);
+    let keepers = trial.fleet.world.peer(8).and_then(|peer| peer.keepers()).unwrap();
+    assert_eq!((keepers.recoveries, keepers.keepers.len()), (1, 9));
+}
+
+impl Stage {
+    pub fn cut_off(&mut self, machines: &[usize]) {
+        let sides =
+            (0..self.world.machines.len()).map(|machine| Some(machines.contains(&machine).into())).collect();
+        let partition = Partition { sides, one_way: false, flapping: None, revolving: None };
+        self.world.network.partition(partition, Time::MAX);
+    }
+}
