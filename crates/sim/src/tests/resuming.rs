@@ -66,11 +66,13 @@ fn progress_outlives_a_blackout_and_the_wiping_of_every_peer_and_then_costs_noth
     fleet.shown(1, Request::Cancel { job });
     fleet.wait(5.0);
     fleet.blackout();
+    fleet.wait_until_all_are_ready();
     for machine in fleet.ranked.clone() {
-        fleet.wait_until_all_are_ready();
         fleet.world.crash(machine, Damage::Wiped);
         fleet.world.machines[machine].join.clone_from(&fleet.ranked);
         fleet.world.boot(machine);
+        fleet.wait_until_all_are_ready();
+        assert_eq!(fleet.have_stored(&fleet.ranked, Key::Ledgers(job)), 6);
     }
     fleet.wait(20.0);
     fleet.log.clear();
