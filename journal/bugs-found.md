@@ -46,9 +46,10 @@
 | Python rounded floats to 15 digits of the sum of all weights, and still said `optimal`. One penalty of 1e15 turned 2.6 into 2.8 | Trying it as a user would | [Only the solver rounds, only if a tree does not fit, and the answer says so](large-costs.md) |
 | The cut LP's duals can run away, to 1e24. The bound used them all, but its witness held only 64 bits for each sink, so the checker rejected a right answer | `proofs/dear.rs`, seed 1, on two threads | The bound uses no more than the witness can hold |
 | `/readyz` passed before a wiped peer held anything, so wiping peers in turn lost finished jobs | Real peers: 50 of 80 lost | Ready means [caught up](catching-up.md) |
-| A gateway rescued a live peer's root if the plan arrived during a roll call: it had dropped the answers about a plan that it lacked. It cost time, not answers | sim: `a_long_node_is_not_taken_from_a_live_peer`, 19 seeds in 400 | A call counts only for the stage at which it began. 3 seeds in 400 still rescue once, which is not traced |
+| A gateway rescued a live peer's root if the plan arrived during a roll call: it had dropped the answers about a plan that it lacked. It cost time, not answers | sim: `a_long_node_is_not_taken_from_a_live_peer`, 19 seeds in 400 | A call counts only for the stage at which it began. That left 3 seeds in 400 |
 | A test was wrong: it killed the peer that a job was submitted to, and expected a rescue, but another had stolen the presolve | sim: `an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat` | It kills the one peer that is presolving, at the same moment and with the same limit |
 | A job too large for memory killed every peer in turn, and a 15 KB upload took each to 1.8 GB | Trying it as a user would | [A budget](memory.md). End to end and sim: `memory` |
 | A roll call rescued a subtree from a live peer that was given it just after answering | `a_long_node_is_not_taken_from_a_live_peer`, when a change reshuffled its runs | Only leases of a generation that the caller knew at the start can be found overdue |
 | One peer's error or panic failed the job for the whole fleet, and a job that aborted its peers went round them for ever | Real peers, short of address space | [The work is tried elsewhere](sick-peers.md) |
 | Sick peers that had lost their rosters set a valid job aside while the healthy peer was away | sim: seeds 4765, 5435, 5896, 8905, 9375 and 10479, at 3227de7 | Configured sites and seeds count as absent peers |
+| A peer never became ready if every copy of an ended job's file was lost, if only leaves' disks had been filled, or if the record of that was torn | sim: seeds 1147, 770 and 684, on the first run of the `readiness` check | A verdict that nobody can verify is not owed, relays pass a filled disk's word up, and the record counts by its name |

@@ -41,13 +41,15 @@ Not built:
 A pass that ends says what its source had and this peer lacked, and how many nodes each running search had finished. That is a
 debt. Later passes only strike things off it, since a busy fleet always has something newer. Once the debt to a neighbour that
 had itself caught up is paid, the peer writes out whatever is still only in memory, and is ready. The same 80 jobs now all survive,
-and each peer is ready within a second.
+in real fleets of 3, 9 and 54 peers, and the slowest peer was ready in 1.1 s.
 
 Someone must be first. After a blackout a gateway settles with all its neighbours instead, and a record on the disk says that one
 of their disks was once complete. A new fleet has no such disk, and **cannot be told from a few wiped peers that are cut off from the
 rest**. No timeout separates the two. The only trace of the others is in the settings, so every site must be present, and every seed must say that
 its disk is empty. The price is that a new fleet with a dead seed takes jobs but is not ready, and says which seed it waits for. A first start of nine
 real peers is ready in 3 s, where it took 0.2.
+
+Asking of every simulated run that its peers catch up found [three ways in which they did not](bugs-found.md).
 
 What is left: if every seed and a peer of every site are wiped and cut off together, they take themselves for a new fleet. A file
 that is damaged on an intact disk counts as held until somebody reads it.

@@ -85,3 +85,11 @@ time that cost nothing, so no seed showed it. Now at most 128 downloads are acti
 | 16,000 | not run | 6.4 |
 
 These are single runs of the simulator's test build, on a loaded machine.
+
+## Traces that fell silent
+
+Each batch at 900 peers named two or three peers whose traces stopped "with no logged fault". The report said that of a peer that
+was killed too, if its last line came over 5 s before the logged death. That is the likely cause: a death is due every 4 s while
+the one disk is stalled by the opening writes, a kill loses the lines that wait for that disk, and it is logged only once the process is gone.
+**It is not shown.** A lighter batch at 90 peers had 45 deaths, no silent trace, and no gap over 0.6 s.
+The report now tells the two cases apart, so the next large run will settle it.

@@ -51,7 +51,7 @@ impl Peer {
             match key {
                 Key::Keepers => {}
                 Key::Roster => overlay.roster.remember(unseal(&bytes).unwrap_or_default(), &out),
-                Key::Filled => is_filled = unseal::<()>(&bytes).is_some(),
+                Key::Filled => is_filled = true,
                 _ => jobs.restore(key, &bytes, &mut out),
             }
         }
@@ -365,8 +365,8 @@ impl Peer {
             Some(job) => {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
             }
-            None if key == Key::Filled => self.readiness.on_written(result.is_ok()),
             None if key == Key::Keepers => self.answers.on_written(result.is_ok(), out),
+            None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
             None => self.overlay.roster.unsaved |= result.is_err(),
         }
         if let (Err(error), None) = (&result, &out.stats.disk_error) {

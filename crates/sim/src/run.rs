@@ -1,6 +1,6 @@
 //! One run: a phase of faults, and then a calm phase in which every job must end.
 
-use crate::checks::{Checked, Checks, Promise, require};
+use crate::checks::{Checked, Checks, Promise, require, still_catching_up};
 use crate::clients::{Clients, Job};
 use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
@@ -97,7 +97,8 @@ impl<'a> Run<'a> {
             self.finish()?;
         }
         self.fall_quiet()?;
-        self.tidy_up()
+        self.tidy_up()?;
+        self.catch_up()
     }
 
     fn calm_down(&mut self) -> Checked {
@@ -227,6 +228,19 @@ impl<'a> Run<'a> {
             }
             let audit = self.next_audit;
             while self.next_audit == audit {
+                self.step()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn catch_up(&mut self) -> Checked {
+        let beat = self.world.physics.timing.beat;
+        let deadline = self.world.now() + LONGEST_STALL.max(beat * 60);
+        while let Some((machine, why)) = still_catching_up(&self.world) {
+            let now = self.world.now();
+            require(now < deadline, Promise::Recovery, || format!("machine {machine} is not ready: {why}"))?;
+            while self.world.now() < now + beat {
                 self.step()?;
             }
         }

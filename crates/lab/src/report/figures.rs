@@ -101,9 +101,7 @@ impl Figures {
         figures.add_samples(&Samples::covering(&manifest.samples, &timeline.span));
         if !boots.is_empty() {
             let untraced = blind_spots::untraced(&peers, boots);
-            figures
-                .troubles
-                .extend(blind_spots::describe(&untraced, &blind_spots::silent(boots, timeline.span.end)));
+            figures.troubles.extend(blind_spots::describe(&untraced, boots, timeline.span.end));
             figures.add_notes(boots);
             figures.add_waits(history, boots, &timeline.span);
             figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| untraced.is_empty()));

@@ -176,6 +176,9 @@ fn peers_that_the_traces_do_not_show_are_named() {
     assert_eq!(troubles(), "[]");
     write_lines(&log, []);
     assert!(troubles().contains("1 of the peers fell silent"), "{}", troubles());
+    write_lines(&log, [timed(14.0, json!({"event": "killed", "peers": [1]}))]);
+    assert!(troubles().contains("before they were killed"), "{}", troubles());
+    write_lines(&log, []);
     fs::remove_file(trace).unwrap();
     assert!(troubles().contains("1 of the peers left no trace"), "{}", troubles());
 }

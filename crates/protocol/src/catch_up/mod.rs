@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub enum Completeness {
     /// Nothing: its disk has never held all of the fleet's jobs.
     Empty,
-    /// Its disk did once, but it may have missed some since, or be a leaf.
+    /// It did once, or has copied a peer that did. But it may have missed some since, or be a leaf.
     Filled,
     /// It has caught up since its boot.
     CaughtUp,

@@ -15,7 +15,7 @@ use crate::job::{Jobs, SavePoint};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::record::seal;
-use crate::{JobId, Key, PeerId};
+use crate::{JobId, Key, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -53,10 +53,11 @@ pub enum NotReady {
 
 pub struct Readiness {
     stage: Stage,
-    /// Whether this disk has ever held all of the fleet's jobs, and whether it has yet to say so.
+    /// As in [`Completeness::Filled`].
     is_filled: bool,
-    is_unsaved: bool,
-    /// Whether some neighbour's has, which rules out a first start.
+    /// When to write [`Key::Filled`] if this peer has caught up. `None` once that is done.
+    record_at: Option<Time>,
+    /// Whether some neighbour was, which rules out a first start.
     has_met_filled: bool,
     seeds: Seeds,
 }
@@ -71,7 +72,7 @@ enum Stage {
 impl Readiness {
     pub fn new(is_filled: bool, out: &Outbox) -> Self {
         let (stage, seeds) = (Stage::Comparing(BTreeMap::new()), Seeds::new(&out.config.join));
-        Self { stage, is_filled, is_unsaved: false, has_met_filled: false, seeds }
+        Self { stage, is_filled, record_at: (!is_filled).then_some(out.now), has_met_filled: false, seeds }
     }
 
     pub fn is_comparing(&self) -> bool {
@@ -125,13 +126,16 @@ impl Readiness {
         self.seeds.on_empty(asked);
     }
 
-    pub fn on_written(&mut self, synced: bool) {
-        self.is_unsaved |= !synced;
+    pub fn on_written(&mut self, synced: bool, out: &Outbox) {
+        self.record_at = (!synced).then_some(out.now + out.timing.beat);
     }
 
     pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         if let Stage::Comparing(debts) = &mut self.stage {
             debts.retain(|&peer, _| overlay.is_linked(peer));
+            // The only filled disks may be far from the gateways.
+            self.is_filled |= debts.values().any(|debt| debt.source.completeness > Completeness::Empty)
+                && paid_to_all(debts, jobs, overlay).is_ok();
         }
         match &self.stage {
             Stage::Comparing(debts) => match self.has_enough(debts, jobs, overlay, out) {
@@ -152,12 +156,10 @@ impl Readiness {
                 .pop_if(|(job, point)| jobs.get(*job).is_none_or(|job| job.has_saved(*point)))
                 .is_some()
             {}
-            if unsaved.is_empty() && !std::mem::replace(&mut self.is_filled, true) {
+            self.is_filled |= unsaved.is_empty();
+            if unsaved.is_empty() && self.record_at.take_if(|time| out.now >= *time).is_some() {
                 out.write(Key::Filled, seal(&()));
             }
-        }
-        if on_beat && std::mem::take(&mut self.is_unsaved) {
-            out.write(Key::Filled, seal(&()));
         }
     }
 
@@ -169,32 +171,20 @@ impl Readiness {
         overlay: &Overlay,
         out: &Outbox,
     ) -> Result<(), NotReady> {
-        let paid = |debt: &Outcome| {
-            let is_short = |&(job, reach): &(&JobId, _)| {
-                !overlay.is_leaf() && !jobs.get(*job).is_some_and(|job| job.has_reached(reach))
-            };
-            let short = || debt.reach.iter().filter(is_short).map(|(job, _)| job);
-            match debt.lacking.first().or_else(|| short().next()) {
-                Some(&first) => {
-                    Err(NotReady::Lacking { first, others: debt.lacking.len().saturating_sub(1) })
-                }
-                None => Ok(()),
-            }
-        };
         let caught_up = debts.values().filter(|debt| debt.source.completeness == Completeness::CaughtUp);
-        if let Some(best) = caught_up.map(paid).reduce(Result::or) {
+        if let Some(best) = caught_up.map(|debt| paid(debt, jobs, overlay)).reduce(Result::or) {
             return best;
         }
         if overlay.gateway_since().is_none() {
             return Err(if debts.is_empty() { NotReady::Comparing } else { NotReady::NoSource });
         }
-        overlay.links().try_for_each(|peer| debts.get(&peer).map_or(Err(NotReady::Comparing), paid))?;
+        paid_to_all(debts, jobs, overlay)?;
         // Those that still count this peer among their neighbours are heard within a beat.
         if out.since(overlay.roster.last_arrival) <= out.timing.beat {
             return Err(NotReady::Comparing);
         }
         let sites = overlay.links().chain([out.me()]).map(|peer| peer.site).collect::<BTreeSet<_>>().len();
-        if self.is_filled || debts.values().any(|debt| debt.source.completeness == Completeness::Filled) {
+        if self.is_filled {
             if sites >= out.sites_to_store() { Ok(()) } else { Err(NotReady::OneSite) }
         } else if self.has_met_filled {
             Err(NotReady::NoSource)
@@ -203,5 +193,19 @@ impl Readiness {
         } else {
             self.seeds.in_doubt().map_or(Ok(()), |seed| Err(NotReady::SilentSeed(seed.into())))
         }
+    }
+}
+
+fn paid_to_all(debts: &BTreeMap<PeerId, Outcome>, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
+    overlay.links().try_for_each(|peer| paid(debts.get(&peer).ok_or(NotReady::Comparing)?, jobs, overlay))
+}
+
+fn paid(debt: &Outcome, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
+    let is_short = |&(job, reach): &(&JobId, _)| {
+        !overlay.is_leaf() && !jobs.get(*job).is_some_and(|job| job.has_reached(reach))
+    };
+    match debt.lacking.first().or_else(|| debt.reach.iter().find(is_short).map(|(job, _)| job)) {
+        Some(&first) => Err(NotReady::Lacking { first, others: debt.lacking.len().saturating_sub(1) }),
+        None => Ok(()),
     }
 }

@@ -175,11 +175,13 @@ impl Job {
     fn lacks(&self, (has_file, plan, kept, _, ended, _): Gist) -> bool {
         let (mine, my_plan) = (self.verdict.mark(), self.search.as_ref().map(|search| search.offer.id));
         let is_wanted = !mine.is_forgotten() && self.file.need != Need::None;
+        // If every copy of the file is lost, nobody can verify the verdict any more.
+        let can_verify = |theirs: Mark| has_file || self.file.is_held() || theirs.cost >= mine.cost;
         is_wanted
             && ((has_file && !self.file.is_held() && self.fit.can_fetch(self.spec.file))
                 || (plan.is_some() && plan != my_plan && self.awaits_plan())
                 || kept.is_some_and(|theirs| self.kept.could_gain_from(theirs))
-                || ended.is_some_and(|theirs| !mine.covers(theirs)))
+                || ended.is_some_and(|theirs| !mine.covers(theirs) && can_verify(theirs)))
     }
 
     /// The summary for a peer that asks. An old job whose verdict is on its way would look as if it were running.

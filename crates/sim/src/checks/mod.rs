@@ -6,10 +6,12 @@ mod durability;
 mod lost_disks;
 mod optimum;
 mod progress;
+mod readiness;
 mod reads;
 mod recovery;
 
 use durability::Durability;
+pub(crate) use readiness::still_catching_up;
 pub(crate) use recovery::Recovery;
 
 use crate::clients::{Call, Job};
