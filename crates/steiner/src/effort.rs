@@ -36,6 +36,10 @@ impl<'a> Effort<'a> {
         (self.interrupted)()
     }
 
+    pub fn left(&self) -> u64 {
+        self.limit.saturating_sub(self.spent)
+    }
+
     pub fn spent(&self) -> u64 {
         self.spent
     }

@@ -19,9 +19,11 @@ pub mod graph;
 pub mod heuristic;
 mod instance;
 pub mod lp;
+mod partition;
 mod plan;
 mod race;
 mod reduce;
+mod separator;
 pub mod settings;
 mod share;
 

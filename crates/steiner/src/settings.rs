@@ -53,6 +53,8 @@ techniques! {
     TieBreaking = "tie-breaking",
     /// Dual ascent from several roots in presolve, and deleting what its reduced costs rule out.
     RootBounds = "root-bounds",
+    /// Solving what lies behind a separator of a few vertices for each way of crossing, and keeping only those forests.
+    Sides = "sides",
 
     /// The directed-cut LP, in presolve and for the search of sparse parts.
     CutLp = "cut-lp",
@@ -68,6 +70,8 @@ techniques! {
     Subsets = "subsets",
     /// Dynamic programming over a tree decomposition.
     Treewidth = "treewidth",
+    /// Solving regions that meet at a few vertices one by one, for each way of crossing that could matter.
+    Regions = "regions",
 
     /// The multi-commodity flow bound at the nodes of the search.
     FlowBound = "flow-bound",

@@ -20,8 +20,17 @@ pub(crate) fn alone(
     task: impl FnOnce(&AtomicBool) + Send,
     interrupted: &dyn Fn() -> bool,
 ) -> Result<(), ThreadPoolBuildError> {
+    aside(1, task, interrupted)
+}
+
+/// The same in a pool of any size.
+pub(crate) fn aside(
+    threads: usize,
+    task: impl FnOnce(&AtomicBool) + Send,
+    interrupted: &dyn Fn() -> bool,
+) -> Result<(), ThreadPoolBuildError> {
     let (stop, (running, ended)) = (&AtomicBool::new(interrupted()), mpsc::channel::<()>());
-    pool(1)?.in_place_scope(|scope| {
+    pool(threads)?.in_place_scope(|scope| {
         scope.spawn(move |_| {
             let _running = running;
             task(stop);

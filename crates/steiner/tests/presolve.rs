@@ -16,6 +16,7 @@ const REDUCTIONS: &[Technique] = &[
     Technique::ShortLinks,
     Technique::Distances,
     Technique::RootBounds,
+    Technique::Sides,
 ];
 
 /// These only strengthen [`Technique::Distances`].

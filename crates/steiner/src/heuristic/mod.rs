@@ -68,6 +68,18 @@ pub fn quick_tree(graph: &Graph) -> Option<Tree> {
     shortest_paths::construct(graph, start, |_, next| next.cost)
 }
 
+/// The best tree on the `chosen` vertices and the terminals, or else one that keeps close to them.
+/// `None` if the terminals are not connected.
+pub(crate) fn mended(graph: &Graph, chosen: &[bool]) -> Option<Tree> {
+    let mut inside = chosen.to_vec();
+    graph.terminals().iter().for_each(|&terminal| inside[terminal as usize] = true);
+    Tree::spanning(graph, &inside).or_else(|| {
+        shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
+            if inside[tail as usize] && inside[next.vertex as usize] { next.cost / 16 } else { next.cost }
+        })
+    })
+}
+
 /// A shortest-path tree that prefers the arcs which `dual` has paid for.
 pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
     shortest_paths::construct(graph, dual.root, |tail, next| {

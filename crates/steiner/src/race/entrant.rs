@@ -8,6 +8,7 @@ use crate::branch::{Engine, Part};
 use crate::evidence::Notes;
 use crate::exact::{AllSubsets, Subsets, Treewidth};
 use crate::graph::Graph;
+use crate::separator::Regions;
 use crate::{Settings, Technique};
 use std::sync::Arc;
 
@@ -36,14 +37,16 @@ pub(super) enum Entrant {
     AllSubsets,
     Subsets,
     Treewidth,
+    Regions,
     Search(Engine),
 }
 
 impl Entrant {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::AllSubsets,
         Self::Subsets,
         Self::Treewidth,
+        Self::Regions,
         Self::Search(Engine::Stars),
         Self::Search(Engine::Flow),
         Self::Search(Engine::Cuts),
@@ -62,6 +65,8 @@ impl Entrant {
                 (3_000.0 + 10.0 * terminals * terminals) * edges,
             ),
             Self::Treewidth => (settings.uses(Technique::Treewidth), 10_000.0 * edges),
+            // Each case costs a root of its own, so it waits until the roots have failed.
+            Self::Regions => (settings.uses(Technique::Regions), 300_000.0 * edges),
             Self::Search(engine) => {
                 (engine.is_allowed(size, settings), engine.guess(size) + SEARCH_WAITS * edges)
             }
@@ -76,6 +81,7 @@ impl Entrant {
             Self::AllSubsets => Box::new(AllSubsets::new(part)),
             Self::Subsets => Box::new(Subsets::new(part)),
             Self::Treewidth => Box::new(Treewidth::new(part)),
+            Self::Regions => Box::new(Regions::new(part)?),
             Self::Search(engine) if engine.suits(part.graph()) => Box::new(Search::new(engine, part, notes)),
             Self::Search(_) => return None,
         })

@@ -17,6 +17,7 @@ mod reduction;
 mod root_bounds;
 mod schedule;
 mod short_links;
+mod sides;
 mod solver;
 mod split;
 mod terminal_distances;

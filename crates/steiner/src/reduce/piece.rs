@@ -11,6 +11,7 @@ use crate::plan::PartBlueprint;
 use crate::race::Race;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rustc_hash::FxHashSet;
 use search::Cost;
 use std::sync::Arc;
 
@@ -31,6 +32,8 @@ pub(super) struct Piece {
     pub course: Course,
     /// On the latest snapshot, for as long as the network stays as it was.
     pub race: Option<Box<Race>>,
+    /// The fingerprints of sides that have been solved, and would give nothing more.
+    pub spent_sides: FxHashSet<u64>,
     /// The bound that led the last race.
     pub engine: Option<Engine>,
     /// Presolve leaves the rest to the search.
@@ -50,6 +53,7 @@ impl Piece {
             random: Pcg64Mcg::seed_from_u64(seed),
             course: Course::start(),
             race: None,
+            spent_sides: FxHashSet::default(),
             engine: None,
             is_handed_over: false,
             ceiling: Cost::MAX,
@@ -106,6 +110,13 @@ impl Piece {
             let origins = origins.chain(self.network.fixed.iter().copied()).collect();
             self.best = Some(Arc::new(BestTree { cost: self.network.fixed_cost + tree.cost, origins }));
         }
+    }
+
+    /// The network is about to change. Keeps what the race has shown of its methods.
+    pub fn leave_race(&mut self) -> Option<Box<Race>> {
+        let race = self.race.take()?;
+        (self.course.form, self.engine) = (race.form(), race.leader());
+        Some(race)
     }
 
     /// Ends the piece with `tree`, an optimal tree in the latest snapshot, as the notes show.

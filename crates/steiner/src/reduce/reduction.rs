@@ -3,7 +3,8 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, root_bounds, short_links};
+use super::{Run, bottleneck, degree, root_bounds, short_links, sides};
+use crate::separator::SideSize;
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,17 +16,38 @@ pub(super) enum Reduction {
     Shallow,
     /// Bounds, heuristics and longer extensions.
     Deep,
+    /// Sides behind ever wider separators.
+    SmallSides,
+    MediumSides,
+    LargeSides,
 }
 
 const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4 };
 const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
 const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
 
+/// Behind four, five and six terminals.
+const SMALL_SIDES: SideSize = SideSize { least_edges: 16, edges: 128, cases: 15 };
+const MEDIUM_SIDES: SideSize = SideSize { least_edges: 48, edges: 512, cases: 52 };
+const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
+
+/// A pass at the next scale takes about this many times the work, and may find this share where the last found none.
+const LARGER_WORK: f64 = 6.0;
+const LEAST_HOPE: f64 = 0.02;
+
 /// The work for each edge of a pass that counts none itself.
 const PASS_WORK: u64 = 150;
 
 impl Reduction {
-    pub const ALL: [Self; 4] = [Self::Cheap, Self::Light, Self::Shallow, Self::Deep];
+    pub const ALL: [Self; 7] = [
+        Self::Cheap,
+        Self::Light,
+        Self::Shallow,
+        Self::Deep,
+        Self::SmallSides,
+        Self::MediumSides,
+        Self::LargeSides,
+    ];
 
     /// A guess at its work for each edge and at the share that it removes. It only decides which is tried first.
     fn guess(self) -> (f64, f64) {
@@ -34,6 +56,22 @@ impl Reduction {
             Self::Light => (1_500.0, 0.3),
             Self::Shallow => (5_000.0, 0.3),
             Self::Deep => (15_000.0, 0.3),
+            Self::SmallSides => (20_000.0, 0.1),
+            Self::MediumSides | Self::LargeSides => (f64::INFINITY, 0.1),
+        }
+    }
+
+    /// Whether it runs beside a race, and ends that only if it finds enough.
+    pub fn looks_first(self) -> bool {
+        matches!(self, Self::SmallSides | Self::MediumSides | Self::LargeSides)
+    }
+
+    /// The one that does the same at a larger scale.
+    pub fn larger(self) -> Option<Self> {
+        match self {
+            Self::SmallSides => Some(Self::MediumSides),
+            Self::MediumSides => Some(Self::LargeSides),
+            _ => None,
         }
     }
 
@@ -42,6 +80,7 @@ impl Reduction {
             Self::Cheap => true,
             Self::Light | Self::Shallow => settings.uses(Technique::Distances),
             Self::Deep => settings.uses(Technique::Distances) || settings.uses(Technique::RootBounds),
+            Self::SmallSides | Self::MediumSides | Self::LargeSides => settings.uses(Technique::Sides),
         }
     }
 
@@ -55,6 +94,9 @@ impl Reduction {
                 extend(piece, dual.flatten(), DEEP, run);
                 apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
             }
+            Self::SmallSides => sides::reduce(piece, SMALL_SIDES, run),
+            Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES, run),
+            Self::LargeSides => sides::reduce(piece, LARGE_SIDES, run),
         }
         tidy(&mut piece.network, run);
     }
@@ -93,6 +135,14 @@ impl Yield {
     pub fn record(&mut self, work: u64, edges: usize, removed: f64) {
         let rate = (removed / (1.0 - self.unchanged)).min(1.0);
         *self = Self { work_per_edge: work as f64 / edges as f64, rate, unchanged: 1.0, has_run: true };
+    }
+
+    /// Until it has run, it is judged by a pass at the scale below.
+    pub fn expect_like(&mut self, smaller: Self) {
+        if !self.has_run {
+            self.work_per_edge = LARGER_WORK * smaller.work_per_edge;
+            self.rate = smaller.rate.max(LEAST_HOPE);
+        }
     }
 
     pub fn notice_change(&mut self, share: f64) {

@@ -18,7 +18,7 @@ const STEP_WORK: u64 = 20_000;
 #[derive(Clone, Copy)]
 pub(super) struct Course {
     yields: [Yield; Reduction::ALL.len()],
-    form: Form,
+    pub form: Form,
     has_begun: bool,
     knows_first_tree: bool,
     /// Until bounds are in use, mending the tree after every step would only cost time.
@@ -72,8 +72,13 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
     };
     match best_reduction(&piece, run) {
         (reduction, forecast) if forecast < racing => {
-            end_race(&mut piece, run);
+            if !reduction.looks_first() {
+                end_race(&mut piece, run);
+            }
             reduce(&mut piece, reduction, Run { patience: racing, ..run });
+            if piece.race.is_some() {
+                return vec![piece];
+            }
         }
         _ => {
             take_turn(&mut piece, run);
@@ -93,7 +98,8 @@ fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
     let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
     let stake = race.map_or(0, Race::stake) as f64;
     let forecast = |(reduction, known): (Reduction, Yield)| {
-        let share = known.share(pruned);
+        let (share, stake) =
+            if reduction.looks_first() { (known.share(0.0), 0.0) } else { (known.share(pruned), stake) };
         (reduction, (known.work(piece.network.edge_count()) + stake) / (LEVERAGE * share))
     };
     let allowed =
@@ -110,6 +116,10 @@ fn reduce(piece: &mut Piece, reduction: Reduction, run: Run) {
     let (work, removed) = (run.work() - before, 1.0 - piece.network.edge_count() as f64 / edges as f64);
     tracing::trace!(?reduction, patience = run.patience, work, edges, removed);
     piece.course.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
+    if let Some(larger) = reduction.larger() {
+        let known = piece.course.yields[reduction as usize];
+        piece.course.yields[larger as usize].expect_like(known);
+    }
     piece.course.notice_change(removed);
 }
 
@@ -153,9 +163,7 @@ fn start_race(piece: &mut Piece, run: Run) -> Option<Box<Race>> {
 
 /// Keeps what the race has shown, and deletes what it has ruled out.
 fn end_race(piece: &mut Piece, run: Run) {
-    let Some(race) = piece.race.take() else { return };
-    piece.course.form = race.form();
-    piece.engine = race.leader();
+    let Some(race) = piece.leave_race() else { return };
     let Some(pruning) = race.pruning().filter(|pruning| pruning.share > 0.0) else { return };
     let (tree, mut useful) = (race.tree(), pruning.useful.clone());
     tree.edges.iter().for_each(|&edge| useful[edge as usize] = true);

@@ -7,7 +7,6 @@
 //! Of several optima it finds any one, so it may solve only a whole piece (design rule 3).
 
 mod order;
-mod partition;
 mod represent;
 mod table;
 
@@ -16,8 +15,8 @@ use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::partition::{MOST_PLACES, Places, members, places};
 use crate::race::{Gap, Method, Turn};
-use partition::{MOST_PLACES, Places, members, places};
 use rustc_hash::FxHashMap;
 use search::Context;
 use std::sync::Arc;

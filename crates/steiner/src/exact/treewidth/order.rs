@@ -1,8 +1,8 @@
 //! A tree decomposition, as an order in which to eliminate the vertices (Bodlaender and Koster 2010).
 
-use super::partition::MOST_PLACES;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
+use crate::partition::MOST_PLACES;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 

@@ -1,9 +1,9 @@
 //! The cheapest forest for each partition of a bag, and the step that eliminates a bag's first vertex.
 
-use super::partition::{Partition, Places, members};
 use super::represent::Basis;
 use crate::effort::Effort;
 use crate::graph::capped_sum;
+use crate::partition::{Partition, Places, members};
 use rustc_hash::FxHashMap;
 use search::Cost;
 
@@ -36,7 +36,7 @@ pub struct Output {
 }
 
 pub fn edge_table(cost: Cost, is_terminal: [bool; 2]) -> Table {
-    let required = super::partition::places((0..2).filter(|&end| is_terminal[usize::from(end)]));
+    let required = crate::partition::places((0..2).filter(|&end| is_terminal[usize::from(end)]));
     let unused = [0x00, 0x01, 0x10, 0x11].into_iter().filter(|used| used & required == required);
     let taken = (Partition::default().with(0x11).joined(0, 1), cost);
     unused.map(|used| (Partition::default().with(used), 0)).chain([taken]).collect()

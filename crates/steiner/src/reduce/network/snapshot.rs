@@ -2,7 +2,7 @@
 
 use super::Network;
 use crate::graph::{Edge, Graph};
-use crate::heuristic::{Tree, shortest_paths};
+use crate::heuristic::{Tree, mended};
 
 impl Network {
     /// Compacts the network, and returns a graph with the same numbers.
@@ -30,12 +30,7 @@ impl Network {
 
     /// The remembered tree, mended where reductions have cut it.
     pub fn recall_tree(&self, graph: &Graph) -> Tree {
-        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();
-        let mend = || {
-            shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
-                if inside[tail as usize] && inside[next.vertex as usize] { next.cost / 16 } else { next.cost }
-            })
-        };
-        Tree::spanning(graph, &inside).or_else(mend).expect("reductions keep the terminals connected")
+        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree).collect();
+        mended(graph, &inside).expect("reductions keep the terminals connected")
     }
 }

@@ -51,6 +51,36 @@ impl Partition {
         Self(self.0 - self.block(a.max(b)) * u64::from(a.abs_diff(b)))
     }
 
+    /// Pairs of a block's first place and each of its others.
+    pub fn links(self) -> impl Iterator<Item = [u8; 2]> {
+        members(self.used()).map(move |place| [self.leader(place), place]).filter(|[a, b]| a != b)
+    }
+
+    /// That of two forests together. `None` if they would close a cycle.
+    pub fn united(self, other: Self) -> Option<Self> {
+        other.links().try_fold(self.with(other.used()), |united, [a, b]| {
+            (united.leader(a) != united.leader(b)).then(|| united.joined(a, b))
+        })
+    }
+
+    pub fn is_one_block(self) -> bool {
+        members(self.used()).next().is_some_and(|first| self.block(first) == self.used())
+    }
+
+    /// Only these places, numbered afresh. `None` if a block has none of them.
+    pub fn narrowed(self, kept: &[u8]) -> Option<Self> {
+        let (mut labels, mut narrowed, mut covered) = ([0; MOST_PLACES], 0, 0);
+        for (new, &place) in (0..).zip(kept).filter(|(_, place)| self.used() & places([**place]) != 0) {
+            let leader = self.leader(place);
+            if labels[usize::from(leader)] == 0 {
+                labels[usize::from(leader)] = new + 1;
+                covered |= self.block(leader);
+            }
+            narrowed |= labels[usize::from(leader)] << (4 * new);
+        }
+        (covered == self.used()).then_some(Self(narrowed))
+    }
+
     /// The same partition in another bag. `moved` must keep the order of the places.
     pub fn moved(self, moved: impl Fn(u8) -> u8) -> Self {
         let label = |place| u64::from(moved(self.leader(place)) + 1) << (4 * moved(place));

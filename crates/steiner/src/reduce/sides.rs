@@ -1,0 +1,104 @@
+//! Keeps only the forests that an optimum can need behind a small separator (Polzin and Vahdati Daneshmand 2006).
+//!
+//! An edge that none of them has is deleted, and one that all have is contracted. Sides share no edge, and an optimum
+//! can be changed in each without a change in the others, so all are solved on the same graph, side by side.
+
+use super::piece::Piece;
+use super::reduction::apply;
+use super::terminal_distances::{FAR, TerminalDistances};
+use super::{LEVERAGE, Run};
+use crate::Technique;
+use crate::effort::Effort;
+use crate::graph::{EdgeId, Vertex};
+use crate::heuristic::pass_work;
+use crate::separator::{Side, SideSize, sides};
+use crate::share::share_out;
+use std::hash::BuildHasher;
+
+/// The waiting method's forecast may be this many times too low. A side gets that many times its share of it.
+const ALLOWANCE: f64 = 4.0;
+
+pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
+    let Some((graph, tree)) = piece.snapshot() else { return };
+    let stopped = || run.stopped();
+    let effort = &mut Effort::new(u64::MAX, &stopped);
+    let mut sides = sides(&graph, size, &mut piece.random, effort);
+    run.count(effort.spent() + 2 * pass_work(&graph));
+    let network = &piece.network;
+    let fingerprint = |side: &Side| {
+        let origins = side.edges().iter().filter_map(|&edge| Some(network.edge(edge)?.origin));
+        origins.map(|origin| rustc_hash::FxBuildHasher.hash_one(origin)).fold(0, u64::wrapping_add)
+    };
+    sides.retain(|side| !piece.spent_sides.contains(&fingerprint(side)));
+    if sides.is_empty() {
+        return;
+    }
+    let (distances, tree) = (TerminalDistances::new(network), tree.vertices(&graph));
+    let solve = |_: &mut (), side: Side| {
+        let (edges, fingerprint) = (side.edges().to_vec(), fingerprint(&side));
+        let share = edges.len() as f64 / graph.edges().len() as f64;
+        let stopped = || run.stopped();
+        let effort = &mut Effort::new((ALLOWANCE * run.patience * share) as u64, &stopped);
+        let distance = |a: Vertex, b: Vertex| distances.bottleneck(a, b, FAR, FAR);
+        let forests = side.forests(distance, &tree, run.settings, effort, run.stop);
+        run.count(effort.spent());
+        forests.map(|forests| (fingerprint, edges, forests))
+    };
+    let solved = share_out(&mut vec![(); rayon::current_num_threads()], sides.into_iter(), solve);
+    let mut uses = vec![0; graph.edges().len()];
+    let (mut needless, mut needed) = (Vec::<EdgeId>::new(), Vec::<EdgeId>::new());
+    for (_, edges, forests) in solved.iter().flatten() {
+        forests.iter().flatten().for_each(|&edge| uses[edge as usize] += 1);
+        needless.extend(edges.iter().filter(|&&edge| uses[edge as usize] == 0));
+        needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
+    }
+    let saving =
+        LEVERAGE * run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
+    if piece.race.as_ref().is_some_and(|race| ALLOWANCE * saving <= race.stake() as f64) {
+        return;
+    }
+    piece.leave_race();
+    piece.spent_sides.extend(solved.into_iter().flatten().map(|(fingerprint, ..)| fingerprint));
+    apply(&mut piece.network, run, Technique::Sides, |network, _| {
+        needless.into_iter().for_each(|edge| network.delete_edge(edge));
+        needed.into_iter().for_each(|edge| network.contract_edge(edge));
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+    use crate::evidence::Trail;
+    use crate::reduce::{history::History, network::Network};
+    use crate::separator::districts::districts;
+    use std::sync::OnceLock;
+    use std::sync::atomic::{AtomicBool, AtomicU64};
+
+    #[test]
+    fn it_keeps_the_optimum() {
+        let (mut deleted, mut contracted) = (0, 0);
+        for seed in 0..800 {
+            let (mut case, graph) = districts(3 + seed as u32 % 2, 8 - seed as u32 % 2, seed);
+            let optimum = case.optimum().unwrap();
+            let network = Network::new(&graph, History::new(graph.edges().len()).into(), Trail::default());
+            let mut piece = Piece::new(network, seed);
+            let run = Run {
+                settings: Settings::default().without([Technique::Degree]),
+                may_share: false,
+                patience: f64::INFINITY,
+                stop: &AtomicBool::new(false),
+                work: &AtomicU64::new(0),
+                first_tree: &OnceLock::new(),
+            };
+            reduce(&mut piece, SideSize { edges: 64, cases: 52, least_edges: 0 }, run);
+            let network = &piece.network;
+            case.edges = network.edges().map(|(_, wire)| (wire.ends[0], wire.ends[1], wire.cost)).collect();
+            case.terminals = network.terminals().collect();
+            assert_eq!(case.optimum(), Some(optimum - network.fixed_cost), "seed {seed}");
+            deleted += u32::from(case.edges.len() + network.fixed.len() < graph.edges().len());
+            contracted += u32::from(!network.fixed.is_empty());
+        }
+        assert!(deleted > 600 && contracted > 600, "{deleted} and {contracted}");
+    }
+}

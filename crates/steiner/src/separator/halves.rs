@@ -1,0 +1,127 @@
+//! Finds ways to cut a region in two, and estimates what solving the halves would take.
+
+use super::crossings::{Crossings, MOST_CROSSINGS, MOST_WIDTH};
+use super::cuts::{Flow, Seed};
+use super::region::Region;
+use super::table::Table;
+use crate::frontier::Frontier;
+use crate::graph::{EdgeId, Graph, Vertex};
+use crate::heuristic::pass_work;
+use rand::Rng;
+
+/// The cases that need a search are about this power of all.
+const SEARCHED: f64 = 0.6;
+/// For each edge.
+const EASY_WORK: f64 = 30_000.0;
+
+/// What decides the work of solving a region.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Extent {
+    pub edges: usize,
+    pub cases: usize,
+}
+
+impl Extent {
+    /// About how many of its cases will need a search.
+    pub fn searches(self) -> f64 {
+        (self.cases as f64).powf(SEARCHED)
+    }
+
+    /// The work of a search that need not branch.
+    pub fn easy_work(self) -> f64 {
+        EASY_WORK * self.edges as f64
+    }
+
+    /// `growth` is the logarithm of the factor by which each edge makes a search longer.
+    pub fn work(self, growth: f64) -> f64 {
+        let search = self.easy_work() * (growth * self.edges as f64).exp();
+        self.searches() * search + Table::setup_work(self.cases) as f64
+    }
+}
+
+pub(super) struct Halves {
+    /// For each of the region's edges, the half that has it.
+    sides: Vec<bool>,
+    pub extents: [Extent; 2],
+}
+
+impl Halves {
+    pub fn work(&self, growth: f64) -> f64 {
+        let [first, second] = self.extents;
+        first.work(growth) + second.work(growth) + 30.0 * (first.cases * second.cases) as f64
+    }
+
+    pub fn regions(&self, region: &Region, whole: &Graph) -> [Region; 2] {
+        let edges = |side| region.edges.iter().zip(&self.sides).filter(move |edge| *edge.1 == side);
+        [false, true]
+            .map(|side| Region::new(whole, edges(side).map(|(&edge, _)| edge).collect::<Vec<EdgeId>>()))
+    }
+
+    /// `None` if a half is too wide, or has no terminal off its boundary.
+    fn at(behind: &[Vertex], region: &Region) -> Option<Self> {
+        let graph = &region.graph;
+        let mut sides = vec![false; graph.edges().len()];
+        for next in behind.iter().flat_map(|&vertex| graph.neighbours(vertex)) {
+            sides[next.edge as usize] = true;
+        }
+        let extent = |side: bool| {
+            let (mut boundary, mut has_terminal) = ([0, 0], false);
+            for vertex in 0..graph.vertex_count() as Vertex {
+                let around = graph.neighbours(vertex);
+                let own = around.iter().filter(|next| sides[next.edge as usize] == side).count();
+                if own == around.len() && vertex as usize >= region.width {
+                    has_terminal |= graph.is_terminal(vertex);
+                } else if own > 0 {
+                    boundary[usize::from(graph.is_terminal(vertex))] += 1;
+                }
+            }
+            let cases = Crossings::count(boundary[1], boundary[0]);
+            let edges = sides.iter().filter(|&&other| other == side).count();
+            (has_terminal && cases <= MOST_CROSSINGS).then_some(Extent { edges, cases })
+        };
+        let extents = [extent(false)?, extent(true)?];
+        Some(Self { sides, extents })
+    }
+}
+
+/// The cuts between a random vertex and one far from it.
+pub(super) fn halves(region: &Region, random: &mut impl Rng, work: &mut u64) -> Vec<Halves> {
+    let graph = &region.graph;
+    let near = distances(graph, random.random_range(0..graph.vertex_count() as Vertex));
+    let mut order: Vec<Vertex> = (0..graph.vertex_count() as Vertex).collect();
+    order.sort_by_key(|&vertex| near[vertex as usize]);
+    // The very farthest is often the end of some thin tail.
+    let far = distances(graph, order[random.random_range(order.len() * 3 / 4..order.len())]);
+    order.sort_by_key(|&vertex| near[vertex as usize] - far[vertex as usize]);
+    *work += 3 * pass_work(graph);
+    let (mut flow, mut found) = (Flow::new(graph), Vec::new());
+    for _ in 0..2 {
+        let pairs = order.iter().zip(order.iter().rev()).take(order.len() / 2);
+        let seeds = pairs.flat_map(|(&source, &sink)| [Seed::Source(source), Seed::Sink(sink)]);
+        for cut in flow.cuts(seeds, MOST_WIDTH) {
+            *work += 10 * graph.edges().len() as u64;
+            found.extend(Halves::at(&cut, region));
+        }
+        order.reverse();
+    }
+    *work += flow.work;
+    found
+}
+
+/// A step costs the degrees of its ends, or a hub that touches everything would bring it all equally near.
+fn distances(graph: &Graph, start: Vertex) -> Vec<i64> {
+    let mut distances = vec![i64::MAX / 2; graph.vertex_count()];
+    distances[start as usize] = 0;
+    let mut queue = Frontier::new([start]);
+    while let Some((reached, vertex)) = queue.pop() {
+        let (around, is_current) = (graph.neighbours(vertex), distances[vertex as usize] == reached as i64);
+        for next in around.iter().filter(|_| is_current) {
+            let through = reached + (around.len() + graph.neighbours(next.vertex).len()) as u64;
+            if (through as i64) < distances[next.vertex as usize] {
+                distances[next.vertex as usize] = through as i64;
+                queue.push(through, next.vertex);
+            }
+        }
+    }
+    distances
+}

@@ -1,0 +1,233 @@
+//! Proves an optimum region by region, so that hard districts cost the sum of their searches and not the product.
+//!
+//! The regions' bounds are put together into the cheapest whole that they allow. Some case that could refute it
+//! is solved, by a [`Solver`] of its own, until that whole is a tree. A region whose cases prove hard is cut again.
+//!
+//! Of several optima it finds any one, so it may solve only a whole piece (design rule 3).
+
+mod leaf;
+
+use super::crossings::Crossing;
+use super::halves::{Extent, Halves, halves};
+use super::joins::{Costs, Joins, RegionId};
+use super::region::Region;
+use super::table::Table;
+use crate::branch::Part;
+use crate::effort::Effort;
+use crate::evidence::Notes;
+use crate::graph::{EdgeId, Graph, TOO_DEAR, capped_sum};
+use crate::heuristic::Tree;
+use crate::race::{Gap, Method, Turn};
+use crate::reduce::Solver;
+use crate::{bitmap, share};
+use leaf::Leaf;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rayon::prelude::*;
+use search::{Context, Cost};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// How many pairs of vertices are tried for the first cut.
+const FIRST_TRIES: usize = 4;
+/// Before any case is measured, a cut is judged as if the whole graph's search branched into this many easy ones.
+const FIRST_GUESS: f64 = 1e5;
+
+pub(crate) struct Regions {
+    part: Arc<Part>,
+    joins: Joins,
+    /// Those that are not divided.
+    leaves: BTreeMap<RegionId, Leaf>,
+    /// One for each thread at most.
+    searches: Vec<Search>,
+    /// The vertices of the best whole tree, and what a tree has to beat.
+    best: Vec<bool>,
+    cutoff: Cost,
+    bound: Cost,
+    random: Pcg64Mcg,
+    work: u64,
+}
+
+struct Search {
+    region: RegionId,
+    case: Crossing,
+    graph: Graph,
+    cutoff: Cost,
+    solver: Solver,
+}
+
+impl Regions {
+    /// `None` if some case's optimum might not fit.
+    pub fn new(part: Arc<Part>) -> Option<Self> {
+        (capped_sum(part.graph().edges().iter().map(|edge| edge.cost)) < TOO_DEAR).then(|| Self {
+            part,
+            joins: Joins::new(),
+            leaves: BTreeMap::new(),
+            searches: Vec::new(),
+            best: Vec::new(),
+            cutoff: TOO_DEAR,
+            bound: 0,
+            random: Pcg64Mcg::seed_from_u64(0),
+            work: 0,
+        })
+    }
+
+    /// False if no cut is worth having.
+    fn cut_first(&mut self, effort: &mut Effort) -> bool {
+        let edges = self.part.graph().edges().len();
+        let whole = Region::new(self.part.graph(), (0..edges as EdgeId).collect());
+        let (mut work, growth) = (0, FIRST_GUESS.ln() / edges as f64);
+        let found = (0..FIRST_TRIES).flat_map(|_| halves(&whole, &mut self.random, &mut work));
+        let best = found.min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)));
+        effort.spend(work);
+        let best = best.filter(|best| 4.0 * best.work(growth) < Extent { edges, cases: 1 }.work(growth));
+        best.map(|halves| self.divide(0, &whole, &halves, effort)).is_some()
+    }
+
+    fn divide(&mut self, id: RegionId, region: &Region, halves: &Halves, effort: &mut Effort) {
+        tracing::trace!(id, halves = ?halves.extents, "divided");
+        self.searches.retain(|search| search.region != id);
+        let regions = halves.regions(region, self.part.graph());
+        effort.spend(30 * (halves.extents[0].cases * halves.extents[1].cases) as u64);
+        for (id, region) in self.joins.split(id, region, &regions).into_iter().zip(regions) {
+            let table = Table::new(region, &self.best, effort);
+            self.leaves.insert(id, Leaf::new(table));
+            self.refresh(id, effort);
+        }
+    }
+
+    fn in_hand(&self, id: RegionId) -> Vec<Crossing> {
+        self.searches.iter().filter(|search| search.region == id).map(|search| search.case).collect()
+    }
+
+    /// Passes on a change in a region's table or in its searches.
+    fn refresh(&mut self, id: RegionId, effort: &mut Effort) {
+        let table = &self.leaves[&id].table;
+        effort.spend(3 * table.pass_work());
+        effort.spend(self.joins.set(id, Costs::Least, table.least_costs(&self.in_hand(id))));
+        effort.spend(self.joins.set(id, Costs::Known, table.forest_costs()));
+        if self.joins.total(Costs::Known) < self.cutoff {
+            self.cutoff = self.joins.total(Costs::Known);
+            let mut edges = Vec::new();
+            for (id, crossing) in self.joins.cheapest(Costs::Known) {
+                let table = &self.leaves[&id].table;
+                edges.extend(
+                    table.forest(crossing).into_iter().flat_map(|forest| table.region.whole_edges(forest)),
+                );
+            }
+            self.best = bitmap::reached(self.part.graph(), &edges);
+        }
+    }
+
+    fn advance(&mut self, budget: u64, stop: &AtomicBool) -> u64 {
+        let stopped = || stop.load(Ordering::Relaxed);
+        let effort = &mut Effort::new(budget, &stopped);
+        while effort.remains() && !stopped() {
+            let least = self.joins.total(Costs::Least);
+            if self.searches.is_empty() {
+                self.bound = self.bound.max(least);
+            }
+            if least < self.cutoff && self.searches.len() < rayon::current_num_threads() {
+                self.begin_search(self.cutoff - least, effort);
+            } else if self.bound < self.cutoff {
+                self.continue_searches(effort, stop);
+            } else {
+                break;
+            }
+        }
+        effort.spent()
+    }
+
+    /// Takes up a case that could raise the cheapest choice by `gap`, or as near as may be.
+    fn begin_search(&mut self, gap: Cost, effort: &mut Effort) {
+        let promise = |(id, crossing): (RegionId, Crossing)| {
+            let leaf = &self.leaves[&id];
+            let doubt = leaf.table.doubt(crossing, &self.in_hand(id)).min(gap);
+            (id, crossing, doubt as f64 / leaf.work_of_search())
+        };
+        let choice = self.joins.cheapest(Costs::Least).into_iter().map(promise);
+        let (id, crossing, _) =
+            choice.max_by(|a, b| a.2.total_cmp(&b.2)).expect("a choice is below the cutoff");
+        let in_hand = self.in_hand(id);
+        let leaf = self.leaves.get_mut(&id).expect("a choice is among the leaves");
+        // Any rise will do at first, for that leads to the case whose bound holds for all.
+        let rise = if leaf.searches == 0 { 1 } else { gap };
+        if let Some(case) = leaf.table.deciding_case(crossing, rise, &in_hand, effort) {
+            let (graph, cutoff) = (leaf.table.graph_of(case), leaf.table.upper(case));
+            let solver = Solver::new(&graph, cutoff, self.part.settings(), self.random.random());
+            leaf.searches += 1;
+            self.searches.push(Search { region: id, case, graph, cutoff, solver });
+        }
+        self.refresh(id, effort);
+    }
+
+    fn continue_searches(&mut self, effort: &mut Effort, stop: &AtomicBool) {
+        let slices = self.searches.iter().map(|search| self.leaves[&search.region].work_of_search() / 4.0);
+        let slice = slices.fold(f64::MAX, f64::min) as u64;
+        let run = |search: &mut Search| {
+            let before = search.solver.work();
+            search.solver.run_in_pool(slice, stop);
+            (search.region, search.solver.work() - before)
+        };
+        let works: Vec<_> = self.searches.par_iter_mut().with_max_len(1).map(run).collect();
+        if effort.interrupted() {
+            return;
+        }
+        for mut search in
+            self.searches.extract_if(.., |search| search.solver.is_finished()).collect::<Vec<_>>()
+        {
+            let found = bitmap::reached(&search.graph, &search.solver.best_edges());
+            let tree = Tree::spanning(&search.graph, &found);
+            tracing::trace!(search.region, search.case, search.cutoff, work = search.solver.work(), "case");
+            if let Some(leaf) = self.leaves.get_mut(&search.region) {
+                leaf.table.settle(search.case, search.cutoff, tree);
+                self.refresh(search.region, effort);
+            }
+        }
+        for (id, work) in works {
+            effort.spend(work);
+            if let Some(leaf) = self.leaves.get_mut(&id)
+                && let Some(halves) = leaf.reconsider(work, &mut self.random, effort)
+                && let Some(leaf) = self.leaves.remove(&id)
+            {
+                self.divide(id, &leaf.table.region, &halves, effort);
+            }
+        }
+    }
+}
+
+impl Method for Regions {
+    fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn {
+        let part = self.part.clone();
+        if let Some(best) = context.best().filter(|_| context.cutoff() < self.cutoff) {
+            self.best = part.tree_of(&best.bytes).unwrap_or_default().vertices(part.graph());
+            self.cutoff = context.cutoff();
+        }
+        let stop = || context.interrupted();
+        if self.leaves.is_empty() {
+            let effort = &mut Effort::new(u64::MAX, &stop);
+            let is_cut = self.cut_first(effort);
+            self.work += effort.spent();
+            return if is_cut { Turn::Paused } else { Turn::GaveUp };
+        }
+        let threads = rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads());
+        if share::aside(threads, |stop| self.work += self.advance(budget, stop), &stop).is_err() {
+            return Turn::GaveUp;
+        }
+        part.offer(&self.best, context);
+        context.raise_bound(self.bound.min(self.cutoff));
+        if self.bound >= context.cutoff() { Turn::Proved(Notes::default()) } else { Turn::Paused }
+    }
+
+    fn work(&self) -> u64 {
+        self.work
+    }
+
+    fn forecast(&self, _: Gap) -> f64 {
+        self.leaves.values().map(Leaf::forecast).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests;

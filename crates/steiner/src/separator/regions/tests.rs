@@ -1,0 +1,97 @@
+use super::*;
+use crate::separator::districts::districts;
+use crate::{Settings, Technique};
+use search::{Problem, Solution};
+
+struct Holder {
+    best: Arc<Solution>,
+    bound: Cost,
+}
+
+impl Context for Holder {
+    fn cutoff(&self) -> Cost {
+        self.best.cost
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        Some(self.best.clone())
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.best = Arc::new(solution);
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.bound = self.bound.max(bound);
+    }
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+fn start(graph: Graph) -> (Regions, Holder) {
+    let part = Arc::new(Part::new(graph, Vec::new(), &Settings::default()));
+    let holder = Holder { best: Arc::new(part.first_solution()), bound: 0 };
+    (Regions::new(part).unwrap(), holder)
+}
+
+/// In short turns, on a pool of this many threads.
+fn finish(mut regions: Regions, mut holder: Holder, threads: usize) -> Cost {
+    share::pool(threads).unwrap().install(|| while let Turn::Paused = regions.run(300_000, &mut holder) {});
+    assert_eq!(holder.bound, holder.best.cost);
+    holder.best.cost
+}
+
+/// Takes any cut that is found, whether it pays or not. Returns whether there was one.
+fn cut_anywhere(regions: &mut Regions, id: RegionId, region: &Region) -> bool {
+    let mut found = halves(region, &mut regions.random, &mut 0);
+    found.retain(|halves| halves.extents.iter().all(|extent| extent.cases <= 203));
+    let Some(halves) = rand::seq::IndexedRandom::choose(&found[..], &mut regions.random) else {
+        return false;
+    };
+    regions.leaves.remove(&id);
+    regions.divide(id, region, halves, &mut Effort::new(u64::MAX, &|| false));
+    true
+}
+
+#[test]
+fn any_cuts_agree_with_brute_force() {
+    let mut leaves = [0; 5];
+    for seed in 0..600 {
+        let (case, graph) = districts(2 + seed as u32 % 3, 5 + seed as u32 % 2, seed);
+        let (mut regions, holder) = start(graph.clone());
+        regions.best = vec![true; graph.vertex_count()];
+        if !cut_anywhere(&mut regions, 0, &Region::new(&graph, (0..graph.edges().len() as EdgeId).collect()))
+        {
+            continue;
+        }
+        for turn in 0..seed as usize % 4 {
+            let (&id, leaf) = regions.leaves.iter().cycle().nth(turn).unwrap();
+            let region = Region::new(&graph, leaf.table.region.edges.clone());
+            cut_anywhere(&mut regions, id, &region);
+        }
+        leaves[regions.leaves.len().min(4)] += 1;
+        let threads = if seed % 5 == 0 { 3 } else { 1 };
+        assert_eq!(Some(finish(regions, holder, threads)), case.optimum(), "seed {seed}");
+    }
+    assert!(leaves[2..].iter().all(|&count| count > 40), "{leaves:?}");
+}
+
+#[test]
+fn it_finds_the_cuts_between_larger_districts() {
+    let mut cut = 0;
+    for seed in 0..30 {
+        let (_, graph) = districts(4, 30, seed);
+        let mut plain =
+            Solver::new(&graph, TOO_DEAR, Settings::default().without([Technique::Regions]), seed);
+        plain.run(u64::MAX, &|| false);
+        let optimum = Tree::spanning(&graph, &bitmap::reached(&graph, &plain.best_edges())).unwrap().cost;
+        let (mut regions, mut holder) = start(graph);
+        if let Turn::Paused = regions.run(1, &mut holder) {
+            cut += 1;
+            assert_eq!(finish(regions, holder, 1 + seed as usize % 2), optimum, "seed {seed}");
+        }
+    }
+    assert!(cut >= 25, "{cut}");
+}

@@ -1,0 +1,135 @@
+//! Small sides behind a few vertices, and the forests that an optimum can need in one.
+
+use super::crossings::{Crossings, MOST_WIDTH};
+use super::cuts::{Flow, Seed};
+use super::region::Region;
+use super::table::Table;
+use crate::effort::Effort;
+use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::heuristic::Tree;
+use crate::reduce::Solver;
+use crate::{Settings, bitmap};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use search::Cost;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// A ball that shows no side rules out as centres the nearest of its vertices, one in this many.
+const NEAR: usize = 16;
+
+/// Which sides are looked for.
+#[derive(Clone, Copy)]
+pub(crate) struct SideSize {
+    /// A side with few edges for its cases needs nearly all of them.
+    pub least_edges: usize,
+    /// About the most.
+    pub edges: usize,
+    pub cases: usize,
+}
+
+/// There are terminals both in it and out of it, apart from its boundary.
+pub(crate) struct Side(Region);
+
+/// Sides that share no edge. Each is cut off from the rim of a ball around some terminal.
+pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort: &mut Effort) -> Vec<Side> {
+    let width = (0..=MOST_WIDTH).rfind(|&width| Crossings::count(width, 0) <= size.cases).unwrap_or(0);
+    let (mut flow, mut is_met) = (Flow::new(graph), vec![false; graph.vertex_count()]);
+    let (mut is_tried, mut is_taken) = (is_met.clone(), vec![false; graph.edges().len()]);
+    let (mut centres, mut sides) = (graph.terminals().to_vec(), Vec::new());
+    centres.shuffle(random);
+    let reach = size.edges.min(graph.edges().len() / 2);
+    for centre in centres {
+        if is_tried[centre as usize] || !effort.spend(20 * reach as u64 + std::mem::take(&mut flow.work)) {
+            continue;
+        }
+        let (inner, rim) = ball(graph, centre, reach, &mut is_met);
+        let seeds = rim.into_iter().map(Seed::Sink).chain(inner.iter().copied().map(Seed::Source));
+        let side = flow.cuts(seeds, width).into_iter().rev().find_map(|behind| {
+            let around = behind.iter().flat_map(|&vertex| graph.neighbours(vertex));
+            let mut edges: Vec<_> = around.map(|next| next.edge).collect();
+            edges.sort_unstable();
+            edges.dedup();
+            effort.spend(60 * edges.len() as u64);
+            let is_free = edges.iter().all(|&edge| !is_taken[edge as usize]);
+            is_free.then(|| Side::new(graph, edges, size))?
+        });
+        let near = side.as_ref().map_or(&inner[..inner.len() / NEAR], |side| &side.0.vertices);
+        near.iter().for_each(|&vertex| is_tried[vertex as usize] = true);
+        side.iter().flat_map(Side::edges).for_each(|&edge| is_taken[edge as usize] = true);
+        sides.extend(side);
+    }
+    sides
+}
+
+/// Breadth first, the vertices that have about `edges` edges in all, and their other neighbours.
+fn ball(graph: &Graph, centre: Vertex, edges: usize, is_met: &mut [bool]) -> (Vec<Vertex>, Vec<Vertex>) {
+    let (mut met, mut inner, mut rim, mut ends) = (vec![centre], Vec::new(), Vec::new(), 2 * edges);
+    is_met[centre as usize] = true;
+    while let Some(&vertex) = met.get(inner.len() + rim.len()) {
+        let around = graph.neighbours(vertex);
+        // A hub would use them all up.
+        if 2 * around.len() > ends {
+            rim.push(vertex);
+            continue;
+        }
+        ends -= around.len();
+        inner.push(vertex);
+        let neighbours = around.iter().map(|next| next.vertex);
+        met.extend(neighbours.filter(|&next| !std::mem::replace(&mut is_met[next as usize], true)));
+    }
+    met.into_iter().for_each(|vertex| is_met[vertex as usize] = false);
+    (inner, rim)
+}
+
+impl Side {
+    fn new(graph: &Graph, edges: Vec<EdgeId>, size: SideSize) -> Option<Self> {
+        let region = Region::new(graph, edges);
+        let terminals = region.graph.terminals();
+        let shared = terminals.partition_point(|&terminal| (terminal as usize) < region.width);
+        let cases = Crossings::count(shared, region.width - shared);
+        let is_worth_it = cases <= size.cases && region.edges.len() >= size.least_edges;
+        let fits = capped_sum(region.graph.edges().iter().map(|edge| edge.cost)) < TOO_DEAR;
+        (is_worth_it && fits && (shared + 1..graph.terminals().len()).contains(&terminals.len()))
+            .then_some(Self(region))
+    }
+
+    pub fn edges(&self) -> &[EdgeId] {
+        &self.0.edges
+    }
+
+    /// Forests, one of which any optimum can be given here with no change elsewhere. `None` if the effort runs out.
+    /// `distance` bounds the bottleneck Steiner distance of two vertices, and `tree` marks those of a good tree.
+    pub fn forests(
+        self,
+        distance: impl Fn(Vertex, Vertex) -> Cost,
+        tree: &[bool],
+        settings: Settings,
+        effort: &mut Effort,
+        stop: &AtomicBool,
+    ) -> Option<Vec<Vec<EdgeId>>> {
+        let boundary = self.0.boundary();
+        let distances: Vec<Vec<_>> =
+            boundary.iter().map(|&a| boundary.iter().map(|&b| distance(a, b)).collect()).collect();
+        let mut table = Table::new(self.0, tree, effort);
+        while effort.spend(20 * table.pass_work()) && !stop.load(Ordering::Relaxed) {
+            let mended = table.mended_costs(|a, b| distances[usize::from(a)][usize::from(b)]);
+            let Some((crossing, rise)) = table.open_crossing(&mended) else {
+                let edges = |forest| table.region.whole_edges(forest).collect();
+                return Some(table.needed_forests(&mended).into_iter().map(edges).collect());
+            };
+            if let Some(case) = table.deciding_case(crossing, rise, &[], effort) {
+                let (graph, cutoff) = (table.graph_of(case), table.upper(case));
+                let mut solver = Solver::new(&graph, cutoff, settings, case.into());
+                solver.run_in_pool(effort.left(), stop);
+                effort.spend(solver.work());
+                (solver.is_finished() && !stop.load(Ordering::Relaxed)).then_some(())?;
+                table.settle(
+                    case,
+                    cutoff,
+                    Tree::spanning(&graph, &bitmap::reached(&graph, &solver.best_edges())),
+                );
+            }
+        }
+        None
+    }
+}
