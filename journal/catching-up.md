@@ -24,7 +24,11 @@ holds 2.4 MB, which takes 39 MiB of blocks. The bytes are the peers' own counts 
 | | Between sites | Until all three have every file |
 |---|---|---|
 | Buckets, pushed (1143ff6) | 997 MB | 104 s |
-| Passes, pulled | 3.7 MB | 8 s |
+| Passes, pulled (77c9a09) | 3.7 MB | 8 s |
+| With keepers in epochs (9ed3fe7), on a busier machine | 4.6 MB | 14 s |
+
+The last row had 5,129 jobs, and their records had shrunk, so its disk held 1.8 MB in 40 MiB of blocks. That is a ninth of the
+blocks, but 2.5 times the bytes. Where the rise came from is not traced.
 
 In the simulator, with 2,000 jobs on a disk of 1.11 MB, a wiped site costs 1.61 MB: files 0.83, summaries 0.58, verdicts 0.16.
 A site that has lost 20 of them costs 0.09 MB.
