@@ -2,10 +2,12 @@
 
 use crate::answers::Change;
 use crate::job::{Checkpoint, JobRecord};
-use crate::message::{Body, Envelope};
+use crate::message::{Body, Envelope, JobGossip, Summary};
 use crate::record::unseal;
+use crate::verdict::Mark;
+use crate::work::Subtree;
 use crate::{BlobId, Status, codec};
-use search::Cost;
+use search::{Cost, Trie};
 
 /// What a job's record says.
 pub struct Stored {
@@ -47,4 +49,55 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         Some(_) => "stealing",
         None => "nothing",
     }
+}
+
+/// What a message says of a job, in a few words. `None` for those that only keep the fleet together.
+pub fn outline(bytes: &[u8]) -> Option<String> {
+    let Envelope { body, .. } = codec::decode(bytes)?;
+    let list = |items: Vec<String>| items.join("; ");
+    Some(match body {
+        Body::Forward(parcel) => return outline(&parcel.message),
+        Body::Summaries(summaries) => format!("summary: {}", list(summaries.iter().map(summary).collect())),
+        Body::WantChunk { .. } => "wants a chunk".into(),
+        Body::Chunk { .. } => "chunk".into(),
+        Body::Solution(_, solution) => format!("solution {}", solution.cost),
+        Body::WantSolution(_) => "wants the solution".into(),
+        Body::Gossip(batch) => format!("gossip: {}", list(batch.iter().map(gossip).collect())),
+        Body::Verdict(_, verdict) => format!("verdict {}", mark(verdict.mark())),
+        Body::WantVerdict(_) => "wants the verdict".into(),
+        Body::Keep(keep) => {
+            format!("{} {}", if keep.read { "read, and store" } else { "store" }, mark(keep.mark))
+        }
+        Body::Vote(vote) => format!("vote: stored {}", vote.stored.map_or("nothing".into(), mark)),
+        Body::Steal(steal) => if steal.lifeline { "steal (lifeline)" } else { "steal" }.into(),
+        Body::Gift(gift) => {
+            let subtree = |(subtree, generation): &(Subtree, u32)| match subtree.part {
+                Some(_) => format!("a subtree at depth {}, generation {generation}", subtree.code.len()),
+                None => format!("the presolve, generation {generation}"),
+            };
+            format!("gift: {}", list(gift.subtrees.iter().map(subtree).collect()))
+        }
+        Body::NothingToGive => "nothing to give".into(),
+        Body::RollCall(_) => "roll call".into(),
+        _ => return None,
+    })
+}
+
+fn mark(Mark { cost, end }: Mark) -> String {
+    let cost = if cost == Cost::MAX { "no solution".into() } else { cost.to_string() };
+    end.map_or(format!("({cost})"), |end| format!("({cost}, {end:?})"))
+}
+
+fn summary(summary: &Summary) -> String {
+    let has = [(summary.has_file, "file"), (summary.plan.is_some(), "plan"), (summary.settled, "settled")];
+    let has = has.into_iter().filter(|&(has, _)| has).map(|(_, what)| what.to_string());
+    has.chain(summary.ended.map(mark)).collect::<Vec<_>>().join(", ")
+}
+
+fn gossip(gossip: &JobGossip) -> String {
+    let tries = gossip.parts.iter().filter_map(|part| Trie::from_bytes(&part.trie));
+    let nodes = tries.fold(0u64, |sum, trie| sum.saturating_add(trie.nodes()));
+    let claims =
+        gossip.parts.iter().map(|part| part.claims.len()).sum::<usize>() + gossip.presolve_claims.len();
+    format!("{nodes} nodes, {claims} claims")
 }

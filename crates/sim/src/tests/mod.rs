@@ -11,6 +11,7 @@ mod resuming;
 mod sick;
 mod stage;
 mod starting;
+mod transcripts;
 
 use crate::world::Physics;
 use protocol::{Site, Timing};
