@@ -4,13 +4,14 @@
 //! samples of what is encoded by hand.
 
 use crate::answers::{Change, Epochs};
-use crate::catch_up::Completeness;
-use crate::fleet::Attachment;
-use crate::job::{Checkpoint, JobRecord, Sketch};
-use crate::message::{Body, Envelope, Scope};
-use crate::record::{FORMAT, seal};
-use crate::verdict::EndKind;
-use crate::work::Activity;
+use crate::base::message::{Body, Envelope, Scope};
+use crate::base::record::{FORMAT, seal};
+use crate::base::verdict::EndKind;
+use crate::overlay::Attachment;
+use crate::schedule::Activity;
+use crate::spread::Sketch;
+use crate::spread::catch_up::Completeness;
+use crate::truth::{Checkpoint, JobRecord};
 use crate::{Digest, Identity, JobOptions, Lane, PeerId, VERSION};
 use search::{Decision, Trie};
 use serde_reflection::{ContainerFormat, Tracer, TracerConfig};

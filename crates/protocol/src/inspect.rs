@@ -1,12 +1,13 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
 use crate::answers::Change;
-use crate::job::{Checkpoint, JobRecord};
-use crate::message::{Body, Envelope, JobGossip, Summary};
-use crate::record::unseal;
-use crate::verdict::Mark;
-use crate::work::Subtree;
-use crate::{BlobId, Status, codec};
+use crate::base::codec;
+use crate::base::message::{Body, Envelope, JobGossip, Summary};
+use crate::base::record::unseal;
+use crate::base::verdict::Mark;
+use crate::schedule::Subtree;
+use crate::truth::{Checkpoint, JobRecord};
+use crate::{BlobId, Status};
 use search::{Cost, Trie};
 
 /// What a job's record says.

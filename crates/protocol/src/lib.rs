@@ -1,45 +1,37 @@
 //! A peer as a pure state machine: events and the time go in, ordered effects come out.
 //! It knows nothing of sockets, clocks, threads or Steiner trees.
 //!
-//! Truth and scheduling are kept apart. `job` and `answers` hold what must be right. `fleet` and `work`
+//! Truth and scheduling are kept apart. `truth` and `answers` hold what must be right. `overlay` and `schedule`
 //! hold hints about who is alive and who does what, and a wrong hint costs only time.
 
 mod answers;
-mod catch_up;
-mod chore;
-mod client;
-mod codec;
-mod config;
-mod fleet;
+mod base;
 #[cfg(test)]
 mod formats;
-mod host;
 pub mod inspect;
-mod job;
-mod message;
-mod names;
-mod outbox;
+mod overlay;
 mod peer;
-mod record;
 mod requests;
-mod spec;
-mod verdict;
-mod work;
+mod schedule;
+mod spread;
+mod truth;
 
-pub use catch_up::NotReady;
-pub use chore::{Chore, ChoreDone, Loader};
-pub use client::{Acknowledged, Glance, JobView, KeepersView, MemberView, Obstacle, Reply, Request, Status};
-pub use config::{Config, Timing};
-pub use host::{
+pub use base::chore::{Chore, ChoreDone, Loader};
+pub use base::client::{
+    Acknowledged, Glance, JobView, KeepersView, MemberView, Obstacle, Reply, Request, Status,
+};
+pub use base::config::{Config, Timing};
+pub use base::host::{
     Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Mib, Note, RequestId, Stats, Time,
     WorkerId, WriteId,
 };
-pub use names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
+pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
+pub use base::record::{Key, OtherFormat, check_format};
+pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use peer::Peer;
-pub use record::{Key, OtherFormat, check_format};
-pub use spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
-pub use work::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
-pub use work::{Assignment, Death};
+pub use schedule::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
+pub use schedule::{Assignment, Death};
+pub use spread::catch_up::NotReady;
 
 /// Peers of different versions refuse each other.
 pub const VERSION: u32 = 7;

@@ -1,17 +1,19 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
 use crate::answers::Answers;
-use crate::catch_up::{NotReady, Passes, Readiness};
-use crate::fleet::Overlay;
-use crate::job::{Downloads, Job, Jobs};
-use crate::message::{Body, Digests, Envelope};
-use crate::outbox::{EPOCH, Outbox};
-use crate::record::{seal, unseal};
+use crate::base::codec;
+use crate::base::message::{Body, Digests, Envelope};
+use crate::base::outbox::{EPOCH, Outbox};
+use crate::base::record::{seal, unseal};
+use crate::overlay::Overlay;
 use crate::requests::Requests;
-use crate::work::{Crew, Giver, RollCall, Setbacks, Thief, place_by_memory, rescue, share_fleet};
+use crate::schedule::{Crew, Giver, RollCall, Setbacks, Thief, place_by_memory, rescue, share_fleet};
+use crate::spread::Downloads;
+use crate::spread::catch_up::{NotReady, Passes, Readiness};
+use crate::truth::{Job, Jobs};
 use crate::{
     BlobId, Bytes, Config, Effect, Event, Glance, Identity, JobId, KeepersView, Key, Note, PeerId, Stats,
-    Time, WriteId, codec,
+    Time, WriteId,
 };
 use search::Ledger;
 

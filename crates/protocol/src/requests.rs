@@ -1,11 +1,11 @@
 //! Clients' requests.
 
 use crate::answers::{Answers, Waiter};
-use crate::fleet::Overlay;
-use crate::job::{Job, Jobs};
-use crate::outbox::Outbox;
-use crate::verdict::EndKind;
-use crate::work::{Crew, Subtree};
+use crate::base::outbox::Outbox;
+use crate::base::verdict::EndKind;
+use crate::overlay::Overlay;
+use crate::schedule::{Crew, Subtree};
+use crate::truth::{Job, Jobs};
 use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time};
 use std::time::Duration;
 

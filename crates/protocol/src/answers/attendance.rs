@@ -5,9 +5,9 @@
 use super::epoch::{Epoch, KEEPERS_PER_SITE};
 use super::handover::{has_disk, is_displaced};
 use super::{Change, Epochs};
-use crate::fleet::Overlay;
-use crate::message::Body;
-use crate::outbox::Outbox;
+use crate::base::message::Body;
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
 use crate::{Identity, Incarnation, PeerId, Process, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,8 +3,9 @@
 //! Each site's weight is shared equally by its keepers, and a quorum has more than half of all weight. So any two
 //! quorums meet, and each spans two sites.
 
-use crate::outbox::Outbox;
-use crate::{Digest, Founding, Process, Site, codec};
+use crate::base::codec;
+use crate::base::outbox::Outbox;
+use crate::{Digest, Founding, Process, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 

@@ -9,8 +9,9 @@
 //! jobs until one epoch has taken over from a quorum of both.
 
 use super::epoch::Epoch;
-use crate::outbox::Outbox;
-use crate::{Digest, Founding, codec};
+use crate::base::codec;
+use crate::base::outbox::Outbox;
+use crate::{Digest, Founding};
 use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

@@ -9,7 +9,7 @@
 use super::Epochs;
 use super::epoch::Epoch;
 use super::inventory::{Buckets, Inventory, Page, Survey, bucket};
-use crate::verdict::Mark;
+use crate::base::verdict::Mark;
 use crate::{JobId, PeerId, Process};
 use search::Cost;
 use search::flaws::{Flaw, is_planted};

@@ -3,10 +3,10 @@
 
 use super::keepers::Keepers;
 use super::{Change, Epochs};
-use crate::job::Jobs;
-use crate::message::Body;
-use crate::outbox::Outbox;
-use crate::verdict::Mark;
+use crate::base::message::Body;
+use crate::base::outbox::Outbox;
+use crate::base::verdict::Mark;
+use crate::truth::Jobs;
 use crate::{Identity, Incarnation, JobId, PeerId, Process};
 use search::mix;
 use serde::{Deserialize, Serialize};

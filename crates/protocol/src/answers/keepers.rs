@@ -3,11 +3,11 @@
 use super::attendance::candidates;
 use super::epoch::{Epoch, KEEPERS_PER_SITE};
 use super::{Change, Epochs, refusal};
-use crate::fleet::Overlay;
-use crate::job::Jobs;
-use crate::message::Body;
-use crate::outbox::Outbox;
-use crate::record::{seal, unseal};
+use crate::base::message::Body;
+use crate::base::outbox::Outbox;
+use crate::base::record::{seal, unseal};
+use crate::overlay::Overlay;
+use crate::truth::Jobs;
 use crate::{
     Founding, Identity, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply, Ticket, Time,
 };

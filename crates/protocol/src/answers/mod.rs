@@ -1,6 +1,6 @@
 //! What clients are told about a job, and how it is kept from going back (rules 8 and 9).
 //!
-//! A job's [`Verdict`](crate::verdict::Verdict) only grows, so its copies at the fleet's keepers form a register that
+//! A job's [`Verdict`](crate::base::verdict::Verdict) only grows, so its copies at the fleet's keepers form a register that
 //! needs no consensus. A client is shown a verdict only after a `poll` has read a quorum of them and written it back.
 //!
 //! The keepers change in numbered `epochs`. A first gateway (`upkeep`) proposes one when a keeper dies, restarts or
@@ -27,10 +27,11 @@ pub use epochs::Epochs;
 pub use inventory::{Page, Survey};
 pub use register::Waiter;
 
-use crate::fleet::Overlay;
-use crate::job::{Downloads, Job, Jobs};
-use crate::message::{Keep, Vote};
-use crate::outbox::Outbox;
+use crate::base::message::{Keep, Vote};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::spread::Downloads;
+use crate::truth::{Job, Jobs};
 use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
 use inventory::Surveys;
 use keepers::Keepers;

@@ -7,8 +7,8 @@
 //! keeper before a handover does, which then finds the value there, or goes on to the new keepers too.
 
 use super::epoch::Epoch;
-use crate::message::Vote;
-use crate::verdict::{Mark, Verdict};
+use crate::base::message::Vote;
+use crate::base::verdict::{Mark, Verdict};
 use crate::{Incarnation, PeerId, Process};
 use search::flaws::{Flaw, is_planted};
 use std::collections::{BTreeMap, BTreeSet};

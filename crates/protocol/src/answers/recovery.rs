@@ -1,6 +1,6 @@
 //! Operators that wait for `gridwise recover`. Their word holds only while they wait, never for a later outage.
 
-use crate::outbox::Outbox;
+use crate::base::outbox::Outbox;
 use crate::{Effect, Reply, RequestId, Time};
 
 const MOST_OPERATORS: usize = 64;

@@ -1,8 +1,8 @@
 //! What a client is told when there is no quorum: why, and what to do.
 
 use super::epoch::Epoch;
-use crate::fleet::Overlay;
-use crate::outbox::Outbox;
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
 use crate::{Obstacle, Reply};
 
 const RECOVER: &str = "If they are gone for good, run `gridwise recover`";

@@ -3,11 +3,11 @@
 use super::keepers::Keepers;
 use super::poll::Poll;
 use super::refusal::{self, Progress};
-use crate::fleet::Overlay;
-use crate::job::Job;
-use crate::message::{Body, Keep, Vote};
-use crate::outbox::Outbox;
-use crate::verdict::{Mark, Verdict};
+use crate::base::message::{Body, Keep, Vote};
+use crate::base::outbox::Outbox;
+use crate::base::verdict::{Mark, Verdict};
+use crate::overlay::Overlay;
+use crate::truth::Job;
 use crate::{Acknowledged, Effect, PeerId, Reply, RequestId, Site, Time};
 use rand::Rng;
 use search::Cost;

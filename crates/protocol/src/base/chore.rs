@@ -1,0 +1,53 @@
+//! Decoding that is too slow for the protocol's thread.
+
+use crate::schedule::Activity;
+use crate::{Assignment, BlobId, Bytes, JobId};
+use search::{Failure, Instance, Plan};
+use std::sync::Arc;
+
+/// Turns a submitted file into an instance. It is the only place where the host says what problems exist.
+pub trait Loader {
+    /// `None` if there is no memory for it now.
+    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure>;
+}
+
+pub struct Chore {
+    pub(crate) job: JobId,
+    pub(crate) input: Input,
+}
+
+pub(crate) enum Input {
+    File { bytes: Bytes, settings: String },
+    Plan { id: BlobId, bytes: Bytes, instance: Arc<dyn Instance> },
+}
+
+pub struct ChoreDone {
+    pub(crate) job: JobId,
+    pub(crate) output: Result<Output, Failure>,
+}
+
+pub(crate) enum Output {
+    Instance(Option<Arc<dyn Instance>>),
+    Plan(BlobId, Bytes, Arc<dyn Plan>),
+}
+
+impl Chore {
+    pub fn assignment(&self) -> Assignment {
+        Assignment { job: self.job, activity: Activity::Load, nodes: 0 }
+    }
+
+    pub fn run(&self, loader: &dyn Loader) -> ChoreDone {
+        let output = match &self.input {
+            Input::File { bytes, settings } => loader.load(bytes, settings).map(Output::Instance),
+            Input::Plan { id, bytes, instance } => {
+                instance.open(bytes).map(|plan| Output::Plan(*id, bytes.clone(), plan))
+            }
+        };
+        ChoreDone { job: self.job, output }
+    }
+
+    /// For a host whose `run` panicked.
+    pub fn failed(&self, failure: Failure) -> ChoreDone {
+        ChoreDone { job: self.job, output: Err(failure) }
+    }
+}

@@ -1,0 +1,110 @@
+//! What a peer keeps on its disk. The disk may be old, torn or empty (rule 7), so the protocol checks
+//! everything that it reads back, and the host's store need not.
+
+use crate::base::codec;
+use crate::{Bytes, Digest, JobId};
+use search::flaws::{Flaw, is_planted};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fmt;
+use std::str::FromStr;
+
+/// The version of all records. A peer reads no other.
+pub(crate) const FORMAT: u8 = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("its records are in format {0}, and this release reads only format {FORMAT}")]
+pub struct OtherFormat(u8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key {
+    /// The addresses of other peers.
+    Roster,
+    /// Present once this disk has held all of the fleet's jobs.
+    Filled,
+    /// This peer's identity, and the epochs of the keepers.
+    Keepers,
+    /// The spec and the register. Losing this or the file loses what was acknowledged.
+    Job(JobId),
+    File(JobId),
+    /// This and the ledgers can be computed again. They stay until the job is proved or forgotten (rule 11).
+    Plan(JobId),
+    Ledgers(JobId),
+}
+
+impl Key {
+    pub fn job(self) -> Option<JobId> {
+        match self {
+            Self::Roster | Self::Filled | Self::Keepers => None,
+            Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) => Some(job),
+        }
+    }
+
+    /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
+    pub fn is_read_at_boot(self) -> bool {
+        matches!(self, Self::Roster | Self::Filled | Self::Keepers | Self::Job(_))
+    }
+}
+
+/// Safe as a file name.
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Roster => write!(f, "roster"),
+            Self::Filled => write!(f, "filled"),
+            Self::Keepers => write!(f, "keepers"),
+            Self::Job(job) => write!(f, "{job}.job"),
+            Self::File(job) => write!(f, "{job}.file"),
+            Self::Plan(job) => write!(f, "{job}.plan"),
+            Self::Ledgers(job) => write!(f, "{job}.ledgers"),
+        }
+    }
+}
+
+impl FromStr for Key {
+    type Err = ();
+
+    fn from_str(name: &str) -> Result<Self, ()> {
+        let Some((job, kind)) = name.split_once('.') else {
+            return [Self::Roster, Self::Filled, Self::Keepers]
+                .into_iter()
+                .find(|key| key.to_string() == name)
+                .ok_or(());
+        };
+        let job = job.parse().map_err(drop)?;
+        match kind {
+            "job" => Ok(Self::Job(job)),
+            "file" => Ok(Self::File(job)),
+            "plan" => Ok(Self::Plan(job)),
+            "ledgers" => Ok(Self::Ledgers(job)),
+            _ => Err(()),
+        }
+    }
+}
+
+/// Adds the format and a checksum. Files and plans need neither, since they are named by their digests.
+pub(crate) fn seal(value: &impl Serialize) -> Bytes {
+    let mut bytes = codec::encode(&(FORMAT, value));
+    bytes.extend(Digest::of(&bytes).0);
+    bytes.into()
+}
+
+pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    open(bytes).filter(|&(format, _)| format == FORMAT).and_then(|(_, value)| codec::decode(value))
+}
+
+/// Tells another release's record from a damaged one. A host must not boot from it, or the peer would drop its jobs.
+pub fn check_format(record: &[u8]) -> Result<(), OtherFormat> {
+    match open(record) {
+        Some((format, _)) if format != FORMAT => Err(OtherFormat(format)),
+        _ => Ok(()),
+    }
+}
+
+/// The format and the value, if the record is intact.
+fn open(bytes: &[u8]) -> Option<(u8, &[u8])> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    let (&format, value) = body.split_first()?;
+    let is_intact = Digest::of(body).0 == *checksum || is_planted(Flaw::NoChecksum);
+    is_intact.then_some((format, value))
+}

@@ -1,0 +1,376 @@
+//! A bounded overlay: the links that this peer has chosen by its [`Role`], and those that others have.
+//!
+//! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
+//! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
+
+use super::extent::{Extent, FRONT_ABROAD};
+use super::role::{FLAT_SITE, GATEWAYS, Role, wanted_links};
+use super::roster::Teller;
+use super::{Roster, Routes};
+use crate::base::message::{Beat, Body, Digests};
+use crate::base::outbox::Outbox;
+use crate::{PeerId, Site, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const WHOLE_ROSTER_EVERY_BEATS: u64 = 10;
+/// A fleet of up to this many peers spreads the news of an arrival at once.
+const SMALL_FLEET: usize = 100;
+const MOST_ATTACHED: usize = 4096;
+
+/// What the sender of a beat wants of its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Attachment {
+    /// Nothing: this is an answer.
+    None,
+    /// One answer, with enough of the roster to find its parents.
+    Probe,
+    /// The sender is shutting down.
+    Leaving,
+    /// Beats, solutions and news of jobs.
+    Backup,
+    /// Those, and ledgers too.
+    Primary,
+}
+
+/// Who gets which ledger traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    Parents,
+    /// Those that are no leaves, and so get whole ledgers.
+    Children,
+    Abroad,
+    Leaves,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    attachment: Attachment,
+    is_leaf: bool,
+    heard: Time,
+}
+
+#[derive(Default)]
+pub struct Overlay {
+    pub roster: Roster,
+    /// For each site, the peers that look alive and reachable, in order of rank.
+    usable: Vec<Vec<PeerId>>,
+    chosen: BTreeMap<PeerId, Link>,
+    attached: BTreeMap<PeerId, Link>,
+    /// When this peer last answered each parent's beat with its own.
+    echoed: BTreeMap<PeerId, Time>,
+    /// Peers that did not answer, and until when they are passed over.
+    silent: BTreeMap<PeerId, Time>,
+    place: usize,
+    /// What that place makes this peer.
+    role: Role,
+    gateway_since: Option<Time>,
+    /// When a leaf's first relay last told it of the roster.
+    relay_heard: Option<Time>,
+    is_keeper: bool,
+    beats: u64,
+    last_greeting: Time,
+}
+
+impl Overlay {
+    /// This peer's place in its site's order. 0 is the first gateway.
+    pub fn place(&self) -> usize {
+        self.place
+    }
+
+    /// A leaf is one of many, so it does without whole ledgers.
+    /// A peer that ranks as one acts as a relay for as long as another takes it for one.
+    pub fn is_leaf(&self) -> bool {
+        self.role == Role::Leaf && self.attached.is_empty()
+    }
+
+    pub fn set_keeper(&mut self, is_keeper: bool) {
+        self.is_keeper = is_keeper;
+    }
+
+    /// Nobody relies on the disk of a leaf that is no keeper, so it may be slow to store, and do without large files.
+    pub fn may_put_off(&self) -> bool {
+        self.is_leaf() && !self.is_keeper
+    }
+
+    /// The gateways and relays of a site that has leaves.
+    pub fn backbone(&self, site: Site) -> &[PeerId] {
+        let usable = self.usable(site);
+        let first_leaf = (0..usable.len()).find(|&place| Role::at(place, usable.len()) == Role::Leaf);
+        &usable[..first_leaf.unwrap_or(0)]
+    }
+
+    pub fn gateway_since(&self) -> Option<Time> {
+        self.gateway_since
+    }
+
+    /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
+    pub fn wake_from_pause(&mut self, out: &Outbox) {
+        self.gateway_since = self.gateway_since.map(|_| out.now);
+    }
+
+    pub fn usable(&self, site: Site) -> &[PeerId] {
+        self.usable.get(usize::from(site)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Of every site.
+    pub fn gateways(&self) -> impl Iterator<Item = PeerId> {
+        self.usable.iter().flat_map(|site| site.iter().copied().take(GATEWAYS))
+    }
+
+    pub fn has_relays(&self, out: &Outbox) -> bool {
+        self.usable(out.me().site).len() > FLAT_SITE
+    }
+
+    /// Whether this peer is a relay or a leaf of a large site.
+    pub fn is_below_gateways(&self, out: &Outbox) -> bool {
+        self.role != Role::Gateway && self.has_relays(out)
+    }
+
+    /// A peer that has just lost sight of most of a large site is more likely overloaded than a survivor.
+    /// If hundreds of such peers each rescued the whole search, they would keep each other overloaded.
+    pub fn doubts_itself(&self, out: &Outbox) -> bool {
+        let lately = self.roster.site(out.me().site).filter(|member| !member.is_lost(out)).count();
+        lately > FLAT_SITE && 2 * self.usable(out.me().site).len() < lately
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = PeerId> {
+        let only_attached = self.attached.keys().filter(|peer| !self.chosen.contains_key(peer));
+        self.chosen.keys().chain(only_attached).copied()
+    }
+
+    pub fn is_parent(&self, peer: PeerId, out: &Outbox) -> bool {
+        !out.is_abroad(peer) && self.chosen.contains_key(&peer)
+    }
+
+    /// Whether the peer is a leaf, and has another parent that comes first.
+    pub fn is_backup_of_leaf(&self, peer: PeerId) -> bool {
+        self.attached.get(&peer).is_some_and(|link| link.attachment == Attachment::Backup && link.is_leaf)
+    }
+
+    pub fn audience(&self, audience: Audience, out: &Outbox) -> Vec<PeerId> {
+        self.links().filter(|&peer| self.is_in(audience, peer, out)).collect()
+    }
+
+    pub fn is_in(&self, audience: Audience, peer: PeerId, out: &Outbox) -> bool {
+        let primary = |links: &BTreeMap<PeerId, Link>| {
+            links.get(&peer).copied().filter(|link| link.attachment == Attachment::Primary)
+        };
+        let child = primary(&self.attached).filter(|_| !out.is_abroad(peer));
+        match audience {
+            Audience::Parents => self.is_parent(peer, out),
+            Audience::Children => child.is_some_and(|link| !link.is_leaf),
+            Audience::Leaves => child.is_some_and(|link| link.is_leaf),
+            Audience::Abroad => {
+                out.is_abroad(peer) && primary(&self.chosen).or(primary(&self.attached)).is_some()
+            }
+        }
+    }
+
+    /// Any message is a sign of life. Under load, a beat can be stuck behind seconds of others.
+    pub fn heard_from(&mut self, peer: PeerId, out: &Outbox) {
+        for links in [&mut self.chosen, &mut self.attached] {
+            links.entry(peer).and_modify(|link| link.heard = out.now);
+        }
+    }
+
+    pub fn is_linked(&self, peer: PeerId) -> bool {
+        self.chosen.contains_key(&peer) || self.attached.contains_key(&peer)
+    }
+
+    pub fn on_beat(&mut self, from: PeerId, beat: &Beat, digests: Digests, out: &mut Outbox) {
+        self.merge_members(from, beat, out);
+        self.silent.remove(&from);
+        let answer = match beat.attachment {
+            Attachment::None => {
+                self.attached.remove(&from);
+                false
+            }
+            Attachment::Probe => true,
+            Attachment::Leaving => {
+                self.attached.remove(&from);
+                self.pass_over(from, out);
+                self.choose(digests, out);
+                false
+            }
+            attachment => {
+                if self.attached.is_empty() {
+                    self.roster.look_for_news(out);
+                }
+                let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
+                let link = Link { attachment, is_leaf: beat.is_leaf, heard: out.now };
+                room && (self.attached.insert(from, link).is_none() || beat.is_greeting)
+            }
+        };
+        if answer {
+            let is_child = beat.attachment == Attachment::Primary && !out.is_abroad(from);
+            let extent = if is_child { Extent::Fleet } else { Extent::Fronts };
+            self.send_beat([from], self.attachment_to(from), extent, digests, out);
+        } else if self.is_parent(from, out) && self.is_below_gateways(out) {
+            self.echo(from, digests, out);
+        }
+    }
+
+    fn merge_members(&mut self, from: PeerId, beat: &Beat, out: &Outbox) {
+        let teller = match self.is_parent(from, out) {
+            true if self.role == Role::Leaf => Teller::Relay,
+            true => Teller::Gateway,
+            false => Teller::Other,
+        };
+        self.roster.merge(&beat.members, teller, out);
+        if teller == Teller::Relay
+            && (self.relay_heard.is_none() || self.attachment_to(from) == Attachment::Primary)
+        {
+            self.relay_heard = Some(out.now);
+        }
+    }
+
+    /// Waking is most of what an idle relay costs. If its children beat when it does, it wakes for all at once.
+    fn echo(&mut self, parent: PeerId, digests: Digests, out: &mut Outbox) {
+        if self.echoed.get(&parent).is_none_or(|&last| out.since(last) > out.timing.beat / 2) {
+            self.echoed.insert(parent, out.now);
+            self.roster.refresh_me(out);
+            self.send_beat([parent], self.attachment_to(parent), Extent::Family, digests, out);
+        }
+    }
+
+    /// Acts on arrivals without waiting for the next beat.
+    pub fn greet_arrivals(&mut self, digests: Digests, out: &mut Outbox) {
+        if self.roster.last_arrival >= self.last_greeting
+            && out.is_due(self.last_greeting + out.timing.moment())
+        {
+            self.choose(digests, out);
+            if self.roster.len() <= SMALL_FLEET {
+                self.beat_links(true, digests, out);
+            }
+            self.last_greeting = out.now + std::time::Duration::from_nanos(1);
+        }
+    }
+
+    pub fn beat(&mut self, digests: Digests, out: &mut Outbox) {
+        let quiet = |link: &Link, out: &Outbox| out.since(link.heard) > out.timing.silence();
+        self.attached.retain(|_, link| !quiet(link, out));
+        self.silent.retain(|_, until| *until > out.now);
+        self.echoed.retain(|_, last| out.since(*last) < out.timing.beat * 9 / 8);
+        let unanswered: Vec<PeerId> =
+            self.chosen.iter().filter(|(_, link)| quiet(link, out)).map(|(&peer, _)| peer).collect();
+        unanswered.into_iter().for_each(|peer| self.pass_over(peer, out));
+        if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.silence() * 2).is_some() {
+            self.roster.forget_vouches();
+        }
+        if !self.attached.is_empty() {
+            self.roster.look_for_news(out);
+        }
+        if self.beats.is_multiple_of(WHOLE_ROSTER_EVERY_BEATS) {
+            self.roster.forget_the_gone(out);
+        }
+        self.choose(digests, out);
+        let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
+        self.beat_links(whole, digests, out);
+        self.probe(digests, out);
+        self.beats += 1;
+    }
+
+    fn probe(&self, digests: Digests, out: &mut Outbox) {
+        let addresses = self.addresses_to_probe(self.beats, out);
+        if !addresses.is_empty() {
+            let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, digests, out));
+            let message = out.encode(&probe);
+            addresses.into_iter().for_each(|address| out.post_to_address(address, probe.lane(), &message));
+        }
+    }
+
+    pub fn leave(&mut self, digests: Digests, out: &mut Outbox) {
+        self.send_beat(self.links(), Attachment::Leaving, Extent::Me, digests, out);
+    }
+
+    fn pass_over(&mut self, peer: PeerId, out: &Outbox) {
+        self.chosen.remove(&peer);
+        self.silent.insert(peer, out.now + out.timing.fresh() + out.timing.silence());
+    }
+
+    fn choose(&mut self, digests: Digests, out: &mut Outbox) {
+        self.roster.refresh_me(out);
+        let me = out.me();
+        let usable = |site| {
+            let present = self.roster.present(site, out).map(|member| member.peer);
+            let most = if site != me.site && self.relay_heard.is_some() { FRONT_ABROAD } else { usize::MAX };
+            present.filter(|peer| !self.silent.contains_key(peer)).take(most).collect()
+        };
+        self.usable = (0..out.config.sites).map(usable).collect();
+        self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
+        let role = Role::at(self.place, self.usable(me.site).len());
+        let last_role = std::mem::replace(&mut self.role, role);
+        self.gateway_since = (role == Role::Gateway).then(|| self.gateway_since.unwrap_or(out.now));
+
+        let routed = self.usable.iter().filter(|_| self.has_relays(out));
+        out.routes = Routes(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
+
+        let before = std::mem::take(&mut self.chosen);
+        // A new leaf needs its parent's word on every member, even if the parent is the same.
+        let is_new_leaf = role == Role::Leaf && last_role != Role::Leaf;
+        for (peer, attachment) in wanted_links(me, self.place, &self.usable) {
+            let known = before.get(&peer);
+            let heard = known.map_or(out.now, |link| link.heard);
+            self.chosen.insert(peer, Link { attachment, is_leaf: false, heard });
+            if is_new_leaf || known.is_none_or(|link| link.attachment != attachment) {
+                let beat = self.new_beat(attachment, Extent::Fronts, digests, out);
+                out.multicast([peer], Body::Beat(Beat { is_greeting: true, ..beat }));
+            }
+        }
+    }
+
+    fn attachment_to(&self, peer: PeerId) -> Attachment {
+        self.chosen.get(&peer).map_or(Attachment::None, |link| link.attachment)
+    }
+
+    fn beat_links(&self, whole: bool, digests: Digests, out: &mut Outbox) {
+        let mut groups = BTreeMap::<(Attachment, Extent), Vec<PeerId>>::new();
+        let owes_a_beat = |peer: &PeerId| !self.echoed.contains_key(peer) || self.attached.contains_key(peer);
+        for peer in self.links().filter(owes_a_beat) {
+            groups
+                .entry((self.attachment_to(peer), self.extent_for(peer, whole, out)))
+                .or_default()
+                .push(peer);
+        }
+        for ((attachment, extent), peers) in groups {
+            self.send_beat(peers, attachment, extent, digests, out);
+        }
+    }
+
+    /// Ages go up the overlay and across it by site, and come down the primary links.
+    fn extent_for(&self, peer: PeerId, whole: bool, out: &Outbox) -> Extent {
+        let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
+        let is_primary = self.attachment_to(peer).max(theirs) == Attachment::Primary;
+        let (is_child, is_parent) = (theirs == Attachment::Primary, self.is_parent(peer, out));
+        match (out.is_abroad(peer), self.is_below_gateways(out)) {
+            (true, _) if !is_primary => Extent::Me,
+            // It takes this peer for a gateway, and need only learn better.
+            (true, true) => Extent::Fronts,
+            (false, true) if is_child => Extent::Turn(self.beats),
+            (false, true) if is_parent => Extent::Family,
+            (false, true) => Extent::Me,
+            (_, false) if is_primary && whole => Extent::Fleet,
+            (true, false) => Extent::Site,
+            (false, false) if is_child => Extent::SiteAndFronts,
+            (false, false) if is_parent && !self.attached.is_empty() => Extent::Site,
+            (false, false) => Extent::Me,
+        }
+    }
+
+    fn send_beat(
+        &self,
+        to: impl IntoIterator<Item = PeerId>,
+        attachment: Attachment,
+        extent: Extent,
+        digests: Digests,
+        out: &mut Outbox,
+    ) {
+        out.multicast(to, Body::Beat(self.new_beat(attachment, extent, digests, out)));
+    }
+
+    fn new_beat(&self, attachment: Attachment, extent: Extent, digests: Digests, out: &Outbox) -> Beat {
+        let members = self.roster.entries(extent, self.attached.keys().copied(), out);
+        Beat { attachment, is_greeting: false, is_leaf: self.is_leaf(), members, digests }
+    }
+}

@@ -1,0 +1,41 @@
+//! Looks for the rest of the fleet: after a boot, a partition, or the death of every neighbour.
+//!
+//! One answer is enough, and each probe costs a handshake. So a peer begins with two, and asks more only as it
+//! stays alone. Otherwise hundreds that boot together would flood their seeds and the slow links.
+
+use super::Overlay;
+use super::role::FLAT_SITE;
+use crate::PeerId;
+use crate::base::outbox::Outbox;
+use rand::seq::IndexedRandom;
+use std::net::SocketAddr;
+
+const FIRST_PROBES: usize = 2;
+const MOST_SEEDS_AT_ONCE: usize = 8;
+/// In the end a site's first gateway probes one in this many of the silent members at each beat, and at most this many.
+const SWEEP: usize = 32;
+
+impl Overlay {
+    /// `beats` have passed since the boot.
+    pub(super) fn addresses_to_probe(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
+        let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
+        // A seed that stays dead must not be dialled by 900 peers at every beat.
+        if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(256) {
+            let is_new = |seed: &&_| self.roster.all().all(|member| member.peer.address != **seed);
+            let seeds: Vec<_> = out.config.join.iter().filter(is_new).copied().collect();
+            let count = (FIRST_PROBES << beats.min(8)).min(MOST_SEEDS_AT_ONCE);
+            addresses.extend(seeds.choose_multiple(&mut out.rng, count));
+        }
+        addresses
+    }
+
+    fn some_silent(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
+        let at_home_only = beats == 0 && self.roster.site(out.me().site).len() > FLAT_SITE;
+        let silent = self.roster.all().filter(|member| !member.is_fresh(out)).map(|member| member.peer);
+        let silent: Vec<PeerId> = silent.filter(|&peer| !(at_home_only && out.is_abroad(peer))).collect();
+        let in_office =
+            self.gateway_since().map_or(0.0, |since| out.since(since).div_duration_f32(out.timing.beat));
+        let sweep = (silent.len() / SWEEP).min(SWEEP).min((in_office * in_office) as usize);
+        silent.choose_multiple(&mut out.rng, FIRST_PROBES + sweep).map(|peer| peer.address).collect()
+    }
+}

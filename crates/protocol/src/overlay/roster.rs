@@ -1,0 +1,456 @@
+//! Every peer that this one has heard of, and how long ago anyone last heard from it.
+//!
+//! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
+//! then, and between times takes its relay's word: the relay says at once when it changes its mind.
+
+use crate::base::outbox::{EPOCH, Outbox};
+use crate::schedule::Holder;
+use crate::truth::Capacity;
+use crate::{Identity, Incarnation, MemberView, Mib, PeerId, Process, Site, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const MOST_MEMBERS: usize = 20_000;
+
+/// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
+const LOST_AFTER_BEATS: u32 = 25;
+/// A lost member is forgotten after this long, but for the last few of each site, by which a partition is healed.
+const FORGOTTEN_AFTER_BEATS: u32 = 600;
+const LOST_KEPT_PER_SITE: usize = 8;
+/// A leaf hears of about this many members a beat, each in its turn.
+const MEMBERS_PER_TURN: usize = 64;
+const FEWEST_TURNS: usize = 10;
+/// An arrival or a death is told in this many beats running, since one may be lost.
+const TELLINGS: u8 = 3;
+
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub peer: PeerId,
+    identity: Identity,
+    pub incarnation: Incarnation,
+    rank: u64,
+    heard: Time,
+    threads: u16,
+    busy: u16,
+    is_unfit: bool,
+    memory: Mib,
+    /// A leaf's relay last called it alive.
+    is_vouched_for: bool,
+    /// What this peer last told its own children, and how often it will yet repeat that.
+    was_alive: bool,
+    tellings_left: u8,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RosterEntry {
+    peer: PeerId,
+    identity: Identity,
+    #[serde(with = "postcard::fixint::le")]
+    incarnation: Incarnation,
+    /// In tolls.
+    age: u16,
+    /// By the sender's own lights. One that was a leaf a moment ago has old ages, but knows better.
+    is_alive: bool,
+    threads: u16,
+    busy: u16,
+    is_unfit: bool,
+    memory: Mib,
+}
+
+/// Whom some entries came from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Teller {
+    /// A parent of this peer, which is a leaf.
+    Relay,
+    /// A parent of this peer, which is no leaf.
+    Gateway,
+    Other,
+}
+
+#[derive(Default)]
+pub struct Roster {
+    /// By site, then by rank.
+    members: Vec<Member>,
+    /// When a peer last joined, restarted or came back.
+    pub last_arrival: Time,
+    pub unsaved: bool,
+    /// The members from the disk count as silent since then.
+    booted: Time,
+}
+
+impl Roster {
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn addresses(&self) -> Vec<(PeerId, Identity)> {
+        self.members.iter().map(|member| (member.peer, member.identity)).collect()
+    }
+
+    /// Adds addresses from the disk, as long silent.
+    pub fn remember(&mut self, peers: Vec<(PeerId, Identity)>, out: &Outbox) {
+        let entry = |(peer, identity)| RosterEntry {
+            peer,
+            identity,
+            incarnation: 0,
+            age: 0,
+            is_alive: false,
+            threads: 0,
+            busy: 0,
+            is_unfit: false,
+            memory: 0,
+        };
+        let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config.sites);
+        self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
+        self.booted = out.now;
+    }
+
+    /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
+    pub fn forget_the_gone(&mut self, out: &Outbox) {
+        let is_alive = self.judge(out);
+        let mut lost: Vec<Member> =
+            self.all().filter(|one| one.is_lost(out) && !is_alive(one)).copied().collect();
+        if lost.is_empty() {
+            return;
+        }
+        let living: BTreeSet<Identity> =
+            self.all().filter(|one| is_alive(one)).map(|one| one.identity).collect();
+        let (mut kept, mut gone) = (BTreeMap::<Site, usize>::new(), BTreeSet::new());
+        lost.sort_by_key(|member| std::cmp::Reverse(member.heard));
+        for member in lost {
+            let is_old = out.since(member.heard.max(self.booted)) > out.timing.beat * FORGOTTEN_AFTER_BEATS;
+            let kept = kept.entry(member.peer.site).or_default();
+            if living.contains(&member.identity) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
+                gone.insert(member.peer);
+            } else {
+                *kept += 1;
+            }
+        }
+        self.unsaved |= !gone.is_empty();
+        self.members.retain(|member| !gone.contains(&member.peer));
+    }
+
+    pub fn refresh_me(&mut self, out: &Outbox) {
+        let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
+        let (threads, busy) = (count(out.config.threads), count(out.stats.busy));
+        let entry = RosterEntry {
+            peer: out.me(),
+            identity: out.identity,
+            incarnation: out.config.incarnation,
+            age: 0,
+            is_alive: true,
+            threads,
+            busy,
+            is_unfit: out.is_unfit,
+            memory: out.config.memory,
+        };
+        self.update([Member::new(entry, out.now)].into_iter(), Teller::Other, out);
+    }
+
+    pub fn merge(&mut self, entries: &[RosterEntry], teller: Teller, out: &Outbox) {
+        let toll = out.timing.toll();
+        let heard = |entry: &RosterEntry| out.now - (toll * (u32::from(entry.age) + 1)).min(EPOCH);
+        let others =
+            entries.iter().filter(|entry| entry.peer != out.me() && entry.peer.site < out.config.sites);
+        self.update(others.map(|entry| Member::new(*entry, heard(entry))), teller, out);
+    }
+
+    fn update(&mut self, told: impl Iterator<Item = Member>, teller: Teller, out: &Outbox) {
+        let (mut newcomers, mut next) = (Vec::new(), 0);
+        for mut member in told {
+            member.is_vouched_for &= teller == Teller::Relay;
+            // Entries mostly come in the roster's own order, and then need no search.
+            let is_next = self.members.get(next).is_some_and(|known| known.place() == member.place());
+            let Some(index) = is_next.then_some(next).or_else(|| self.index_of(member.place())) else {
+                newcomers.push(Member { tellings_left: TELLINGS, ..member });
+                continue;
+            };
+            let known = &mut self.members[index];
+            self.unsaved |= known.identity != member.identity && known.heard <= member.heard;
+            if known.hear(&member, out) {
+                self.last_arrival = out.now;
+            }
+            if teller != Teller::Other {
+                known.is_vouched_for = member.is_vouched_for;
+            }
+            next = index + 1;
+        }
+        if !newcomers.is_empty() {
+            (self.last_arrival, self.unsaved) = (out.now, true);
+            self.admit(newcomers);
+        }
+    }
+
+    fn admit(&mut self, newcomers: Vec<Member>) {
+        self.members.reserve_exact(newcomers.len());
+        self.members.extend(newcomers);
+        if self.members.len() > MOST_MEMBERS {
+            self.members.sort_by_key(|member| std::cmp::Reverse(member.heard));
+            self.members.truncate(MOST_MEMBERS);
+        }
+        self.members.sort_by_key(Member::place);
+        self.members.dedup_by_key(|member| member.place());
+    }
+
+    /// The word of a relay that has fallen silent counts for nothing.
+    pub fn forget_vouches(&mut self) {
+        self.members.iter_mut().for_each(|member| member.is_vouched_for = false);
+    }
+
+    /// Once a beat, finds the members that this peer's children must hear of out of their turn.
+    pub fn look_for_news(&mut self, out: &Outbox) {
+        let is_alive = self.judge(out);
+        for member in &mut self.members {
+            let is_alive = is_alive(member);
+            let has_changed = std::mem::replace(&mut member.was_alive, is_alive) != is_alive;
+            member.tellings_left =
+                if has_changed { TELLINGS } else { member.tellings_left.saturating_sub(1) };
+        }
+    }
+
+    /// After this many beats a leaf has heard of every member.
+    pub fn turns(&self) -> u32 {
+        (self.len() / MEMBERS_PER_TURN).max(FEWEST_TURNS) as u32
+    }
+
+    fn index_of(&self, place: (Site, u64)) -> Option<usize> {
+        self.members.binary_search_by_key(&place, Member::place).ok()
+    }
+
+    pub fn get(&self, peer: PeerId) -> Option<&Member> {
+        Some(&self.members[self.index_of((peer.site, peer.rank()))?])
+    }
+
+    /// What was last heard of at this address.
+    pub fn process(&self, peer: PeerId) -> Option<Process> {
+        self.get(peer).map(|&Member { peer, identity, incarnation, .. }| Process {
+            peer,
+            identity,
+            incarnation,
+        })
+    }
+
+    pub fn is_running(&self, process: &Process, out: &Outbox) -> bool {
+        self.get(process.peer)
+            .is_some_and(|one| one.incarnation == process.incarnation && self.judge(out)(one))
+    }
+
+    /// Where to look for a peer: at its old address if anyone is there, and wherever it has been heard since.
+    pub fn addresses_of(&self, old: &Process, out: &Outbox) -> Vec<PeerId> {
+        let is_alive = self.judge(out);
+        let may_be_it =
+            |one: &&Member| (one.peer == old.peer || one.identity == old.identity) && is_alive(one);
+        self.all().filter(may_be_it).map(|one| one.peer).collect()
+    }
+
+    /// In order of rank.
+    pub fn site(&self, site: Site) -> std::slice::Iter<'_, Member> {
+        let start = self.members.partition_point(|member| member.peer.site < site);
+        self.members[start..self.members.partition_point(|member| member.peer.site <= site)].iter()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter()
+    }
+
+    /// The members of a site that may hold a role, in that order.
+    pub fn present(&self, site: Site, out: &Outbox) -> impl Iterator<Item = &Member> {
+        let is_vouched_for = self.vouching(out);
+        let is_home = site == out.me().site;
+        in_order_of_roles(
+            self.site(site).filter(|member| (is_home && is_vouched_for(member)) || member.is_fresh(out)),
+        )
+    }
+
+    /// A vouch runs out in the end, in case the news of a death was missed.
+    fn vouching(&self, out: &Outbox) -> impl Fn(&Member) -> bool + use<> {
+        let oldest = out.now.saturating_sub(out.timing.beat * (LOST_AFTER_BEATS + 2 * self.turns()));
+        move |member| member.is_vouched_for && member.heard > oldest
+    }
+
+    /// Says whether a member is alive.
+    pub fn judge<'a>(&self, out: &'a Outbox) -> impl Fn(&Member) -> bool + use<'a> {
+        let is_vouched_for = self.vouching(out);
+        move |member| is_vouched_for(member) || member.is_alive_by_age(out)
+    }
+
+    fn holding(&self, holder: Holder) -> Option<&Member> {
+        self.site(holder.site).find(|member| Holder::new(holder.site, member.incarnation) == holder)
+    }
+
+    /// When anyone last heard from this boot of a peer.
+    pub fn last_heard(&self, holder: Holder) -> Option<Time> {
+        self.holding(holder).map(|member| member.heard)
+    }
+
+    pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
+        self.holding(holder).map(|member| member.peer)
+    }
+
+    pub fn view(&self, out: &Outbox) -> Vec<MemberView> {
+        let is_alive = self.judge(out);
+        let view = |member: &Member| {
+            let alive = is_alive(member);
+            let Member { peer, identity, threads, busy, memory, .. } = *member;
+            MemberView { peer, identity, alive, threads, busy, memory }
+        };
+        (0..out.config.sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
+    }
+}
+
+/// The most memory first, and otherwise by rank, as they come. So a job that fits a peer fits its parents, which must
+/// parse it to pass its ledgers on (rule 2). A peer that fails to load a job comes last.
+pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
+    let mut members: Vec<&Member> = members.collect();
+    members.sort_by_key(|member| (member.is_unfit, std::cmp::Reverse(member.memory)));
+    members.into_iter()
+}
+
+impl Member {
+    fn new(
+        RosterEntry { peer, identity, incarnation, is_alive, threads, busy, is_unfit, memory, .. }: RosterEntry,
+        heard: Time,
+    ) -> Self {
+        let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), is_alive, false, 0);
+        Self {
+            peer,
+            identity,
+            incarnation,
+            rank,
+            heard,
+            threads,
+            busy,
+            is_unfit,
+            memory,
+            is_vouched_for,
+            was_alive,
+            tellings_left,
+        }
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        (self.memory, self.incarnation)
+    }
+
+    pub fn place(&self) -> (Site, u64) {
+        (self.peer.site, self.rank)
+    }
+
+    /// Returns whether it has restarted or come back.
+    fn hear(&mut self, told: &Self, out: &Outbox) -> bool {
+        if self.heard > told.heard {
+            return false;
+        }
+        let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
+        let has_arrived = is_back || self.incarnation != told.incarnation;
+        if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
+            self.tellings_left = TELLINGS;
+        }
+        self.identity = told.identity;
+        (self.incarnation, self.heard, self.threads, self.busy) =
+            (told.incarnation, told.heard, told.threads, told.busy);
+        self.memory = told.memory;
+        has_arrived
+    }
+
+    pub fn is_fresh(&self, out: &Outbox) -> bool {
+        self.age(out) < out.timing.fresh() || self.peer == out.me()
+    }
+
+    pub fn is_lost(&self, out: &Outbox) -> bool {
+        self.age(out) > out.timing.beat * LOST_AFTER_BEATS
+    }
+
+    fn is_alive_by_age(&self, out: &Outbox) -> bool {
+        if out.is_abroad(self.peer) { !self.is_lost(out) } else { self.is_fresh(out) }
+    }
+
+    /// Whether it has lately arrived or died.
+    pub fn is_news(&self) -> bool {
+        self.tellings_left > 0
+    }
+
+    pub fn has_turn(&self, beat: u64, turns: u32) -> bool {
+        self.rank as u32 % turns == beat as u32 % turns
+    }
+
+    pub fn age(&self, out: &Outbox) -> Duration {
+        out.since(self.heard)
+    }
+
+    pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
+        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, .. } = *self;
+        let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
+        RosterEntry { peer, identity, incarnation, age, is_alive, threads, busy, is_unfit, memory }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OTHER: u16 = 7;
+
+    fn tell(roster: &mut Roster, age: u16, teller: Teller, out: &Outbox) {
+        let entry = RosterEntry {
+            peer: PeerId::for_test(0, OTHER),
+            identity: Identity(1),
+            incarnation: 1,
+            age,
+            is_alive: age < 70,
+            threads: 1,
+            busy: 0,
+            is_unfit: false,
+            memory: 1,
+        };
+        roster.merge(&[entry], teller, out);
+    }
+
+    /// Whether a peer that heard of another in this way still counts on it 20 beats later.
+    fn is_present_later(teller: Teller, meanwhile: impl Fn(&mut Roster, &mut Outbox)) -> bool {
+        let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
+        tell(&mut roster, 0, teller, &out);
+        out.now += out.timing.beat * 20;
+        meanwhile(&mut roster, &mut out);
+        roster.present(0, &out).count() == 1
+    }
+
+    #[test]
+    fn only_a_relays_word_outlasts_an_age_and_not_for_ever() {
+        assert!(is_present_later(Teller::Relay, |_, _| {}));
+        assert!(is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Other, out)));
+        assert!(!is_present_later(Teller::Gateway, |_, _| {}));
+        assert!(!is_present_later(Teller::Other, |_, _| {}));
+        assert!(!is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Relay, out)));
+        assert!(!is_present_later(Teller::Relay, |roster, _| roster.forget_vouches()));
+        assert!(!is_present_later(Teller::Relay, |_, out| out.now += out.timing.beat * 30));
+    }
+
+    #[test]
+    fn an_address_is_forgotten_once_its_peer_has_moved_or_it_has_long_been_silent() {
+        let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
+        roster.remember(
+            (1..=40).map(|port| (PeerId::for_test(0, port + OTHER), Identity(port.into()))).collect(),
+            &out,
+        );
+        tell(&mut roster, 0, Teller::Other, &out);
+        roster.forget_the_gone(&out);
+        assert!(roster.len() == 40 && roster.get(PeerId::for_test(0, 1 + OTHER)).is_none());
+        out.now += out.timing.beat * (FORGOTTEN_AFTER_BEATS + 1);
+        roster.forget_the_gone(&out);
+        assert!(roster.len() == LOST_KEPT_PER_SITE && roster.get(PeerId::for_test(0, OTHER)).is_some());
+    }
+
+    #[test]
+    fn an_arrival_and_a_death_are_each_news_for_three_beats() {
+        let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
+        tell(&mut roster, 0, Teller::Other, &out);
+        let is_news = |_: &u32| {
+            roster.look_for_news(&out);
+            out.now += out.timing.beat;
+            roster.all().any(Member::is_news)
+        };
+        assert_eq!((0..40).filter(is_news).collect::<Vec<_>>(), [0, 1, 2, 7, 8, 9]);
+    }
+}

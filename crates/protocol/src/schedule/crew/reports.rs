@@ -1,0 +1,127 @@
+//! What workers report, and where it goes.
+
+use super::{Crew, Slot, State};
+use crate::base::message::PartId;
+use crate::base::outbox::Outbox;
+use crate::base::verdict::EndKind;
+use crate::overlay::Overlay;
+use crate::schedule::{Activity, Subtree};
+use crate::truth::{Job, Jobs};
+use crate::{Effect, Ending, Order, PeerId, Progress, Report, WorkerId};
+use search::{Code, Solution, Trie};
+use std::sync::Arc;
+
+impl Crew {
+    /// If the solution is better, every worker on its part prunes with it at once (rule 8).
+    pub fn spread_solution(
+        &self,
+        from: Option<PeerId>,
+        id: PartId,
+        solution: &Arc<Solution>,
+        job: &mut Job,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        if !job.on_solution(from, id, solution, overlay, out) {
+            return;
+        }
+        for (&worker, slot) in &self.slots {
+            if (slot.job, slot.plan, slot.subtree.part) == (id.job, Some(id.plan), Some(id.part)) {
+                out.effects.push(Effect::Order(worker, Order::Solution(solution.clone())));
+            }
+        }
+    }
+
+    pub fn on_report(
+        &mut self,
+        worker: WorkerId,
+        report: Report,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        if let Report::Progress(progress) | Report::Ended(Ok(Ending::Searched(progress))) = &report {
+            out.stats.nodes += progress.nodes;
+        }
+        let Some(mut slot) = self.slots.remove(&worker) else { return };
+        slot.heard = out.now;
+        let ended = matches!(report, Report::Ended(_));
+        if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && job.plan() == slot.plan) {
+            self.apply(&mut slot, report, job, overlay, out);
+        } else if let Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) = &report
+            && let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.subtree.part)
+        {
+            job.kept.add(plan, part, &last.trie, last.cutoff);
+        }
+        if !ended {
+            self.slots.insert(worker, slot);
+        }
+    }
+
+    fn apply(&mut self, slot: &mut Slot, report: Report, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
+        let part = slot.plan.zip(slot.subtree.part).map(|(plan, part)| PartId { job: job.id, plan, part });
+        match (report, part) {
+            (Report::Found(solution), None) => job.found_whole(solution, out),
+            (Report::Found(solution), Some(part)) => {
+                self.spread_solution(None, part, &solution, job, overlay, out)
+            }
+            (Report::Bound(bound), None) => job.presolve_bound = job.presolve_bound.max(bound),
+            // A bound that is capped by its cutoff holds whatever solution a peer has.
+            (Report::Bound(bound), Some(id)) => {
+                job.add_progress(id.part, &Trie::bounded(bound), search::Cost::MAX)
+            }
+            (Report::Progress(progress), _) => _ = self.on_progress(slot, progress, job, out),
+            (Report::Ended(Ok(Ending::Searched(progress))), _) => {
+                if self.on_progress(slot, progress, job, out) && slot.state != State::Dismissed {
+                    self.queue.push(job, slot.subtree.clone(), slot.generation, out);
+                }
+                self.last_meal = Some(out.since(slot.since));
+                job.hurry();
+            }
+            (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
+                let parts = plan.parts().len() as u32;
+                let is_too_late = slot.is_spare && job.awaits_plan() && parts > 0;
+                if !is_too_late && job.adopt(id, bytes, plan, out) {
+                    (0..parts).for_each(|part| {
+                        self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
+                    });
+                    job.hurry();
+                }
+            }
+            (Report::Ended(Ok(Ending::Infeasible)), _) => job.end(EndKind::Infeasible, None, out),
+            (Report::Ended(Ok(Ending::Nothing)), None) if slot.state == State::Stopping => {
+                self.queue.push(job, Subtree::default(), slot.generation, out);
+            }
+            (Report::Ended(Err(failure)), _) => {
+                if !slot.is_spare && slot.state != State::Dismissed {
+                    self.queue.push(job, slot.subtree.clone(), slot.generation, out);
+                }
+                let activity = match part {
+                    None => Activity::Presolve,
+                    Some(_) if slot.is_spare => Activity::Search,
+                    Some(PartId { plan, part, .. }) => {
+                        Activity::Subtree { plan, part, code: slot.subtree.code.clone() }
+                    }
+                };
+                job.set_back(activity, failure, out);
+            }
+            (Report::Ended(Ok(Ending::Nothing)) | Report::Alive, _) => {}
+        }
+    }
+
+    /// Returns whether the worker has work left.
+    fn on_progress(&mut self, slot: &mut Slot, progress: Progress, job: &mut Job, out: &mut Outbox) -> bool {
+        let Some(part) = slot.subtree.part else { return false };
+        job.add_progress(part, &progress.trie, progress.cutoff);
+        if let Some(code) = progress.gift {
+            slot.asked = None;
+            if slot.state != State::Dismissed {
+                self.queue.push(job, Subtree { part: Some(part), code }, slot.generation, out);
+            }
+        }
+        let Some(remaining) = progress.remaining else { return false };
+        slot.own_nodes = progress.trie.wanted(&remaining).map_or(0, Trie::nodes);
+        slot.subtree.code = remaining;
+        true
+    }
+}

@@ -1,0 +1,220 @@
+//! How the jobs held at one peer share its threads: by weight, and in turn if there are too few.
+
+use super::{Crew, Slot, State};
+use crate::base::outbox::Outbox;
+use crate::schedule::queue::{End, Subtree};
+use crate::schedule::worker::Work;
+use crate::truth::{Job, Jobs};
+use crate::{Effect, JobId, Order, Task, Time, Timing};
+use rand::Rng;
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// A presolve has its core to itself for this many slices, unless the job that waits has a smaller file.
+const PRESOLVE_SLICES: f64 = 4.0;
+const MUCH_SMALLER: u32 = 4;
+
+impl Slot {
+    /// How long this worker runs before a job with no worker here gets one.
+    fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
+        let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
+        let weight = job.weight() / waiting.weight();
+        let slices = if waiting.last_served != Time::ZERO {
+            weight.clamp(1.0, 64.0)
+        } else if self.is_presolving() {
+            // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
+            let size = f64::from(waiting.spec.file.length) / f64::from(job.spec.file.length.max(1));
+            PRESOLVE_SLICES * size.min(1.0) * weight.min(1.0)
+        } else {
+            0.0
+        };
+        timing.slice().mul_f64(slices)
+    }
+}
+
+impl Crew {
+    /// Puts queued work on threads, and makes more of it if threads are free.
+    pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        self.promote_backups(jobs, out);
+        while !self.leaving
+            && let Some(job) = self.next_job(jobs, out)
+            && let Some(job) = jobs.wake(job)
+        {
+            if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
+                && !self.is_searching(job, &subtree)
+            {
+                self.start(job, subtree, generation, false, out);
+            }
+        }
+        let mut wanted = self.free_threads(out).saturating_sub(self.shares_due(out) + self.queue.len());
+        while wanted > 0 && self.ask_to_share(|_| true, Duration::ZERO, out) {
+            wanted -= 1;
+        }
+    }
+
+    /// The most deserving job that a worker can start on.
+    fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
+        for id in self.most_deserving_first(jobs) {
+            // Those behind it wait too, or its turn might never come.
+            if !self.part_from_suspects(jobs.get(id)?, jobs, out) {
+                return None;
+            }
+            if self.make_room(id, jobs, out) {
+                return Some(id);
+            }
+        }
+        None
+    }
+
+    /// A job that must run alone takes turns for the whole peer. Returns whether no worker is in `job`'s way.
+    fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
+        let is_in_the_way = |slot: &Slot| slot.job != job.id && (slot.is_alone || job.quarantine.alone);
+        for (&worker, slot) in &mut self.slots {
+            if !is_in_the_way(slot) || slot.state != State::Active || slot.is_presolving() {
+                continue;
+            } else if slot.is_spare {
+                slot.stop(worker, Order::Abort, State::Dismissed, out);
+            } else if out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)) {
+                slot.stop(worker, Order::Yield, State::Stopping, out);
+            }
+        }
+        !self.slots.values().any(|slot| is_in_the_way(slot) && slot.state != State::Dismissed)
+    }
+
+    /// Evens out the threads among the jobs held here. It runs once a beat.
+    pub fn even_out(&mut self, jobs: &Jobs, out: &mut Outbox) {
+        for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
+            if self.workers_on(job.id) > 0 && self.overserved_beside(job, jobs).is_some() {
+                self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
+            }
+        }
+    }
+
+    /// A subtree can reach a peer twice, and claims do not tell a peer's own workers apart.
+    fn is_searching(&self, job: &Job, subtree: &Subtree) -> bool {
+        let mut working = self.slots.values().filter(|slot| slot.is_working() && slot.job == job.id);
+        working.any(|slot| slot.subtree.part == subtree.part && subtree.code.starts_with(&slot.subtree.code))
+    }
+
+    fn share_of(&self, job: &Job, extra_workers: usize) -> f64 {
+        (self.workers_on(job.id) + extra_workers) as f64 / job.weight()
+    }
+
+    /// The queued jobs, by their share of this peer and then by how long they have waited. Of new jobs the largest
+    /// file goes first, or its presolve would run on alone at the end of a batch.
+    fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
+        let mut ready: Vec<&Job> =
+            self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
+        ready.retain(|job| job.file.instance.is_some());
+        let wait = |job: &Job| (job.last_served, Reverse(job.spec.file.length));
+        ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
+        ready.into_iter().map(|job| job.id).collect()
+    }
+
+    /// A job that would have the larger share even after giving `job` a thread.
+    fn overserved_beside(&self, job: &Job, jobs: &Jobs) -> Option<JobId> {
+        let others = jobs.running().filter(|other| self.workers_on(other.id) > 1);
+        let largest = others.max_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)))?;
+        (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
+    }
+
+    /// Presolves keep their workers to the end, so the last worker is only for one that looks much easier than all.
+    fn would_block_easy_jobs(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        let presolving = self.slots.values().filter(|slot| slot.is_presolving());
+        let sizes: Vec<u32> =
+            presolving.filter_map(|slot| Some(jobs.get(slot.job)?.spec.file.length)).collect();
+        job.search.is_none()
+            && sizes.len() + 1 >= out.config.most_workers()
+            && sizes.iter().any(|size| size / MUCH_SMALLER < job.spec.file.length)
+    }
+
+    /// Returns whether a worker can start on `job`, having stopped another if need be.
+    fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
+        let Some(job) = jobs.get(job).filter(|job| !self.would_block_easy_jobs(job, jobs, out)) else {
+            return false;
+        };
+        if !self.make_memory_for(job, jobs, out) {
+            return false;
+        }
+        let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
+        let (threads, has_thread) = (out.config.threads, self.slots.len() < self.throttle.most_workers(out));
+        let mut has_had_its_turn =
+            |slot: &Slot| starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing));
+        // Presolve cannot stop halfway. Once it has had its turn, the other job runs beside it.
+        let in_the_way = self.slots.values().filter(|slot| slot.state == State::Active);
+        let in_the_way = in_the_way.filter(|slot| !(slot.is_presolving() && has_had_its_turn(slot))).count();
+        let will_have_thread = has_thread || self.slots.values().any(|slot| slot.state != State::Active);
+        if in_the_way < threads && will_have_thread {
+            return has_thread;
+        }
+        let mut must_yield = |slot: &Slot| {
+            slot.is_spare
+                || (!slot.is_presolving() && (Some(slot.job) == overserved || has_had_its_turn(slot)))
+        };
+        let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
+        match able.min_by_key(|(_, slot)| (!slot.is_spare, slot.since)) {
+            Some((&worker, slot)) if slot.is_spare => slot.stop(worker, Order::Abort, State::Dismissed, out),
+            Some((&worker, slot)) => slot.stop(worker, Order::Yield, State::Stopping, out),
+            None => return false,
+        }
+        has_thread
+    }
+
+    pub(super) fn start(
+        &mut self,
+        job: &mut Job,
+        subtree: Subtree,
+        generation: u32,
+        is_spare: bool,
+        out: &mut Outbox,
+    ) {
+        let seed = out.rng.random();
+        let part = job.search.as_ref().zip(subtree.part);
+        let part = part.and_then(|(search, index)| Some((search, index, search.parts.get(index as usize)?)));
+        let (work, best) = match (part, job.file.instance.clone()) {
+            (Some((search, index, part)), _) => {
+                let (problem, code) = (part.ledger.problem().clone(), subtree.code.clone());
+                let work = if is_spare {
+                    Work::Improve { problem, seed }
+                } else {
+                    Work::Search {
+                        problem,
+                        code,
+                        plan: (search.offer.id.digest, search.bytes.clone()),
+                        part: index,
+                    }
+                };
+                (work, Some(part.ledger.best().clone()))
+            }
+            (None, Some(instance)) => {
+                let threads = (self.free_threads(out) / (1 + self.queue.len())).max(1);
+                (Work::Presolve { instance, threads, seed }, None)
+            }
+            (None, None) => return,
+        };
+        if !is_spare {
+            job.last_served = out.now;
+        }
+        self.last_worker += 1;
+        let (since, heard, state, plan) = (out.now, out.now, State::Active, job.plan());
+        let slot = Slot {
+            job: job.id,
+            plan,
+            subtree,
+            generation,
+            own_nodes: 0,
+            state,
+            is_spare,
+            is_alone: job.quarantine.alone,
+            since,
+            heard,
+            asked: None,
+            aborted: false,
+        };
+        self.slots.insert(self.last_worker, slot);
+        out.effects.push(Effect::Start(
+            self.last_worker,
+            Task { job: job.id, work, best, nodes: job.nodes(), report_every: out.timing.beat },
+        ));
+    }
+}

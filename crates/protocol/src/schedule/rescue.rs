@@ -1,0 +1,185 @@
+//! What is neither finished nor claimed is an orphan, whatever the cause.
+//!
+//! Gateways have the freshest ledgers, so they rescue. The first gateway of the last holder's site acts as the
+//! lease runs out, and every other gateway a few beats later, in a fixed order. Since any peer becomes a gateway
+//! when those before it are gone, one survivor is enough. A double rescue ends when one of the two yields.
+
+use super::claims::{Claims, Lease};
+use super::{Crew, Subtree};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::truth::{Job, Jobs};
+use crate::{Note, Site};
+use search::{Code, Trie};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const SECOND_GATEWAY_WAITS_BEATS: u32 = 2;
+const NEXT_SITE_WAITS_BEATS: u32 = 4;
+
+pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let is_idle = crew.free_threads(out) > 0;
+    let patience: Vec<Duration> =
+        (0..out.config.sites).map(|site| patience(site, is_idle, overlay, out)).collect();
+    let longest =
+        patience.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
+    let on_duty = overlay.gateway_since().filter(|_| !crew.leaving && !overlay.doubts_itself(out));
+    let (now, lease_time) = (out.now, out.timing.lease());
+    let patience_with = |lease: &Lease| patience[usize::from(lease.holder.site)];
+    // A victim's old claim must not hide a thief for as long as a claim from the victim's site is waited for.
+    let stands = |lease: &Lease| lease.expires + patience_with(lease).min(lease_time) > now + lease_time;
+    jobs.for_each_running(|job| {
+        if let Some(since) = on_duty {
+            let watched = out.since(since.max(job.watched_since));
+            // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
+            let unclaimed_too = watched >= patience[usize::from(job.id.0[1]) % patience.len()];
+            if watched >= patience[usize::from(out.me().site)] {
+                let is_due = |last: Option<Lease>, out: &Outbox| {
+                    last.map_or(unclaimed_too, |lease| {
+                        lease.expires + patience_with(&lease) + grace(&lease, overlay, out)
+                            <= now + lease_time
+                    })
+                };
+                rescue_job(job, &stands, is_due, crew, overlay, out);
+            }
+        }
+        job.drop_claims_expired_before(out.now - longest);
+    });
+}
+
+/// How long after its last renewal this peer rescues the claim of a peer in `site`.
+fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Duration {
+    // An idle peer has nothing to lose by recomputing, so it waits only until a renewal is plainly overdue.
+    if is_idle && site == out.me().site && overlay.place() == 0 {
+        return out.timing.silence() + out.timing.beat * if overlay.has_relays(out) { 2 } else { 0 };
+    }
+    let order = (site..out.config.sites).chain(0..site).take_while(|&site| site != out.me().site);
+    let sites_before = order.filter(|&site| !overlay.usable(site).is_empty()).count() as u32;
+    let second = u32::from(overlay.place() > 0);
+    out.timing.lease()
+        + out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
+}
+
+/// Queues what lies under no lease that `stands`, if the latest lease on it says that it `is_due`.
+/// Returns whether there was any.
+pub(super) fn rescue_job(
+    job: &mut Job,
+    stands: &dyn Fn(&Lease) -> bool,
+    is_due: impl Fn(Option<Lease>, &Outbox) -> bool,
+    crew: &mut Crew,
+    overlay: &Overlay,
+    out: &mut Outbox,
+) -> bool {
+    if !job.is_up_to_date() {
+        return false;
+    }
+    let (mut subtrees, mut holders) = (0, BTreeSet::new());
+    for part in job.parts() {
+        let Some((trie, claims)) = job.trie(part).zip(job.claims(part)) else { continue };
+        let mut scan = Scan { claims, trie, stands, orphans: Vec::new() };
+        scan.visit(trie, &mut Code::new(), None);
+        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease, out)) {
+            subtrees += 1;
+            holders.extend(lease.map(|lease| lease.holder));
+            if lease.is_some_and(|lease| overlay.usable(lease.holder.site).is_empty()) {
+                // Of the first generation, so that a holder that turns up again keeps its subtree.
+                crew.reserve.push(job, Subtree { part, code }, 0, out);
+            } else {
+                let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
+                crew.queue.push(job, Subtree { part, code }, generation, out);
+            }
+        }
+    }
+    if subtrees > 0 {
+        job.hurry();
+        // News comes down slowly, and the site's other gateway is next in turn.
+        let others: Vec<_> =
+            overlay.gateways().filter(|&peer| !out.is_abroad(peer) && peer != out.me()).collect();
+        others.into_iter().for_each(|gateway| job.tell_all(gateway, overlay, out));
+        out.stats.rescued += subtrees as u64;
+        let boots = holders.iter().map(|holder| holder.boot()).collect();
+        let holders = holders.into_iter().filter_map(|holder| overlay.roster.peer_of(holder)).collect();
+        out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders, boots });
+    }
+    subtrees > 0
+}
+
+/// A holder that was heard from well after its last renewal is alive, and under load its claims may just be late.
+/// It gets one more lease, and no more, since it may also have given the subtree away.
+fn grace(lease: &Lease, overlay: &Overlay, out: &Outbox) -> Duration {
+    let renewed = lease.expires - out.timing.lease();
+    let is_alive =
+        overlay.roster.last_heard(lease.holder).is_some_and(|heard| heard > renewed + out.timing.beat * 3);
+    if overlay.has_relays(out) && is_alive { out.timing.lease() } else { Duration::ZERO }
+}
+
+struct Scan<'a> {
+    claims: &'a Claims,
+    trie: &'a Trie,
+    stands: &'a dyn Fn(&Lease) -> bool,
+    /// Each with the lease on it that was renewed last.
+    orphans: Vec<(Code, Option<Lease>)>,
+}
+
+impl Scan<'_> {
+    fn visit(&mut self, node: &Trie, code: &mut Code, mut last: Option<Lease>) {
+        if node.is_finished() {
+            return;
+        }
+        let mut leases =
+            self.claims.under(code).filter(|(under, _)| self.trie.wanted(under).is_some()).peekable();
+        if let Some((_, lease)) = leases.next_if(|(under, _)| under.len() == code.len()) {
+            if (self.stands)(lease) {
+                return;
+            }
+            last = latest(last, lease);
+        }
+        let deeper = leases.peek().is_some();
+        match node.split() {
+            Some(split) if deeper => {
+                drop(leases);
+                for (decision, child) in split.branches() {
+                    code.push(decision);
+                    self.visit(child, code, last);
+                    code.pop();
+                }
+            }
+            // A claim may be known a moment before the splits that lead to it.
+            _ => {
+                for (_, lease) in leases {
+                    if (self.stands)(lease) {
+                        return;
+                    }
+                    last = latest(last, lease);
+                }
+                self.orphans.push((code.clone(), last));
+            }
+        }
+    }
+}
+
+/// With the greater generation of the two, since a rescuer's claim must beat both.
+fn latest(so_far: Option<Lease>, lease: &Lease) -> Option<Lease> {
+    let so_far = so_far.unwrap_or(*lease);
+    let mut latest = if so_far.expires > lease.expires { so_far } else { *lease };
+    latest.generation = so_far.generation.max(lease.generation);
+    Some(latest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use search::Decision;
+
+    #[test]
+    fn an_orphan_has_the_date_of_its_latest_lease_and_the_generation_of_its_greatest() {
+        let (mut claims, mut out) = (Claims::default(), Outbox::for_test(0, 1));
+        claims.claim(&[], 5, &out);
+        out.now += out.timing.beat;
+        claims.claim(&[Decision::new(7, true)], 0, &out);
+        let mut scan = Scan { claims: &claims, trie: Trie::blank(), stands: &|_| false, orphans: Vec::new() };
+        scan.visit(Trie::blank(), &mut Code::new(), None);
+        let [(_, Some(lease))] = scan.orphans[..] else { panic!("not one orphan") };
+        assert_eq!((lease.expires, lease.generation), (out.now + out.timing.lease(), 5));
+    }
+}

@@ -1,0 +1,191 @@
+//! A **pass** pulls from one neighbour the summaries that differ from this peer's own.
+//!
+//! It begins when a beat shows another catalog, narrows the difference down by spans of ids, and then asks for a page
+//! at a time. The peer that lacks something sets the pace, so nothing is sent again while it is still being fetched.
+
+use super::Completeness;
+use crate::base::message::{Body, Summary};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::spread::{Difference, Downloads, Gist, Sketch, Span};
+use crate::truth::{Jobs, Reach};
+use crate::{Incarnation, JobId, PeerId, Time};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// The most summaries in one answer.
+const PAGE: usize = 64;
+/// The next page is asked for while fewer jobs than this are on their way. That covers the round trips of one page.
+const WINDOW: usize = 3 * PAGE;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Comparison {
+    round: u32,
+    span: Span,
+    sketch: Sketch,
+    wants_reach: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Differences {
+    round: u32,
+    source: Source,
+    is_refilling: bool,
+    /// The parts of the span to look into, one bit each.
+    parts: u16,
+    summaries: Vec<Summary>,
+    /// The first job that did not fit.
+    more: Option<JobId>,
+    reach: Vec<(JobId, Reach)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    incarnation: Incarnation,
+    pub completeness: Completeness,
+}
+
+/// What a neighbour had during one whole pass.
+pub struct Outcome {
+    pub source: Source,
+    /// The jobs of which it had more than this peer.
+    pub lacking: BTreeSet<JobId>,
+    /// How far its running jobs had got.
+    pub reach: BTreeMap<JobId, Reach>,
+}
+
+#[derive(Default)]
+pub struct Passes {
+    under_way: BTreeMap<PeerId, Pass>,
+    /// The jobs that passes have turned up, oldest first, each with the time at which it stops holding others back.
+    fetching: VecDeque<(JobId, Gist, Time)>,
+    /// When a parent last said that it was refilling.
+    parent_refilled: Time,
+}
+
+struct Pass {
+    /// Still to be compared. The last is next.
+    spans: Vec<Span>,
+    /// The open question about that span, and when it is given up.
+    asked: Option<(u32, Time)>,
+    is_catching_up: bool,
+    /// From the first answer on.
+    so_far: Option<Outcome>,
+}
+
+impl Pass {
+    /// Whether it has turned up so much that it must be paced.
+    fn is_long(&self) -> bool {
+        self.so_far.as_ref().is_some_and(|outcome| outcome.lacking.len() >= PAGE)
+    }
+}
+
+impl Passes {
+    /// Whether this peer is far behind some neighbour.
+    pub fn is_refilling(&self) -> bool {
+        self.under_way.values().any(Pass::is_long)
+    }
+
+    pub fn begin(&mut self, with: PeerId, is_catching_up: bool) {
+        let pass = || Pass { spans: vec![Span::ALL], asked: None, is_catching_up, so_far: None };
+        self.under_way.entry(with).or_insert_with(pass);
+    }
+
+    pub fn on_comparison(
+        &self,
+        from: PeerId,
+        Comparison { round, span, sketch, wants_reach }: Comparison,
+        completeness: Completeness,
+        jobs: &Jobs,
+        out: &mut Outbox,
+    ) {
+        let (mut parts, mut summaries, mut more) = (0, Vec::new(), None);
+        match jobs.digests().compare(span, sketch) {
+            Difference::Parts(bits) => parts = bits,
+            Difference::Jobs(differing) => {
+                let mut listed = differing.filter_map(|job| jobs.get(job)?.listing(out));
+                summaries.extend(listed.by_ref().take(PAGE));
+                more = listed.next().map(|summary| summary.job);
+            }
+        }
+        let running = jobs.running().filter(|_| wants_reach);
+        let reach = running.filter_map(|job| Some((job.id, job.reach()?))).collect();
+        let source = Source { incarnation: out.config.incarnation, completeness };
+        let is_refilling = self.is_refilling();
+        let differences = Differences { round, source, is_refilling, parts, summaries, more, reach };
+        out.send(from, Body::Differences(Box::new(differences)));
+    }
+
+    /// Returns the outcome if that ends a pass that began while this peer was catching up.
+    pub fn on_differences(
+        &mut self,
+        from: PeerId,
+        answer: Differences,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        downloads: &mut Downloads,
+        out: &mut Outbox,
+    ) -> Option<Outcome> {
+        let Differences { round, source, is_refilling, parts, summaries, more, reach } = answer;
+        if is_refilling && overlay.is_parent(from, out) {
+            self.parent_refilled = out.now;
+        }
+        // Even an answer that comes too late for its pass is news.
+        let mut lacking = Vec::new();
+        for summary in summaries.into_iter().take(PAGE) {
+            let (job, gist) = (summary.job, summary.gist());
+            jobs.on_listing(from, summary, overlay, downloads, out);
+            if jobs.lacks(job, gist) {
+                lacking.push(job);
+                self.fetching.push_back((job, gist, out.now + out.timing.silence()));
+            }
+        }
+
+        let pass = self.under_way.get_mut(&from)?;
+        pass.asked.take_if(|(asked, _)| *asked == round)?;
+        let span = pass.spans.pop()?;
+        pass.spans.extend(span.parts(parts).rev().chain(more.map(|job| span.from(job))));
+        let first = || Outcome { source, lacking: BTreeSet::new(), reach: reach.into_iter().collect() };
+        let outcome = pass.so_far.get_or_insert_with(first);
+        outcome.lacking.extend(lacking);
+        outcome.source.completeness = outcome.source.completeness.min(source.completeness);
+        if outcome.source.incarnation != source.incarnation {
+            self.under_way.remove(&from);
+            return None;
+        }
+        let ended = if pass.spans.is_empty() { self.under_way.remove(&from)? } else { return None };
+        ended.so_far.filter(|_| ended.is_catching_up)
+    }
+
+    /// A pass that is given up begins again at the next beat, and skips what it had already brought.
+    pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        while self
+            .fetching
+            .pop_front_if(|(job, gist, until)| out.now > *until || !jobs.lacks(*job, *gist))
+            .is_some()
+        {}
+        self.under_way.retain(|&peer, pass| {
+            overlay.is_linked(peer) && pass.asked.is_none_or(|(_, deadline)| out.now < deadline)
+        });
+        let turn = self.next_to_refill_from(out);
+        for (&peer, pass) in &mut self.under_way {
+            if let (None, Some(&span)) = (pass.asked, pass.spans.last())
+                && (!pass.is_long() || turn == Some(peer))
+            {
+                let (round, wants_reach) = (out.rng.random(), pass.is_catching_up && pass.so_far.is_none());
+                pass.asked = Some((round, out.now + out.timing.silence()));
+                let sketch = jobs.digests().sketch(span);
+                out.send(peer, Body::Comparison(Box::new(Comparison { round, span, sketch, wants_reach })));
+            }
+        }
+    }
+
+    /// A long history comes from one neighbour, at home if possible, and enters a site through one gateway.
+    fn next_to_refill_from(&self, out: &Outbox) -> Option<PeerId> {
+        let long = self.under_way.iter().filter(|(_, pass)| pass.is_long()).map(|(&peer, _)| peer);
+        let nearest = long.min_by_key(|&peer| out.is_abroad(peer))?;
+        let is_coming = out.is_abroad(nearest) && out.since(self.parent_refilled) < out.timing.silence();
+        (self.fetching.len() < WINDOW && !is_coming).then_some(nearest)
+    }
+}

@@ -1,0 +1,319 @@
+//! Files and plans are pulled in chunks.
+//!
+//! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
+//! Less than the link's bandwidth times its delay is ever in flight, so no queue builds up in front of
+//! solutions. Each site takes a batch in an order of its own, so a file soon has a second site, and the third
+//! can fetch it from there.
+
+use crate::base::message::Body;
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::truth::file::Need;
+use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const CHUNK_BYTES: usize = 32 << 10;
+const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
+const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
+/// What a chunk in flight counts for, however small it is.
+const LEAST_CHUNK_BYTES: usize = 4 << 10;
+/// A blob of more chunks than this is large. The file of a 6,000-town map is not.
+const PROMPT_CHUNKS: u32 = 128;
+/// Busy peers of a large site take turns at a large blob. The turns are spread over a beat for this many chunks.
+const LEAVES_CHUNKS_PER_BEAT: f64 = 3.0;
+const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
+/// How much the order of a batch differs from site to site.
+const STAGGER: u32 = 2;
+const MOST_SOURCES: usize = 8;
+/// Beyond this many downloads, those that only make a copy are put aside.
+const MOST_ACTIVE: usize = 128;
+
+#[derive(Default)]
+pub struct Downloads {
+    active: BTreeMap<(JobId, BlobId), Download>,
+    /// Every event walks the active ones, and a peer with an empty disk wants the file of every old job at once.
+    put_aside: BTreeMap<(JobId, BlobId), Download>,
+}
+
+struct Download {
+    since: Time,
+    /// Its place in the queue.
+    due: Time,
+    /// When it was offered, or the site last got a blob that was ahead of it.
+    waiting_since: Time,
+    /// When the chunks in flight will have been silent for too long.
+    stalls_at: Time,
+    need: Need,
+    sources: VecDeque<PeerId>,
+    chunks: BTreeMap<u32, Vec<u8>>,
+    in_flight: BTreeMap<u32, (PeerId, Time)>,
+    /// Chunks below this have all been asked for, unless they are in `lost`.
+    next: u32,
+    lost: Vec<u32>,
+}
+
+/// An empty blob is one empty chunk.
+fn chunk_count(blob: BlobId) -> u32 {
+    blob.length.div_ceil(CHUNK_BYTES as u32).max(1)
+}
+
+fn chunk_weight(blob: BlobId) -> usize {
+    (blob.length as usize).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES)
+}
+
+/// A generous time for crossing a slow link: a beat for each MiB.
+fn transfer_time(blob: BlobId, out: &Outbox) -> Duration {
+    out.timing.beat.mul_f64(f64::from(blob.length) / f64::from(1 << 20))
+}
+
+pub fn is_large(blob: BlobId) -> bool {
+    chunk_count(blob) > PROMPT_CHUNKS
+}
+
+impl Downloads {
+    pub fn serve(to: PeerId, job: JobId, blob: BlobId, index: u32, bytes: &[u8], out: &mut Outbox) {
+        if index < chunk_count(blob) {
+            let chunk = bytes.chunks(CHUNK_BYTES).nth(index as usize).unwrap_or_default();
+            out.send(to, Body::Chunk { job, blob, index, bytes: chunk.to_vec().into() });
+        }
+    }
+
+    /// `source` has a blob that this peer wants.
+    pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
+        let is_put_aside = self.put_aside.contains_key(&(job, blob));
+        let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
+        let download = downloads.entry((job, blob)).or_insert_with(|| Download::new(job, blob, out));
+        if source != out.me() && !download.sources.contains(&source) {
+            download.sources.truncate(MOST_SOURCES - 1);
+            download.sources.push_back(source);
+        }
+    }
+
+    pub fn set_need(&mut self, job: JobId, blob: BlobId, need: Need) {
+        let key = (job, blob);
+        let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };
+        let can_wait =
+            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE;
+        let downloads = if can_wait { &mut self.put_aside } else { &mut self.active };
+        downloads.insert(key, Download { need, ..download });
+    }
+
+    pub fn cancel(&mut self, job: JobId, blob: BlobId) {
+        self.active.remove(&(job, blob));
+        self.put_aside.remove(&(job, blob));
+    }
+
+    pub fn keep_only(&mut self, job: JobId, blobs: [Option<BlobId>; 2]) {
+        self.active.retain(|&(other, blob), _| other != job || blobs.contains(&Some(blob)));
+    }
+
+    /// Returns the blob once it is whole and matches its digest.
+    pub fn on_chunk(
+        &mut self,
+        job: JobId,
+        blob: BlobId,
+        index: u32,
+        bytes: Vec<u8>,
+        out: &mut Outbox,
+    ) -> Option<Bytes> {
+        let download = self.active.get_mut(&(job, blob)).filter(|download| index < download.next)?;
+        if bytes.len() <= CHUNK_BYTES {
+            download.stalls_at = out.timer(out.timing.retry());
+            download.in_flight.remove(&index);
+            download.lost.retain(|&lost| lost != index);
+            download.chunks.insert(index, bytes);
+        }
+        if download.chunks.len() < chunk_count(blob) as usize {
+            return None;
+        }
+        let done = self.active.remove(&(job, blob))?;
+        let behind = self.active.values_mut().filter(|other| other.due >= done.due);
+        behind.for_each(|other| other.waiting_since = out.now);
+        let whole: Bytes = done.chunks.into_values().collect::<Vec<_>>().concat().into();
+        (BlobId::of(&whole) == blob).then_some(whole)
+    }
+
+    pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
+        let takes_turns = is_busy && overlay.is_below_gateways(out);
+        self.give_up_on_slow_sources(out);
+        self.take_up_more();
+        let mut in_flight = BTreeMap::<Site, usize>::new();
+        for (&(_, blob), download) in &self.active {
+            for (source, _) in download.in_flight.values() {
+                *in_flight.entry(source.site).or_default() += chunk_weight(blob);
+            }
+        }
+        // Old jobs' files come last.
+        let mut queue: Vec<_> = self.active.iter_mut().collect();
+        queue.sort_by_key(|(_, download)| (download.need == Need::Copy, download.due));
+        for (&(job, blob), download) in queue {
+            if takes_turns && download.need != Need::Awaited && !out.is_due(download.turn(blob, overlay, out))
+            {
+                continue;
+            }
+            let Some(source) = download.source(blob, overlay, out) else { continue };
+            let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
+            while *bytes < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
+                && let Some(index) = download.next_chunk(blob)
+            {
+                *bytes += chunk_weight(blob);
+                if download.in_flight.is_empty() {
+                    download.stalls_at = out.timer(out.timing.retry());
+                }
+                download.in_flight.insert(index, (source, out.timer(out.timing.beat * 2)));
+                out.send(source, Body::WantChunk { job, blob, index });
+            }
+        }
+    }
+
+    /// One that has lost all its sources may never end, so it takes no room.
+    fn take_up_more(&mut self) {
+        let moving = self.active.values().filter(|download| !download.sources.is_empty()).count();
+        let more = std::iter::from_fn(|| self.put_aside.pop_first()).take(MOST_ACTIVE.saturating_sub(moving));
+        self.active.extend(more);
+    }
+
+    /// A source that is dropped comes back with its next offer, if it is alive. A batch's files share their
+    /// sources, so what one download has learnt spares the others the wait.
+    fn give_up_on_slow_sources(&mut self, out: &mut Outbox) {
+        let slow: BTreeSet<PeerId> =
+            self.active.values().flat_map(|download| download.slow_sources(out)).collect();
+        for source in slow {
+            for download in self.active.values_mut() {
+                if download.sources.len() > 1 || download.slow_sources(out).contains(&source) {
+                    download.drop_source(source);
+                }
+            }
+        }
+    }
+}
+
+impl Download {
+    fn new(job: JobId, blob: BlobId, out: &Outbox) -> Self {
+        let stagger = (u32::from(job.0[5]) + u32::from(out.me().site)) % u32::from(out.config.sites);
+        // A small blob overtakes a large one, but a stream of them does not starve it.
+        let due = out.now + transfer_time(blob, out) * (1 + stagger * STAGGER);
+        let (sources, chunks, in_flight, lost) = Default::default();
+        let (since, waiting_since, stalls_at) = (out.now, out.now, out.now);
+        Self {
+            since,
+            due,
+            waiting_since,
+            stalls_at,
+            need: Need::Search,
+            sources,
+            chunks,
+            in_flight,
+            next: 0,
+            lost,
+        }
+    }
+
+    /// Another source at home is cheap to try. Across a slow link, asking again would lengthen a queue.
+    fn slow_sources(&self, out: &mut Outbox) -> Vec<PeerId> {
+        let is_slow = |&&(source, deadline): &&(PeerId, Time)| {
+            let has_stand_in = self.sources.iter().any(|&other| other != source && !out.is_abroad(other));
+            out.is_due(deadline) || (has_stand_in && out.is_due(self.stalls_at))
+        };
+        self.in_flight.values().filter(is_slow).map(|&(source, _)| source).collect()
+    }
+
+    fn drop_source(&mut self, source: PeerId) {
+        self.sources.retain(|&other| other != source);
+        let owed = self.in_flight.extract_if(.., |_, &mut (asked, _)| asked == source);
+        self.lost.extend(owed.map(|(index, _)| index));
+    }
+
+    fn source(&self, blob: BlobId, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
+        let first = *self.sources.front()?;
+        if let Some(&at_home) = self.sources.iter().find(|&&source| !out.is_abroad(source)) {
+            return Some(at_home);
+        }
+        let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
+        let may_cross =
+            at_once || out.is_due(self.waiting_since + out.timing.beat + transfer_time(blob, out));
+        // The site that offered it first is likely to have the rest of a batch to send.
+        let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
+        may_cross.then_some(third_site.unwrap_or(first))
+    }
+
+    /// One after another, they never all stall at once, the first are searching long before all could have finished
+    /// side by side, and leaves whose turn comes after the job's end are spared the file.
+    fn turn(&self, blob: BlobId, overlay: &Overlay, out: &Outbox) -> Time {
+        let pace = if overlay.may_put_off() { LEAVES_CHUNKS_PER_BEAT } else { RELAYS_CHUNKS_PER_BEAT };
+        let beats = f64::from(chunk_count(blob).saturating_sub(PROMPT_CHUNKS)) / pace;
+        let place = search::mix(out.me().rank() ^ u64::from(blob.length)) as f64 / u64::MAX as f64;
+        self.since + out.timing.beat.mul_f64(if self.next > 0 { 0.0 } else { beats * place })
+    }
+
+    fn next_chunk(&mut self, blob: BlobId) -> Option<u32> {
+        self.lost.pop().or_else(|| {
+            (self.next < chunk_count(blob)).then(|| {
+                self.next += 1;
+                self.next - 1
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Effect;
+    use crate::base::codec;
+    use crate::base::message::Envelope;
+
+    /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
+    fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> Duration {
+        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
+        let (start, file) = (out.now, vec![0; 10 * CHUNK_BYTES]);
+        for number in 0..files {
+            let job = crate::Digest::of(&[number]);
+            [dead, live].into_iter().for_each(|source| downloads.offer(job, BlobId::of(&file), source, &out));
+        }
+        while !downloads.active.is_empty() {
+            out.next_tick = Time::MAX;
+            downloads.advance(&Overlay::default(), false, &mut out);
+            let mut wake = out.next_tick;
+            for effect in std::mem::take(&mut out.effects) {
+                if let Effect::Send { to, message, .. } = effect
+                    && to == live.address
+                    && let Some(Envelope { body: Body::WantChunk { job, blob, index }, .. }) =
+                        codec::decode(&message)
+                {
+                    downloads.on_chunk(job, blob, index, vec![0; CHUNK_BYTES], &mut out);
+                    wake = out.now;
+                }
+            }
+            out.now = wake;
+        }
+        out.since(start)
+    }
+
+    #[test]
+    fn a_long_history_is_copied_a_few_files_at_a_time() {
+        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
+        let blob = BlobId::of(&[]);
+        for job in (0..1000u32).map(|number| crate::Digest::of(&number.to_le_bytes())) {
+            downloads.offer(job, blob, PeerId::for_test(0, 1), &out);
+            downloads.set_need(job, blob, Need::Copy);
+        }
+        for _ in 0..1000 {
+            downloads.advance(&Overlay::default(), false, &mut out);
+            assert!(downloads.active.len() <= MOST_ACTIVE);
+            let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
+            let (&(job, _), _) = asked.unwrap();
+            assert!(downloads.on_chunk(job, blob, 0, Vec::new(), &mut out).is_some());
+        }
+    }
+
+    #[test]
+    fn a_dead_source_delays_a_whole_batch_once() {
+        let timing = crate::Timing::default();
+        let (home, abroad) = (|number| PeerId::for_test(0, number), |site| PeerId::for_test(site, 1));
+        assert_eq!(time_to_fetch(40, home(1), home(2)), timing.retry());
+        assert_eq!(time_to_fetch(40, home(1), abroad(1)), timing.beat * 2);
+        assert_eq!(time_to_fetch(40, abroad(1), PeerId::for_test(1, 2)), timing.beat * 2);
+    }
+}

@@ -1,0 +1,14 @@
+//! How what one peer holds of a job reaches the others.
+
+pub mod catalog;
+pub mod catch_up;
+mod digests;
+pub mod download;
+mod excerpts;
+pub mod gossip;
+mod solutions;
+
+pub use catalog::{Catalog, Gist};
+pub use digests::{Difference, Sketch, Span};
+pub use download::Downloads;
+pub use excerpts::Outlook;

@@ -1,0 +1,70 @@
+//! Better solutions are flooded at once over the overlay, ahead of all other traffic.
+//!
+//! Each peer has two parents, so that a death delays no solution. A leaf's second copy follows a moment after the
+//! first, since leaves are most of the fleet and their copies would get in each other's way.
+
+use crate::base::message::{Body, PartId};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::truth::Job;
+use crate::{Note, PeerId};
+use search::Solution;
+use std::sync::Arc;
+
+impl Job {
+    /// A solution for one part, from a neighbour or from this peer's own worker. Returns whether it is better.
+    pub fn on_solution(
+        &mut self,
+        from: Option<PeerId>,
+        id: PartId,
+        solution: &Arc<Solution>,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) -> bool {
+        let search = self.search.as_mut().filter(|search| search.offer.id.digest == id.plan);
+        let Some(search) = search else { return false };
+        if !search.offer(id.part, solution) {
+            return false;
+        }
+        // What came from above or from abroad has been sent to the other parent or the other sites too.
+        let from_above = from.is_some_and(|from| overlay.is_parent(from, out));
+        let from_abroad = from.is_some_and(|from| out.is_abroad(from));
+        let has_it = |peer| {
+            Some(peer) == from
+                || (from_above && overlay.is_parent(peer, out))
+                || (from_abroad && out.is_abroad(peer))
+        };
+        let (later, mut now): (Vec<_>, Vec<_>) =
+            overlay.links().filter(|&peer| !has_it(peer)).partition(|&peer| overlay.is_backup_of_leaf(peer));
+        now.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
+        out.multicast(now, Body::Solution(id, solution.clone()));
+        if !later.is_empty() {
+            search.second_copies.entry(id.part).or_insert_with(|| out.timer(out.timing.second_copy()));
+        }
+        let (job, part, cost) = (self.id.to_string(), id.part, solution.cost);
+        out.note(Note::Solution { job, part, cost, found: from.is_none() });
+        true
+    }
+
+    /// Of a burst of solutions only the last is copied.
+    pub(crate) fn send_second_copies(&mut self, overlay: &Overlay, out: &mut Outbox) {
+        let Some(search) = &mut self.search else { return };
+        let (job, plan) = (self.id, search.offer.id.digest);
+        search.second_copies.retain(|&part, &mut due| {
+            let is_due = out.is_due(due);
+            if is_due {
+                let best = search.parts[part as usize].ledger.best().clone();
+                let leaves = overlay.links().filter(|&peer| overlay.is_backup_of_leaf(peer));
+                out.multicast(leaves, Body::Solution(PartId { job, plan, part }, best));
+            }
+            !is_due
+        });
+    }
+
+    pub fn send_solution(&self, to: PeerId, id: PartId, out: &mut Outbox) {
+        let search = self.search.as_ref().filter(|_| self.plan() == Some(id.plan));
+        if let Some(part) = search.and_then(|search| search.parts.get(id.part as usize)) {
+            out.send(to, Body::Solution(id, part.ledger.best().clone()));
+        }
+    }
+}

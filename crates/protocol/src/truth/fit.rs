@@ -1,0 +1,118 @@
+//! Which peers have the memory for a job (rule 11).
+//!
+//! Its [`Needs`] rule some out from the start. The rest is measured: a peer whose one worker outgrows its memory says
+//! so. One such word rules out only that peer, which may have troubles of its own. A second rules out all that are no larger.
+
+use crate::{BlobId, Config, Incarnation, Mib, Needs};
+use serde::{Deserialize, Serialize};
+
+/// One boot of a peer, and its memory.
+pub type Capacity = (Mib, Incarnation);
+
+/// The two largest peers that the job has outgrown, the larger first. It merges in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outgrown([Option<Capacity>; 2]);
+
+/// Whether this peer keeps the job's file parsed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Uptake {
+    /// There is nothing to do for it here.
+    Unwanted,
+    /// There is, but other jobs fill the memory.
+    Waiting,
+    TakenOn,
+}
+
+pub struct Fit {
+    needs: Needs,
+    me: Capacity,
+    outgrown: Outgrown,
+    pub uptake: Uptake,
+    /// The plan that others are searching, if this peer does without it.
+    pub declined_plan: Option<BlobId>,
+}
+
+impl Fit {
+    pub fn new(needs: Needs, config: &Config) -> Self {
+        let me = (config.memory, config.incarnation);
+        Self { needs, me, outgrown: Outgrown::default(), uptake: Uptake::Unwanted, declined_plan: None }
+    }
+
+    pub fn outgrown(&self) -> Outgrown {
+        self.outgrown
+    }
+
+    pub fn merge(&mut self, other: Outgrown) {
+        let mut both: Vec<Capacity> = self.outgrown.0.into_iter().chain(other.0).flatten().collect();
+        both.sort_unstable();
+        both.dedup();
+        self.outgrown = Outgrown([both.pop(), both.pop()]);
+    }
+
+    pub fn outgrew_this_peer(&mut self) {
+        self.merge(Outgrown([Some(self.me), None]));
+    }
+
+    /// Whether such a peer may work on the job.
+    pub fn suits(&self, peer: Capacity) -> bool {
+        self.suits_peers_of(peer.0) && self.outgrown.0[0] != Some(peer)
+    }
+
+    pub fn suits_this_peer(&self) -> bool {
+        self.suits(self.me)
+    }
+
+    pub fn takes_work(&self) -> bool {
+        self.suits_this_peer() && self.uptake != Uptake::Waiting
+    }
+
+    /// Whether this peer should hold the job's ledgers. Its children in the overlay are no larger than it is.
+    pub fn suits_peers_like_this(&self) -> bool {
+        self.suits_peers_of(self.me.0)
+    }
+
+    /// Putting a file's chunks together takes three times their size.
+    pub fn can_fetch(&self, file: BlobId) -> bool {
+        (file.length >> 20) * 3 <= self.me.0
+    }
+
+    pub fn can_be_read_here(&self) -> bool {
+        self.needs.to_read <= self.me.0
+    }
+
+    fn suits_peers_of(&self, memory: Mib) -> bool {
+        memory >= self.needs.to_work.max(self.needs.to_read)
+            && self.outgrown.0[1].is_none_or(|(outgrown, _)| memory > outgrown)
+    }
+
+    /// For the user, when it suits no peer.
+    pub fn complaint(&self, largest: Mib) -> String {
+        let evidence = match self.outgrown.0[0] {
+            Some((memory, _)) => format!("One thread outgrew {memory} MiB"),
+            None => format!("It needs {} MiB to begin", self.needs.to_work.max(self.needs.to_read)),
+        };
+        format!(
+            "set aside: the job needs more memory than any peer has. {evidence}, and the largest peer has \
+             {largest} MiB for jobs. Start a peer with a larger --memory, and resume the job"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::base::outbox::Outbox;
+
+    #[test]
+    fn one_peers_word_rules_out_itself_and_a_second_all_that_are_no_larger() {
+        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, &Outbox::for_test(0, 0).config);
+        let suited =
+            |fit: &Fit| [(99, 1), (200, 2), (200, 3), (300, 4), (300, 5)].map(|peer| fit.suits(peer));
+        for _repeated in 0..2 {
+            fit.merge(Outgrown([Some((300, 4)), None]));
+            assert_eq!(suited(&fit), [false, true, true, false, true]);
+        }
+        fit.merge(Outgrown([Some((200, 2)), None]));
+        assert_eq!(suited(&fit), [false, false, false, false, true]);
+    }
+}

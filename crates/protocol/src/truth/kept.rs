@@ -1,0 +1,283 @@
+//! The progress of a job that stopped unproved: its plan and its ledgers (rule 11).
+//!
+//! It lies on every peer's disk, and only its fingerprint is in memory and in the job's summary. A peer whose
+//! neighbour shows another fingerprint reads its own copy, merges the neighbour's, and writes the result. So the
+//! last seconds of work, both sides of a partition and a wiped disk all end in one copy, and then nothing is sent.
+
+use super::save::Checkpoint;
+use super::{PlanOffer, Snapshot};
+use crate::base::message::Body;
+use crate::base::outbox::Outbox;
+use crate::spread::Downloads;
+use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, MAX_BLOB_BYTES, PeerId, Time};
+use search::{Cost, Trie};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// It stays in memory for this long after it was last needed.
+const LINGER_BEATS: u32 = 10;
+
+/// Names what a peer keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeptOffer {
+    plan: PlanOffer,
+    pub(crate) fingerprint: u64,
+}
+
+/// Ledgers with their plan, without which they mean nothing.
+#[derive(Clone)]
+pub struct Progress {
+    pub ledgers: Snapshot,
+    pub plan: Bytes,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    /// The disk has not been looked at since the boot, or since the job stopped.
+    #[default]
+    Unknown,
+    OnDisk,
+    ReadingLedgers,
+    /// The disk's ledgers are these.
+    ReadingPlan(KeptOffer),
+    InMemory,
+    /// Nobody can use it any more.
+    Released,
+}
+
+#[derive(Default)]
+pub struct Kept {
+    stage: Stage,
+    offer: Option<KeptOffer>,
+    stored: Option<KeptOffer>,
+    progress: Option<Progress>,
+    /// Ledgers that wait for their plan.
+    planless: Option<Snapshot>,
+    needed_until: Time,
+    /// Neighbours that keep something else.
+    sources: BTreeMap<PeerId, KeptOffer>,
+    next_ask: Time,
+    askers: BTreeSet<PeerId>,
+}
+
+impl KeptOffer {
+    fn of(ledgers: &Snapshot) -> Self {
+        Self { plan: ledgers.plan, fingerprint: ledgers.fingerprint() }
+    }
+}
+
+impl Kept {
+    pub fn offer(&self) -> Option<KeptOffer> {
+        self.offer
+    }
+
+    /// Has it read from the disk, if need be. Returns whether it has been.
+    pub fn load(&mut self, out: &Outbox) -> bool {
+        self.needed_until = out.now + out.timing.beat * LINGER_BEATS;
+        matches!(self.stage, Stage::InMemory | Stage::Released)
+    }
+
+    pub fn progress(&self) -> Option<&Progress> {
+        self.progress.as_ref().filter(|_| self.stage == Stage::InMemory)
+    }
+
+    /// Whether the disk has been looked at, and nothing has been needed of it for a while.
+    pub fn is_at_rest(&self) -> bool {
+        self.stage == Stage::OnDisk
+    }
+
+    pub fn release(&mut self) {
+        *self = Self { stage: Stage::Released, ..Self::default() };
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.stage == Stage::Released
+    }
+
+    pub fn keep(&mut self, Progress { ledgers, plan }: Progress, out: &Outbox) {
+        if self.is_released() {
+            return;
+        }
+        match &mut self.progress {
+            Some(held) => {
+                let id = ledgers.plan.id;
+                held.ledgers.merge(ledgers);
+                if held.ledgers.plan.id == id {
+                    held.plan = plan;
+                }
+            }
+            None => self.progress = Some(Progress { ledgers, plan }),
+        }
+        self.load(out);
+        self.renew_offer();
+    }
+
+    /// What a worker had finished when it was stopped.
+    pub fn add(&mut self, plan: Digest, part: u32, trie: &Trie, cutoff: Cost) {
+        if let Some(held) = self.progress.as_mut().filter(|held| held.ledgers.plan.id.digest == plan) {
+            held.ledgers.add(part, trie, cutoff);
+            self.renew_offer();
+        }
+    }
+
+    pub fn on_offer(
+        &mut self,
+        job: JobId,
+        from: PeerId,
+        offer: KeptOffer,
+        downloads: &mut Downloads,
+        out: &Outbox,
+    ) {
+        if self.wanted_plan() == Some(offer.plan.id) {
+            downloads.offer(job, offer.plan.id, from, out);
+            self.load(out);
+        } else if self.could_gain_from(offer) {
+            self.sources.insert(from, offer);
+        }
+    }
+
+    pub fn on_asked(&mut self, by: PeerId, out: &Outbox) {
+        if self.offer.is_some() {
+            self.askers.insert(by);
+            self.load(out);
+        }
+    }
+
+    /// A neighbour's answer. One that comes very late is asked for again.
+    pub fn on_ledgers(
+        &mut self,
+        job: JobId,
+        from: PeerId,
+        ledgers: Snapshot,
+        downloads: &mut Downloads,
+        out: &Outbox,
+    ) {
+        if self.stage == Stage::InMemory && ledgers.plan.id.length as usize <= MAX_BLOB_BYTES {
+            let offer = KeptOffer::of(&ledgers);
+            self.merge(ledgers);
+            if self.wanted_plan() == Some(offer.plan.id) {
+                self.on_offer(job, from, offer, downloads, out);
+            }
+        }
+    }
+
+    pub fn wanted_plan(&self) -> Option<BlobId> {
+        self.planless.as_ref().map(|ledgers| ledgers.plan.id)
+    }
+
+    pub fn on_plan(&mut self, id: BlobId, plan: Bytes, out: &Outbox) {
+        if let Some(ledgers) = self.planless.take_if(|ledgers| ledgers.plan.id == id) {
+            self.keep(Progress { ledgers, plan }, out);
+        }
+    }
+
+    /// For a neighbour that is fetching it.
+    pub fn plan(&mut self, id: BlobId, out: &Outbox) -> Option<&Bytes> {
+        self.offer.filter(|offer| offer.plan.id == id)?;
+        self.load(out);
+        self.progress().filter(|held| held.ledgers.plan.id == id).map(|held| &held.plan)
+    }
+
+    pub fn on_ledgers_read(&mut self, job: JobId, checkpoint: Option<Checkpoint>, out: &mut Outbox) {
+        match checkpoint {
+            _ if self.stage != Stage::ReadingLedgers => {}
+            Some(Checkpoint { ledgers, .. }) => {
+                self.stage = Stage::ReadingPlan(KeptOffer::of(&ledgers));
+                self.merge(ledgers);
+                out.effects.push(Effect::Read(Key::Plan(job)));
+            }
+            None => self.finish_reading(None),
+        }
+    }
+
+    pub fn on_plan_read(&mut self, bytes: Option<Bytes>, out: &Outbox) {
+        let Stage::ReadingPlan(found) = self.stage else { return };
+        let intact = bytes.filter(|bytes| BlobId::of(bytes) == found.plan.id);
+        let (stored, needed_until) = (intact.is_some().then_some(found), self.needed_until);
+        intact.into_iter().for_each(|plan| self.on_plan(found.plan.id, plan, out));
+        // A boot only looks, and lets go again.
+        self.needed_until = needed_until;
+        self.finish_reading(stored);
+    }
+
+    /// What the disk has yet to get.
+    pub fn unsaved(&self) -> Option<(KeptOffer, &Progress)> {
+        self.offer.filter(|_| self.offer != self.stored).zip(self.progress())
+    }
+
+    pub fn saved(&mut self) {
+        self.stored = self.offer;
+    }
+
+    /// For a job that has ended. Returns whether anything is still in memory or on its way.
+    pub fn advance(&mut self, job: JobId, out: &mut Outbox) -> bool {
+        let mut sources = std::mem::take(&mut self.sources);
+        sources.retain(|_, &mut offer| self.could_gain_from(offer));
+        self.sources = sources;
+        if !self.sources.is_empty() {
+            self.load(out);
+        }
+        let is_needed = out.now < self.needed_until;
+        match self.stage {
+            Stage::OnDisk if !is_needed => {}
+            Stage::Unknown | Stage::OnDisk => {
+                self.stage = Stage::ReadingLedgers;
+                out.effects.push(Effect::Read(Key::Ledgers(job)));
+            }
+            Stage::InMemory if is_needed => self.exchange(job, out),
+            Stage::InMemory if self.unsaved().is_none() => {
+                *self =
+                    Self { stage: Stage::OnDisk, offer: self.offer, stored: self.stored, ..Self::default() };
+                // Whoever waits for it to come to rest looks once more.
+                return true;
+            }
+            _ => {}
+        }
+        !matches!(self.stage, Stage::OnDisk | Stage::Released)
+    }
+
+    /// Asks once a beat at most, and for each fingerprint once, at home if it can.
+    fn exchange(&mut self, job: JobId, out: &mut Outbox) {
+        let askers = std::mem::take(&mut self.askers);
+        if let Some(held) = self.progress().filter(|_| !askers.is_empty()) {
+            out.multicast(askers, Body::Kept(job, held.ledgers.clone()));
+        }
+        if !self.sources.is_empty() && out.is_due(self.next_ask) {
+            self.next_ask = out.now + out.timing.beat;
+            let mut sources = Vec::from_iter(std::mem::take(&mut self.sources));
+            sources.sort_by_key(|&(peer, offer)| (offer, out.is_abroad(peer)));
+            sources.dedup_by_key(|&mut (_, offer)| offer);
+            out.multicast(sources.into_iter().map(|(peer, _)| peer), Body::WantKept(job));
+        }
+    }
+
+    pub fn could_gain_from(&self, theirs: KeptOffer) -> bool {
+        let is_other =
+            |mine: KeptOffer| mine != theirs && (mine.plan.id == theirs.plan.id || mine.plan < theirs.plan);
+        !self.is_released() && self.offer.is_none_or(is_other)
+    }
+
+    fn merge(&mut self, ledgers: Snapshot) {
+        match (&mut self.progress, &mut self.planless) {
+            (Some(held), _)
+                if held.ledgers.plan.id == ledgers.plan.id || held.ledgers.plan > ledgers.plan =>
+            {
+                held.ledgers.merge(ledgers);
+                self.renew_offer();
+            }
+            (_, Some(planless)) => planless.merge(ledgers),
+            (_, planless) => *planless = Some(ledgers),
+        }
+    }
+
+    fn finish_reading(&mut self, stored: Option<KeptOffer>) {
+        (self.stage, self.stored) = (Stage::InMemory, stored);
+        self.renew_offer();
+    }
+
+    fn renew_offer(&mut self) {
+        if self.stage == Stage::InMemory {
+            self.offer = self.progress.as_ref().map(|held| KeptOffer::of(&held.ledgers));
+        }
+    }
+}
