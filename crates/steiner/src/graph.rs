@@ -90,6 +90,10 @@ impl Graph {
         &self.terminals
     }
 
+    pub fn non_terminals(&self) -> impl Iterator<Item = Vertex> {
+        (0..self.vertex_count() as Vertex).filter(|&vertex| !self.is_terminal(vertex))
+    }
+
     pub fn is_terminal(&self, vertex: Vertex) -> bool {
         self.is_terminal[vertex as usize]
     }

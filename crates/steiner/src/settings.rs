@@ -77,6 +77,8 @@ techniques! {
     FlowBound = "flow-bound",
     /// The bound by independent stars, at the nodes of quasi-bipartite parts.
     StarBound = "star-bound",
+    /// The bound by a covering problem that the graph contains, with lookahead.
+    CoverBound = "cover-bound",
     /// Dives and annealing from the root's relaxation, beside the search.
     Exploring = "exploring",
     /// The dual-ascent bound at the nodes of parts that no other bound suits.
@@ -106,6 +108,7 @@ const CHECKABLE: &[Technique] = &[
     Technique::LpSupport,
     Technique::FlowBound,
     Technique::StarBound,
+    Technique::CoverBound,
     Technique::Exploring,
     Technique::DualAscent,
     Technique::ReducedCosts,

@@ -110,10 +110,11 @@ fn shared_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> Co
 }
 
 /// Settings under which each bound in turn is the one that is used.
-fn each_bound() -> [Settings; 4] {
-    use Technique::{CutLp, FlowBound, StarBound};
-    [&[StarBound][..], &[StarBound, CutLp], &[CutLp, FlowBound], &[StarBound, CutLp, FlowBound]]
-        .map(|off| Settings::default().without(off.iter().copied()))
+fn each_bound() -> [Settings; 5] {
+    use Technique::{CoverBound, CutLp, FlowBound, StarBound};
+    let bounds = [CutLp, FlowBound, StarBound, CoverBound];
+    let only = |kept| Settings::default().without(bounds.into_iter().filter(|&bound| Some(bound) != kept));
+    [Some(CutLp), Some(FlowBound), Some(StarBound), Some(CoverBound), None].map(only)
 }
 
 #[test]
@@ -121,7 +122,7 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
     for seed in 0..3000 {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let mut settings = each_bound()[random.random_range(0..4)];
+        let mut settings = each_bound()[random.random_range(0..5)];
         settings = settings.without(random.random_bool(0.8).then_some(Technique::Heuristics));
         if graph.vertex_count() <= 16 {
             settings = settings.without(Technique::ALL.iter().copied().filter(|_| random.random_bool(0.2)));
@@ -148,9 +149,16 @@ fn walked_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> (C
 /// With no bound and no heuristic, the search alone would try millions of sets of vertices.
 #[test]
 fn presolving_subtrees_afresh_keeps_the_optimum_and_cuts_a_hopeless_search_short() {
-    use Technique::{CutLp, DualAscent, FlowBound, Heuristics, ReducedCosts, StarBound};
-    let settings =
-        Settings::default().without([CutLp, DualAscent, FlowBound, Heuristics, ReducedCosts, StarBound]);
+    use Technique::{CoverBound, CutLp, DualAscent, FlowBound, Heuristics, ReducedCosts, StarBound};
+    let settings = Settings::default().without([
+        CoverBound,
+        CutLp,
+        DualAscent,
+        FlowBound,
+        Heuristics,
+        ReducedCosts,
+        StarBound,
+    ]);
     for seed in 0..40 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let ends = (0..40).flat_map(|from| [[from, from + 1], [from, from + 5]]).filter(|ends| ends[1] < 40);
@@ -182,7 +190,7 @@ fn every_optimum_survives_on_its_own_path() {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let (vertices, optima) = (graph.vertex_count() as u32, optima(&graph, optimum));
-        let settings = each_bound()[random.random_range(1..4)].without([Technique::Heuristics]);
+        let settings = each_bound()[random.random_range(1..5)].without([Technique::Heuristics]);
         let part = Arc::new(Part::new(graph, Vec::new(), &settings));
         let mut cursor = part.clone().cursor();
         for tree in optima.choose_multiple(&mut random, 4) {
@@ -218,7 +226,7 @@ fn the_bounds_agree_on_larger_graphs_with_any_size_of_costs() {
         let off = random.random_bool(0.5).then_some(Technique::Heuristics);
         // The checker follows every node of a verified run.
         if seed % 2 == 0 {
-            verifies(&case, each_bound()[1 + seed as usize / 2 % 2].without(off));
+            verifies(&case, each_bound()[1 + seed as usize / 2 % 3].without(off));
         }
         let optima =
             each_bound().map(|settings| shared_optimum(graph.clone(), settings.without(off), &mut random));

@@ -103,7 +103,13 @@ impl Subject {
 
     /// Every other job must reach its proof, however large its tree grows.
     pub fn is_hopeless(&self, nodes_in_ledger: u64) -> bool {
-        let bounds = [Technique::DualAscent, Technique::FlowBound, Technique::StarBound, Technique::CutLp];
+        let bounds = [
+            Technique::DualAscent,
+            Technique::FlowBound,
+            Technique::StarBound,
+            Technique::CoverBound,
+            Technique::CutLp,
+        ];
         matches!(&self.kind, Kind::Steiner(.., settings) if !bounds.iter().any(|&bound| settings.uses(bound)))
             && nodes_in_ledger > MOST_NODES_WITHOUT_BOUND
     }

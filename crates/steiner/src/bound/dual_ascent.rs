@@ -38,7 +38,22 @@ pub fn noted_dual_ascent(
     stop: &dyn Fn() -> bool,
     notes: &Notes,
 ) -> Option<Dual> {
-    let mut ascent = Ascent::new(graph, root);
+    ascend_from(arc_costs(graph), graph, root, stop, notes)
+}
+
+fn arc_costs(graph: &Graph) -> Vec<Cost> {
+    graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect()
+}
+
+/// The same, with these costs for the arcs.
+pub(super) fn ascend_from(
+    costs: Vec<Cost>,
+    graph: &Graph,
+    root: Vertex,
+    stop: &dyn Fn() -> bool,
+    notes: &Notes,
+) -> Option<Dual> {
+    let mut ascent = Ascent::new(graph, root, costs);
     ascent.raises = notes.are_wanted().then(Raises::default);
     let others = graph.terminals().iter().filter(|&&terminal| terminal != root);
     let mut queue: BinaryHeap<_> =
@@ -122,8 +137,7 @@ struct Ascent<'a> {
 }
 
 impl<'a> Ascent<'a> {
-    fn new(graph: &'a Graph, root: Vertex) -> Self {
-        let reduced = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
+    fn new(graph: &'a Graph, root: Vertex, reduced: Vec<Cost>) -> Self {
         let vertices = graph.vertex_count();
         Self {
             graph,
@@ -281,7 +295,7 @@ mod tests {
                 .filter(|ends| ends[1] < 10_000)
                 .map(|ends| Edge { ends, cost: random.random_range(1..3_000) });
             let graph = Graph::new(10_000, edges.collect(), vec![0, 5_050]);
-            let mut ascent = Ascent::new(&graph, 0);
+            let mut ascent = Ascent::new(&graph, 0, arc_costs(&graph));
             assert!(matches!(ascent.grow(5_050, usize::MAX), Growth::Joined));
             assert!(ascent.queued > 0);
             let free = |tail, next: &crate::graph::Neighbour| {

@@ -1,8 +1,10 @@
 //! Lower bounds, and what their reduced costs rule out.
 //!
 //! All of them see a tree as an arborescence that grows from a root terminal, so each edge is two arcs.
-//! [`dual_ascent`] is quick on any graph. `flow` and `star` are LP relaxations for graphs that need much branching.
+//! [`dual_ascent`] is quick on any graph. `flow`, `star` and `cover` are LP relaxations for graphs that need much
+//! branching.
 
+pub(crate) mod cover;
 pub mod dual_ascent;
 pub(crate) mod flow;
 mod lanes;

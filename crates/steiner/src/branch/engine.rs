@@ -2,9 +2,10 @@
 
 use super::Part;
 use super::ascent_cursor::AscentCursor;
+use super::cover::CoverCursor;
 use super::cut_cursor::CutCursor;
 use super::relaxed_cursor::RelaxedCursor;
-use crate::bound::{flow::Flow, star::Stars};
+use crate::bound::{cover::Model, flow::Flow, star::Stars};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::race::Size;
@@ -22,6 +23,7 @@ pub(crate) enum Engine {
     Flow,
     Cuts,
     Ascent,
+    Cover,
 }
 
 /// Like a [`search::Cursor`], but it counts its work and can pause within a node.
@@ -48,13 +50,14 @@ pub(crate) trait Searcher: Send {
 }
 
 impl Engine {
-    pub const ALL: [Self; 4] = [Self::Stars, Self::Flow, Self::Cuts, Self::Ascent];
+    pub const ALL: [Self; 5] = [Self::Cover, Self::Stars, Self::Flow, Self::Cuts, Self::Ascent];
 
     /// A guess at the work of its root. Dual ascent's is far less, but it is the weakest, and so is tried last.
     pub fn guess(self, size: Size) -> f64 {
         let [vertices, edges, terminals] =
             [size.vertices, size.edges, size.terminals].map(|count| count as f64);
         match self {
+            Self::Cover => 4_000.0 * edges * vertices / terminals,
             Self::Stars => 10_000.0 * edges,
             Self::Flow => 1_000.0 * (terminals + 48.0) * (vertices + edges / 16.0),
             Self::Cuts => 60_000.0 * edges,
@@ -65,7 +68,7 @@ impl Engine {
     /// For a part on which the bounds have not raced.
     pub fn fallback(graph: &Graph, settings: Settings) -> Self {
         let fits = |engine: &Self| engine.is_allowed(Size::of(graph), settings) && engine.suits(graph);
-        [Self::Cuts, Self::Flow, Self::Stars].into_iter().find(fits).unwrap_or(Self::Ascent)
+        [Self::Cuts, Self::Flow, Self::Stars, Self::Cover].into_iter().find(fits).unwrap_or(Self::Ascent)
     }
 
     /// Whether it is switched on, and fits in memory.
@@ -73,6 +76,7 @@ impl Engine {
         match self {
             Self::Ascent => true,
             _ if size.terminals < 2 => false,
+            Self::Cover => settings.uses(Technique::CoverBound),
             Self::Stars => settings.uses(Technique::StarBound),
             Self::Cuts => settings.uses(Technique::CutLp),
             Self::Flow => {
@@ -88,8 +92,14 @@ impl Engine {
         self != Self::Stars || Stars::suit(graph)
     }
 
+    /// Whether it suits the part, and a quick look leaves it a chance there.
+    pub fn may_win(self, part: &Part) -> bool {
+        self.suits(&part.graph) && (self != Self::Cover || Model::is_close(&part.graph, &part.first_tree()))
+    }
+
     pub fn searcher(self, part: Arc<Part>, notes: Notes) -> Box<dyn Searcher> {
         match self {
+            Self::Cover => Box::new(CoverCursor::new(part, notes)),
             Self::Stars => Box::new(RelaxedCursor::<Stars>::new(part, notes)),
             Self::Flow => Box::new(RelaxedCursor::<Flow>::new(part, notes)),
             Self::Cuts => Box::new(CutCursor::new(part, notes)),

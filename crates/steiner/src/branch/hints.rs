@@ -8,22 +8,22 @@ const MEMORY: usize = 64 << 20;
 #[derive(Default)]
 pub struct Hints<State> {
     /// A ring of states, each with the depth of its node.
-    slots: Vec<(usize, State)>,
+    slots: Vec<(Option<usize>, State)>,
 }
 
 impl<State: Hint> Hints<State> {
     pub fn save(&mut self, depth: usize, state: &State) {
         if self.slots.is_empty() {
-            self.slots.resize_with((MEMORY / state.bytes()).clamp(2, 256), Default::default);
+            self.slots.resize_with((MEMORY / state.bytes().max(1)).clamp(2, 256), Default::default);
         }
         let index = depth % self.slots.len();
-        self.slots[index].0 = depth;
+        self.slots[index].0 = Some(depth);
         self.slots[index].1.copy_from(state);
     }
 
     /// What was last saved at `depth`, unless it is gone.
     pub fn saved_at(&self, depth: usize) -> Option<&State> {
         let (saved_depth, state) = &self.slots[depth.checked_rem(self.slots.len())?];
-        (*saved_depth == depth).then_some(state)
+        (*saved_depth == Some(depth)).then_some(state)
     }
 }

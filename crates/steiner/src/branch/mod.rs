@@ -1,12 +1,13 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 //!
 //! `engine` chooses a bound for the part. `relaxed_cursor` searches with an LP relaxation, which `relaxed` steers,
-//! while `scout` runs the heuristics that follow it. `cut_cursor` searches sparse parts with the cut LP, and
-//! `ascent_cursor` those that suit neither.
+//! while `scout` runs the heuristics that follow it. `cover` searches covering problems with lookahead, `cut_cursor`
+//! sparse parts with the cut LP, and `ascent_cursor` those that suit none of these.
 //!
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
 
 mod ascent_cursor;
+mod cover;
 mod cursor;
 mod cut_cursor;
 mod depth_first;
@@ -125,6 +126,10 @@ impl Part {
     /// The edges of a solution. Empty if the bytes are not one.
     pub fn edges_of(&self, solution: &[u8]) -> Vec<EdgeId> {
         self.tree_of(solution).unwrap_or_default().edges
+    }
+
+    fn first_tree(&self) -> Tree {
+        self.tree_of(&self.first.bytes).unwrap_or_default()
     }
 
     pub(crate) fn tree_of(&self, solution: &[u8]) -> Option<Tree> {

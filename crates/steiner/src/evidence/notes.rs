@@ -67,6 +67,15 @@ impl Notes {
         self.push(|| Move::Retract);
     }
 
+    /// Notes that `decision` fails, for the reasons that `show` notes.
+    pub fn refute(&self, decision: Decision, show: impl FnOnce()) {
+        if self.are_wanted() {
+            self.assume(decision);
+            show();
+            self.retract();
+        }
+    }
+
     pub fn take(&self) -> Vec<Move> {
         self.list().map(|mut list| std::mem::take(&mut *list)).unwrap_or_default()
     }

@@ -42,11 +42,12 @@ pub(super) enum Entrant {
 }
 
 impl Entrant {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::AllSubsets,
         Self::Subsets,
         Self::Treewidth,
         Self::Regions,
+        Self::Search(Engine::Cover),
         Self::Search(Engine::Stars),
         Self::Search(Engine::Flow),
         Self::Search(Engine::Cuts),
@@ -82,7 +83,7 @@ impl Entrant {
             Self::Subsets => Box::new(Subsets::new(part)),
             Self::Treewidth => Box::new(Treewidth::new(part)),
             Self::Regions => Box::new(Regions::new(part)?),
-            Self::Search(engine) if engine.suits(part.graph()) => Box::new(Search::new(engine, part, notes)),
+            Self::Search(engine) if engine.may_win(&part) => Box::new(Search::new(engine, part, notes)),
             Self::Search(_) => return None,
         })
     }

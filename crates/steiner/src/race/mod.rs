@@ -225,7 +225,7 @@ impl Race {
         let Lane::Running(method) = &mut self.lanes[lane] else { return (0, Outcome::Undecided) };
         let before = method.work();
         let budget = (TURN * forecast).min(if before > 0 { before as f64 } else { f64::MAX });
-        let turn = method.run(budget as u64 + 1, &mut self.held.context(stop));
+        let turn = method.run((budget as u64).saturating_add(1), &mut self.held.context(stop));
         let work = method.work();
         tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));
         let outcome = match turn {

@@ -125,8 +125,10 @@ fn no_attack_gets_a_false_claim_accepted() {
 
 #[test]
 fn a_dropped_leaf_is_named() {
+    // The cover bound may refute a child that the checker has no need of.
+    let settings = certifying([Technique::Presolve, Technique::CoverBound]);
     let searched = (0..).map(Case::tied).find_map(|case| {
-        let (claim, records) = decode(&certify(&case, certifying([Technique::Presolve]), 1));
+        let (claim, records) = decode(&certify(&case, settings, 1));
         let Some(Record::Fragment { moves, .. }) = records.last() else { return None };
         moves.contains(&Move::Retract).then_some((case, claim, records))
     });

@@ -1,0 +1,19 @@
+//! A bound for graphs whose difficulty is a covering problem: which non-terminals are to serve the terminals.
+//!
+//! [`Model`] turns the graph, once, into a price for each non-terminal and rows of the form "one of these is in the
+//! tree, or it costs so much more". That holds on any graph, and forgets most of what keeps a tree free of cycles.
+//! In return a decision removes rows, so the [`Residual`] problem deep in a search is tiny, and [`Lookahead`] solves
+//! its LP for sixteen children at once.
+
+mod cuts;
+mod lookahead;
+mod model;
+mod residual;
+mod sweep;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+pub use lookahead::{Lookahead, Probe};
+pub use model::Model;
+pub use residual::Residual;

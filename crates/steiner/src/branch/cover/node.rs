@@ -1,0 +1,261 @@
+//! The current node of a search on the cover bound, and what its ancestors left for their children.
+
+use crate::bound::cover::{Lookahead, Model, Probe, Residual};
+use crate::bound::dual_ascent::noted_dual_ascent;
+use crate::bound::relaxation::Hint;
+use crate::bound::subgraph::Status;
+use crate::branch::Part;
+use crate::branch::hints::Hints;
+use crate::evidence::Notes;
+use crate::graph::{Edge, Graph, Vertex};
+use crate::settings::Technique;
+use search::{Context, Cost, Decision};
+use std::sync::Arc;
+
+/// The runs that a node without a parent's multipliers gets before any vertex is tried.
+const WARMING_RUNS: usize = 6;
+/// A subtree is taken to shrink by e to this power when its bound gains one typical price.
+const SHRINKAGE: f32 = 2.5;
+/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
+const WHOLE: f32 = 0.5;
+/// The root looks for cuts between the vertices that have more than this share.
+const SUPPORT: f32 = 0.1;
+
+pub struct Node {
+    part: Arc<Part>,
+    notes: Notes,
+    model: Model,
+    residual: Residual,
+    ancestors: Hints<Parent>,
+    lookahead: Lookahead,
+    /// These three only keep their memory from one use to the next.
+    parent: Parent,
+    probe: Probe,
+    places: Vec<u32>,
+    other_work: u64,
+}
+
+pub enum Progress {
+    Closed,
+    Split(Decision),
+    /// More vertices are decided, so another look may show more.
+    Narrowed,
+    /// The model has grown, so the node must be rebuilt.
+    NewRows,
+}
+
+/// A node that was split, with the lanes of its children.
+#[derive(Default)]
+struct Parent {
+    residual: Residual,
+    vertex: Vertex,
+    children: [Probe; 2],
+}
+
+impl Hint for Parent {
+    fn copy_from(&mut self, other: &Self) {
+        self.residual.copy_from(&other.residual);
+        self.vertex = other.vertex;
+        self.children.iter_mut().zip(&other.children).for_each(|(own, other)| own.copy_from(other));
+    }
+
+    fn bytes(&self) -> usize {
+        2 * self.residual.bytes()
+    }
+}
+
+impl Node {
+    pub fn new(part: Arc<Part>, notes: Notes, context: &dyn Context) -> Self {
+        let best = context.best().and_then(|best| part.tree_of(&best.bytes));
+        let guide = best.unwrap_or_else(|| part.first_tree()).vertices(&part.graph);
+        let model = Model::fitted(&part.graph, &guide, &notes, &|| context.interrupted());
+        Self {
+            lookahead: Lookahead::new(model.typical_price),
+            residual: Residual::default(),
+            ancestors: Hints::default(),
+            parent: Parent::default(),
+            probe: Probe::default(),
+            places: Vec::new(),
+            other_work: 0,
+            model,
+            part,
+            notes,
+        }
+    }
+
+    pub fn status(&self, vertex: Vertex) -> Status {
+        self.residual.statuses[vertex as usize]
+    }
+
+    pub fn work(&self) -> u64 {
+        self.other_work + self.model.work + self.lookahead.work
+    }
+
+    /// Makes the node from the model. False if it holds no tree.
+    pub fn rebuild(&mut self, code: &[Decision], context: &dyn Context) -> bool {
+        self.residual = Residual::new(&self.model, &self.part.graph);
+        self.other_work += 20 * self.residual.size();
+        let is_open = code.iter().all(|&decision| self.residual.decide(decision));
+        if !self.shrink(is_open) {
+            return false;
+        }
+        for run in (1..=WARMING_RUNS).take_while(|_| !context.interrupted()) {
+            self.lookahead.run(&self.residual, 0);
+            self.lookahead.probe(0, &self.residual, None, &mut self.probe);
+            if run == WARMING_RUNS {
+                // An audit shows users only the bounds that the checker has seen.
+                self.model.note(&self.residual, &self.probe, &self.notes);
+            }
+            self.residual.follow(&self.probe);
+        }
+        true
+    }
+
+    /// The same, but from its parent if that is still kept.
+    pub fn inherit(&mut self, code: &[Decision], context: &dyn Context) -> bool {
+        let Some((parent, &decision)) = self.ancestors.saved_at(code.len() - 1).zip(code.last()) else {
+            return self.rebuild(code, context);
+        };
+        self.residual.copy_from(&parent.residual);
+        // Resumed work may follow another worker's split.
+        let probe = (parent.vertex == decision.variable())
+            .then(|| &parent.children[usize::from(decision.included())]);
+        probe.inspect(|probe| self.model.note(&self.residual, probe, &self.notes));
+        let is_open = self.residual.decide(decision) && probe.is_none_or(|probe| self.residual.follow(probe));
+        self.shrink(is_open)
+    }
+
+    /// Follows up new decisions, unless they contradicted each other. False if no tree is left.
+    fn shrink(&mut self, is_open: bool) -> bool {
+        let is_open = is_open && self.residual.shrink(&self.model, &mut self.places, &self.notes);
+        if !is_open {
+            self.notes.cut_off(self.model.root);
+        }
+        is_open
+    }
+
+    pub fn look(&mut self, depth: usize, context: &mut dyn Context) -> Progress {
+        if self.residual.shares().next().is_none() {
+            return self.close_leaf(context);
+        }
+        let threshold = self.model.scale.threshold(self.part.closing_bound(context.cutoff()));
+        self.lookahead.run(&self.residual, Lookahead::CANDIDATES);
+        let tried = self.lookahead.tried();
+        let weaker = |lane: usize| tried[lane].bound.min(tried[lane ^ 1].bound);
+        let strongest = (0..tried.len()).max_by_key(|&lane| weaker(lane)).expect("a vertex is undecided");
+        let bound = weaker(strongest);
+        if bound >= threshold {
+            [strongest, strongest ^ 1].into_iter().for_each(|lane| self.note_closed(lane));
+            return Progress::Closed;
+        }
+        context.raise_bound(self.model.scale.undo(bound).next_multiple_of(self.part.divisor));
+        let survivors = (0..tried.len()).filter(|&lane| tried[lane ^ 1].bound >= threshold);
+        match survivors.max_by_key(|&lane| tried[lane].bound) {
+            Some(survivor) => self.narrow(survivor, threshold),
+            None => self.strengthen(depth, context).unwrap_or_else(|| self.split(depth, threshold)),
+        }
+    }
+
+    /// Decides each vertex that has a closed child, and goes on from the lane of one child that is left.
+    fn narrow(&mut self, survivor: usize, threshold: i64) -> Progress {
+        for lane in 0..self.lookahead.tried().len() {
+            if self.lookahead.tried()[lane].bound >= threshold {
+                self.note_closed(lane);
+            }
+        }
+        self.lookahead.probe(survivor, &self.residual, self.for_deducing(threshold), &mut self.probe);
+        self.model.note(&self.residual, &self.probe, &self.notes);
+        let mut closed = self.lookahead.tried().iter().filter(|child| child.bound >= threshold);
+        let is_open = closed.all(|child| self.residual.decide(child.decision.complement()))
+            && self.residual.follow(&self.probe);
+        if self.shrink(is_open) { Progress::Narrowed } else { Progress::Closed }
+    }
+
+    fn for_deducing(&self, threshold: i64) -> Option<i64> {
+        self.part.settings.uses(Technique::ReducedCosts).then_some(threshold)
+    }
+
+    fn note_closed(&mut self, lane: usize) {
+        self.notes.refute(self.lookahead.tried()[lane].decision, || {
+            self.lookahead.probe(lane, &self.residual, None, &mut self.probe);
+            self.model.note(&self.residual, &self.probe, &self.notes);
+        });
+    }
+
+    /// A whole solution of the LP is a better tree, or has cycles that the model does not see.
+    fn strengthen(&mut self, depth: usize, context: &mut dyn Context) -> Option<Progress> {
+        let doubt: f32 = self.residual.shares().map(|(_, share)| share.min(1.0 - share)).sum();
+        if doubt > WHOLE {
+            return (depth == 0 && self.separate(SUPPORT)).then_some(Progress::NewRows);
+        }
+        self.offer(context);
+        if self.separate(0.5) {
+            return Some(Progress::NewRows);
+        }
+        let is_closed = self.part.settings.uses(Technique::DualAscent)
+            && self.ascend(&|| context.interrupted()) >= self.part.closing_bound(context.cutoff());
+        is_closed.then_some(Progress::Closed)
+    }
+
+    /// Gives the model the cuts between the vertices that have this share, and says whether there were any.
+    fn separate(&mut self, least_share: f32) -> bool {
+        let has_grown = self.model.separate(&self.part.graph, &self.chosen(least_share));
+        if has_grown {
+            self.ancestors = Hints::default();
+        }
+        has_grown
+    }
+
+    fn split(&mut self, depth: usize, threshold: i64) -> Progress {
+        let pairs = self.lookahead.tried().as_chunks::<2>().0;
+        let least = pairs.iter().flatten().map(|child| child.bound).min().unwrap_or(0);
+        let rate = SHRINKAGE / self.model.typical_price;
+        let size = |pair: usize| {
+            pairs[pair].iter().map(|child| (rate * (least - child.bound) as f32).exp()).sum::<f32>()
+        };
+        let sizes = (0..pairs.len()).map(|pair| (size(pair), pair));
+        let (_, pair) = sizes.min_by(|a, b| a.0.total_cmp(&b.0)).expect("a vertex is undecided");
+        let ([out, inside], threshold) = (pairs[pair], self.for_deducing(threshold));
+        for (side, child) in self.parent.children.iter_mut().enumerate() {
+            self.lookahead.probe(2 * pair + side, &self.residual, threshold, child);
+        }
+        self.parent.vertex = out.decision.variable();
+        self.parent.residual.copy_from(&self.residual);
+        self.ancestors.save(depth, &self.parent);
+        Progress::Split(if inside.bound <= out.bound { inside.decision } else { out.decision })
+    }
+
+    /// All is decided, so the best tree spans what is in. Dual ascent is exact then.
+    fn close_leaf(&mut self, context: &mut dyn Context) -> Progress {
+        self.offer(context);
+        if self.notes.are_wanted() {
+            self.ascend(&|| false);
+        }
+        self.separate(0.5);
+        Progress::Closed
+    }
+
+    /// The vertices that are in, and those of which the LP uses more than this.
+    fn chosen(&self, least_share: f32) -> Vec<bool> {
+        let mut chosen: Vec<bool> =
+            self.residual.statuses.iter().map(|&status| status == Status::In).collect();
+        self.residual.shares().for_each(|(vertex, share)| chosen[vertex as usize] = share > least_share);
+        chosen
+    }
+
+    fn offer(&mut self, context: &mut dyn Context) {
+        self.other_work += 30 * self.part.graph.edges().len() as u64;
+        self.part.offer(&self.chosen(0.5), context);
+    }
+
+    fn ascend(&mut self, stop: &dyn Fn() -> bool) -> Cost {
+        let (graph, vertices) = (&self.part.graph, self.part.graph.vertex_count());
+        let is_left = |edge: &Edge| edge.ends.iter().all(|&end| self.status(end) != Status::Out);
+        let required = (0..vertices as Vertex).filter(|&vertex| self.status(vertex) == Status::In);
+        let left =
+            Graph::new(vertices, graph.edges().iter().copied().filter(is_left).collect(), required.collect());
+        let dual = noted_dual_ascent(&left, self.model.root, stop, &self.notes);
+        self.other_work += 30 * graph.edges().len() as u64 + dual.as_ref().map_or(0, |dual| dual.work);
+        dual.map_or(Cost::MAX, |dual| dual.bound)
+    }
+}
