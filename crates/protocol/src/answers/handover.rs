@@ -31,7 +31,8 @@ pub struct Handover {
     done: BTreeMap<Process, Buckets>,
     /// Those in which a sealed peer held just what this one did. Unless more is wanted there, they need no filling.
     alike: BTreeMap<Process, Buckets>,
-    lacking: BTreeMap<PeerId, Vec<(JobId, Mark, PeerId)>>,
+    /// For each new keeper, the jobs that its last page was short of, with what it held of them.
+    lacking: BTreeMap<Process, BTreeMap<JobId, Option<Mark>>>,
     /// Set once the sealing is over.
     trust: Option<Trust>,
 }
@@ -89,17 +90,12 @@ impl Handover {
             _ if !self.is_sealing() => self.target.keepers().to_vec(),
             Some(survivors) => survivors.clone(),
             None => {
-                let of_epoch = |epoch: &Epoch| {
+                let mut subjects = Vec::new();
+                for epoch in &self.earlier {
                     let is_steady = epoch.is_quorum(|keeper| present.contains(keeper));
-                    Vec::from_iter(
-                        epoch
-                            .keepers()
-                            .iter()
-                            .copied()
-                            .filter(|keeper| !is_steady || present.contains(keeper)),
-                    )
-                };
-                self.earlier.iter().flat_map(of_epoch).collect()
+                    subjects.extend(epoch.keepers().iter().filter(|one| !is_steady || present.contains(one)));
+                }
+                subjects
             }
         }
     }
@@ -111,7 +107,10 @@ impl Handover {
         let buckets = !done.reduce(|one, other| one & other).unwrap_or(0);
         let mut digests = self.digests.clone();
         digests.retain(|&index, _| buckets >> index & 1 == 1);
-        let fetch = self.lacking.get(&peer).cloned().unwrap_or_default();
+        let lacking =
+            self.lacking.iter().filter(|(process, _)| process.peer == peer).flat_map(|(_, jobs)| jobs.keys());
+        let fetch = lacking.filter_map(|&job| Some((job, self.wanted.get(job)?, *self.holders.get(&job)?)));
+        let fetch = fetch.filter(|(_, mark, _)| mark.end.is_none() && mark.cost < Cost::MAX).collect();
         (buckets != 0).then(|| Survey {
             round: self.round,
             epochs: epochs.clone(),
@@ -138,15 +137,13 @@ impl Handover {
             }
         } else {
             let held: Inventory = page.marks.iter().copied().collect();
-            let mut lacking = Vec::new();
-            for (job, mark) in self.wanted.marks() {
-                if page.listed & bucket(job) != 0 && !held.covers(job, mark) {
-                    finished &= !bucket(job);
-                    let is_fetched = mark.end.is_none() && mark.cost < Cost::MAX;
-                    lacking.extend(self.holders.get(&job).filter(|_| is_fetched).map(|&at| (job, mark, at)));
-                }
-            }
-            self.lacking.insert(from, lacking);
+            let is_lacking = |&(job, mark): &(JobId, Mark)| {
+                page.listed & bucket(job) != 0 && !held.get(job).is_some_and(|held| held.covers(mark))
+            };
+            let lacking: BTreeMap<_, _> =
+                self.wanted.marks().filter(is_lacking).map(|(job, _)| (job, held.get(job))).collect();
+            lacking.keys().for_each(|&job| finished &= !bucket(job));
+            self.lacking.insert(process, lacking);
         }
         let done = self.done.entry(process).or_default();
         std::mem::replace(done, *done | finished) != *done
@@ -169,6 +166,33 @@ impl Handover {
         }
         let is_filled = self.target.is_quorum(|keeper| self.is_done(keeper));
         self.trust.as_ref().filter(|_| is_filled || is_planted(Flaw::InstallsEmpty))
+    }
+
+    /// Stops waiting for verdicts that cannot have been acknowledged, since every earlier quorum has a keeper that
+    /// lacks them. One job that the keepers cannot copy must not hold up all others. Returns whether there were any.
+    pub fn give_up_on_the_unacknowledged(&mut self) -> bool {
+        let Some(trust) = self.trust.as_mut().filter(|_| self.survivors.is_none()) else { return false };
+        let mut any = false;
+        for job in self.lacking.values().flat_map(BTreeMap::keys).copied().collect::<BTreeSet<_>>() {
+            let lackers: Vec<Process> = self
+                .lacking
+                .iter()
+                .filter(|(_, jobs)| jobs.contains_key(&job))
+                .map(|(&one, _)| one)
+                .collect();
+            let lacks = |keeper: &Process| {
+                lackers.contains(keeper) || (trust.restarted.contains(keeper) && has_disk(&lackers, keeper))
+            };
+            let most = self.lacking.values().filter_map(|jobs| *jobs.get(&job)?).reduce(Mark::join);
+            if most != self.wanted.get(job)
+                && self.earlier.iter().all(|epoch| epoch.meets_every_quorum(lacks))
+            {
+                self.wanted.set(job, most);
+                trust.unheard.extend(trust.restarted.iter().filter(|keeper| !has_disk(&lackers, keeper)));
+                any = true;
+            }
+        }
+        any
     }
 
     fn seal(&self, is_given_up: impl Fn(&Process) -> bool) -> Option<Trust> {

@@ -80,8 +80,13 @@ impl Inventory {
         self.0.iter().map(|(&job, &mark)| (job, mark))
     }
 
-    pub fn covers(&self, job: JobId, mark: Mark) -> bool {
-        self.0.get(&job).is_some_and(|held| held.covers(mark))
+    pub fn get(&self, job: JobId) -> Option<Mark> {
+        self.0.get(&job).copied()
+    }
+
+    pub fn set(&mut self, job: JobId, mark: Option<Mark>) {
+        self.0.remove(&job);
+        self.0.extend(mark.map(|mark| (job, mark)));
     }
 
     /// Returns whether that brought a cheaper solution.

@@ -184,10 +184,13 @@ impl Upkeep {
 
     fn hand_over(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let Some(mut change) = self.change.take() else { return };
+        // It may be waiting for a verdict whose only holder has died. The next attempt keeps what was copied.
+        let mut is_stalled = out.since(change.last_step) > out.timing.patience() + out.timing.silence();
+        if is_stalled && change.handover.give_up_on_the_unacknowledged() {
+            (change.last_step, is_stalled) = (out.now, false);
+        }
         let (epochs, present, target) =
             (keepers.epochs(), &self.last_round.present, change.handover.target());
-        // It may be waiting for a verdict whose only holder has died. The next attempt keeps what was copied.
-        let is_stalled = out.since(change.last_step) > out.timing.patience() + out.timing.silence();
         if is_stalled || !change.handover.fits(epochs) {
             if !is_stalled && epochs.is_pending(target) && !change.handover.is_recovery() {
                 self.change = Some(Progress::new(target.clone(), keepers, jobs, out));

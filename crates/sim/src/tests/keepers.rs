@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::world::{Damage, Partition};
-use protocol::{JobId, Reply, Request, Site, Status, Time};
+use protocol::{JobId, Key, Reply, Request, Site, Status, Time};
 use search::Cost;
 use std::time::Duration;
 
@@ -143,6 +143,25 @@ fn one_site_of_two_may_come_back_empty() {
     trial.fleet.wait(CALM);
     assert!(!trial.is_readable_at(2));
     [0, 1].into_iter().for_each(|machine| trial.fleet.world.boot(machine));
+    trial.is_soon_readable_everywhere();
+}
+
+#[test]
+fn a_job_that_most_keepers_cannot_store_does_not_stop_them_from_changing() {
+    let mut fleet =
+        Stage::new(3, 1, Duration::from_millis(200), vec![job(1 << 20, 0), job(1 << 20, 1 << 20)]);
+    for machine in [1, 2] {
+        fleet.world.crash(machine, Damage::None);
+        fleet.world.machines[machine].memory = 2;
+        fleet.world.boot(machine);
+    }
+    fleet.wait(CALM);
+    let mut trial = Trial::begin(fleet);
+    let too_large = trial.fleet.submit(0, 1..2)[0];
+    trial.fleet.wait(CALM);
+    assert_eq!(trial.fleet.have_stored(&[0, 1, 2], Key::File(too_large)), 1);
+    (0..3).for_each(|machine| trial.fleet.world.crash(machine, Damage::None));
+    (0..3).for_each(|machine| trial.fleet.world.boot(machine));
     trial.is_soon_readable_everywhere();
 }
 

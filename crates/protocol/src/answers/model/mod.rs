@@ -38,7 +38,7 @@ struct Fleet {
     damages: Vec<Damage>,
     /// Whether a handover may go on without hearing every keeper, when it has to rely on restarted ones.
     gives_up: bool,
-    /// Whether a keeper may vote before it has stored the value.
+    /// Whether a keeper may answer before it has stored the value.
     slow_disks: bool,
     flaw: Option<Flaw>,
     solved: Verdict,
@@ -95,6 +95,9 @@ enum Action {
         gateway: usize,
         machine: usize,
         stores: bool,
+    },
+    GiveUpOnTheUnacknowledged {
+        gateway: usize,
     },
     /// A gateway's epochs reach another, or else the polling peer.
     Tell {
@@ -202,6 +205,7 @@ impl Fleet {
                 true => actions.extend(others.chain([None]).map(|to| Action::Tell { gateway, to })),
                 false => actions.push(Action::Propose { gateway }),
             }
+            actions.extend(self.slow_disks.then_some(Action::GiveUpOnTheUnacknowledged { gateway }));
         }
     }
 
@@ -225,6 +229,10 @@ impl Fleet {
                 state.store(machine, stores);
                 self.survey(&mut state.gateways[gateway], &mut state.machines[machine])?;
                 state.gateways[gateway].advance(self.gives_up, &state.machines);
+            }
+            Action::GiveUpOnTheUnacknowledged { gateway } => {
+                let handover = Arc::make_mut(state.gateways[gateway].handover.as_mut()?);
+                handover.give_up_on_the_unacknowledged().then_some(())?;
             }
             Action::Tell { gateway, to } => {
                 let told = state.gateways[gateway].epochs.clone();
@@ -270,12 +278,11 @@ impl Fleet {
         learn(&mut machine.epochs, &survey.epochs);
         let inventory: Inventory =
             machine.has_solution.then(|| (JOB, self.solved.mark())).into_iter().collect();
-        let mut page = inventory.page(&survey, machine.process, &machine.epochs);
+        let page = inventory.page(&survey, machine.process, &machine.epochs);
         page.epochs.iter().for_each(|epochs| learn(&mut gateway.epochs, epochs));
-        // A page that lacks the solution is as good as none to a handover that wants it, and only adds states.
-        page.listed &= if handover.is_sealing() || machine.has_solution { u64::MAX } else { 0 };
         handover.on_page(machine.process.peer, &page);
-        (page.same | page.listed == survey.buckets).then_some(())
+        // Unless disks are slow, a page that leaves something to ask again is as good as none.
+        (self.slow_disks || handover.survey(machine.process.peer, &gateway.epochs).is_none()).then_some(())
     }
 
     fn crash(&self, state: &mut State, machine: usize, damage: Damage) {

@@ -114,7 +114,7 @@ fn rival_proposals_that_reach_different_quorums_need_none_either() {
 
 #[test]
 fn a_restart_or_a_lost_disk_does_no_harm() {
-    three().with_crashes(1, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED]);
+    Fleet { slow_disks: true, ..three() }.with_crashes(1, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED]);
 }
 
 #[test]
