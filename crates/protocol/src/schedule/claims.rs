@@ -103,6 +103,14 @@ impl Claims {
         });
     }
 
+    /// Whether one of these is for the root, and another holder has that without having got it from this one.
+    pub fn root_is_disputed_by(&self, leases: &[WireLease], out: &Outbox) -> bool {
+        let known = self.leases.get(&Code::new()).filter(|known| known.expires > out.now);
+        known.zip(leases.first()).is_some_and(|(known, told)| {
+            told.rest.is_empty() && told.holder != known.holder && told.generation <= known.generation
+        })
+    }
+
     /// The codes of the leases that lie under no other of them.
     pub fn outermost_codes(leases: &[WireLease]) -> Vec<Code> {
         let mut codes: Vec<Code> = Vec::new();

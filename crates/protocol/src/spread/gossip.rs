@@ -186,6 +186,10 @@ impl Job {
         }
         let plan = self.plan().filter(|&plan| Some(plan) == gossip.plan);
         let Some(search) = &mut self.search else {
+            // A submission that reached two peers at once: one must give way before both have a plan to search.
+            if self.presolve_claims.root_is_disputed_by(&gossip.presolve_claims, out) {
+                self.cadence.hurry = [true; AUDIENCES.len()];
+            }
             self.presolve_claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
             return None;
         };

@@ -52,3 +52,15 @@ fn a_small_file_gets_a_worker_behind_any_number_of_long_presolves() {
     let has_plan = |machine| fleet.world.peer(machine).is_some_and(|peer| peer.ledgers(easy).is_some());
     assert!(fleet.world.live().any(has_plan));
 }
+
+#[test]
+fn a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root() {
+    for second in [4, 5, 7, 8] {
+        let mut fleet = Stage::new(3, 3, Duration::from_millis(500), vec![job(41, 0)]);
+        fleet.submit(1, 0..1);
+        fleet.submit_with(fleet.ticket.clone().unwrap(), second, 0..1);
+        fleet.wait(15.0);
+        let meter = &fleet.world.library.meter;
+        assert!(meter.nodes() >= 41 && meter.repeated() == 0, "{} of {}", meter.repeated(), meter.nodes());
+    }
+}

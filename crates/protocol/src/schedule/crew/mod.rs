@@ -162,8 +162,9 @@ impl Crew {
             if !is_current(slot.job, slot.plan) {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
             } else if slot.is_working() && job.disturbed && is_overtaken(slot, job, out) {
-                // A presolve that was taken for dead is ahead of its rival, so it goes on as a backup.
-                if slot.is_presolving() {
+                // A presolve that was taken for dead is ahead of its rival, so it goes on as a backup. One that
+                // has only just begun would end together with it, and start a second root.
+                if slot.is_presolving() && out.since(slot.since) > out.timing.silence() {
                     slot.is_spare = true;
                 } else {
                     slot.stop(worker, Order::Abort, State::Stopping, out);
