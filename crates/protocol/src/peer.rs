@@ -273,7 +273,10 @@ impl Peer {
     fn receive_envelope(&mut self, envelope: Option<Envelope>) {
         match envelope {
             Some(Envelope { from, body }) if from.site < self.out.config.sites && from != self.out.me() => {
-                self.overlay.heard_from(from, &self.out);
+                // Keepers are pinged for ever, so that would keep alive a link that one end has given up.
+                if !matches!(body, Body::Change(_)) {
+                    self.overlay.heard_from(from, &self.out);
+                }
                 self.receive(from, body);
             }
             // One of its seeds is another of its own addresses.

@@ -1,6 +1,7 @@
 //! Tests that the keepers follow the fleet, so that a running job stays readable.
 
 use super::stage::{Stage, job};
+use crate::setup::options;
 use crate::world::{Damage, Partition};
 use protocol::{JobId, Key, Reply, Request, Site, Status, Time};
 use search::Cost;
@@ -214,6 +215,26 @@ fn a_fleet_without_a_quorum_refuses_until_it_is_recovered_and_then_fences_off_th
     trial.fleet.wait(CALM);
     let keepers = trial.fleet.world.peer(8).and_then(|peer| peer.keepers()).unwrap();
     assert_eq!((keepers.recoveries, keepers.keepers.len()), (1, 9));
+}
+
+#[test]
+fn keepers_that_are_leaves_do_not_slow_a_submission_down() {
+    let seconds = |peers_per_site: usize, place: usize, file_bytes| {
+        let subjects = vec![job(1 << 20, 0), job(1 << 20, file_bytes)];
+        let mut fleet =
+            Trial::begin(Stage::new(3, peers_per_site, Duration::from_millis(200), subjects)).fleet;
+        let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };
+        let (began, file) = (fleet.world.now(), fleet.world.library.subjects[1].file.clone());
+        let reply = fleet.ask(fleet.ranked[place], Request::Submit { ticket, options: options(1), file });
+        assert!(matches!(reply, Reply::Job(_)), "{reply:?}");
+        (fleet.world.now() - began).as_secs_f64()
+    };
+    for file_bytes in [0, 300_000, 5 << 20] {
+        let (small, large) =
+            (seconds(3, 2, file_bytes), [0, 3, 19].map(|place| seconds(20, place, file_bytes)));
+        println!("{file_bytes} bytes: {small:.3} s in sites of 3, and {large:.3?} in sites of 20");
+        assert!(large.iter().all(|&large| large < 1.2 * small + 0.05));
+    }
 }
 
 impl Stage {
