@@ -18,6 +18,7 @@ mod frontier;
 pub mod graph;
 pub mod heuristic;
 mod instance;
+pub mod leaves;
 pub mod lp;
 mod partition;
 mod plan;

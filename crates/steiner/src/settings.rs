@@ -39,6 +39,8 @@ techniques! {
     Bottleneck = "bottleneck",
     /// Contracting an edge when every other way across a cut is longer.
     ShortLinks = "short-links",
+    /// Merging terminals that are leaves and can hang from one vertex, and deleting their needless edges.
+    Dominance = "dominance",
     /// The tests by distances around each vertex, which the next five strengthen.
     Distances = "distances",
     /// Letting a path earn what a tree would save at the terminals beside it.
@@ -60,6 +62,8 @@ techniques! {
     CutLp = "cut-lp",
     /// The LP's rows that keep an edge from feeding itself.
     FeedRows = "feed-rows",
+    /// Letting the LP and the heuristics treat terminals that must be leaves as groups of vertices.
+    Leaves = "leaves",
     /// Trying a few vertices with the LP before branching on one.
     Probing = "probing",
     /// Looking for the best tree among the edges that the LP uses.

@@ -106,10 +106,10 @@ fn no_round_of_the_lp_cuts_off_the_optimum_and_most_runs_reach_it() {
         let optimum = case.optimum().unwrap();
         let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
         let graph = Graph::new(case.vertices, edges, case.terminals.clone());
-        let mut relaxation = CutLp::new(&graph, Digraph::new(&graph, case.terminals[0]), true, effort);
+        let mut relaxation = CutLp::new(Digraph::new(&graph, case.terminals[0]), true, effort);
         let mut bound = 0;
         for _ in 0..12 {
-            relaxation.improve(&graph, effort);
+            relaxation.improve(effort);
             let dual = relaxation.evaluate(&graph, optimum, &Default::default(), effort);
             bound = bound.max(dual.unwrap_or_else(|| panic!("seed {seed}")).bound());
         }

@@ -218,6 +218,11 @@ impl<'a> Ascent<'a> {
                     sighting.arcs += 1;
                     self.cut_size += 1;
                     self.cut.push((arc as u32, tail, self.level));
+                    // Whatever comes to reach another terminal passes one of its neighbours.
+                    let is_enclosed = || sighting.arcs as usize == self.graph.neighbours(tail).len();
+                    if self.active[tail as usize] && is_enclosed() && tail != self.dual.root {
+                        return true;
+                    }
                 }
             }
         }

@@ -11,6 +11,7 @@ use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::leaves::Leaves;
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
 use crate::{Settings, Technique};
@@ -107,9 +108,8 @@ impl BranchAndCut {
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Option<Node> {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
             effort.to_the_end(|effort| {
-                let digraph = Digraph::new(graph, best_dual(graph, effort).root);
-                let mut relaxation =
-                    CutLp::new(graph, digraph, self.settings.uses(Technique::FeedRows), effort);
+                let digraph = self.orient(graph, effort);
+                let mut relaxation = CutLp::new(digraph, self.settings.uses(Technique::FeedRows), effort);
                 relaxation.start_from(graph, &held.tree());
                 relaxation
             })
@@ -117,7 +117,7 @@ impl BranchAndCut {
         // A thread that takes one subtree will take more, so the root's rounds are worth keeping.
         if !self.code.is_empty() {
             while !relaxation.has_its_cuts() && relaxation.rounds < WARM_ROUNDS {
-                effort.to_the_end(|effort| relaxation.improve(graph, effort));
+                effort.to_the_end(|effort| relaxation.improve(effort));
                 if !effort.remains() {
                     self.warm_start = Some(relaxation);
                     return None;
@@ -131,6 +131,25 @@ impl BranchAndCut {
             relaxation.decide(decision.variable(), decision.included());
         }
         Some(Node::new(relaxation))
+    }
+
+    /// A leaf makes a poor root, since its edges keep their toll.
+    fn orient(&self, graph: &Graph, effort: &mut Effort) -> Digraph {
+        let stop = || effort.interrupted();
+        let leaves = if self.settings.uses(Technique::Leaves) {
+            Leaves::find(graph, &stop)
+        } else {
+            Leaves::none(graph)
+        };
+        effort.spend(leaves.work);
+        let inner: Vec<_> =
+            graph.terminals().iter().copied().filter(|&terminal| !leaves.has(terminal)).collect();
+        let narrowest = graph.terminals().iter().min_by_key(|&&terminal| graph.neighbours(terminal).len());
+        let root = match narrowest {
+            Some(&leaf) if inner.is_empty() => leaf,
+            _ => best_dual(graph, &inner, effort).root,
+        };
+        Digraph::new(graph, root).with_leaves(graph, leaves)
     }
 
     fn tighten(
@@ -149,7 +168,7 @@ impl BranchAndCut {
             if effort.interrupted() {
                 return None;
             }
-            let Some(&first) = probing::candidates(graph, relaxation).first() else {
+            let Some(&first) = probing::candidates(relaxation).first() else {
                 self.close_by_spanning_tree(graph, &relaxation.digraph, held);
                 break;
             };
@@ -160,8 +179,7 @@ impl BranchAndCut {
             if first.is_fractional() && relaxation.has_its_cuts() && convergence.settled(dearest)
                 || convergence.stuck(dearest)
             {
-                let decision =
-                    effort.to_the_end(|effort| self.split(graph, node, first, held.cutoff(), effort));
+                let decision = effort.to_the_end(|effort| self.split(node, first, held.cutoff(), effort));
                 return Some(Expansion::Split(decision));
             }
             // Every call makes a round, however little effort it has.
@@ -170,7 +188,7 @@ impl BranchAndCut {
             }
             effort.to_the_end(|effort| {
                 let before = effort.spent();
-                relaxation.improve(graph, effort);
+                relaxation.improve(effort);
                 self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
             });
         }
@@ -184,15 +202,8 @@ impl BranchAndCut {
         self.notes.spanning_tree(graph, is_alive, &digraph.required, digraph.root);
     }
 
-    fn split(
-        &mut self,
-        graph: &Graph,
-        node: &mut Node,
-        first: Candidate,
-        cutoff: Cost,
-        effort: &mut Effort,
-    ) -> Decision {
-        let probe = || self.prober.choose(graph, &node.relaxation, cutoff, effort);
+    fn split(&mut self, node: &mut Node, first: Candidate, cutoff: Cost, effort: &mut Effort) -> Decision {
+        let probe = || self.prober.choose(&node.relaxation, cutoff, effort);
         let probe = self.settings.uses(Technique::Probing).then(probe).flatten();
         let chosen = probe.as_ref().map_or(first, |probe| probe.candidate);
         node.probed = probe.map(|probe| (chosen.vertex, probe.sides.map(Some)));

@@ -15,7 +15,7 @@ pub(crate) use treewidth::Treewidth;
 
 use crate::bound::dual_ascent::{Dual, dual_ascent};
 use crate::effort::Effort;
-use crate::graph::Graph;
+use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use search::Cost;
 
@@ -31,9 +31,9 @@ pub(crate) trait Incumbent {
     fn raise_bound(&mut self, bound: Cost);
 }
 
-/// The best dual ascent from a few terminals.
-fn best_dual(graph: &Graph, effort: &mut Effort) -> Dual {
-    let roots = graph.terminals().iter().step_by(graph.terminals().len().div_ceil(ROOTS_TRIED));
+/// The best dual ascent from a few of these terminals.
+fn best_dual(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Dual {
+    let roots = terminals.iter().step_by(terminals.len().div_ceil(ROOTS_TRIED));
     let duals = roots.filter_map(|&root| {
         dual_ascent(graph, root, &|| effort.interrupted()).inspect(|dual| _ = effort.spend(dual.work))
     });

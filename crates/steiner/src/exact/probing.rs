@@ -43,13 +43,12 @@ impl Candidate {
 }
 
 /// The undecided vertices that still have edges, with the most at stake first.
-pub fn candidates(graph: &Graph, relaxation: &CutLp) -> Vec<Candidate> {
+pub fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
     let digraph = &relaxation.digraph;
     let undecided =
         |&vertex: &Vertex| !digraph.required[vertex as usize] && !digraph.links(vertex).is_empty();
-    let cost = |arc: usize| {
-        (relaxation.values[arc] + relaxation.values[arc ^ 1]) * graph.edges()[arc / 2].cost as f64
-    };
+    let cost =
+        |arc: usize| (relaxation.values[arc] + relaxation.values[arc ^ 1]) * digraph.costs[arc / 2] as f64;
     let candidate = |vertex| {
         let inflow = relaxation.inflow(vertex);
         let doubt = (inflow.min(1.0 - inflow) - SETTLED).max(1e-9);
@@ -70,15 +69,9 @@ impl Prober {
     }
 
     /// `None` if no vertex is fractional.
-    pub fn choose(
-        &mut self,
-        graph: &Graph,
-        relaxation: &CutLp,
-        cutoff: Cost,
-        effort: &mut Effort,
-    ) -> Option<Probe> {
+    pub fn choose(&mut self, relaxation: &CutLp, cutoff: Cost, effort: &mut Effort) -> Option<Probe> {
         let bound = relaxation.saddle_value.min(cutoff as f64 - 1.0);
-        let fractional = candidates(graph, relaxation).into_iter().filter(Candidate::is_fractional);
+        let fractional = candidates(relaxation).into_iter().filter(Candidate::is_fractional);
         let (mut known, new): (Vec<_>, Vec<_>) =
             fractional.partition(|candidate| self.scores[candidate.vertex as usize].is_some());
         let score = |candidate: &Candidate| self.scores[candidate.vertex as usize].unwrap_or(f64::INFINITY);
@@ -98,7 +91,7 @@ impl Prober {
             {
                 continue;
             }
-            let probe = try_both_sides(graph, relaxation, candidate, bound, cutoff, effort);
+            let probe = try_both_sides(relaxation, candidate, bound, cutoff, effort);
             self.scores[candidate.vertex as usize] = Some(probe.score);
             best = best.into_iter().chain([probe]).max_by(|a, b| a.score.total_cmp(&b.score));
         }
@@ -107,7 +100,6 @@ impl Prober {
 }
 
 fn try_both_sides(
-    graph: &Graph,
     relaxation: &CutLp,
     candidate: Candidate,
     bound: f64,
@@ -119,7 +111,7 @@ fn try_both_sides(
     let sides = [false, true].map(|included| {
         let mut side = relaxation.clone();
         side.decide(candidate.vertex, included);
-        side.improve(graph, effort);
+        side.improve(effort);
         let gain = side.saddle_value - bound;
         product *= gain.min(gap).max(gap / 100.0);
         side

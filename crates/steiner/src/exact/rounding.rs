@@ -15,6 +15,8 @@ use search::Cost;
 
 /// The least value of an edge in the LP's support.
 const IN_SUPPORT: f64 = 0.1;
+/// A vertex of the best tree that the LP uses this much is taken for a terminal there.
+const SURE: f64 = 0.9;
 /// The support is searched after this much other work for each terminal. Each failure doubles the pause.
 const FIRST_PAUSE: u64 = 300_000;
 /// These count no work themselves, so they are charged for each edge.
@@ -44,7 +46,7 @@ impl Rounding {
     ) {
         self.calls += 1;
         self.work_since_search += work;
-        let Some(mut tree) = follow_values(graph, &relaxation.values, self.calls) else { return };
+        let Some(mut tree) = follow_values(graph, relaxation, self.calls) else { return };
         effort.spend(PATHS_WORK * graph.edges().len() as u64);
         let uses_heuristics = self.settings.uses(Technique::Heuristics);
         if uses_heuristics && self.calls.is_multiple_of(2) {
@@ -57,9 +59,8 @@ impl Rounding {
             relaxation.is_nearly_feasible() && relaxation.saddle_value + 0.5 < held.cutoff() as f64;
         if uses_heuristics && self.settings.uses(Technique::LpSupport) && is_due && may_gain {
             let best = held.tree();
-            let better = self
-                .search_support(graph, &relaxation.values, &best, effort)
-                .filter(|tree| tree.cost < best.cost);
+            let better =
+                self.search_support(graph, relaxation, &best, effort).filter(|tree| tree.cost < best.cost);
             self.pause = if better.is_some() { FIRST_PAUSE } else { 2 * self.pause };
             self.work_since_search = 0;
             better.into_iter().for_each(|tree| held.offer(tree));
@@ -70,15 +71,20 @@ impl Rounding {
     fn search_support(
         &self,
         graph: &Graph,
-        values: &[f64],
+        relaxation: &CutLp,
         best: &Tree,
         effort: &mut Effort,
     ) -> Option<Tree> {
         // Presolve needs a graph whose optimum fits.
         (best.cost < TOO_DEAR).then_some(())?;
-        let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
+        let mut kept: Vec<bool> =
+            relaxation.values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
         best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
-        let support = graph.with_edges((0..).zip(kept).filter_map(|(edge, kept)| kept.then_some(edge)));
+        let edges = graph.edges().iter().zip(kept).filter_map(|(&edge, kept)| kept.then_some(edge));
+        let agreed = (0..).zip(best.vertices(graph)).filter_map(|(vertex, inside)| {
+            (graph.is_terminal(vertex) || inside && relaxation.inflow(vertex) > SURE).then_some(vertex)
+        });
+        let support = Graph::new(graph.vertex_count(), edges.collect(), agreed.collect());
         let settings = self.settings.without([Technique::LpSupport]);
         let mut solver = Solver::new(&support, Cost::MAX, settings, self.calls as u64);
         solver.run(self.work_since_search, &|| effort.interrupted());
@@ -88,10 +94,14 @@ impl Rounding {
 }
 
 /// A shortest-path tree in which an edge is the cheaper the more the LP uses it.
-fn follow_values(graph: &Graph, values: &[f64], turn: usize) -> Option<Tree> {
+fn follow_values(graph: &Graph, relaxation: &CutLp, turn: usize) -> Option<Tree> {
+    let CutLp { values, digraph, .. } = relaxation;
     let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
-    shortest_paths::construct(graph, start, |_, next| {
+    shortest_paths::construct(graph, start, |tail, next| {
+        if digraph.is_leaf(tail) {
+            return next.cost.saturating_mul(1024);
+        }
         let used = values[2 * next.edge as usize] + values[2 * next.edge as usize + 1];
-        (next.cost as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
+        (digraph.costs[next.edge as usize] as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
     })
 }

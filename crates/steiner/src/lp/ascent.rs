@@ -3,7 +3,7 @@
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
-use crate::graph::{Graph, Vertex};
+use crate::graph::Vertex;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -23,8 +23,8 @@ struct Ascent<'a> {
     work: u64,
 }
 
-pub fn first_cuts(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
-    let unpaid = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
+pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
+    let unpaid = digraph.costs.iter().flat_map(|&cost| [cost; 2]).collect();
     let (active, visited) = (digraph.required.clone(), vec![0; digraph.vertex_count()]);
     let mut ascent =
         Ascent { digraph, unpaid, active, visited, visit: 0, frontier: vec![], cut: vec![], work: 0 };

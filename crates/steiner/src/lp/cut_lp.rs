@@ -5,7 +5,7 @@ use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::row::{Kind, Row, violated_at_vertices};
 use super::witness::witness;
-use super::{ascent, separate};
+use super::{ascent, separate, tour};
 use crate::bound::{Direction, arc};
 use crate::effort::Effort;
 use crate::evidence::Notes;
@@ -52,9 +52,10 @@ pub struct CutLp {
 
 impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
-    pub fn new(graph: &Graph, digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
-        let rows = ascent::first_cuts(graph, &digraph, effort);
-        let (values, steps) = (vec![0.0; digraph.alive.len()], Steps::new(&rows));
+    pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
+        let rows = ascent::first_cuts(&digraph, effort);
+        let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
+        let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
         let mean_length =
             rows.iter().map(|row| row.arcs().len()).sum::<usize>() as f64 / rows.len().max(1) as f64;
         let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
@@ -75,7 +76,7 @@ impl CutLp {
 
     /// Takes a good tree as the first guess at the values.
     pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
-        let gap = tree.cost as f64 - self.rows.iter().map(|row| row.dual).sum::<f64>();
+        let gap = tree.cost as f64 - self.digraph.tolls() - self.rows.iter().map(|row| row.dual).sum::<f64>();
         self.steps.expect_gap(gap / self.digraph.sinks.len() as f64);
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
@@ -138,11 +139,12 @@ impl CutLp {
     }
 
     /// Adds violated rows, and takes one run of gradient steps.
-    pub fn improve(&mut self, graph: &Graph, effort: &mut Effort) {
+    pub fn improve(&mut self, effort: &mut Effort) {
         self.rounds += 1;
-        let (sinks, before) = (self.sinks_from_the_top(), effort.spent());
-        let cuts = separate::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort);
-        self.shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks.len() as f64;
+        let before = effort.spent();
+        let cuts = self.violated_cuts(effort);
+        self.shortfall =
+            cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / self.digraph.sinks.len() as f64;
         if self.rounds > 1 && self.shortfall < CREEP_MARGIN * self.creep {
             self.creep = (self.creep / 2.0).max(1e-6);
         }
@@ -152,18 +154,29 @@ impl CutLp {
         let iteration_work = self.size() + 3 * self.digraph.edge_count() + self.rows.len();
         let balanced = BALANCE * (effort.spent() - before) as f64 / iteration_work as f64;
         let count = balanced.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as u32;
-        self.steps.run(graph, &self.digraph.alive, &mut self.rows, &mut self.values, count, effort);
-        self.saddle_value = self.lagrangian(graph);
+        self.steps.run(
+            &self.digraph.costs,
+            &self.digraph.alive,
+            &mut self.rows,
+            &mut self.values,
+            count,
+            effort,
+        );
+        self.saddle_value = self.lagrangian();
     }
 
-    /// Upstream sinks come first, so that each finds a source close by.
-    fn sinks_from_the_top(&mut self) -> Vec<Vertex> {
+    /// Upstream sinks come first, so that each finds a source close by. Leaves are no sources.
+    fn violated_cuts(&mut self, effort: &mut Effort) -> Vec<Row> {
         let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
         let lengths: Vec<u64> = self.values.iter().map(length).collect();
+        if 2 * self.digraph.leaf_count() > self.digraph.sinks.len() {
+            let sinks = tour::order(&self.digraph, &lengths);
+            return tour::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort);
+        }
         let depth = self.digraph.distances(&[self.digraph.root], Direction::Along, &lengths, u64::MAX);
         let mut sinks = self.digraph.sinks.clone();
         sinks.sort_by_key(|&sink| depth[sink as usize]);
-        sinks
+        separate::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort)
     }
 
     /// Drops idle rows and merges equal ones.
@@ -183,13 +196,15 @@ impl CutLp {
         }
     }
 
-    fn lagrangian(&self, graph: &Graph) -> f64 {
-        let cost = graph
-            .edges()
+    fn lagrangian(&self) -> f64 {
+        let cost = self
+            .digraph
+            .costs
             .iter()
             .zip(self.values.chunks(2))
-            .map(|(edge, arcs)| edge.cost as f64 * (arcs[0] + arcs[1]));
-        cost.sum::<f64>() - self.rows.iter().map(|row| row.dual * row.slack(&self.values)).sum::<f64>()
+            .map(|(&cost, arcs)| cost as f64 * (arcs[0] + arcs[1]));
+        self.digraph.tolls() + cost.sum::<f64>()
+            - self.rows.iter().map(|row| row.dual * row.slack(&self.values)).sum::<f64>()
     }
 
     /// Whether the values say much about the optimum.

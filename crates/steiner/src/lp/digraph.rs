@@ -2,6 +2,8 @@
 
 use crate::bound::{Direction, arc};
 use crate::graph::{Graph, Vertex};
+use crate::leaves::Leaves;
+use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -16,6 +18,9 @@ pub struct Digraph {
     /// The root and the sinks.
     pub required: Vec<bool>,
     pub alive: Vec<bool>,
+    /// What each edge costs beyond the toll of a leaf.
+    pub costs: std::sync::Arc<[Cost]>,
+    leaves: std::sync::Arc<Leaves>,
     first: Vec<u32>,
     /// For each vertex, `(neighbour, arc from it)`, as long as either direction is alive.
     links: Vec<(Vertex, Arc)>,
@@ -41,9 +46,39 @@ impl Digraph {
             sinks,
             required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(),
             alive,
+            costs: graph.edges().iter().map(|edge| edge.cost).collect(),
+            leaves: Leaves::none(graph).into(),
             first,
             links,
         }
+    }
+
+    /// Closes the arcs out of the leaves, apart from the root, and takes each one's toll off its edges.
+    #[must_use]
+    pub fn with_leaves(mut self, graph: &Graph, leaves: Leaves) -> Self {
+        let leaves = leaves.without(self.root);
+        let mut costs = self.costs.to_vec();
+        for &leaf in self.sinks.iter().filter(|&&sink| leaves.has(sink)) {
+            for next in graph.neighbours(leaf) {
+                self.alive[arc(next.edge, leaf, next.vertex)] = false;
+                costs[next.edge as usize] = next.cost - leaves.toll(leaf);
+            }
+        }
+        self.compact();
+        Self { costs: costs.into(), leaves: leaves.into(), ..self }
+    }
+
+    pub fn is_leaf(&self, vertex: Vertex) -> bool {
+        self.leaves.has(vertex)
+    }
+
+    pub fn leaf_count(&self) -> usize {
+        self.leaves.count()
+    }
+
+    /// What every tree pays beyond [`Digraph::costs`].
+    pub fn tolls(&self) -> f64 {
+        self.sinks.iter().map(|&sink| self.leaves.toll(sink) as f64).sum()
     }
 
     pub fn vertex_count(&self) -> usize {

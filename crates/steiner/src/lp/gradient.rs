@@ -8,7 +8,7 @@
 use super::matrix::{Block, LANES, Matrix, SignedVector};
 use super::row::Row;
 use crate::effort::Effort;
-use crate::graph::Graph;
+use search::Cost;
 
 /// The weight of an arc that is not in use, against one that is.
 const IDLE_ARC: f64 = 0.03;
@@ -81,14 +81,14 @@ impl Steps {
     /// Improves `values` and the rows' duals.
     pub fn run(
         &mut self,
-        graph: &Graph,
+        costs: &[Cost],
         alive: &[bool],
         rows: &mut [Row],
         values: &mut [f64],
         count: u32,
         effort: &mut Effort,
     ) {
-        let (mut primal, mut dual) = self.sides(graph, alive, rows, values);
+        let (mut primal, mut dual) = self.sides(costs, alive, rows, values);
         let (mut arc_moves, mut row_moves) = (dual.matrix.operand(), primal.matrix.operand());
         let work = (primal.matrix.size() + dual.matrix.size() + 3 * (primal.order.len() + dual.order.len()))
             as u64
@@ -115,9 +115,9 @@ impl Steps {
         (row.dual.min(HEAVIEST_ROW * self.typical_dual) + self.typical_dual) / 2.0
     }
 
-    fn columns(&self, graph: &Graph, rows: &[Row]) -> Vec<Column> {
+    fn columns(&self, costs: &[Cost], rows: &[Row]) -> Vec<Column> {
         let column = |cost| Column { reduced: cost as f64, load: 1e-3 * self.typical_dual, length: 0 };
-        let mut columns: Vec<Column> = graph.edges().iter().flat_map(|edge| [column(edge.cost); 2]).collect();
+        let mut columns: Vec<Column> = costs.iter().flat_map(|&cost| [column(cost); 2]).collect();
         for row in rows {
             let weight = self.row_weight(row);
             for (arcs, dual) in [(row.plus(), row.dual), (row.minus(), -row.dual)] {
@@ -133,13 +133,13 @@ impl Steps {
     }
 
     /// The steps satisfy the condition of Pock and Chambolle 2011 for any positive weights.
-    fn sides(&self, graph: &Graph, alive: &[bool], rows: &[Row], values: &[f64]) -> (Side, Side) {
+    fn sides(&self, costs: &[Cost], alive: &[bool], rows: &[Row], values: &[f64]) -> (Side, Side) {
         let arc_weight = |arc: u32| (values[arc as usize] + IDLE_ARC) / (1.0 + IDLE_ARC);
-        let columns = self.columns(graph, rows);
-        let hopeless = |arc: usize| {
-            values[arc] < 1e-6 && columns[arc].reduced > HOPELESS * graph.edges()[arc / 2].cost as f64
-        };
-        let arcs = (0..values.len()).filter(|&arc| alive[arc] && !hopeless(arc));
+        let columns = self.columns(costs, rows);
+        let hopeless =
+            |arc: usize| values[arc] < 1e-6 && columns[arc].reduced > HOPELESS * costs[arc / 2] as f64;
+        // An arc that costs nothing stays at 1.
+        let arcs = (0..values.len()).filter(|&arc| alive[arc] && costs[arc / 2] > 0 && !hopeless(arc));
         let mut primal = Side::new(arcs.map(|arc| (columns[arc].length, arc as u32)).collect(), rows.len());
         let mut places = vec![SITS_OUT; values.len()];
         for place in 0..primal.order.len() {

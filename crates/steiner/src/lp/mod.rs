@@ -11,6 +11,7 @@ mod gradient;
 mod matrix;
 pub(crate) mod row;
 mod separate;
+mod tour;
 mod witness;
 
 pub(crate) use ascent::first_cuts;

@@ -83,9 +83,11 @@ impl Row {
 }
 
 /// The rows about single vertices that `values` violates by more than `margin`.
+///
+/// None limits the arcs into a leaf: its free ones all stay at 1, which spares the LP the choice among them.
 pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: bool, margin: f64) -> Vec<Row> {
     let mut rows = vec![];
-    for vertex in digraph.vertices().filter(|&vertex| vertex != digraph.root) {
+    for vertex in digraph.vertices().filter(|&vertex| vertex != digraph.root && !digraph.is_leaf(vertex)) {
         let entering = || digraph.incoming(vertex).map(|link| link.1);
         let leaving = || digraph.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
@@ -96,7 +98,8 @@ pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: boo
         if inflow > outflow + margin && !digraph.required[vertex as usize] {
             rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
         }
-        for arc in leaving().filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + margin) {
+        let onward = digraph.outgoing(vertex).filter(|link| !digraph.is_leaf(link.0)).map(|link| link.1);
+        for arc in onward.filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + margin) {
             rows.push(Row::new(Kind::Feed(arc), entering().filter(|&other| other != arc ^ 1), [arc]));
         }
     }

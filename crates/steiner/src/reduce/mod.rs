@@ -6,6 +6,7 @@
 mod bottleneck;
 mod degree;
 mod distances;
+mod dominance;
 mod extension;
 mod first_tree;
 mod history;

@@ -3,7 +3,7 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, root_bounds, short_links, sides};
+use super::{Run, bottleneck, degree, dominance, root_bounds, short_links, sides};
 use crate::separator::SideSize;
 use crate::{Settings, Technique};
 
@@ -11,6 +11,8 @@ use crate::{Settings, Technique};
 pub(super) enum Reduction {
     /// Tests that take about one pass over the edges.
     Cheap,
+    /// Tests on the terminals that must be leaves.
+    Dominance,
     /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
     Light,
     Shallow,
@@ -39,8 +41,9 @@ const LEAST_HOPE: f64 = 0.02;
 const PASS_WORK: u64 = 150;
 
 impl Reduction {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Cheap,
+        Self::Dominance,
         Self::Light,
         Self::Shallow,
         Self::Deep,
@@ -53,6 +56,7 @@ impl Reduction {
     fn guess(self) -> (f64, f64) {
         match self {
             Self::Cheap => (300.0, 0.5),
+            Self::Dominance => (600.0, 0.3),
             Self::Light => (1_500.0, 0.3),
             Self::Shallow => (5_000.0, 0.3),
             Self::Deep => (15_000.0, 0.3),
@@ -78,6 +82,7 @@ impl Reduction {
     pub fn is_allowed(self, settings: Settings) -> bool {
         match self {
             Self::Cheap => true,
+            Self::Dominance => settings.uses(Technique::Dominance),
             Self::Light | Self::Shallow => settings.uses(Technique::Distances),
             Self::Deep => settings.uses(Technique::Distances) || settings.uses(Technique::RootBounds),
             Self::SmallSides | Self::MediumSides | Self::LargeSides => settings.uses(Technique::Sides),
@@ -87,6 +92,7 @@ impl Reduction {
     pub fn run(self, piece: &mut Piece, run: Run) {
         match self {
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
+            Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
             Self::Light => extend(piece, None, LIGHT, run),
             Self::Shallow => extend(piece, None, SHALLOW, run),
             Self::Deep => {

@@ -93,7 +93,7 @@ impl Subsets {
     fn begin(&mut self, context: &mut dyn Context) -> Option<(Digraph, Table)> {
         let (graph, stop) = (self.part.graph(), || context.interrupted());
         let effort = &mut Effort::new(u64::MAX, &stop);
-        let dual = best_dual(graph, effort);
+        let dual = best_dual(graph, graph.terminals(), effort);
         let guided =
             self.part.settings().uses(Technique::Heuristics).then(|| heuristic::follow_dual(graph, &dual));
         let tree = guided.flatten().map(|tree| heuristic::local_search(graph, tree, &stop));

@@ -35,7 +35,7 @@ pub struct Outlook {
 impl Remainder {
     /// `None` if the effort runs out.
     pub fn new(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -> Option<Self> {
-        let (cuts, count) = (first_cuts(graph, digraph, effort), digraph.sinks.len());
+        let (cuts, count) = (first_cuts(digraph, effort), digraph.sinks.len());
         let mut leftovers: Vec<Cost> = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
         let mut depths = vec![0; count * digraph.vertex_count()];
         let mut deepest = vec![];

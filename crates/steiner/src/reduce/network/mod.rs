@@ -217,6 +217,23 @@ impl Network {
         }
     }
 
+    /// Some optimum must have both terminals as leaves of one vertex, and `gone` must have an edge to each of
+    /// `kept`'s neighbours. Each edge of `kept` then stands for both.
+    pub fn merge_leaves(&mut self, kept: Vertex, gone: Vertex) {
+        for link in self.links(kept).to_vec() {
+            let twin = self.link_between(gone, link.vertex).and_then(|twin| self.detach(twin.edge));
+            if let Some((wire, twin)) = self.detach(link.edge).zip(twin) {
+                let (cost, origin) =
+                    (capped_sum([wire.cost, twin.cost]), self.history.join([wire.origin, twin.origin]));
+                self.attach(link.edge, Wire { cost, origin, ..wire });
+            }
+        }
+        while let Some(link) = self.links(gone).last() {
+            self.detach(link.edge);
+        }
+        self.terminal_count -= usize::from(std::mem::take(&mut self.nodes[gone as usize].is_terminal));
+    }
+
     /// Fixes these edges and drops all else, once the rest is proved needless or handed to other networks.
     pub fn keep_only(&mut self, edges: &[EdgeId]) {
         let (mut fixed, mut fixed_cost) = (std::mem::take(&mut self.fixed), self.fixed_cost);

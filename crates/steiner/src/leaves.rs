@@ -1,0 +1,130 @@
+//! Terminals that every optimum has as leaves.
+//!
+//! If any two neighbours of a terminal are joined by a path that costs less than the dearer of their edges to it,
+//! a tree with both edges could trade that one for the path. Such a terminal only asks that the tree reach one of
+//! its neighbours, as a group does in the group Steiner problem (Reich and Widmayer 1989).
+
+use crate::graph::{Graph, Neighbour, Vertex};
+use search::Cost;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+#[derive(Clone, Debug)]
+pub struct Leaves {
+    /// For each leaf the cost of its cheapest edge, which every tree pays, and 0 for all other vertices.
+    tolls: Vec<Cost>,
+    count: usize,
+    pub work: u64,
+}
+
+impl Leaves {
+    pub fn none(graph: &Graph) -> Self {
+        Self { tolls: vec![0; graph.vertex_count()], count: 0, work: 0 }
+    }
+
+    /// Costs must be positive. If `stop` cuts it short, some leaves are missed.
+    pub fn find(graph: &Graph, stop: &dyn Fn() -> bool) -> Self {
+        let mut leaves = Self::none(graph);
+        let mut search = Search::new(graph);
+        for &terminal in graph.terminals().iter().take_while(|_| !stop()) {
+            let links = graph.neighbours(terminal);
+            if links.len() > 1 && search.has_detours(links) {
+                leaves.tolls[terminal as usize] = links.iter().map(|link| link.cost).min().unwrap_or(0);
+                leaves.count += 1;
+            }
+        }
+        leaves.work = search.work;
+        leaves
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn has(&self, vertex: Vertex) -> bool {
+        self.toll(vertex) > 0
+    }
+
+    pub fn toll(&self, vertex: Vertex) -> Cost {
+        self.tolls[vertex as usize]
+    }
+
+    /// The same, without this one.
+    #[must_use]
+    pub fn without(mut self, vertex: Vertex) -> Self {
+        self.count -= usize::from(std::mem::take(&mut self.tolls[vertex as usize]) > 0);
+        self
+    }
+}
+
+struct Search<'a> {
+    graph: &'a Graph,
+    distances: Vec<Cost>,
+    reached: Vec<Vertex>,
+    is_sought: Vec<bool>,
+    queue: BinaryHeap<Reverse<(Cost, Vertex)>>,
+    work: u64,
+}
+
+impl<'a> Search<'a> {
+    fn new(graph: &'a Graph) -> Self {
+        let (distances, is_sought) =
+            (vec![Cost::MAX; graph.vertex_count()], vec![false; graph.vertex_count()]);
+        Self { graph, distances, reached: Vec::new(), is_sought, queue: BinaryHeap::new(), work: 0 }
+    }
+
+    /// Whether every two of a terminal's links have a cheaper way round.
+    fn has_detours(&mut self, links: &[Neighbour]) -> bool {
+        let mut open = links.to_vec();
+        open.sort_unstable_by_key(|link| Reverse(link.cost));
+        while let Some(from) = open.pop() {
+            if !self.reaches(from.vertex, &open) {
+                return false;
+            }
+            // The ways through `from` mostly settle the other pairs too.
+            let distance = |link: &Neighbour| self.distances[link.vertex as usize];
+            let farthest = open.iter().map(distance).max().unwrap_or(0);
+            open.retain(|link| distance(link) + farthest >= link.cost);
+        }
+        true
+    }
+
+    /// Whether each of `targets`, dearest first, is nearer than the cost of its link.
+    fn reaches(&mut self, source: Vertex, targets: &[Neighbour]) -> bool {
+        self.reached.drain(..).for_each(|vertex| self.distances[vertex as usize] = Cost::MAX);
+        targets.iter().for_each(|target| self.is_sought[target.vertex as usize] = true);
+        self.queue.clear();
+        self.relax(source, 0);
+        let mut left = targets;
+        while let Some(nearest) = left.last()
+            && let Some(Reverse((distance, vertex))) = self.queue.pop()
+            && distance < nearest.cost
+        {
+            if distance > self.distances[vertex as usize] {
+                continue;
+            }
+            self.is_sought[vertex as usize] = false;
+            while let Some((found, rest)) = left.split_last()
+                && !self.is_sought[found.vertex as usize]
+            {
+                left = rest;
+            }
+            self.work += 40 + 2 * self.graph.neighbours(vertex).len() as u64;
+            for next in self.graph.neighbours(vertex) {
+                if distance + next.cost < targets[0].cost {
+                    self.relax(next.vertex, distance + next.cost);
+                }
+            }
+        }
+        left.is_empty()
+    }
+
+    fn relax(&mut self, vertex: Vertex, distance: Cost) {
+        let known = &mut self.distances[vertex as usize];
+        if distance < *known {
+            self.reached.extend((*known == Cost::MAX).then_some(vertex));
+            *known = distance;
+            self.queue.push(Reverse((distance, vertex)));
+        }
+    }
+}

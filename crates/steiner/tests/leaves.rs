@@ -1,0 +1,106 @@
+//! Terminals that hang from the tree by dear edges: dominance among them, and the LP that treats them as groups.
+
+mod common;
+
+use gridwise_steiner::graph::{Edge, Graph};
+use gridwise_steiner::leaves::Leaves;
+use gridwise_steiner::{Instance, Settings, Technique};
+use oracle::Case;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::local::Options;
+use search::{Cost, Instance as _, Presolved, Unheeded};
+
+/// Streets, and sites that are joined to the corners near some corner. Their edges cost from about as much as a
+/// street, so that only some are leaves, to far more.
+fn city(corners: usize, sites: usize, seed: u64) -> Case {
+    let random = &mut Pcg64Mcg::seed_from_u64(seed);
+    let streets =
+        if random.random() { common::grid(corners, random) } else { common::tangle(corners, 4, random) };
+    let dearest = *[1, 3, 20].choose(random).unwrap();
+    let mut edges: Vec<_> =
+        streets.iter().map(|&(a, b)| (a as u32, b as u32, random.random_range(1..=dearest))).collect();
+    let toll: Cost = *[dearest, 2 * dearest, 5 * dearest, 10_000_000, 1 << 50].choose(random).unwrap();
+    let (spread, reach) = (*[0, 0, 1, dearest, toll].choose(random).unwrap(), random.random_range(1..4));
+    for site in corners..corners + sites {
+        let mut near = vec![random.random_range(0..corners)];
+        for _ in 0..reach {
+            let ends = streets.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+            let next = ends
+                .filter(|(from, to)| near.contains(from) && !near.contains(to) && random.random_bool(0.7));
+            near.extend(next.map(|(_, to)| to).collect::<Vec<_>>());
+        }
+        near.extend(random.random_bool(0.1).then(|| random.random_range(0..site)));
+        edges.extend(
+            near.iter().map(|&corner| (site as u32, corner as u32, toll + random.random_range(0..=spread))),
+        );
+    }
+    let is_terminal = |&vertex: &usize| vertex >= corners || random.random_bool(0.05);
+    let terminals = (0..corners + sites).filter(is_terminal).map(|vertex| vertex as u32).collect();
+    Case { vertices: corners + sites, edges, terminals, decimals: 0 }
+}
+
+fn small_city(seed: u64) -> Case {
+    city(5 + seed as usize % 8, 2 + seed as usize % 7, seed)
+}
+
+fn only(techniques: &[Technique]) -> Settings {
+    Settings::default().without(Technique::ALL.iter().copied().filter(|other| !techniques.contains(other)))
+}
+
+fn optimum(case: &Case, settings: Settings, seed: u64) -> Cost {
+    let options = Options { threads: 1 + usize::from(seed.is_multiple_of(9)), seed, time_limit: None };
+    common::bounds(&case.stp(), settings, &options).unwrap()[0]
+}
+
+#[test]
+fn dominance_alone_keeps_the_optimum_and_mostly_shrinks_the_plan() {
+    let with = only(&[Technique::Presolve, Technique::Dominance, Technique::DualAscent]);
+    let mut shrunk = 0;
+    for seed in 0..1500 {
+        let case = small_city(seed);
+        assert_eq!(Some(optimum(&case, with, seed)), case.optimum(), "seed {seed}");
+        let plan_size = |settings: Settings| {
+            let instance =
+                Instance::parse(case.stp().as_bytes(), settings.without([Technique::DualAscent])).unwrap();
+            match instance.presolve(1, 0, &mut Unheeded(|| false)).unwrap() {
+                Presolved::Plan(plan) => plan.len(),
+                _ => 0,
+            }
+        };
+        shrunk += u32::from(plan_size(with) < plan_size(with.without([Technique::Dominance])));
+    }
+    assert!(shrunk > 500, "{shrunk}");
+}
+
+#[test]
+fn the_lp_with_groups_finds_the_optimum() {
+    let settings = only(&[Technique::CutLp, Technique::FeedRows, Technique::Leaves, Technique::Probing]);
+    let mut with_leaves = 0;
+    for seed in 0..1500 {
+        let case = small_city(seed);
+        assert_eq!(Some(optimum(&case, settings, seed)), case.optimum(), "seed {seed}");
+        let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
+        let graph = Graph::new(case.vertices, edges, case.terminals.clone());
+        with_leaves += u32::from(Leaves::find(&graph, &|| false).count() > 0);
+    }
+    assert!(with_leaves > 750, "{with_leaves}");
+}
+
+#[test]
+fn larger_cities_have_one_optimum_under_any_mix() {
+    for seed in 0..150 {
+        let case = city(30 + seed as usize % 50, 8 + seed as usize % 25, seed);
+        let expected =
+            optimum(&case, Settings::default().without([Technique::Leaves, Technique::Dominance]), seed);
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let off = Technique::ALL
+            .iter()
+            .copied()
+            .filter(|&off| ![Technique::CutLp, Technique::Leaves].contains(&off) && random.random_bool(0.3));
+        for settings in [Settings::default(), Settings::default().without(off)] {
+            assert_eq!(optimum(&case, settings, seed), expected, "seed {seed}, {settings:?}");
+        }
+    }
+}
