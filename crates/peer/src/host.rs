@@ -9,7 +9,8 @@ use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Chore, Effect, Event, Glance, JobId, NotReady, Note, Peer, Reply, Report, Request, RequestId, Stats, Time,
+    Effect, Event, JobId, JobSample, Load, NotReady, Note, Peer, Reply, Report, Request, RequestId, Stats,
+    Time,
 };
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
@@ -26,7 +27,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 pub enum Question {
     Request(Request, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
-    Glances { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, Glance)>> },
+    Samples { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, JobSample)>> },
 }
 
 pub struct Health {
@@ -118,7 +119,7 @@ impl Host {
                 self.callers.waiting.insert(self.callers.last, caller);
                 self.handle(Event::Request(self.callers.last, request));
             }
-            Question::Glances { except, caller } => drop(caller.send(self.peer.glances(&except))),
+            Question::Samples { except, caller } => drop(caller.send(self.peer.samples(&except))),
             Question::Health(caller) => {
                 let counters = &self.network.counters;
                 let _ = caller.send(Health {
@@ -162,21 +163,21 @@ impl Host {
             Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.send(reply)),
             Effect::Start(id, task) => self.workers.start(id, task),
             Effect::Order(id, order) => self.workers.order(id, order),
-            Effect::Chore(chore) => self.start_chore(chore),
+            Effect::Load(load) => self.start_load(load),
             Effect::Note(note) => self.note(note),
         }
         None
     }
 
-    fn start_chore(&self, chore: Chore) {
+    fn start_load(&self, load: Load) {
         let (background, library, events) =
             (self.background.clone(), self.library.clone(), self.events.clone());
-        let (chore, worklog) = (Arc::new(chore), self.worklog.clone());
+        let (load, worklog) = (Arc::new(load), self.worklog.clone());
         tokio::spawn(async move {
-            let running = chore.clone();
+            let running = load.clone();
             let done =
                 background.run(move || worklog.during(running.assignment(), || running.run(&*library))).await;
-            let _ = events.send(Event::ChoreDone(done.unwrap_or_else(|failure| chore.failed(failure)))).await;
+            let _ = events.send(Event::Loaded(done.unwrap_or_else(|failure| load.failed(failure)))).await;
         });
     }
 

@@ -5,7 +5,7 @@ use crate::background::catching;
 use crate::proofs::Shelf;
 use crate::sickness::Sickness;
 use crate::trace::{Meter, Trace};
-use protocol::{Event, Exhibit, Line, Order, Report, Task, Time, Worker, WorkerId};
+use protocol::{Event, Line, Order, ProofPiece, Report, Task, Time, Worker, WorkerId};
 use search::local::WORKER_STACK_BYTES;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -146,8 +146,8 @@ impl Line for ThreadLine {
         self.orders.try_recv().ok()
     }
 
-    fn keep(&self, exhibit: Exhibit) {
-        self.shelf.keep(exhibit);
+    fn keep(&self, piece: ProofPiece) {
+        self.shelf.keep(piece);
     }
 
     fn report(&self, report: Report) {

@@ -3,14 +3,11 @@
 //! `formats/` describes each, in a file named after its version. The description is derived from the types, and from
 //! samples of what is encoded by hand.
 
-use crate::answers::{Change, Epochs};
-use crate::base::message::{Body, Envelope, Scope};
+use crate::base::activity::Activity;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Attachment, Body, Change, Completeness, Envelope, Scope, Sketch};
 use crate::base::record::{FORMAT, seal};
 use crate::base::verdict::EndKind;
-use crate::overlay::Attachment;
-use crate::schedule::Activity;
-use crate::spread::Sketch;
-use crate::spread::catch_up::Completeness;
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{Digest, Identity, JobOptions, Lane, PeerId, VERSION};
 use search::{Decision, Trie};

@@ -1,11 +1,9 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
-use crate::answers::Change;
 use crate::base::codec;
-use crate::base::message::{Body, Envelope, JobGossip, Summary};
+use crate::base::message::{Body, Change, Envelope, JobGossip, Subtree, Summary};
 use crate::base::record::unseal;
 use crate::base::verdict::Mark;
-use crate::schedule::Subtree;
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{BlobId, Status};
 use search::{Cost, Trie};

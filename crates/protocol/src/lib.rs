@@ -16,21 +16,20 @@ mod schedule;
 mod spread;
 mod truth;
 
-pub use base::chore::{Chore, ChoreDone, Loader};
+pub use base::activity::{Assignment, Death};
 pub use base::client::{
-    Acknowledged, Glance, JobView, KeepersView, MemberView, Obstacle, Reply, Request, Status,
+    Acknowledged, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request, Status,
 };
-pub use base::config::{Config, Timing};
-pub use base::host::{
-    Bytes, Effect, Event, Lane, MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Mib, Note, RequestId, Stats, Time,
-    WorkerId, WriteId,
-};
+pub use base::config::Config;
+pub use base::host::{Bytes, Effect, Event, Lane, Mib, Note, RequestId, Stats, Time, WorkerId, WriteId};
+pub use base::load::{Load, LoadResult, Loader};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use base::record::{Key, OtherFormat, check_format};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
+pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task};
+pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Timing};
 pub use peer::Peer;
-pub use schedule::worker::{Ending, Exhibit, Line, Order, Progress, Report, Task, Worker};
-pub use schedule::{Assignment, Death};
+pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;
 
 /// Peers of different versions refuse each other.

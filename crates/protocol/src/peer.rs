@@ -3,21 +3,20 @@
 use crate::answers::Answers;
 use crate::base::codec;
 use crate::base::message::{Body, Digests, Envelope};
-use crate::base::outbox::{EPOCH, Outbox};
+use crate::base::outbox::Outbox;
 use crate::base::record::{seal, unseal};
+use crate::base::tuning::CLOCK_OFFSET;
 use crate::overlay::Overlay;
 use crate::requests::Requests;
-use crate::schedule::{Crew, Giver, RollCall, Setbacks, Thief, place_by_memory, rescue, share_fleet};
+use crate::schedule::{Pool, RollCall, Setbacks, Thief, Victim, place_by_memory, rescue, share_fleet};
 use crate::spread::Downloads;
 use crate::spread::catch_up::{NotReady, Passes, Readiness};
 use crate::truth::{Job, Jobs};
 use crate::{
-    BlobId, Bytes, Config, Effect, Event, Glance, Identity, JobId, KeepersView, Key, Note, PeerId, Stats,
-    Time, WriteId,
+    BlobId, Bytes, Config, Effect, Event, Identity, JobId, JobSample, KeepersView, Key, PeerId, Stats, Time,
+    WriteId,
 };
 use search::Ledger;
-
-const MOST_SEEDS: usize = 1024;
 
 /// One peer of a fleet.
 ///
@@ -31,9 +30,9 @@ pub struct Peer {
     downloads: Downloads,
     passes: Passes,
     readiness: Readiness,
-    crew: Crew,
+    pool: Pool,
     thief: Thief,
-    giver: Giver,
+    victim: Victim,
     roll_call: RollCall,
     setbacks: Setbacks,
     requests: Requests,
@@ -44,7 +43,7 @@ pub struct Peer {
 impl Peer {
     /// `records` are the disk's values for the keys that [are read at boot](Key::is_read_at_boot).
     pub fn boot(config: Config, now: Time, records: Vec<(Key, Bytes)>) -> Self {
-        let mut out = Outbox::new(config, now + EPOCH);
+        let mut out = Outbox::new(config, now + CLOCK_OFFSET);
         let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
         let mut is_filled = false;
         let record = records.iter().find(|(key, _)| *key == Key::Keepers);
@@ -57,8 +56,8 @@ impl Peer {
                 _ => jobs.restore(key, &bytes, &mut out),
             }
         }
-        let (downloads, crew, thief, giver, roll_call, requests) = Default::default();
-        let next_beat = out.now;
+        let (downloads, pool, thief, victim, roll_call, requests) = Default::default();
+        let next_beat = out.now();
         let mut peer = Self {
             passes: Passes::default(),
             readiness: Readiness::new(is_filled, &out),
@@ -67,9 +66,9 @@ impl Peer {
             jobs,
             answers,
             downloads,
-            crew,
+            pool,
             thief,
-            giver,
+            victim,
             roll_call,
             setbacks: Setbacks::default(),
             requests,
@@ -82,7 +81,7 @@ impl Peer {
 
     pub fn handle(&mut self, now: Time, event: Event) {
         self.set_time(now);
-        let Self { out, overlay, jobs, crew, .. } = self;
+        let Self { out, overlay, jobs, pool, .. } = self;
         match event {
             Event::Received(bytes) => self.receive_envelope(codec::decode(&bytes)),
             Event::Request(id, request) => self.requests.add(id, request, out),
@@ -96,25 +95,21 @@ impl Peer {
                 if report.is_success() {
                     self.setbacks.on_success();
                 }
-                crew.on_report(worker, report, jobs, overlay, out);
+                pool.on_report(worker, report, jobs, overlay, out);
             }
             Event::Died(deaths) => self.setbacks.on_deaths(deaths, out),
-            Event::ChoreDone(done) => {
+            Event::Loaded(done) => {
                 if let Some(job) = jobs.wake(done.job) {
-                    job.on_chore_done(done.output, out);
+                    job.on_loaded(done.output, out);
                 }
             }
             Event::Resolved { name, addresses } => {
-                for address in &addresses {
-                    if !out.config.join.contains(address) && out.config.join.len() < MOST_SEEDS {
-                        out.config.join.push(*address);
-                    }
-                }
+                addresses.iter().for_each(|&address| out.add_seed(address));
                 self.readiness.on_resolved(name, addresses);
             }
-            Event::ShortOfMemory { requests } => crew.on_short_of_memory(requests, jobs, out),
+            Event::ShortOfMemory { requests } => pool.on_short_of_memory(requests, jobs, out),
             Event::Leave => {
-                crew.leave(out);
+                pool.leave(out);
                 self.answers.leave();
             }
         }
@@ -123,10 +118,10 @@ impl Peer {
 
     pub fn tick(&mut self, now: Time) {
         self.set_time(now);
-        self.out.next_tick = Time::MAX;
+        self.out.begin_tick();
         let on_beat = self.out.is_due(self.next_beat) && !self.has_left;
         if on_beat {
-            if self.out.since(self.next_beat) > self.out.timing.lease() / 2 {
+            if self.out.since(self.next_beat) > self.out.timing.pause() {
                 self.overlay.wake_from_pause(&self.out);
             }
             self.next_beat = self.out.timer(self.out.timing.beat);
@@ -138,31 +133,32 @@ impl Peer {
     }
 
     pub fn next_tick(&self) -> Time {
-        self.out.next_tick - EPOCH
+        self.out.next_tick() - CLOCK_OFFSET
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
-        std::mem::take(&mut self.out.effects)
+        self.out.take_effects()
     }
 
     /// After [`Event::Leave`]: whether the work is handed on and the disk is up to date.
     pub fn has_left(&self) -> bool {
-        self.has_left && self.out.writes.is_empty()
+        self.has_left && self.out.is_synced()
     }
 
     pub fn stats(&self, now: Time) -> Stats {
         let mut stats = self.out.stats.clone();
-        stats.busy_micros += self.busy_micros_until(now + EPOCH);
-        stats.queued = self.crew.queue.len();
+        stats.busy_micros += self.busy_micros_until(now + CLOCK_OFFSET);
+        stats.disk_error = self.out.disk_error().cloned();
+        stats.queued = self.pool.queue.len();
         stats.running_jobs = self.jobs.running().count();
         stats.ledger_bytes = self.jobs.running().map(|job| job.ledger_bytes()).max().unwrap_or(0);
         stats
     }
 
     /// How each running job stood at the last event or tick.
-    pub fn glances(&self, except: &[JobId]) -> Vec<(JobId, Glance)> {
+    pub fn samples(&self, except: &[JobId]) -> Vec<(JobId, JobSample)> {
         let wanted = self.jobs.running().filter(|job| !except.contains(&job.id));
-        wanted.map(|job| (job.id, job.glance(&self.out))).collect()
+        wanted.map(|job| (job.id, job.sample(&self.out))).collect()
     }
 
     /// The plan that this peer is searching for a job, and its parts' ledgers.
@@ -172,7 +168,7 @@ impl Peer {
     }
 
     pub fn identity(&self) -> Identity {
-        self.out.identity
+        self.out.identity()
     }
 
     pub fn keepers(&self) -> Option<KeepersView> {
@@ -187,10 +183,10 @@ impl Peer {
     /// Whether the fleet can rely on this peer, so that another may be taken down.
     pub fn readiness(&self) -> Result<(), NotReady> {
         let Self { out, overlay, jobs, .. } = self;
-        let live_sites = (0..out.config.sites).filter(|&site| !overlay.usable(site).is_empty()).count();
-        if let Some(error) = &out.stats.disk_error {
+        let live_sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty()).count();
+        if let Some(error) = out.disk_error() {
             return Err(NotReady::Disk(error.clone()));
-        } else if self.crew.leaving {
+        } else if self.pool.leaving {
             return Err(NotReady::Leaving);
         } else if live_sites < out.sites_to_store() {
             return Err(NotReady::OneSite);
@@ -202,65 +198,63 @@ impl Peer {
     }
 
     fn set_time(&mut self, now: Time) {
-        let now = self.out.now.max(now + EPOCH);
-        self.out.stats.busy_micros += self.busy_micros_until(now);
-        self.out.now = now;
+        self.out.stats.busy_micros += self.busy_micros_until(now + CLOCK_OFFSET);
+        self.out.set_time(now + CLOCK_OFFSET);
     }
 
     fn busy_micros_until(&self, now: Time) -> u64 {
-        now.saturating_sub(self.out.now).as_micros() as u64 * self.out.stats.busy as u64
+        now.saturating_sub(self.out.now()).as_micros() as u64 * self.out.stats.busy as u64
     }
 
     fn beat(&mut self) {
-        let Self { out, overlay, jobs, answers, crew, .. } = self;
+        let Self { out, overlay, jobs, answers, pool, .. } = self;
         overlay.beat(digests(jobs, answers), out);
-        crew.renew_claims(jobs, out);
-        rescue(crew, jobs, overlay, out);
-        crew.release_reserve_of_poor_jobs(jobs, overlay, out);
-        crew.even_out(jobs, out);
-        share_fleet(crew, jobs, overlay, out);
-        place_by_memory(crew, jobs, overlay, out);
+        pool.renew_claims(jobs, out);
+        rescue(pool, jobs, overlay, out);
+        pool.release_reserve_of_poor_jobs(jobs, overlay, out);
+        pool.even_out(jobs, out);
+        share_fleet(pool, jobs, overlay, out);
+        place_by_memory(pool, jobs, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }
-        if !out.writes.values().any(|&key| key == Key::Roster) && std::mem::take(&mut overlay.roster.unsaved)
-        {
+        if !out.is_writing(Key::Roster) && std::mem::take(&mut overlay.roster.unsaved) {
             out.write(Key::Roster, seal(&overlay.roster.addresses()));
         }
     }
 
     fn advance(&mut self, on_beat: bool) {
         loop {
-            let Self { out, overlay, jobs, answers, crew, downloads, .. } = self;
+            let Self { out, overlay, jobs, answers, pool, downloads, .. } = self;
             if !self.has_left {
                 overlay.greet_arrivals(digests(jobs, answers), out);
             }
-            self.requests.advance(jobs, answers, crew, overlay, out);
+            self.requests.advance(jobs, answers, pool, overlay, out);
             answers.advance(jobs, overlay, out);
             jobs.advance(overlay, downloads, out, |job, out| answers.advance_job(job, overlay, out));
-            let Some(body) = out.to_self.pop_front() else { break };
+            let Some(body) = out.next_message_to_self() else { break };
             self.receive(self.out.me(), body);
         }
-        let Self { out, overlay, jobs, answers, crew, downloads, .. } = self;
-        crew.throttle(jobs, out);
+        let Self { out, overlay, jobs, answers, pool, downloads, .. } = self;
+        pool.throttle(jobs, out);
         jobs.announce(overlay, out);
         self.passes.advance(jobs, overlay, out);
         self.readiness.advance(on_beat, jobs, overlay, out);
         downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
-        self.roll_call.advance(self.thief.hungry_since(), crew, jobs, overlay, out);
-        crew.release_reserve_if_starving(self.thief.hungry_since(), jobs, out);
-        self.setbacks.advance(on_beat, crew, jobs, overlay, out);
-        crew.review(jobs, out);
-        crew.schedule(jobs, out);
-        self.giver.feed(crew, jobs, out);
-        self.thief.advance(crew, jobs, overlay, out);
-        crew.improve_while_idle(jobs, out);
-        crew.back_up_presolve(jobs, overlay, out);
-        crew.take_on_jobs(jobs, out);
-        out.stats.busy = crew.busy().min(out.config.threads);
-        let is_leaving_now = crew.leaving && crew.busy() == 0 && !self.has_left;
-        if crew.leaving {
-            Giver::hand_over(crew, jobs, overlay, out);
+        self.roll_call.advance(self.thief.idle_since(), pool, jobs, overlay, out);
+        pool.release_reserve_if_idle(self.thief.idle_since(), jobs, out);
+        self.setbacks.advance(on_beat, pool, jobs, overlay, out);
+        pool.review(jobs, out);
+        pool.schedule(jobs, out);
+        self.victim.serve(pool, jobs, out);
+        self.thief.advance(pool, jobs, overlay, out);
+        pool.improve_while_idle(jobs, out);
+        pool.back_up_presolve(jobs, overlay, out);
+        pool.admit_jobs(jobs, out);
+        out.stats.busy = pool.busy().min(out.threads());
+        let is_leaving_now = pool.leaving && pool.busy() == 0 && !self.has_left;
+        if pool.leaving {
+            Victim::hand_over(pool, jobs, overlay, out);
         }
         jobs.gossip(on_beat, is_leaving_now, overlay, out);
         if is_leaving_now {
@@ -272,7 +266,7 @@ impl Peer {
 
     fn receive_envelope(&mut self, envelope: Option<Envelope>) {
         match envelope {
-            Some(Envelope { from, body }) if from.site < self.out.config.sites && from != self.out.me() => {
+            Some(Envelope { from, body }) if from.site < self.out.config().sites && from != self.out.me() => {
                 // Keepers are pinged for ever, so that would keep alive a link that one end has given up.
                 if !matches!(body, Body::Change(_)) {
                     self.overlay.heard_from(from, &self.out);
@@ -288,7 +282,7 @@ impl Peer {
     }
 
     fn receive(&mut self, from: PeerId, body: Body) {
-        let Self { out, overlay, jobs, answers, crew, downloads, .. } = self;
+        let Self { out, overlay, jobs, answers, pool, downloads, .. } = self;
         match body {
             Body::Beat(_) if self.has_left => {}
             Body::Beat(beat) => {
@@ -330,10 +324,10 @@ impl Peer {
                 }
             }
             Body::Change(change) => answers.on_change(from, change, jobs, out),
-            Body::Steal(steal) => self.giver.on_steal(from, steal, crew, jobs, out),
-            Body::NoLongerHungry => self.giver.forget(from),
-            Body::Gift(gift) => self.thief.on_gift(from, gift, crew, jobs, out),
-            Body::RollCall(about) => self.roll_call.on_call(from, &about, crew, jobs, overlay, out),
+            Body::Steal(steal) => self.victim.on_steal(from, steal, pool, jobs, out),
+            Body::CancelSteal => self.victim.forget(from),
+            Body::Gift(gift) => self.thief.on_gift(from, gift, pool, jobs, out),
+            Body::RollCall(about) => self.roll_call.on_call(from, &about, pool, jobs, overlay, out),
             Body::Setbacks(report) => self.setbacks.on_report(from, report, jobs, overlay, out),
             Body::NothingToGive => self.thief.on_refusal(from, out),
             body => self.receive_about_job(from, body),
@@ -341,7 +335,7 @@ impl Peer {
     }
 
     fn receive_about_job(&mut self, from: PeerId, body: Body) {
-        let Self { out, overlay, jobs, crew, downloads, .. } = self;
+        let Self { out, overlay, jobs, pool, downloads, .. } = self;
         let Some(job) = body.job().and_then(|job| jobs.wake(job)) else { return };
         match body {
             Body::WantChunk { blob, index, .. } => job.serve_chunk(from, blob, index, out),
@@ -351,7 +345,7 @@ impl Peer {
                 }
             }
             Body::Solution(id, solution) => {
-                crew.spread_solution(Some(from), id, &solution, job, overlay, out)
+                pool.spread_solution(Some(from), id, &solution, job, overlay, out)
             }
             Body::WantSolution(id) => job.send_solution(from, id, out),
             Body::Kept(id, ledgers) => job.kept.on_ledgers(id, from, ledgers, downloads, out),
@@ -365,7 +359,7 @@ impl Peer {
 
     fn on_written(&mut self, id: WriteId, result: Result<(), String>) {
         let out = &mut self.out;
-        let Some(key) = out.writes.remove(&id) else { return };
+        let Some(key) = out.on_written(id, result.clone()) else { return };
         match key.job() {
             Some(job) => {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
@@ -374,10 +368,6 @@ impl Peer {
             None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
             None => self.overlay.roster.unsaved |= result.is_err(),
         }
-        if let (Err(error), None) = (&result, &out.stats.disk_error) {
-            out.note(Note::Trouble { job: None, message: error.clone() });
-        }
-        out.stats.disk_error = result.err();
     }
 }
 

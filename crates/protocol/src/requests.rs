@@ -1,16 +1,15 @@
 //! Clients' requests.
 
 use crate::answers::{Answers, Waiter};
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
-use crate::schedule::{Crew, Subtree};
+use crate::schedule::Pool;
 use crate::truth::{Job, Jobs};
 use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time};
 use std::time::Duration;
-
-const MOST_WAITING: usize = 4096;
-const MOST_RUNNING_JOBS: usize = 1000;
 
 /// Requests that wait for news from the fleet: of other sites, or of a job.
 #[derive(Default)]
@@ -30,10 +29,10 @@ enum Handled {
 
 impl Requests {
     pub fn add(&mut self, id: RequestId, request: Request, out: &mut Outbox) {
-        if self.waiting.len() < MOST_WAITING {
-            self.waiting.push((id, request, out.now + out.timing.request));
+        if self.waiting.len() < MOST_WAITING_REQUESTS {
+            self.waiting.push((id, request, out.now() + out.timing.request));
         } else {
-            out.effects.push(Effect::Reply(id, overloaded()));
+            out.emit(Effect::Reply(id, overloaded()));
         }
     }
 
@@ -41,21 +40,22 @@ impl Requests {
         &mut self,
         jobs: &mut Jobs,
         answers: &mut Answers,
-        crew: &mut Crew,
+        pool: &mut Pool,
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        self.resumed.retain(|&job| !start(job, jobs, crew, overlay, out));
+        self.resumed.retain(|&job| !start(job, jobs, pool, overlay, out));
         for (id, request, deadline) in std::mem::take(&mut self.waiting) {
             let handled = match request {
-                Request::Ticket => match answers.ticket(out.is_due(deadline - out.timing.beat), overlay, out)
-                {
-                    Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
-                    Err(refusal) => Handled::NotYet(request, refusal),
-                },
+                Request::Ticket => {
+                    match answers.ticket(out.is_due(deadline - out.timing.ticket_margin()), overlay, out) {
+                        Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
+                        Err(refusal) => Handled::NotYet(request, refusal),
+                    }
+                }
                 Request::Submit { ticket, options, file } => {
                     let spec = Spec { ticket, options, file: BlobId::of(&file) };
-                    submit(id, spec, file, jobs, answers, crew, out)
+                    submit(id, spec, file, jobs, answers, pool, out)
                 }
                 Request::Resume { job, time_limit, gap_ppm } => {
                     self.resume(id, job, (time_limit, gap_ppm), jobs, answers, out)
@@ -75,10 +75,10 @@ impl Requests {
                 | Request::File { job } => about_job(id, job, request, deadline, jobs, answers, out),
             };
             match handled {
-                Handled::Replied(reply) => out.effects.push(Effect::Reply(id, reply)),
+                Handled::Replied(reply) => out.emit(Effect::Reply(id, reply)),
                 Handled::Passed => {}
                 Handled::NotYet(_, refusal) if out.is_due(deadline) => {
-                    out.effects.push(Effect::Reply(id, refusal));
+                    out.emit(Effect::Reply(id, refusal));
                 }
                 Handled::NotYet(request, _) => self.waiting.push((id, request, deadline)),
             }
@@ -123,14 +123,14 @@ impl Requests {
 
 /// Queues the parts that nobody has claimed, which spares the wait for their rescue. A leaf cannot, since it does not
 /// know what is finished. Returns false while it is too early to say.
-fn start(job: JobId, jobs: &mut Jobs, crew: &mut Crew, overlay: &Overlay, out: &mut Outbox) -> bool {
+fn start(job: JobId, jobs: &mut Jobs, pool: &mut Pool, overlay: &Overlay, out: &mut Outbox) -> bool {
     let Some(job) = jobs.wake(job).filter(|job| job.is_running() && !overlay.is_leaf()) else { return true };
     if !job.is_up_to_date() {
         return false;
     }
     for part in job.parts() {
         if job.claims(part).is_some_and(|claims| claims.live(out).next().is_none()) {
-            crew.queue.push(job, Subtree { part, ..Subtree::default() }, 0, out);
+            pool.queue.push(job, Subtree { part, ..Subtree::default() }, 0, out);
         }
     }
     job.hurry();
@@ -147,7 +147,7 @@ fn submit(
     file: Bytes,
     jobs: &mut Jobs,
     answers: &mut Answers,
-    crew: &mut Crew,
+    pool: &mut Pool,
     out: &mut Outbox,
 ) -> Handled {
     let (job, is_new) = match admit(id, spec, jobs, answers, out) {
@@ -156,7 +156,7 @@ fn submit(
     };
     job.file.bytes.get_or_insert(file);
     if is_new {
-        crew.queue.push(job, Subtree::default(), 0, out);
+        pool.queue.push(job, Subtree::default(), 0, out);
         job.hurry();
     }
     Handled::Passed
@@ -177,11 +177,11 @@ fn admit<'a>(
     if is_new && jobs.is_full() {
         return Err(Reply::Refused("the fleet holds too many jobs: forget some old ones".into()));
     }
-    let deadline = out.now + out.timing.request + out.timing.beat * (spec.file.length >> 20);
+    let deadline = out.now() + out.timing.request + out.timing.transfer_per_mib() * (spec.file.length >> 20);
     let Some(job) = jobs.learn(spec, out) else {
         return Err(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
     };
-    if answers.waiters(job.id) >= MOST_WAITING {
+    if answers.waiters(job.id) >= MOST_WAITING_REQUESTS {
         return Err(overloaded());
     }
     answers.wait(Waiter::new(id, None, deadline), job, out);
@@ -207,7 +207,7 @@ fn about_job(
     let Some(job) = jobs.wake(job) else {
         return Handled::NotYet(request, Reply::Unavailable("this peer knows of no such job".into()));
     };
-    if answers.waiters(job.id) + job.file.requests.len() >= MOST_WAITING {
+    if answers.waiters(job.id) + job.file.requests.len() >= MOST_WAITING_REQUESTS {
         return Handled::Replied(overloaded());
     }
     let mut waiter = Waiter::new(id, None, deadline);

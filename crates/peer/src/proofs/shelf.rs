@@ -5,7 +5,7 @@
 use super::entry::Entry;
 use super::reserve::{self, Gauge, SparingFile};
 use crate::lock;
-use protocol::{Digest, Exhibit, JobId};
+use protocol::{Digest, JobId, ProofPiece};
 use search::Archive;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -73,7 +73,7 @@ impl Shelf {
     }
 
     /// A full or broken disk is logged once a job, and the search goes on.
-    pub fn keep(&self, Exhibit { job, plan, plan_bytes, fragment }: Exhibit) {
+    pub fn keep(&self, ProofPiece { job, plan, plan_bytes, fragment }: ProofPiece) {
         let entry = fragment.and_then(|(part, best, fragment)| {
             Entry {
                 part,
@@ -183,7 +183,7 @@ mod tests {
         for (index, spare_bytes, shelved, collected) in [(0, 100, 100, 100), (1, 99, 0, 100)] {
             FREE_BYTES.set((1 << 30) + spare_bytes);
             let job = Digest([index; 16]);
-            shelf.keep(Exhibit { job, plan: job, plan_bytes: vec![0; 100].into(), fragment: None });
+            shelf.keep(ProofPiece { job, plan: job, plan_bytes: vec![0; 100].into(), fragment: None });
             archive.keep(index.into(), &fragment);
             assert_eq!(shelf.list(job)[0].1, shelved);
             assert_eq!(certificate.metadata().unwrap().len(), collected);

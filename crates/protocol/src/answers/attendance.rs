@@ -2,35 +2,15 @@
 //!
 //! The roster takes seven beats to doubt a peer. Keepers must be replaced sooner, so they are asked directly.
 
-use super::epoch::{Epoch, KEEPERS_PER_SITE};
 use super::handover::{has_disk, is_displaced};
-use super::{Change, Epochs};
-use crate::base::message::Body;
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Body, Change, Ping, Pong};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
-use crate::{Identity, Incarnation, PeerId, Process, Time};
-use serde::{Deserialize, Serialize};
+use crate::{PeerId, Process, Time};
 use std::collections::{BTreeMap, BTreeSet};
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Ping {
-    /// The digest of the sender's epochs.
-    pub epochs: u64,
-    /// Enough keepers answered the sender's last round for it to make a change.
-    pub has_quorum: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Pong {
-    pub identity: Identity,
-    pub incarnation: Incarnation,
-    /// Its disk works, and it is not about to stop.
-    pub is_able: bool,
-    /// The first peer that has lately pinged it with a quorum. The others leave changes to that one.
-    pub leader: Option<PeerId>,
-    /// Set if the digests differ.
-    pub epochs: Option<Epochs>,
-}
 
 /// One round of pings.
 pub struct Attendance {
@@ -49,7 +29,7 @@ pub struct Attendance {
 impl Attendance {
     pub fn new(candidates: usize, suspects: BTreeSet<PeerId>, out: &Outbox) -> Self {
         let (asked, answered) = Default::default();
-        Self { started: out.now, next_ping: out.now, candidates, asked, answered, suspects, leader: None }
+        Self { started: out.now(), next_ping: out.now(), candidates, asked, answered, suspects, leader: None }
     }
 
     pub fn started(&self) -> Time {
@@ -110,7 +90,7 @@ pub fn candidates<'a>(
     overlay: &'a Overlay,
     out: &Outbox,
 ) -> impl Iterator<Item = PeerId> + use<'a> {
-    (0..out.config.sites).flat_map(move |site| {
+    (0..out.config().sites).flat_map(move |site| {
         let (usable, backbone) = (overlay.usable(site), overlay.backbone(site).len());
         // Far enough down the order that a few deaths do not make relays of them.
         let first = if backbone > 0 { usable.len() / 2 } else { 0 };

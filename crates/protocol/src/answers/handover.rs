@@ -6,9 +6,10 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
-use super::Epochs;
-use super::epoch::Epoch;
-use super::inventory::{Buckets, Inventory, Page, Survey, bucket};
+use super::inventory::{Inventory, bucket};
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Buckets, Page, Survey};
 use crate::base::verdict::Mark;
 use crate::{JobId, PeerId, Process};
 use search::Cost;

@@ -2,60 +2,18 @@
 //! thousands of old jobs that every peer has alike cost nothing.
 
 use super::keepers::Keepers;
-use super::{Change, Epochs};
-use crate::base::message::Body;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Body, Buckets, Change, Page, Survey};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{MOST_WAITING_SURVEYS, PAGE_MARKS};
 use crate::base::verdict::Mark;
 use crate::truth::Jobs;
-use crate::{Identity, Incarnation, JobId, PeerId, Process};
+use crate::{JobId, PeerId, Process};
 use search::mix;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// A set of buckets, one bit each.
-pub type Buckets = u64;
-
-/// A page ends with the bucket that takes it past this many marks.
-const PAGE_MARKS: usize = 1024;
-const MOST_WAITING_SURVEYS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Inventory(BTreeMap<JobId, Mark>);
-
-/// Asks a peer to sync these epochs to its disk, and only then to say what else is there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Survey {
-    pub round: u64,
-    pub epochs: Epochs,
-    pub buckets: Buckets,
-    /// Whether to list those that differ, or only to say which do not.
-    pub lists: bool,
-    /// The asker's own, for each bucket that is not empty.
-    pub digests: BTreeMap<u8, u64>,
-    /// Verdicts of running jobs that the peer lacks, each with a holder. The catalog brings it all others.
-    pub fetch: Vec<(JobId, Mark, PeerId)>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Page {
-    pub round: u64,
-    pub identity: Identity,
-    pub incarnation: Incarnation,
-    /// Set if the peer knows more of them than the asker did.
-    pub epochs: Option<Epochs>,
-    /// The buckets that are just as the asker's.
-    pub same: Buckets,
-    /// Those that are not, and which `marks` lists in full.
-    pub listed: Buckets,
-    pub marks: Vec<(JobId, Mark)>,
-}
-
-impl Page {
-    /// Whether it would hold up more urgent messages.
-    pub fn is_long(&self) -> bool {
-        self.marks.len() > PAGE_MARKS / 8
-    }
-}
 
 fn index(job: JobId) -> u8 {
     job.0[0] % Buckets::BITS as u8

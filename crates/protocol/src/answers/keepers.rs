@@ -1,11 +1,13 @@
 //! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
 
 use super::attendance::candidates;
-use super::epoch::{Epoch, KEEPERS_PER_SITE};
-use super::{Change, Epochs, refusal};
-use crate::base::message::Body;
+use super::refusal;
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Body, Change};
 use crate::base::outbox::Outbox;
 use crate::base::record::{seal, unseal};
+use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
@@ -41,8 +43,11 @@ struct Saved {
 impl Keepers {
     pub fn boot(record: Option<&[u8]>, out: &mut Outbox) -> Self {
         let record = record.and_then(unseal::<(Identity, Epochs)>).filter(|(_, epochs)| epochs.is_valid(out));
-        let mut keepers = Self { last_awake: out.now, is_news: true, ..Self::default() };
-        let was_stored = record.map(|(identity, epochs)| (out.identity, keepers.epochs) = (identity, epochs));
+        let mut keepers = Self { last_awake: out.now(), is_news: true, ..Self::default() };
+        let was_stored = record.map(|(identity, epochs)| {
+            out.restore_identity(identity);
+            keepers.epochs = epochs;
+        });
         keepers.digest = keepers.epochs.digest();
         keepers.stored = was_stored.map(|()| keepers.saved());
         keepers
@@ -110,7 +115,7 @@ impl Keepers {
 
     /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity.
     pub fn is_able(&self, out: &Outbox) -> Option<bool> {
-        let is_unable = self.is_leaving || out.stats.disk_error.is_some();
+        let is_unable = self.is_leaving || out.disk_error().is_some();
         (is_unable || self.stored.is_some()).then_some(!is_unable)
     }
 
@@ -123,29 +128,29 @@ impl Keepers {
     pub fn signature(&self, founding: Founding, out: &mut Outbox) -> Option<Incarnation> {
         let is_stored = self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding));
         (is_stored && !self.has_stood_still(out) && out.is_due(self.abstains_until))
-            .then_some(out.config.incarnation)
+            .then_some(out.config().incarnation)
     }
 
     fn has_stood_still(&self, out: &Outbox) -> bool {
-        out.since(self.last_awake) > out.timing.lease() / 2
+        out.since(self.last_awake) > out.timing.pause()
     }
 
     pub fn on_written(&mut self, synced: bool, out: &Outbox) {
         match self.writing.take() {
             Some(saved) if synced => (self.stored, self.is_news) = (Some(saved), true),
-            _ => self.next_write = out.now + out.timing.beat,
+            _ => self.next_write = out.now() + out.timing.back_off(),
         }
     }
 
     /// Returns whether there is news for the registers.
     pub fn advance(&mut self, is_surveyed: bool, overlay: &mut Overlay, out: &mut Outbox) -> bool {
         if self.has_stood_still(out) {
-            self.abstains_until = out.now + out.timing.silence();
+            self.abstains_until = out.now() + out.timing.silence();
         }
-        self.last_awake = out.now;
+        self.last_awake = out.now();
         if self.is_news {
             let mut keepers = self.epochs.all().flat_map(Epoch::keepers);
-            overlay.set_keeper(keepers.any(|keeper| keeper.identity == out.identity));
+            overlay.set_keeper(keepers.any(|keeper| keeper.identity == out.identity()));
         }
         if std::mem::take(&mut self.is_untold) {
             out.multicast(overlay.links(), Body::Change(Change::Epochs(self.epochs.clone())));
@@ -157,7 +162,7 @@ impl Keepers {
                 || self.stored.as_ref().is_none_or(|stored| stored.foundings != self.epochs.foundings());
             if is_wanted && out.is_due(self.next_write) {
                 self.writing = Some(self.saved());
-                out.write(Key::Keepers, seal(&(out.identity, &self.epochs)));
+                out.write(Key::Keepers, seal(&(out.identity(), &self.epochs)));
             }
         }
         std::mem::take(&mut self.is_news)
@@ -184,8 +189,12 @@ impl Keepers {
             let chosen =
                 candidates(KEEPERS_PER_SITE, overlay, out).filter_map(|peer| overlay.roster.process(peer));
             let first = Epoch::first(chosen.collect());
-            let has_all_sites = (0..out.config.sites).all(|site| first.count_at(site) > 0);
-            let calm = if has_all_sites { out.timing.beat / 4 } else { out.timing.beat * 2 };
+            let has_all_sites = (0..out.config().sites).all(|site| first.count_at(site) > 0);
+            let calm = if has_all_sites {
+                out.timing.founding_calm()
+            } else {
+                out.timing.founding_calm_with_site_missing()
+            };
             if !first.is_valid(out) {
                 let why = "a job must be stored at two sites, and no second site can be reached";
                 return Err(Reply::Unavailable(why.into()));

@@ -6,11 +6,9 @@
 //! The keepers change in numbered `epochs`. A first gateway (`upkeep`) proposes one when a keeper dies, restarts or
 //! moves, or a site gains peers, and a `handover` installs it. Until then a poll needs a quorum of both.
 //!
-//! Safety rests on `epoch`, `epochs`, `poll` and `handover` alone. They read no clock, and `model` checks them.
+//! Safety rests on `base::epoch`, `base::epochs`, `poll` and `handover` alone. They read no clock, and `model` checks them.
 
 mod attendance;
-mod epoch;
-mod epochs;
 mod handover;
 mod inventory;
 mod keepers;
@@ -22,12 +20,9 @@ mod refusal;
 mod register;
 mod upkeep;
 
-pub use attendance::{Ping, Pong};
-pub use epochs::Epochs;
-pub use inventory::{Page, Survey};
 pub use register::Waiter;
 
-use crate::base::message::{Keep, Vote};
+use crate::base::message::{Change, Keep, Vote};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::spread::Downloads;
@@ -36,19 +31,8 @@ use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Tic
 use inventory::Surveys;
 use keepers::Keepers;
 use register::Register;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use upkeep::Upkeep;
-
-/// What peers say to each other about who the keepers are.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Change {
-    Epochs(Epochs),
-    Ping(Ping),
-    Pong(Pong),
-    Survey(Survey),
-    Page(Page),
-}
 
 pub struct Answers {
     keepers: Keepers,

@@ -6,7 +6,7 @@
 //! One round of votes can do both. A vote also tells of any epoch that its voter knows, so a poll either reaches a
 //! keeper before a handover does, which then finds the value there, or goes on to the new keepers too.
 
-use super::epoch::Epoch;
+use crate::base::epoch::Epoch;
 use crate::base::message::Vote;
 use crate::base::verdict::{Mark, Verdict};
 use crate::{Incarnation, PeerId, Process};

@@ -1,9 +1,8 @@
 //! Operators that wait for `gridwise recover`. Their word holds only while they wait, never for a later outage.
 
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_OPERATORS;
 use crate::{Effect, Reply, RequestId, Time};
-
-const MOST_OPERATORS: usize = 64;
 
 #[derive(Default)]
 pub struct Operators(Vec<(RequestId, Time)>);
@@ -11,9 +10,9 @@ pub struct Operators(Vec<(RequestId, Time)>);
 impl Operators {
     pub fn add(&mut self, request: RequestId, out: &mut Outbox) {
         if self.0.len() < MOST_OPERATORS {
-            self.0.push((request, out.now + out.timing.recovery()));
+            self.0.push((request, out.now() + out.timing.recovery()));
         } else {
-            out.effects.push(Effect::Reply(request, Reply::Unavailable("a recovery is under way".into())));
+            out.emit(Effect::Reply(request, Reply::Unavailable("a recovery is under way".into())));
         }
     }
 
@@ -22,14 +21,14 @@ impl Operators {
     }
 
     pub fn tell(&mut self, reply: &Reply, out: &mut Outbox) {
-        out.effects.extend(self.0.drain(..).map(|(request, _)| Effect::Reply(request, reply.clone())));
+        self.0.drain(..).for_each(|(request, _)| out.emit(Effect::Reply(request, reply.clone())));
     }
 
     pub fn expire(&mut self, out: &mut Outbox) {
         let late: Vec<_> = self.0.extract_if(.., |(_, deadline)| out.is_due(*deadline)).collect();
         for (request, _) in late {
             let why = "the new keepers are still copying the jobs: run `gridwise recover` again".into();
-            out.effects.push(Effect::Reply(request, Reply::Unavailable(why)));
+            out.emit(Effect::Reply(request, Reply::Unavailable(why)));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a client is told when there is no quorum: why, and what to do.
 
-use super::epoch::Epoch;
+use crate::base::epoch::Epoch;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::{Obstacle, Reply};
@@ -52,5 +52,5 @@ pub fn no_quorum(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> String {
 }
 
 fn own_disk(out: &Outbox) -> String {
-    out.stats.disk_error.as_ref().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
+    out.disk_error().as_ref().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
 }

@@ -5,6 +5,7 @@ use super::poll::Poll;
 use super::refusal::{self, Progress};
 use crate::base::message::{Body, Keep, Vote};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
 use crate::overlay::Overlay;
 use crate::truth::Job;
@@ -13,10 +14,6 @@ use rand::Rng;
 use search::Cost;
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-const MOST_ASKERS: usize = 1024;
-/// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.
-const STAND_INS: usize = 3;
 
 /// A client that waits to be shown the job.
 pub struct Waiter {
@@ -87,7 +84,7 @@ impl Register {
         job.assemble_if_short_of(keep.mark, out);
         job.file.verify_on_disk(out);
         let Keep { round, mark, read, epochs, .. } = *keep;
-        let asker = Asker { round, mark, read, epochs, until: out.now + out.timing.request };
+        let asker = Asker { round, mark, read, epochs, until: out.now() + out.timing.request };
         vote(from, asker, job, keepers, out);
         if !can_vouch_for(mark, job, keepers, out) && self.askers.len() < MOST_ASKERS {
             self.askers.insert(from, asker);
@@ -100,7 +97,7 @@ impl Register {
         let Some(polling) = &mut self.polling else { return };
         polling.poll.on_vote(from, vote, &job.verdict);
         if vote.stored.is_some_and(Mark::is_proved) {
-            polling.proof_stored.insert(from.site, out.now);
+            polling.proof_stored.insert(from.site, out.now());
         }
     }
 
@@ -140,7 +137,7 @@ impl Register {
             if can_vouch {
                 vote(peer, asker, job, keepers, out);
             }
-            !can_vouch && out.now < asker.until
+            !can_vouch && out.now() < asker.until
         });
     }
 
@@ -161,7 +158,7 @@ impl Register {
         }
         // A proved answer is no worse than any that was shown, whatever the keepers hold.
         if matches!(polling.progress(out), Progress::ProvedAtTwoSites)
-            && out.is_due(polling.started + out.timing.beat)
+            && out.is_due(polling.started + out.timing.quorum_wait())
         {
             let value = polling.poll.value();
             self.show(|waiter| waiter.accepts_two_sites, value, Acknowledged::WithoutQuorum, job, out);
@@ -173,12 +170,11 @@ impl Register {
     fn start_poll(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) -> Polling {
         job.assemble_best(out);
         self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
-        // However many clients watch, the keepers see a few polls a beat.
-        self.next_poll = out.now + out.timing.beat / 10;
+        self.next_poll = out.now() + out.timing.poll_gap();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict.clone(), &chain, out.rng.random());
         let (sent, sent_value, proof_stored) = Default::default();
-        Polling { poll, started: out.now, sent, next_send: out.now, sent_value, proof_stored }
+        Polling { poll, started: out.now(), sent, next_send: out.now(), sent_value, proof_stored }
     }
 
     fn show(
@@ -196,7 +192,7 @@ impl Register {
             } else {
                 Reply::Job(view.get_or_insert_with(|| Box::new(job.view(shown, how, out))).clone())
             };
-            out.effects.push(Effect::Reply(request, reply));
+            out.emit(Effect::Reply(request, reply));
         }
     }
 
@@ -206,7 +202,7 @@ impl Register {
             let progress = self.polling.as_ref().map_or(Progress::Unproved, |polling| polling.progress(out));
             let reply =
                 refusal::of_read(progress, &keepers.epochs().chain(job.spec.ticket.founding), overlay, out);
-            out.effects.push(Effect::Reply(request, reply));
+            out.emit(Effect::Reply(request, reply));
         }
     }
 }
@@ -217,7 +213,7 @@ impl Polling {
             self.proof_stored.values().filter(|&&heard| out.since(heard) <= out.timing.silence()).count();
         match self.poll.value().mark().is_proved() {
             true if sites >= out.sites_to_store() => Progress::ProvedAtTwoSites,
-            true if out.config.sites > 1 => Progress::ProvedAtOneSite,
+            true if out.config().sites > 1 => Progress::ProvedAtOneSite,
             _ => Progress::Unproved,
         }
     }
@@ -232,7 +228,7 @@ impl Polling {
         let mut peers = poll.keepers();
         if mark.is_proved() && is_slow {
             let stand_ins =
-                (0..out.config.sites).flat_map(|site| overlay.usable(site).iter().take(STAND_INS));
+                (0..out.config().sites).flat_map(|site| overlay.usable(site).iter().take(STAND_INS));
             peers.extend(stand_ins.chain([&out.me()]));
         }
         // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway.
@@ -242,7 +238,7 @@ impl Polling {
             || (job.search.is_none() && !job.is_acknowledged(mark)))
             && self.sent_value.is_none_or(|(sent, at)| sent != mark || out.since(at) >= out.timing.silence());
         if must_send {
-            self.sent_value = Some((mark, out.now));
+            self.sent_value = Some((mark, out.now()));
         }
         let (lacking, others): (Vec<_>, Vec<_>) =
             peers.into_iter().partition(|&peer| must_send && !poll.is_stored_at(peer));

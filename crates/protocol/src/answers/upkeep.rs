@@ -3,23 +3,21 @@
 //! Each site's first gateway pings the keepers once a beat. If they are not the ones that there should be, the first
 //! of those gateways that reaches a quorum proposes an epoch and hands over to it. Who does so is only a hint.
 
-use super::attendance::{Attendance, Ping, Pong, choose};
-use super::epoch::{Epoch, KEEPERS_PER_SITE};
+use super::attendance::{Attendance, choose};
 use super::handover::{Handover, can_seal, has_disk, is_displaced};
-use super::inventory::{Inventory, Page, Survey};
+use super::inventory::Inventory;
 use super::keepers::Keepers;
 use super::recovery::Operators;
-use super::{Change, Epochs};
-use crate::base::message::Body;
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{KEEPERS_PER_SITE, SURVIVORS_PER_SITE};
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{Founding, Note, Obstacle, PeerId, Process, Reply, RequestId, Time};
 use rand::Rng;
 use std::collections::BTreeSet;
-
-/// A recovery reads the disks of this many peers in each site, since any may hold what the lost keepers did.
-const SURVIVORS_PER_SITE: usize = 32;
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -53,7 +51,7 @@ impl Upkeep {
     pub fn on_ping(&mut self, from: PeerId, ping: &Ping, keepers: &Keepers, out: &mut Outbox) {
         self.leader.take_if(|(_, heard)| out.since(*heard) > out.timing.attendance() + out.timing.retry());
         if ping.has_quorum && self.leader.is_none_or(|(leader, _)| from <= leader) {
-            self.leader = Some((from, out.now));
+            self.leader = Some((from, out.now()));
         }
         let Some(is_able) = keepers.is_able(out) else { return };
         let Process { identity, incarnation, .. } = out.process();
@@ -75,7 +73,7 @@ impl Upkeep {
         let Some(change) = &mut self.change else { return };
         let has_advanced = change.handover.on_page(from, page);
         if has_advanced {
-            change.last_step = out.now;
+            change.last_step = out.now();
         }
         if has_advanced && page.listed != 0 {
             change.ask(from, true, keepers.epochs(), out);
@@ -110,7 +108,9 @@ impl Upkeep {
         let last = &mut self.last_round;
         let is_hurried = last.is_impatient || overlay.roster.last_arrival > last.started;
         if self.attendance.is_none()
-            && out.is_due(last.started + out.timing.beat / if is_hurried { 4 } else { 1 })
+            && out.is_due(
+                last.started + if is_hurried { out.timing.hurried_ping_gap() } else { out.timing.beat },
+            )
         {
             let candidates = if self.operators.are_waiting() { SURVIVORS_PER_SITE } else { KEEPERS_PER_SITE };
             self.attendance = Some(Attendance::new(candidates, std::mem::take(&mut last.absent), out));
@@ -138,7 +138,7 @@ impl Upkeep {
         let in_reach: BTreeSet<Founding> = epochs.foundings().into_iter().filter(is_in_reach).collect();
         let is_short =
             in_reach.iter().any(|&one| !epochs.has_quorums(one, |keeper| present.contains(keeper)));
-        self.short_since = is_short.then(|| self.short_since.unwrap_or(out.now));
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(out.now()));
         self.last_round.has_quorum = !in_reach.is_empty();
         let is_led = std::mem::take(&mut self.last_round.is_impatient);
         if self.is_recovering() {
@@ -187,7 +187,7 @@ impl Upkeep {
         // It may be waiting for a verdict whose only holder has died. The next attempt keeps what was copied.
         let mut is_stalled = out.since(change.last_step) > out.timing.patience() + out.timing.silence();
         if is_stalled && change.handover.give_up_on_the_unacknowledged() {
-            (change.last_step, is_stalled) = (out.now, false);
+            (change.last_step, is_stalled) = (out.now(), false);
         }
         let (epochs, present, target) =
             (keepers.epochs(), &self.last_round.present, change.handover.target());
@@ -216,7 +216,7 @@ impl Upkeep {
             return;
         }
         if was_sealing != change.handover.is_sealing() {
-            (change.last_step, change.next_send) = (out.now, out.now);
+            (change.last_step, change.next_send) = (out.now(), out.now());
         }
         change.send(present, epochs, out);
         self.change = Some(change);
@@ -245,7 +245,7 @@ impl Progress {
         keepers.learn(&Epochs::with_pending(target.clone()), out);
         let handover =
             Handover::new(target, keepers.epochs(), out.me(), Inventory::of_disk(jobs), out.rng.random());
-        Self { handover, last_step: out.now, next_send: out.now }
+        Self { handover, last_step: out.now(), next_send: out.now() }
     }
 
     /// Asks the keepers that answered the last ping, wherever they are now, and whoever has taken their addresses.
@@ -254,9 +254,9 @@ impl Progress {
             return;
         }
         self.next_send =
-            out.timer((out.since(self.last_step) / 2).clamp(out.timing.beat / 5, out.timing.beat));
+            out.timer((out.since(self.last_step) / 2).clamp(out.timing.survey_retry(), out.timing.beat));
         // Often a quorum holds everything already, and what the others lack need not be listed.
-        let lists = self.handover.is_sealing() || self.last_step < out.now;
+        let lists = self.handover.is_sealing() || self.last_step < out.now();
         let subjects = self.handover.subjects(present);
         let is_subject = |one: &&Process| {
             has_disk(&subjects, one) || subjects.iter().any(|keeper| keeper.peer == one.peer)

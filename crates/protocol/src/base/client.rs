@@ -124,7 +124,7 @@ pub struct JobView {
 
 /// What one peer has heard of a running job. It costs no message, and nothing in it is acknowledged.
 #[derive(Clone, Copy, Debug)]
-pub struct Glance {
+pub struct JobSample {
     pub elapsed: Duration,
     pub cost: Option<Cost>,
     pub lower_bound: Cost,

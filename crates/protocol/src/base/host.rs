@@ -1,6 +1,6 @@
 //! The contract between a peer and whatever hosts it: a process or the simulator.
 
-use crate::{Chore, ChoreDone, Death, JobId, Key, Order, PeerId, Process, Reply, Report, Request, Task};
+use crate::{Death, JobId, Key, Load, LoadResult, Order, PeerId, Process, Reply, Report, Request, Task};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -23,11 +23,6 @@ pub type WriteId = u64;
 /// An amount of memory, in mebibytes.
 pub type Mib = u32;
 
-pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
-
-/// The largest file or plan.
-pub const MAX_BLOB_BYTES: usize = 256 << 20;
-
 pub enum Event {
     /// A whole message from an authenticated peer of this fleet.
     Received(Bytes),
@@ -39,7 +34,7 @@ pub enum Event {
     Read(Key, Option<Bytes>),
     /// A worker's reports arrive in the order that it made them.
     Report(WorkerId, Report),
-    ChoreDone(ChoreDone),
+    Loaded(LoadResult),
     /// Straight after the boot: how the last few processes ended, oldest first, if they all died of their work.
     Died(Vec<Death>),
     /// The addresses that a name to join by has now. It has none until it first resolves.
@@ -72,7 +67,7 @@ pub enum Effect {
     /// Answered with [`Event::Read`].
     Read(Key),
     Delete(Key),
-    /// Deletes the job's [`Exhibit`](crate::Exhibit)s, and whatever was made of them.
+    /// Deletes the job's [`ProofPiece`](crate::ProofPiece)s, and whatever was made of them.
     DiscardProof(JobId),
     /// Runs a task on a [`Worker`](crate::Worker) thread. Up to [`Config::most_workers`] run at once.
     ///
@@ -80,8 +75,8 @@ pub enum Effect {
     Start(WorkerId, Task),
     /// An order for a worker that has ended is dropped.
     Order(WorkerId, Order),
-    /// Runs the chore off the protocol's thread, and answers with [`Event::ChoreDone`].
-    Chore(Chore),
+    /// Runs the load off the protocol's thread, and answers with [`Event::Loaded`].
+    Load(Load),
     Note(Note),
 }
 

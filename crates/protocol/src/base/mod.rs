@@ -1,13 +1,24 @@
-//! What every layer uses.
+//! What every layer uses: the contract with the host, messages and the values in them, the clock, and the constants.
+//! Nothing here decides what a peer does next.
 
-pub mod chore;
+pub mod activity;
+pub mod claims;
 pub mod client;
+mod clock;
 pub mod codec;
 pub mod config;
+pub mod epoch;
+pub mod epochs;
 pub mod host;
+pub mod load;
 pub mod message;
 pub mod names;
 pub mod outbox;
 pub mod record;
+mod router;
+pub mod snapshot;
 pub mod spec;
+pub mod task;
+pub mod tuning;
 pub mod verdict;
+mod writes;

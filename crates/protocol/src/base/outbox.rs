@@ -1,64 +1,84 @@
 //! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
 
+use super::clock::Clock;
+use super::router::Router;
+use super::writes::Writes;
 use crate::base::codec;
-use crate::base::message::{Body, Envelope};
-use crate::overlay::Routes;
+use crate::base::message::{Body, Envelope, Parcel};
+use crate::base::tuning::{LINGERING_WORKERS, MOST_SEEDS};
 use crate::{
-    Assignment, Bytes, Config, Effect, Identity, Key, Lane, Note, PeerId, Process, Stats, Time, Timing,
-    WriteId,
+    Bytes, Config, Effect, Identity, Key, Lane, Note, PeerId, Process, Stats, Time, Timing, WriteId,
 };
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
-use search::Failure;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// Added to the host's time, so that moments before the boot can be named, and `Time::ZERO` is long ago.
-pub const EPOCH: Duration = Duration::from_secs(365 * 24 * 3600);
-
 pub struct Outbox {
-    pub config: Config,
-    /// A new one, until the boot finds one on the disk.
-    pub identity: Identity,
     pub timing: Timing,
-    pub now: Time,
     pub rng: Pcg64Mcg,
+    /// Nothing is decided by these, apart from what the roster tells users.
     pub stats: Stats,
-    pub effects: Vec<Effect>,
+    config: Config,
+    /// A new one, until the boot finds one on the disk.
+    identity: Identity,
+    threads: usize,
+    clock: Clock,
+    router: Router,
+    writes: Writes,
+    effects: Vec<Effect>,
     /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
-    pub to_self: VecDeque<Body>,
-    /// This peer's own, on their way to [`Setbacks`](crate::schedule::Setbacks).
-    pub failures: Vec<(Assignment, Failure)>,
-    /// Whether this peer has failed to load a running job, so that others should take its roles.
-    pub is_unfit: bool,
-    pub routes: Routes,
-    /// Who brought the last message from abroad.
-    pub last_bearer: Option<PeerId>,
-    pub next_tick: Time,
-    pub writes: BTreeMap<WriteId, Key>,
-    last_write: WriteId,
+    to_self: VecDeque<Body>,
 }
 
+/// The peer and its settings.
 impl Outbox {
     pub fn new(config: Config, now: Time) -> Self {
         Self {
-            identity: Identity(search::mix(config.incarnation)),
             timing: config.timing,
-            now,
             rng: Pcg64Mcg::seed_from_u64(config.incarnation),
             stats: Stats { threads: config.threads, ..Stats::default() },
+            identity: Identity(search::mix(config.incarnation)),
+            threads: config.threads,
+            clock: Clock::new(now),
+            router: Router::new(config.me, config.sites),
+            writes: Writes::default(),
             effects: Vec::new(),
             to_self: VecDeque::new(),
-            failures: Vec::new(),
-            is_unfit: false,
-            routes: Routes::default(),
-            last_bearer: None,
-            next_tick: now,
-            writes: BTreeMap::new(),
-            last_write: 0,
             config,
         }
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn add_seed(&mut self, address: SocketAddr) {
+        if !self.config.join.contains(&address) && self.config.join.len() < MOST_SEEDS {
+            self.config.join.push(address);
+        }
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn restore_identity(&mut self, identity: Identity) {
+        self.identity = identity;
+    }
+
+    /// The threads that can be counted on now. They are fewer than configured while memory is short.
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
+    pub fn set_threads(&mut self, threads: usize) {
+        self.threads = threads;
+    }
+
+    pub fn most_workers(&self) -> usize {
+        self.threads + LINGERING_WORKERS
     }
 
     pub fn me(&self) -> PeerId {
@@ -77,23 +97,71 @@ impl Outbox {
     pub fn sites_to_store(&self) -> usize {
         usize::from(self.config.sites).min(2)
     }
+}
+
+/// The time.
+impl Outbox {
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.clock.set(now);
+    }
 
     pub fn since(&self, moment: Time) -> Duration {
-        self.now.saturating_sub(moment)
+        self.now().saturating_sub(moment)
     }
 
     /// Whether `moment` has come. If not, the peer is woken then.
     pub fn is_due(&mut self, moment: Time) -> bool {
-        if moment > self.now {
-            self.next_tick = self.next_tick.min(moment);
-        }
-        moment <= self.now
+        self.clock.is_due(moment)
     }
 
     /// The moment `wait` from now, at which the peer is woken.
     pub fn timer(&mut self, wait: Duration) -> Time {
-        self.is_due(self.now + wait);
-        self.now + wait
+        self.is_due(self.now() + wait);
+        self.now() + wait
+    }
+
+    /// Forgets the timers. Whoever still waits asks again during the tick.
+    pub fn begin_tick(&mut self) {
+        self.clock.begin_tick();
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.clock.next_tick()
+    }
+}
+
+/// Messages.
+impl Outbox {
+    pub fn send(&mut self, to: PeerId, body: Body) {
+        self.send_to_all(&[to], body);
+    }
+
+    /// What goes by the gateways crosses once for each site, however many it is for.
+    pub fn send_to_all(&mut self, to: &[PeerId], body: Body) {
+        let me = self.me();
+        if to.iter().any(|&peer| peer != me) {
+            let (lane, message) = (body.lane(), self.encode(&body));
+            let (routed, direct): (Vec<PeerId>, Vec<PeerId>) =
+                to.iter().filter(|&&peer| peer != me).partition(|&&peer| self.router.routes(&body, peer));
+            for site in 0..self.config.sites {
+                let to: Vec<PeerId> = routed.iter().copied().filter(|peer| peer.site == site).collect();
+                if let Some(&first) = to.first() {
+                    let hop = self.router.first_hop(&body, first, &mut self.rng);
+                    self.multicast(
+                        [hop],
+                        Body::Forward(Parcel { to, lane, message: message.to_vec().into() }),
+                    );
+                }
+            }
+            direct.into_iter().for_each(|peer| self.post(peer, lane, &message));
+        }
+        if to.contains(&me) {
+            self.to_self.push_back(body);
+        }
     }
 
     /// Sends directly, and encodes once for all receivers, none of which may be this peer.
@@ -105,32 +173,83 @@ impl Outbox {
         }
     }
 
+    /// For a seed, whose site is not known yet.
+    pub fn send_to_address(&mut self, to: SocketAddr, body: &Body) {
+        self.post_to_address(to, body.lane(), &self.encode(body));
+    }
+
+    pub fn set_gateways(&mut self, gateways: Vec<Vec<PeerId>>) {
+        self.router.set_gateways(gateways);
+    }
+
+    /// Passes a parcel on. Returns its message if it is for this peer too.
+    pub fn on_forward(&mut self, from: PeerId, mut parcel: Parcel) -> Option<Envelope> {
+        let (next, mine) = self.router.forward(from, &mut parcel);
+        self.multicast(next, Body::Forward(parcel));
+        mine
+    }
+
+    pub fn next_message_to_self(&mut self) -> Option<Body> {
+        self.to_self.pop_front()
+    }
+
     pub fn encode(&self, body: &Body) -> Bytes {
         codec::encode(&Envelope { from: self.me(), body }).into()
     }
 
-    pub fn post(&mut self, to: PeerId, lane: Lane, message: &Bytes) {
+    fn post(&mut self, to: PeerId, lane: Lane, message: &Bytes) {
         if self.is_abroad(to) {
             self.stats.bytes_sent_across_sites += message.len() as u64;
         }
         self.post_to_address(to.address, lane, message);
     }
 
-    /// For a seed, whose site is not known yet.
-    pub fn post_to_address(&mut self, to: SocketAddr, lane: Lane, message: &Bytes) {
+    fn post_to_address(&mut self, to: SocketAddr, lane: Lane, message: &Bytes) {
         self.stats.messages_sent += 1;
         self.stats.bytes_sent += message.len() as u64;
-        self.effects.push(Effect::Send { to, lane, message: message.clone() });
+        self.emit(Effect::Send { to, lane, message: message.clone() });
+    }
+}
+
+/// The disk, and other effects.
+impl Outbox {
+    pub fn write(&mut self, key: Key, bytes: Bytes) {
+        debug_assert!(!self.is_writing(key), "{key} is written one version at a time");
+        let id = self.writes.begin(key);
+        self.emit(Effect::Write(id, key, bytes));
     }
 
-    pub fn write(&mut self, key: Key, bytes: Bytes) {
-        self.last_write += 1;
-        self.writes.insert(self.last_write, key);
-        self.effects.push(Effect::Write(self.last_write, key, bytes));
+    /// Returns what was written, if this boot asked for it.
+    pub fn on_written(&mut self, id: WriteId, result: Result<(), String>) -> Option<Key> {
+        let new_error = result.clone().err().filter(|_| self.disk_error().is_none());
+        let key = self.writes.end(id, result)?;
+        new_error.into_iter().for_each(|message| self.note(Note::Trouble { job: None, message }));
+        Some(key)
+    }
+
+    pub fn is_writing(&self, key: Key) -> bool {
+        self.writes.pending().any(|pending| pending == key)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.writes.pending().next().is_none()
+    }
+
+    /// The disk's last error, until a write succeeds.
+    pub fn disk_error(&self) -> Option<&String> {
+        self.writes.error()
     }
 
     pub fn note(&mut self, note: Note) {
-        self.effects.push(Effect::Note(note));
+        self.emit(Effect::Note(note));
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
     }
 }
 
@@ -142,7 +261,7 @@ impl Outbox {
         let incarnation = me.rank();
         Self::new(
             Config { me, incarnation, sites: 3, threads: 1, memory: 4096, join: Vec::new(), timing },
-            EPOCH,
+            crate::base::tuning::CLOCK_OFFSET,
         )
     }
 }

@@ -1,6 +1,7 @@
 //! The part of a job that never changes.
 
-use crate::{Digest, Founding, JobId, Mib, Process};
+use crate::base::tuning::{MOST_FOUNDERS, MOST_TEXT_BYTES};
+use crate::{Digest, Founding, JobId, MAX_BLOB_BYTES, Mib, Process};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -95,5 +96,13 @@ impl Spec {
     /// each peer applies those that it heard of first, and at worst the job stops at the tighter.
     pub fn id(&self) -> JobId {
         self.options.lineage.map_or_else(|| Digest::of(&crate::base::codec::encode(self)), Lineage::id)
+    }
+
+    pub(crate) fn is_valid(&self, sites: u8) -> bool {
+        let text = self.options.name.len().max(self.options.settings.len());
+        self.file.length as usize <= MAX_BLOB_BYTES
+            && text <= MOST_TEXT_BYTES
+            && self.ticket.founders.iter().all(|one| one.peer.site < sites)
+            && self.ticket.founders.len() <= MOST_FOUNDERS
     }
 }

@@ -3,16 +3,12 @@
 //! Only the few links at the top of the overlay carry a whole site at every beat. Most carry a **front**: the
 //! first members of each site, from which a peer can derive every role.
 
-use super::role::{FLAT_SITE, GATEWAYS};
+use super::Roster;
 use super::roster::{Member, in_order_of_roles};
-use super::{Roster, RosterEntry};
+use crate::base::message::RosterEntry;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{FLAT_SITE, FRONT_ABROAD, GATEWAYS, SPARE_RELAYS};
 use crate::{PeerId, Site};
-
-/// The front of another site is this long, to serve as keepers and gateways.
-pub const FRONT_ABROAD: usize = 8;
-/// The front of a peer's own site has this many more than its gateways and relays, in case some die.
-const SPARE_RELAYS: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
@@ -37,7 +33,7 @@ impl Roster {
         out: &Outbox,
     ) -> Vec<RosterEntry> {
         let (me, turns) = (out.me(), self.turns());
-        let fronts = (0..out.config.sites).flat_map(|site| self.front(site, out));
+        let fronts = (0..out.config().sites).flat_map(|site| self.front(site, out));
         let family = attached.chain([me]).filter_map(|peer| self.get(peer));
         let is_fresh_at_home = |member: &Member| member.peer.site == me.site && member.is_fresh(out);
         let mut members: Vec<&Member> = match extent {

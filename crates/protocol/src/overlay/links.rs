@@ -3,35 +3,17 @@
 //! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
 //! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
 
-use super::extent::{Extent, FRONT_ABROAD};
-use super::role::{FLAT_SITE, GATEWAYS, Role, wanted_links};
-use super::roster::Teller;
-use super::{Roster, Routes};
-use crate::base::message::{Beat, Body, Digests};
+use super::Roster;
+use super::extent::Extent;
+use super::role::{Role, wanted_links};
+use super::roster::Sender;
+use crate::base::message::{Attachment, Beat, Body, Digests};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{
+    FLAT_SITE, FRONT_ABROAD, GATEWAYS, MOST_ATTACHED, SMALL_FLEET, WHOLE_ROSTER_EVERY,
+};
 use crate::{PeerId, Site, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-const WHOLE_ROSTER_EVERY_BEATS: u64 = 10;
-/// A fleet of up to this many peers spreads the news of an arrival at once.
-const SMALL_FLEET: usize = 100;
-const MOST_ATTACHED: usize = 4096;
-
-/// What the sender of a beat wants of its receiver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Attachment {
-    /// Nothing: this is an answer.
-    None,
-    /// One answer, with enough of the roster to find its parents.
-    Probe,
-    /// The sender is shutting down.
-    Leaving,
-    /// Beats, solutions and news of jobs.
-    Backup,
-    /// Those, and ledgers too.
-    Primary,
-}
 
 /// Who gets which ledger traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +88,7 @@ impl Overlay {
 
     /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
     pub fn wake_from_pause(&mut self, out: &Outbox) {
-        self.gateway_since = self.gateway_since.map(|_| out.now);
+        self.gateway_since = self.gateway_since.map(|_| out.now());
     }
 
     pub fn usable(&self, site: Site) -> &[PeerId] {
@@ -170,7 +152,7 @@ impl Overlay {
     /// Any message is a sign of life. Under load, a beat can be stuck behind seconds of others.
     pub fn heard_from(&mut self, peer: PeerId, out: &Outbox) {
         for links in [&mut self.chosen, &mut self.attached] {
-            links.entry(peer).and_modify(|link| link.heard = out.now);
+            links.entry(peer).and_modify(|link| link.heard = out.now());
         }
     }
 
@@ -198,7 +180,7 @@ impl Overlay {
                     self.roster.look_for_news(out);
                 }
                 let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
-                let link = Link { attachment, is_leaf: beat.is_leaf, heard: out.now };
+                let link = Link { attachment, is_leaf: beat.is_leaf, heard: out.now() };
                 room && (self.attached.insert(from, link).is_none() || beat.is_greeting)
             }
         };
@@ -212,23 +194,23 @@ impl Overlay {
     }
 
     fn merge_members(&mut self, from: PeerId, beat: &Beat, out: &Outbox) {
-        let teller = match self.is_parent(from, out) {
-            true if self.role == Role::Leaf => Teller::Relay,
-            true => Teller::Gateway,
-            false => Teller::Other,
+        let sender = match self.is_parent(from, out) {
+            true if self.role == Role::Leaf => Sender::Relay,
+            true => Sender::Gateway,
+            false => Sender::Other,
         };
-        self.roster.merge(&beat.members, teller, out);
-        if teller == Teller::Relay
+        self.roster.merge(&beat.members, sender, out);
+        if sender == Sender::Relay
             && (self.relay_heard.is_none() || self.attachment_to(from) == Attachment::Primary)
         {
-            self.relay_heard = Some(out.now);
+            self.relay_heard = Some(out.now());
         }
     }
 
     /// Waking is most of what an idle relay costs. If its children beat when it does, it wakes for all at once.
     fn echo(&mut self, parent: PeerId, digests: Digests, out: &mut Outbox) {
-        if self.echoed.get(&parent).is_none_or(|&last| out.since(last) > out.timing.beat / 2) {
-            self.echoed.insert(parent, out.now);
+        if self.echoed.get(&parent).is_none_or(|&last| out.since(last) > out.timing.echo_gap()) {
+            self.echoed.insert(parent, out.now());
             self.roster.refresh_me(out);
             self.send_beat([parent], self.attachment_to(parent), Extent::Family, digests, out);
         }
@@ -243,29 +225,29 @@ impl Overlay {
             if self.roster.len() <= SMALL_FLEET {
                 self.beat_links(true, digests, out);
             }
-            self.last_greeting = out.now + std::time::Duration::from_nanos(1);
+            self.last_greeting = out.now() + std::time::Duration::from_nanos(1);
         }
     }
 
     pub fn beat(&mut self, digests: Digests, out: &mut Outbox) {
         let quiet = |link: &Link, out: &Outbox| out.since(link.heard) > out.timing.silence();
         self.attached.retain(|_, link| !quiet(link, out));
-        self.silent.retain(|_, until| *until > out.now);
-        self.echoed.retain(|_, last| out.since(*last) < out.timing.beat * 9 / 8);
+        self.silent.retain(|_, until| *until > out.now());
+        self.echoed.retain(|_, last| out.since(*last) < out.timing.echo_lasts());
         let unanswered: Vec<PeerId> =
             self.chosen.iter().filter(|(_, link)| quiet(link, out)).map(|(&peer, _)| peer).collect();
         unanswered.into_iter().for_each(|peer| self.pass_over(peer, out));
-        if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.silence() * 2).is_some() {
+        if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.relay_silence()).is_some() {
             self.roster.forget_vouches();
         }
         if !self.attached.is_empty() {
             self.roster.look_for_news(out);
         }
-        if self.beats.is_multiple_of(WHOLE_ROSTER_EVERY_BEATS) {
+        if self.beats.is_multiple_of(WHOLE_ROSTER_EVERY) {
             self.roster.forget_the_gone(out);
         }
         self.choose(digests, out);
-        let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY_BEATS);
+        let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY);
         self.beat_links(whole, digests, out);
         self.probe(digests, out);
         self.beats += 1;
@@ -275,8 +257,7 @@ impl Overlay {
         let addresses = self.addresses_to_probe(self.beats, out);
         if !addresses.is_empty() {
             let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, digests, out));
-            let message = out.encode(&probe);
-            addresses.into_iter().for_each(|address| out.post_to_address(address, probe.lane(), &message));
+            addresses.into_iter().for_each(|address| out.send_to_address(address, &probe));
         }
     }
 
@@ -286,7 +267,7 @@ impl Overlay {
 
     fn pass_over(&mut self, peer: PeerId, out: &Outbox) {
         self.chosen.remove(&peer);
-        self.silent.insert(peer, out.now + out.timing.fresh() + out.timing.silence());
+        self.silent.insert(peer, out.now() + out.timing.fresh() + out.timing.silence());
     }
 
     fn choose(&mut self, digests: Digests, out: &mut Outbox) {
@@ -297,21 +278,21 @@ impl Overlay {
             let most = if site != me.site && self.relay_heard.is_some() { FRONT_ABROAD } else { usize::MAX };
             present.filter(|peer| !self.silent.contains_key(peer)).take(most).collect()
         };
-        self.usable = (0..out.config.sites).map(usable).collect();
+        self.usable = (0..out.config().sites).map(usable).collect();
         self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
         let role = Role::at(self.place, self.usable(me.site).len());
         let last_role = std::mem::replace(&mut self.role, role);
-        self.gateway_since = (role == Role::Gateway).then(|| self.gateway_since.unwrap_or(out.now));
+        self.gateway_since = (role == Role::Gateway).then(|| self.gateway_since.unwrap_or(out.now()));
 
         let routed = self.usable.iter().filter(|_| self.has_relays(out));
-        out.routes = Routes(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
+        out.set_gateways(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
 
         let before = std::mem::take(&mut self.chosen);
         // A new leaf needs its parent's word on every member, even if the parent is the same.
         let is_new_leaf = role == Role::Leaf && last_role != Role::Leaf;
         for (peer, attachment) in wanted_links(me, self.place, &self.usable) {
             let known = before.get(&peer);
-            let heard = known.map_or(out.now, |link| link.heard);
+            let heard = known.map_or(out.now(), |link| link.heard);
             self.chosen.insert(peer, Link { attachment, is_leaf: false, heard });
             if is_new_leaf || known.is_none_or(|link| link.attachment != attachment) {
                 let beat = self.new_beat(attachment, Extent::Fronts, digests, out);

@@ -5,8 +5,6 @@ mod links;
 mod probing;
 mod role;
 mod roster;
-mod routing;
 
-pub use links::{Attachment, Audience, Overlay};
-pub use roster::{Roster, RosterEntry};
-pub use routing::Routes;
+pub use links::{Audience, Overlay};
+pub use roster::Roster;

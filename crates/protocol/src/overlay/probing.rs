@@ -4,25 +4,20 @@
 //! stays alone. Otherwise hundreds that boot together would flood their seeds and the slow links.
 
 use super::Overlay;
-use super::role::FLAT_SITE;
 use crate::PeerId;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{FIRST_PROBES, FLAT_SITE, MOST_SEEDS_AT_ONCE, SEED_PROBE_EVERY, SWEEP};
 use rand::seq::IndexedRandom;
 use std::net::SocketAddr;
-
-const FIRST_PROBES: usize = 2;
-const MOST_SEEDS_AT_ONCE: usize = 8;
-/// In the end a site's first gateway probes one in this many of the silent members at each beat, and at most this many.
-const SWEEP: usize = 32;
 
 impl Overlay {
     /// `beats` have passed since the boot.
     pub(super) fn addresses_to_probe(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
         let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
         // A seed that stays dead must not be dialled by 900 peers at every beat.
-        if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(256) {
+        if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(SEED_PROBE_EVERY) {
             let is_new = |seed: &&_| self.roster.all().all(|member| member.peer.address != **seed);
-            let seeds: Vec<_> = out.config.join.iter().filter(is_new).copied().collect();
+            let seeds: Vec<_> = out.config().join.iter().filter(is_new).copied().collect();
             let count = (FIRST_PROBES << beats.min(8)).min(MOST_SEEDS_AT_ONCE);
             addresses.extend(seeds.choose_multiple(&mut out.rng, count));
         }

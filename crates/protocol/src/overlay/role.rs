@@ -3,13 +3,10 @@
 //! In each site the first two peers are gateways, the next few are relays, and the rest are leaves.
 //! A peer attaches to two peers of the level above, and a gateway to its counterpart in each other site.
 
-use super::Attachment;
 use crate::PeerId;
+use crate::base::message::Attachment;
+use crate::base::tuning::{FLAT_SITE, GATEWAYS};
 use search::mix;
-
-pub const GATEWAYS: usize = 2;
-/// A site of up to this many peers has no leaves. All attach to its gateways, as relays do.
-pub const FLAT_SITE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Role {

@@ -3,26 +3,15 @@
 //! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
 //! then, and between times takes its relay's word: the relay says at once when it changes its mind.
 
-use crate::base::outbox::{EPOCH, Outbox};
-use crate::schedule::Holder;
-use crate::truth::Capacity;
+use crate::base::claims::Holder;
+use crate::base::message::{Capacity, RosterEntry};
+use crate::base::outbox::Outbox;
+use crate::base::tuning::{
+    CLOCK_OFFSET, FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS, ROSTER_NEWS_REPEATS,
+};
 use crate::{Identity, Incarnation, MemberView, Mib, PeerId, Process, Site, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-
-const MOST_MEMBERS: usize = 20_000;
-
-/// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
-const LOST_AFTER_BEATS: u32 = 25;
-/// A lost member is forgotten after this long, but for the last few of each site, by which a partition is healed.
-const FORGOTTEN_AFTER_BEATS: u32 = 600;
-const LOST_KEPT_PER_SITE: usize = 8;
-/// A leaf hears of about this many members a beat, each in its turn.
-const MEMBERS_PER_TURN: usize = 64;
-const FEWEST_TURNS: usize = 10;
-/// An arrival or a death is told in this many beats running, since one may be lost.
-const TELLINGS: u8 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Member {
@@ -39,28 +28,12 @@ pub struct Member {
     is_vouched_for: bool,
     /// What this peer last told its own children, and how often it will yet repeat that.
     was_alive: bool,
-    tellings_left: u8,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RosterEntry {
-    peer: PeerId,
-    identity: Identity,
-    #[serde(with = "postcard::fixint::le")]
-    incarnation: Incarnation,
-    /// In tolls.
-    age: u16,
-    /// By the sender's own lights. One that was a leaf a moment ago has old ages, but knows better.
-    is_alive: bool,
-    threads: u16,
-    busy: u16,
-    is_unfit: bool,
-    memory: Mib,
+    repeats_left: u8,
 }
 
 /// Whom some entries came from.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Teller {
+pub enum Sender {
     /// A parent of this peer, which is a leaf.
     Relay,
     /// A parent of this peer, which is no leaf.
@@ -77,6 +50,8 @@ pub struct Roster {
     pub unsaved: bool,
     /// The members from the disk count as silent since then.
     booted: Time,
+    /// Whether this peer has failed to load a running job, so that others should take its roles.
+    is_unfit: bool,
 }
 
 impl Roster {
@@ -101,9 +76,9 @@ impl Roster {
             is_unfit: false,
             memory: 0,
         };
-        let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config.sites);
+        let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config().sites);
         self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
-        self.booted = out.now;
+        self.booted = out.now();
     }
 
     /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
@@ -119,7 +94,7 @@ impl Roster {
         let (mut kept, mut gone) = (BTreeMap::<Site, usize>::new(), BTreeSet::new());
         lost.sort_by_key(|member| std::cmp::Reverse(member.heard));
         for member in lost {
-            let is_old = out.since(member.heard.max(self.booted)) > out.timing.beat * FORGOTTEN_AFTER_BEATS;
+            let is_old = out.since(member.heard.max(self.booted)) > out.timing.forgotten();
             let kept = kept.entry(member.peer.site).or_default();
             if living.contains(&member.identity) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
                 gone.insert(member.peer);
@@ -131,53 +106,57 @@ impl Roster {
         self.members.retain(|member| !gone.contains(&member.peer));
     }
 
+    pub fn set_unfit(&mut self, is_unfit: bool) {
+        self.is_unfit = is_unfit;
+    }
+
     pub fn refresh_me(&mut self, out: &Outbox) {
         let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
-        let (threads, busy) = (count(out.config.threads), count(out.stats.busy));
+        let (threads, busy) = (count(out.threads()), count(out.stats.busy));
         let entry = RosterEntry {
             peer: out.me(),
-            identity: out.identity,
-            incarnation: out.config.incarnation,
+            identity: out.identity(),
+            incarnation: out.config().incarnation,
             age: 0,
             is_alive: true,
             threads,
             busy,
-            is_unfit: out.is_unfit,
-            memory: out.config.memory,
+            is_unfit: self.is_unfit,
+            memory: out.config().memory,
         };
-        self.update([Member::new(entry, out.now)].into_iter(), Teller::Other, out);
+        self.update([Member::new(entry, out.now())].into_iter(), Sender::Other, out);
     }
 
-    pub fn merge(&mut self, entries: &[RosterEntry], teller: Teller, out: &Outbox) {
-        let toll = out.timing.toll();
-        let heard = |entry: &RosterEntry| out.now - (toll * (u32::from(entry.age) + 1)).min(EPOCH);
+    pub fn merge(&mut self, entries: &[RosterEntry], sender: Sender, out: &Outbox) {
+        let step = out.timing.age_step();
+        let heard = |entry: &RosterEntry| out.now() - (step * (u32::from(entry.age) + 1)).min(CLOCK_OFFSET);
         let others =
-            entries.iter().filter(|entry| entry.peer != out.me() && entry.peer.site < out.config.sites);
-        self.update(others.map(|entry| Member::new(*entry, heard(entry))), teller, out);
+            entries.iter().filter(|entry| entry.peer != out.me() && entry.peer.site < out.config().sites);
+        self.update(others.map(|entry| Member::new(*entry, heard(entry))), sender, out);
     }
 
-    fn update(&mut self, told: impl Iterator<Item = Member>, teller: Teller, out: &Outbox) {
+    fn update(&mut self, told: impl Iterator<Item = Member>, sender: Sender, out: &Outbox) {
         let (mut newcomers, mut next) = (Vec::new(), 0);
         for mut member in told {
-            member.is_vouched_for &= teller == Teller::Relay;
+            member.is_vouched_for &= sender == Sender::Relay;
             // Entries mostly come in the roster's own order, and then need no search.
             let is_next = self.members.get(next).is_some_and(|known| known.place() == member.place());
             let Some(index) = is_next.then_some(next).or_else(|| self.index_of(member.place())) else {
-                newcomers.push(Member { tellings_left: TELLINGS, ..member });
+                newcomers.push(Member { repeats_left: ROSTER_NEWS_REPEATS, ..member });
                 continue;
             };
             let known = &mut self.members[index];
             self.unsaved |= known.identity != member.identity && known.heard <= member.heard;
             if known.hear(&member, out) {
-                self.last_arrival = out.now;
+                self.last_arrival = out.now();
             }
-            if teller != Teller::Other {
+            if sender != Sender::Other {
                 known.is_vouched_for = member.is_vouched_for;
             }
             next = index + 1;
         }
         if !newcomers.is_empty() {
-            (self.last_arrival, self.unsaved) = (out.now, true);
+            (self.last_arrival, self.unsaved) = (out.now(), true);
             self.admit(newcomers);
         }
     }
@@ -204,8 +183,8 @@ impl Roster {
         for member in &mut self.members {
             let is_alive = is_alive(member);
             let has_changed = std::mem::replace(&mut member.was_alive, is_alive) != is_alive;
-            member.tellings_left =
-                if has_changed { TELLINGS } else { member.tellings_left.saturating_sub(1) };
+            member.repeats_left =
+                if has_changed { ROSTER_NEWS_REPEATS } else { member.repeats_left.saturating_sub(1) };
         }
     }
 
@@ -265,7 +244,7 @@ impl Roster {
 
     /// A vouch runs out in the end, in case the news of a death was missed.
     fn vouching(&self, out: &Outbox) -> impl Fn(&Member) -> bool + use<> {
-        let oldest = out.now.saturating_sub(out.timing.beat * (LOST_AFTER_BEATS + 2 * self.turns()));
+        let oldest = out.now().saturating_sub(out.timing.lost() + out.timing.beat * self.turns() * 2);
         move |member| member.is_vouched_for && member.heard > oldest
     }
 
@@ -295,7 +274,7 @@ impl Roster {
             let Member { peer, identity, threads, busy, memory, .. } = *member;
             MemberView { peer, identity, alive, threads, busy, memory }
         };
-        (0..out.config.sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
+        (0..out.config().sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
 }
 
@@ -312,7 +291,7 @@ impl Member {
         RosterEntry { peer, identity, incarnation, is_alive, threads, busy, is_unfit, memory, .. }: RosterEntry,
         heard: Time,
     ) -> Self {
-        let (rank, is_vouched_for, was_alive, tellings_left) = (peer.rank(), is_alive, false, 0);
+        let (rank, is_vouched_for, was_alive, repeats_left) = (peer.rank(), is_alive, false, 0);
         Self {
             peer,
             identity,
@@ -325,7 +304,7 @@ impl Member {
             memory,
             is_vouched_for,
             was_alive,
-            tellings_left,
+            repeats_left,
         }
     }
 
@@ -345,7 +324,7 @@ impl Member {
         let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
         let has_arrived = is_back || self.incarnation != told.incarnation;
         if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
-            self.tellings_left = TELLINGS;
+            self.repeats_left = ROSTER_NEWS_REPEATS;
         }
         self.identity = told.identity;
         (self.incarnation, self.heard, self.threads, self.busy) =
@@ -359,7 +338,7 @@ impl Member {
     }
 
     pub fn is_lost(&self, out: &Outbox) -> bool {
-        self.age(out) > out.timing.beat * LOST_AFTER_BEATS
+        self.age(out) > out.timing.lost()
     }
 
     fn is_alive_by_age(&self, out: &Outbox) -> bool {
@@ -368,7 +347,7 @@ impl Member {
 
     /// Whether it has lately arrived or died.
     pub fn is_news(&self) -> bool {
-        self.tellings_left > 0
+        self.repeats_left > 0
     }
 
     pub fn has_turn(&self, beat: u64, turns: u32) -> bool {
@@ -381,7 +360,7 @@ impl Member {
 
     pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
         let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, .. } = *self;
-        let age = self.age(out).div_duration_f32(out.timing.toll()) as u16;
+        let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
         RosterEntry { peer, identity, incarnation, age, is_alive, threads, busy, is_unfit, memory }
     }
 }
@@ -389,10 +368,12 @@ impl Member {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::message::RosterEntry;
+    use crate::base::tuning::LOST_KEPT_PER_SITE;
 
     const OTHER: u16 = 7;
 
-    fn tell(roster: &mut Roster, age: u16, teller: Teller, out: &Outbox) {
+    fn tell(roster: &mut Roster, age: u16, sender: Sender, out: &Outbox) {
         let entry = RosterEntry {
             peer: PeerId::for_test(0, OTHER),
             identity: Identity(1),
@@ -404,27 +385,27 @@ mod tests {
             is_unfit: false,
             memory: 1,
         };
-        roster.merge(&[entry], teller, out);
+        roster.merge(&[entry], sender, out);
     }
 
     /// Whether a peer that heard of another in this way still counts on it 20 beats later.
-    fn is_present_later(teller: Teller, meanwhile: impl Fn(&mut Roster, &mut Outbox)) -> bool {
+    fn is_present_later(sender: Sender, meanwhile: impl Fn(&mut Roster, &mut Outbox)) -> bool {
         let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
-        tell(&mut roster, 0, teller, &out);
-        out.now += out.timing.beat * 20;
+        tell(&mut roster, 0, sender, &out);
+        out.set_time(out.now() + out.timing.beat * 20);
         meanwhile(&mut roster, &mut out);
         roster.present(0, &out).count() == 1
     }
 
     #[test]
     fn only_a_relays_word_outlasts_an_age_and_not_for_ever() {
-        assert!(is_present_later(Teller::Relay, |_, _| {}));
-        assert!(is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Other, out)));
-        assert!(!is_present_later(Teller::Gateway, |_, _| {}));
-        assert!(!is_present_later(Teller::Other, |_, _| {}));
-        assert!(!is_present_later(Teller::Relay, |roster, out| tell(roster, 300, Teller::Relay, out)));
-        assert!(!is_present_later(Teller::Relay, |roster, _| roster.forget_vouches()));
-        assert!(!is_present_later(Teller::Relay, |_, out| out.now += out.timing.beat * 30));
+        assert!(is_present_later(Sender::Relay, |_, _| {}));
+        assert!(is_present_later(Sender::Relay, |roster, out| tell(roster, 300, Sender::Other, out)));
+        assert!(!is_present_later(Sender::Gateway, |_, _| {}));
+        assert!(!is_present_later(Sender::Other, |_, _| {}));
+        assert!(!is_present_later(Sender::Relay, |roster, out| tell(roster, 300, Sender::Relay, out)));
+        assert!(!is_present_later(Sender::Relay, |roster, _| roster.forget_vouches()));
+        assert!(!is_present_later(Sender::Relay, |_, out| out.set_time(out.now() + out.timing.beat * 30)));
     }
 
     #[test]
@@ -434,10 +415,10 @@ mod tests {
             (1..=40).map(|port| (PeerId::for_test(0, port + OTHER), Identity(port.into()))).collect(),
             &out,
         );
-        tell(&mut roster, 0, Teller::Other, &out);
+        tell(&mut roster, 0, Sender::Other, &out);
         roster.forget_the_gone(&out);
         assert!(roster.len() == 40 && roster.get(PeerId::for_test(0, 1 + OTHER)).is_none());
-        out.now += out.timing.beat * (FORGOTTEN_AFTER_BEATS + 1);
+        out.set_time(out.now() + out.timing.forgotten() + out.timing.beat);
         roster.forget_the_gone(&out);
         assert!(roster.len() == LOST_KEPT_PER_SITE && roster.get(PeerId::for_test(0, OTHER)).is_some());
     }
@@ -445,10 +426,10 @@ mod tests {
     #[test]
     fn an_arrival_and_a_death_are_each_news_for_three_beats() {
         let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
-        tell(&mut roster, 0, Teller::Other, &out);
+        tell(&mut roster, 0, Sender::Other, &out);
         let is_news = |_: &u32| {
             roster.look_for_news(&out);
-            out.now += out.timing.beat;
+            out.set_time(out.now() + out.timing.beat);
             roster.all().any(Member::is_news)
         };
         assert_eq!((0..40).filter(is_news).collect::<Vec<_>>(), [0, 1, 2, 7, 8, 9]);

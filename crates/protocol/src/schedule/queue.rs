@@ -1,21 +1,12 @@
 //! Subtrees that this peer has claimed and no worker is searching.
 
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_QUEUED;
 use crate::truth::Job;
 use crate::{Digest, JobId};
-use search::{Code, Trie};
-use serde::{Deserialize, Serialize};
+use search::Trie;
 use std::collections::BTreeMap;
-
-/// Anything more is dropped, and so becomes an orphan.
-const MOST_QUEUED: usize = 50_000;
-
-/// A unit of work. With no part it is the presolve, a task like any other.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Subtree {
-    pub part: Option<u32>,
-    pub code: Code,
-}
 
 /// One job's subtrees, each with the generation of its claim.
 #[derive(Default)]

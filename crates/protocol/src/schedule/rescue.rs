@@ -4,8 +4,9 @@
 //! lease runs out, and every other gateway a few beats later, in a fixed order. Since any peer becomes a gateway
 //! when those before it are gone, one survivor is enough. A double rescue ends when one of the two yields.
 
-use super::claims::{Claims, Lease};
-use super::{Crew, Subtree};
+use super::Pool;
+use crate::base::claims::{Claims, Lease};
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
@@ -14,17 +15,14 @@ use search::{Code, Trie};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-const SECOND_GATEWAY_WAITS_BEATS: u32 = 2;
-const NEXT_SITE_WAITS_BEATS: u32 = 4;
-
-pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let is_idle = crew.free_threads(out) > 0;
+pub fn rescue(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let is_idle = pool.free_threads(out) > 0;
     let patience: Vec<Duration> =
-        (0..out.config.sites).map(|site| patience(site, is_idle, overlay, out)).collect();
+        (0..out.config().sites).map(|site| patience(site, is_idle, overlay, out)).collect();
     let longest =
         patience.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
-    let on_duty = overlay.gateway_since().filter(|_| !crew.leaving && !overlay.doubts_itself(out));
-    let (now, lease_time) = (out.now, out.timing.lease());
+    let on_duty = overlay.gateway_since().filter(|_| !pool.leaving && !overlay.doubts_itself(out));
+    let (now, lease_time) = (out.now(), out.timing.lease());
     let patience_with = |lease: &Lease| patience[usize::from(lease.holder.site)];
     // A victim's old claim must not hide a thief for as long as a claim from the victim's site is waited for.
     let stands = |lease: &Lease| lease.expires + patience_with(lease).min(lease_time) > now + lease_time;
@@ -40,10 +38,10 @@ pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
                             <= now + lease_time
                     })
                 };
-                rescue_job(job, &stands, is_due, crew, overlay, out);
+                rescue_job(job, &stands, is_due, pool, overlay, out);
             }
         }
-        job.drop_claims_expired_before(out.now - longest);
+        job.drop_claims_expired_before(out.now() - longest);
     });
 }
 
@@ -51,13 +49,14 @@ pub fn rescue(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
 fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Duration {
     // An idle peer has nothing to lose by recomputing, so it waits only until a renewal is plainly overdue.
     if is_idle && site == out.me().site && overlay.place() == 0 {
-        return out.timing.silence() + out.timing.beat * if overlay.has_relays(out) { 2 } else { 0 };
+        return out.timing.silence() + out.timing.relay_delay() * overlay.has_relays(out).into();
     }
-    let order = (site..out.config.sites).chain(0..site).take_while(|&site| site != out.me().site);
+    let order = (site..out.config().sites).chain(0..site).take_while(|&site| site != out.me().site);
     let sites_before = order.filter(|&site| !overlay.usable(site).is_empty()).count() as u32;
     let second = u32::from(overlay.place() > 0);
     out.timing.lease()
-        + out.timing.beat * (sites_before * NEXT_SITE_WAITS_BEATS + second * SECOND_GATEWAY_WAITS_BEATS)
+        + out.timing.next_site_turn() * sites_before
+        + out.timing.second_gateway_turn() * second
 }
 
 /// Queues what lies under no lease that `stands`, if the latest lease on it says that it `is_due`.
@@ -66,7 +65,7 @@ pub(super) fn rescue_job(
     job: &mut Job,
     stands: &dyn Fn(&Lease) -> bool,
     is_due: impl Fn(Option<Lease>, &Outbox) -> bool,
-    crew: &mut Crew,
+    pool: &mut Pool,
     overlay: &Overlay,
     out: &mut Outbox,
 ) -> bool {
@@ -83,10 +82,10 @@ pub(super) fn rescue_job(
             holders.extend(lease.map(|lease| lease.holder));
             if lease.is_some_and(|lease| overlay.usable(lease.holder.site).is_empty()) {
                 // Of the first generation, so that a holder that turns up again keeps its subtree.
-                crew.reserve.push(job, Subtree { part, code }, 0, out);
+                pool.reserve.push(job, Subtree { part, code }, 0, out);
             } else {
                 let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
-                crew.queue.push(job, Subtree { part, code }, generation, out);
+                pool.queue.push(job, Subtree { part, code }, generation, out);
             }
         }
     }
@@ -108,8 +107,10 @@ pub(super) fn rescue_job(
 /// It gets one more lease, and no more, since it may also have given the subtree away.
 fn grace(lease: &Lease, overlay: &Overlay, out: &Outbox) -> Duration {
     let renewed = lease.expires - out.timing.lease();
-    let is_alive =
-        overlay.roster.last_heard(lease.holder).is_some_and(|heard| heard > renewed + out.timing.beat * 3);
+    let is_alive = overlay
+        .roster
+        .last_heard(lease.holder)
+        .is_some_and(|heard| heard > renewed + out.timing.heard_since_renewal());
     if overlay.has_relays(out) && is_alive { out.timing.lease() } else { Duration::ZERO }
 }
 
@@ -169,17 +170,18 @@ fn latest(so_far: Option<Lease>, lease: &Lease) -> Option<Lease> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::claims::Claims;
     use search::Decision;
 
     #[test]
     fn an_orphan_has_the_date_of_its_latest_lease_and_the_generation_of_its_greatest() {
         let (mut claims, mut out) = (Claims::default(), Outbox::for_test(0, 1));
         claims.claim(&[], 5, &out);
-        out.now += out.timing.beat;
+        out.set_time(out.now() + out.timing.beat);
         claims.claim(&[Decision::new(7, true)], 0, &out);
         let mut scan = Scan { claims: &claims, trie: Trie::blank(), stands: &|_| false, orphans: Vec::new() };
         scan.visit(Trie::blank(), &mut Code::new(), None);
         let [(_, Some(lease))] = scan.orphans[..] else { panic!("not one orphan") };
-        assert_eq!((lease.expires, lease.generation), (out.now + out.timing.lease(), 5));
+        assert_eq!((lease.expires, lease.generation), (out.now() + out.timing.lease(), 5));
     }
 }

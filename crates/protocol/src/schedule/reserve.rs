@@ -3,16 +3,13 @@
 //! The site is as likely cut off as lost, and then it is searching those very subtrees. If the cut heals before this
 //! side runs short of work, nothing has been done twice.
 
-use super::Crew;
+use super::Pool;
 use crate::Time;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 
-/// A shorter hunger may only mean that two victims were slow.
-const STEALS_WAITED: u32 = 3;
-
-impl Crew {
+impl Pool {
     /// Once a beat. Other jobs may keep this peer busy, so it also looks for jobs that hardly anyone else holds.
     pub fn release_reserve_of_poor_jobs(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &Outbox) {
         jobs.for_each_running(|job| {
@@ -22,16 +19,10 @@ impl Crew {
         });
     }
 
-    /// `hungry_since` is when this peer began to look for work, if it has found none.
-    pub fn release_reserve_if_starving(
-        &mut self,
-        hungry_since: Option<Time>,
-        jobs: &mut Jobs,
-        out: &mut Outbox,
-    ) {
+    /// `idle_since` is when this peer began to look for work, if it has found none.
+    pub fn release_reserve_if_idle(&mut self, idle_since: Option<Time>, jobs: &mut Jobs, out: &mut Outbox) {
         if self.reserve.len() > 0
-            && (self.leaving
-                || hungry_since.is_some_and(|since| out.is_due(since + out.timing.steal() * STEALS_WAITED)))
+            && (self.leaving || idle_since.is_some_and(|since| out.is_due(since + out.timing.reserve_wait())))
         {
             jobs.for_each_running(|job| self.reserve.move_to(&mut self.queue, job, out));
         }

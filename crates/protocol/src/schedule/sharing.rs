@@ -4,39 +4,34 @@
 //! few peers. That leaves it with more jobs than threads, so it passes the richer job's work to a peer that has
 //! that job anyway.
 
-use super::Crew;
-use super::giving::give;
-use super::stealing::{ask, claimant};
+use super::Pool;
+use super::thief::{ask, claimant};
+use super::victim::give;
 use crate::PeerId;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{LARGEST_GIFT, LEAST_SHARE_GAP, THIEVES_PER_HOLDER};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 
-/// In peers. Over a half, or one peer would go to and fro.
-const LEAST_GAP: f64 = 0.6;
-/// A job may be too small for its share, so the whole fleet must not ask for it at once.
-const THIEVES_PER_HOLDER: f64 = 8.0;
-const LARGEST_HAND_OVER: usize = 128;
-
-pub fn share_fleet(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    if crew.free_threads(out) == 0 && !crew.leaving {
-        join_poorer_job(crew, jobs, overlay, out);
-        shed_richest_job(crew, jobs, overlay, out);
+pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    if pool.free_threads(out) == 0 && !pool.leaving {
+        join_poorer_job(pool, jobs, overlay, out);
+        shed_richest_job(pool, jobs, overlay, out);
     }
 }
 
-fn join_poorer_job(crew: &Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !crew.holds(job.id)).collect();
+fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !pool.holds(job.id)).collect();
     let Some(&job) = lacking.choose(&mut out.rng) else { return };
     // Only the poorest job held here counts, or every peer would come to hold every job.
-    let Some(&held) = held_by_wealth(crew, jobs, out).first() else { return };
+    let Some(&held) = held_by_wealth(pool, jobs, out).first() else { return };
     let (mine, theirs) = (held.holders(out) as f64, job.holders(out) as f64);
     let peers_to_move = (mine * job.weight() - theirs * held.weight()) / (job.weight() + held.weight());
     let movers = peers_to_move.min(theirs * THIEVES_PER_HOLDER);
-    if peers_to_move > LEAST_GAP
+    if peers_to_move > LEAST_SHARE_GAP
         && mine > 1.0
         && out.rng.random_bool((movers / mine).min(1.0))
         && let Some(victim) = other_holder(job, overlay, out)
@@ -45,21 +40,21 @@ fn join_poorer_job(crew: &Crew, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     }
 }
 
-fn shed_richest_job(crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let held = held_by_wealth(crew, jobs, out);
-    let Some(&richest) = held.last().filter(|_| held.len() > out.config.threads) else { return };
-    if crew.workers_on(richest.id) == 0
-        && let Some(heir) = other_holder(richest, overlay, out)
+fn shed_richest_job(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let held = held_by_wealth(pool, jobs, out);
+    let Some(&richest) = held.last().filter(|_| held.len() > out.threads()) else { return };
+    if pool.workers_on(richest.id) == 0
+        && let Some(receiver) = other_holder(richest, overlay, out)
         && let Some(job) = jobs.wake(richest.id)
     {
-        give(heir, job, LARGEST_HAND_OVER, crew, out);
+        give(receiver, job, LARGEST_GIFT, pool, out);
     }
 }
 
-/// Poorest first. This peer counts as half a holder, as in [`LEAST_GAP`], or it would shed a light job that it had
+/// Poorest first. This peer counts as half a holder, as in [`LEAST_SHARE_GAP`], or it would shed a light job that it had
 /// rightly just joined.
-fn held_by_wealth<'a>(crew: &Crew, jobs: &'a Jobs, out: &Outbox) -> Vec<&'a Job> {
-    let held = jobs.running().filter(|job| crew.holds(job.id));
+fn held_by_wealth<'a>(pool: &Pool, jobs: &'a Jobs, out: &Outbox) -> Vec<&'a Job> {
+    let held = jobs.running().filter(|job| pool.holds(job.id));
     let mut held: Vec<(f64, &Job)> =
         held.map(|job| ((job.holders(out) as f64 - 0.5) / job.weight(), job)).collect();
     held.sort_by(|a, b| a.0.total_cmp(&b.0));

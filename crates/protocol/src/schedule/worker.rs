@@ -1,120 +1,13 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
-use super::Activity;
-use crate::{Assignment, BlobId, Bytes, Digest, JobId, MAX_BLOB_BYTES, Time};
-use search::{
-    Code, Context, Cost, Cursor, Failure, Fragment, Instance, Plan, Presolved, Problem, Solution, Step, Trie,
-    Walk,
+use crate::base::task::Work;
+use crate::{
+    BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
 };
+use search::{Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Solution, Step, Walk};
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
-
-pub struct Task {
-    pub(crate) job: JobId,
-    pub(crate) work: Work,
-    pub(crate) best: Option<Arc<Solution>>,
-    /// How far the job's search had come.
-    pub(crate) nodes: u64,
-    pub(crate) report_every: Duration,
-}
-
-impl Task {
-    pub fn assignment(&self) -> Assignment {
-        let activity = match &self.work {
-            Work::Presolve { .. } => Activity::Presolve,
-            Work::Search { plan: (plan, _), part, code, .. } => {
-                Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
-            }
-            Work::Improve { .. } => Activity::Search,
-        };
-        Assignment { job: self.job, activity, nodes: self.nodes }
-    }
-
-    /// The job and the part, if it is a search.
-    pub fn searches(&self) -> Option<(JobId, u32)> {
-        match self.work {
-            Work::Search { part, .. } => Some((self.job, part)),
-            _ => None,
-        }
-    }
-}
-
-pub(crate) enum Work {
-    Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
-    Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32 },
-    Improve { problem: Arc<dyn Problem>, seed: u64 },
-}
-
-pub enum Order {
-    /// Prune with this from now on.
-    Solution(Arc<Solution>),
-    /// Give away one node, as soon as one has been open for this long. It replaces the last such order.
-    Share(Duration),
-    /// Stop after the current node.
-    Yield,
-    /// Stop at once.
-    Abort,
-}
-
-pub enum Report {
-    /// Always comes before any progress that rests on it.
-    Found(Arc<Solution>),
-    /// A bound on the whole part, or during presolve on the whole instance.
-    Bound(Cost),
-    Progress(Progress),
-    /// The worker is in a long computation, and not wedged.
-    Alive,
-    /// The task is over, and this is its last report. A host whose worker panics reports a failure.
-    Ended(Result<Ending, Failure>),
-}
-
-impl Report {
-    /// Whether it shows that this machine can get work done.
-    pub(crate) fn is_success(&self) -> bool {
-        match self {
-            Self::Progress(progress) | Self::Ended(Ok(Ending::Searched(progress))) => progress.nodes > 0,
-            other => matches!(other, Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible))),
-        }
-    }
-}
-
-pub enum Ending {
-    Searched(Progress),
-    Planned(BlobId, Bytes, Arc<dyn Plan>),
-    Infeasible,
-    Nothing,
-}
-
-pub struct Progress {
-    pub trie: Trie,
-    /// The cost of the solution that the trie rests on (rule 2).
-    pub cutoff: Cost,
-    /// The subtree that holds all that the walk has yet to do.
-    pub remaining: Option<Code>,
-    pub gift: Option<Code>,
-    /// Expanded since the last report.
-    pub nodes: u64,
-}
-
-/// Something towards a job's certificate. It goes straight to the host, and the peer never hears of it.
-pub struct Exhibit {
-    pub job: JobId,
-    pub plan: Digest,
-    pub plan_bytes: Bytes,
-    /// With its part, and the solution that it rests on.
-    pub fragment: Option<(u32, Arc<Solution>, Fragment)>,
-}
-
-/// A worker's connection to its peer.
-pub trait Line {
-    fn now(&self) -> Time;
-    /// The next order, without waiting. It is called very often.
-    fn order(&self) -> Option<Order>;
-    fn report(&self, report: Report);
-    /// A host may lose what it is given, which is then searched again if a certificate is asked for.
-    fn keep(&self, _exhibit: Exhibit) {}
-}
 
 /// One search thread's state. Keeping it between tasks saves rebuilding the cursor.
 #[derive(Default)]
@@ -122,7 +15,7 @@ pub struct Worker {
     task: Option<Running>,
     cursor: Option<(Arc<dyn Problem>, Box<dyn Cursor>)>,
     /// Whether the cursor's last task took under a beat, which is a sign that the fleet is short of work.
-    is_underfed: bool,
+    had_short_task: bool,
 }
 
 struct Running {
@@ -169,11 +62,11 @@ impl Worker {
             }
             Work::Search { problem, code, .. } => {
                 let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
-                self.is_underfed &= kept.is_some();
+                self.had_short_task &= kept.is_some();
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
                 let started = *task.started.get_or_insert_with(|| line.now());
-                let begin = if self.is_underfed { Walk::spine_first } else { Walk::new };
+                let begin = if self.had_short_task { Walk::spine_first } else { Walk::new };
                 let walk = task.walk.get_or_insert_with(|| begin(code.clone()));
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
@@ -181,7 +74,7 @@ impl Worker {
                 {
                     Ok(None) => return true,
                     Ok(Some(progress)) => {
-                        self.is_underfed = line.now() < started + task.inbox.report_every;
+                        self.had_short_task = line.now() < started + task.inbox.report_every;
                         Ok(Ending::Searched(progress))
                     }
                     Err(failure) => Err(failure),
@@ -213,7 +106,7 @@ impl Running {
             && let Work::Search { plan: (plan, bytes), part, .. } = &self.work
         {
             let fragment = inbox.best.borrow().clone().map(|best| (*part, best, fragment));
-            line.keep(Exhibit { job: self.job, plan: *plan, plan_bytes: bytes.clone(), fragment });
+            line.keep(ProofPiece { job: self.job, plan: *plan, plan_bytes: bytes.clone(), fragment });
         }
         if is_over {
             return Some(progress(walk, None));
@@ -251,7 +144,12 @@ fn presolve(
             let plan = instance.open(&bytes)?;
             let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
             if plan.is_certifying() {
-                window.line.keep(Exhibit { job, plan: id.digest, plan_bytes: bytes.clone(), fragment: None });
+                window.line.keep(ProofPiece {
+                    job,
+                    plan: id.digest,
+                    plan_bytes: bytes.clone(),
+                    fragment: None,
+                });
             }
             Ok(Ending::Planned(id, bytes, plan))
         }

@@ -4,31 +4,17 @@
 //! Every beat also carries a digest of all summaries, and where two differ, [passes](crate::spread::catch_up) repair that.
 
 use super::Downloads;
-use super::digests::{Digests, Fingerprint};
+use super::digests::Digests;
 use crate::base::codec;
-use crate::base::message::{Body, Summary};
+use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::LARGEST_BATCH;
 use crate::base::verdict::Mark;
 use crate::overlay::Overlay;
 use crate::truth::file::Need;
-use crate::truth::{Job, Jobs, KeptOffer, Outgrown};
-use crate::{BlobId, JobId, PeerId, Time};
+use crate::truth::{Job, Jobs};
+use crate::{JobId, PeerId, Time};
 use std::collections::BTreeSet;
-
-const LARGEST_BATCH: usize = 256;
-
-/// The digest of all summaries.
-pub type Catalog = Fingerprint;
-
-/// What two peers with the same copy of a job agree on: its file, its plan or progress, whom it outgrew,
-/// its end, and whether it is settled.
-pub type Gist = (bool, Option<BlobId>, Option<KeptOffer>, Outgrown, Option<Mark>, bool);
-
-impl Summary {
-    pub fn gist(&self) -> Gist {
-        (self.has_file, self.plan.map(|offer| offer.id), self.kept, self.outgrown, self.ended, self.settled)
-    }
-}
 
 /// Keeps the catalog, and gathers changes so that a burst of jobs makes a few messages and not thousands.
 #[derive(Default)]
@@ -40,12 +26,12 @@ pub struct Herald {
 
 #[derive(Default)]
 pub struct Announcements {
-    gist: Option<Gist>,
+    state: Option<JobState>,
     /// What a parent last said. It need not be told the same.
-    from_above: Option<Gist>,
+    from_above: Option<JobState>,
     spec_was_sent: bool,
     /// Set while a job that ended before this peer heard of it is being fetched. That is news to nobody else.
-    old_news: Option<Gist>,
+    old_news: Option<JobState>,
     /// A neighbour with a greater verdict.
     wanted: Option<(PeerId, Mark)>,
     next_ask: Time,
@@ -55,24 +41,24 @@ impl Herald {
     pub fn notice(&mut self, job: &mut Job, out: &Outbox) {
         // A leaf that does without a file echoes its parent, or they would repair the difference for ever.
         let echo = job.announcements.from_above.filter(|_| job.file.need == Need::None);
-        let mut gist = echo.unwrap_or_else(|| job.summary(false, out).gist());
+        let mut state = echo.unwrap_or_else(|| job.summary(false, out).state());
         // So does a peer that does without the plan.
-        gist.1 = gist.1.or(job.fit.declined_plan.filter(|_| job.is_running()));
+        state.plan = state.plan.or(job.fit.declined_plan.filter(|_| job.is_running()));
         let old_news = job.announcements.old_news;
         job.announcements.old_news = old_news.filter(|&theirs| job.lacks(theirs));
-        let before = job.announcements.gist.replace(gist);
-        if before == Some(gist) {
+        let before = job.announcements.state.replace(state);
+        if before == Some(state) {
             return;
         }
-        self.digests.set(job.id, Fingerprint::of(&codec::encode(&(job.id, gist))));
-        if gist != Gist::default() && old_news.is_none() {
+        self.digests.set(job.id, Fingerprint::of(&codec::encode(&(job.id, state))));
+        if state != JobState::default() && old_news.is_none() {
             self.untold.insert(job.id);
         }
     }
 }
 
 impl Jobs {
-    pub fn catalog(&self) -> Catalog {
+    pub fn catalog(&self) -> Fingerprint {
         self.herald.digests.total()
     }
 
@@ -80,8 +66,8 @@ impl Jobs {
         &self.herald.digests
     }
 
-    /// Whether a peer with this gist has something of the job that this one has yet to fetch.
-    pub fn lacks(&self, job: JobId, theirs: Gist) -> bool {
+    /// Whether a peer with this state has something of the job that this one has yet to fetch.
+    pub fn lacks(&self, job: JobId, theirs: JobState) -> bool {
         self.get(job).is_none_or(|job| job.lacks(theirs))
     }
 
@@ -91,13 +77,15 @@ impl Jobs {
             return;
         }
         let untold = std::mem::take(&mut self.herald.untold);
-        self.herald.next_batch = out.now + out.timing.beat / 50 * (untold.len() as u32).min(15);
+        self.herald.next_batch = out.now()
+            + (out.timing.announcement_gap() * untold.len() as u32)
+                .min(out.timing.longest_announcement_gap());
         let (mut for_parents, mut for_others) = (Vec::new(), Vec::new());
         for id in untold {
             let Some(job) = self.all.get_mut(&id) else { continue };
             let is_first = !std::mem::replace(&mut job.announcements.spec_was_sent, true);
             for_others.push(job.summary(is_first, out));
-            if job.announcements.from_above != job.announcements.gist {
+            if job.announcements.from_above != job.announcements.state {
                 for_parents.push(job.summary(is_first, out));
             }
         }
@@ -116,11 +104,11 @@ impl Jobs {
         downloads: &mut Downloads,
         out: &mut Outbox,
     ) {
-        let (id, gist) = (summary.job, summary.gist());
+        let (id, state) = (summary.job, summary.state());
         let is_old_news = summary.ended.is_some() && self.get(id).is_none();
         self.on_summary(from, summary, overlay, downloads, out);
         if is_old_news && let Some(job) = self.wake(id) {
-            job.announcements.old_news = Some(gist);
+            job.announcements.old_news = Some(state);
         }
     }
 
@@ -132,14 +120,14 @@ impl Jobs {
         downloads: &mut Downloads,
         out: &mut Outbox,
     ) {
-        let gist = summary.gist();
+        let state = summary.state();
         let Summary { job, spec, elapsed, has_file, plan, kept, outgrown, ended, settled } = summary;
         if let Some(spec) = spec {
             self.learn(spec, out);
         }
         let Some(job) = self.wake(job) else { return };
         if overlay.is_parent(from, out) {
-            job.announcements.from_above = Some(gist);
+            job.announcements.from_above = Some(state);
         }
         job.was_submitted_ago(elapsed, out);
         job.fit.merge(outgrown);
@@ -174,7 +162,7 @@ impl Job {
         self.announcements.wanted.is_some()
     }
 
-    fn lacks(&self, (has_file, plan, kept, _, ended, _): Gist) -> bool {
+    fn lacks(&self, JobState { has_file, plan, kept, ended, .. }: JobState) -> bool {
         let (mine, my_plan) = (self.verdict.mark(), self.search.as_ref().map(|search| search.offer.id));
         let is_wanted = !mine.is_forgotten() && self.file.need != Need::None;
         // If every copy of the file is lost, nobody can verify the verdict any more.
@@ -194,7 +182,7 @@ impl Job {
     }
 
     pub(crate) fn is_settled_above(&self) -> bool {
-        self.announcements.from_above.is_some_and(|(.., settled)| settled)
+        self.announcements.from_above.is_some_and(|state| state.settled)
     }
 
     pub fn on_file_offer(&self, from: PeerId, has_file: bool, downloads: &mut Downloads, out: &Outbox) {
@@ -233,7 +221,7 @@ impl Job {
         }
         if out.is_due(self.announcements.next_ask) {
             self.announcements.wanted = None;
-            self.announcements.next_ask = out.now + out.timing.moment();
+            self.announcements.next_ask = out.now() + out.timing.moment();
             out.send(from, Body::WantVerdict(self.id));
         }
         true

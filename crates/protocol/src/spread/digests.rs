@@ -3,31 +3,10 @@
 //! This is range-based set reconciliation (Meyer 2023). Ids are hashes, so equal spans of them hold about equally many
 //! jobs, and the spans are split evenly.
 
-use crate::{Digest, JobId};
-use serde::{Deserialize, Serialize};
+use crate::JobId;
+use crate::base::message::{Fingerprint, Sketch, Span};
+use crate::base::tuning::{MOST_LISTED, SKETCH_PARTS};
 use std::collections::{BTreeMap, BTreeSet};
-
-const PARTS: usize = 16;
-/// A span with more jobs than this is sketched by its parts.
-const MOST_LISTED: usize = 64;
-
-/// The digest of one job's summary, or the exclusive or of several.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 8]);
-
-/// The ids from `first` to `last`, both included.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Span {
-    first: JobId,
-    last: JobId,
-}
-
-/// What one peer has in a span.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Sketch {
-    Jobs(Vec<Fingerprint>),
-    Parts([Fingerprint; PARTS]),
-}
 
 /// Where another peer has something that is not in a sketch.
 pub enum Difference<Jobs> {
@@ -40,39 +19,6 @@ pub enum Difference<Jobs> {
 pub struct Digests {
     each: BTreeMap<JobId, Fingerprint>,
     total: Fingerprint,
-}
-
-impl Fingerprint {
-    pub fn of(bytes: &[u8]) -> Self {
-        let digest = Digest::of(bytes);
-        Self(std::array::from_fn(|index| digest.0[index]))
-    }
-
-    fn toggle(self, other: Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] ^ other.0[index]))
-    }
-}
-
-impl Span {
-    pub const ALL: Self = Self { first: Digest([0; 16]), last: Digest([u8::MAX; 16]) };
-
-    /// What is left of the span from this job on.
-    pub fn from(self, job: JobId) -> Self {
-        Self { first: self.first.max(job), ..self }
-    }
-
-    /// The parts whose bits are set.
-    pub fn parts(self, bits: u16) -> impl DoubleEndedIterator<Item = Self> {
-        (0..PARTS).filter(move |index| bits >> index & 1 == 1).map(move |index| self.part(index))
-    }
-
-    fn part(self, index: usize) -> Self {
-        let [first, last] = [self.first, self.last].map(|id| u128::from_be_bytes(id.0));
-        let width = last.saturating_sub(first) / PARTS as u128;
-        let start = first + width * index as u128;
-        let end = if index == PARTS - 1 { last } else { (start + width).saturating_sub(1) };
-        Self { first: Digest(start.to_be_bytes()), last: Digest(end.to_be_bytes()) }
-    }
 }
 
 impl Digests {
@@ -105,7 +51,7 @@ impl Digests {
                     let mine = self.sum(span.part(index));
                     mine != theirs[index] && mine != Fingerprint::default()
                 };
-                Difference::Parts((0..PARTS).filter(differs).fold(0, |bits, index| bits | 1 << index))
+                Difference::Parts((0..SKETCH_PARTS).filter(differs).fold(0, |bits, index| bits | 1 << index))
             }
         }
     }
@@ -124,6 +70,8 @@ impl Digests {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Digest;
+    use crate::base::message::{Fingerprint, Sketch, Span};
 
     fn id(number: u32) -> JobId {
         Digest::of(&number.to_le_bytes())

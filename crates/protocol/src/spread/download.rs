@@ -7,27 +7,15 @@
 
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{
+    CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, LEAST_CHUNK_BYTES, LEAVES_CHUNKS_PER_BEAT,
+    MOST_ACTIVE_DOWNLOADS, MOST_SOURCES, PROMPT_CHUNKS, RELAYS_CHUNKS_PER_BEAT, STAGGER,
+};
 use crate::overlay::Overlay;
 use crate::truth::file::Need;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-
-const CHUNK_BYTES: usize = 32 << 10;
-const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
-const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
-/// What a chunk in flight counts for, however small it is.
-const LEAST_CHUNK_BYTES: usize = 4 << 10;
-/// A blob of more chunks than this is large. The file of a 6,000-town map is not.
-const PROMPT_CHUNKS: u32 = 128;
-/// Busy peers of a large site take turns at a large blob. The turns are spread over a beat for this many chunks.
-const LEAVES_CHUNKS_PER_BEAT: f64 = 3.0;
-const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
-/// How much the order of a batch differs from site to site.
-const STAGGER: u32 = 2;
-const MOST_SOURCES: usize = 8;
-/// Beyond this many downloads, those that only make a copy are put aside.
-const MOST_ACTIVE: usize = 128;
 
 #[derive(Default)]
 pub struct Downloads {
@@ -62,9 +50,8 @@ fn chunk_weight(blob: BlobId) -> usize {
     (blob.length as usize).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES)
 }
 
-/// A generous time for crossing a slow link: a beat for each MiB.
 fn transfer_time(blob: BlobId, out: &Outbox) -> Duration {
-    out.timing.beat.mul_f64(f64::from(blob.length) / f64::from(1 << 20))
+    out.timing.transfer_per_mib().mul_f64(f64::from(blob.length) / f64::from(1 << 20))
 }
 
 pub fn is_large(blob: BlobId) -> bool {
@@ -94,7 +81,7 @@ impl Downloads {
         let key = (job, blob);
         let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };
         let can_wait =
-            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE;
+            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
         let downloads = if can_wait { &mut self.put_aside } else { &mut self.active };
         downloads.insert(key, Download { need, ..download });
     }
@@ -129,7 +116,7 @@ impl Downloads {
         }
         let done = self.active.remove(&(job, blob))?;
         let behind = self.active.values_mut().filter(|other| other.due >= done.due);
-        behind.for_each(|other| other.waiting_since = out.now);
+        behind.for_each(|other| other.waiting_since = out.now());
         let whole: Bytes = done.chunks.into_values().collect::<Vec<_>>().concat().into();
         (BlobId::of(&whole) == blob).then_some(whole)
     }
@@ -161,7 +148,7 @@ impl Downloads {
                 if download.in_flight.is_empty() {
                     download.stalls_at = out.timer(out.timing.retry());
                 }
-                download.in_flight.insert(index, (source, out.timer(out.timing.beat * 2)));
+                download.in_flight.insert(index, (source, out.timer(out.timing.chunk_timeout())));
                 out.send(source, Body::WantChunk { job, blob, index });
             }
         }
@@ -170,7 +157,8 @@ impl Downloads {
     /// One that has lost all its sources may never end, so it takes no room.
     fn take_up_more(&mut self) {
         let moving = self.active.values().filter(|download| !download.sources.is_empty()).count();
-        let more = std::iter::from_fn(|| self.put_aside.pop_first()).take(MOST_ACTIVE.saturating_sub(moving));
+        let more = std::iter::from_fn(|| self.put_aside.pop_first())
+            .take(MOST_ACTIVE_DOWNLOADS.saturating_sub(moving));
         self.active.extend(more);
     }
 
@@ -191,11 +179,11 @@ impl Downloads {
 
 impl Download {
     fn new(job: JobId, blob: BlobId, out: &Outbox) -> Self {
-        let stagger = (u32::from(job.0[5]) + u32::from(out.me().site)) % u32::from(out.config.sites);
+        let stagger = (u32::from(job.0[5]) + u32::from(out.me().site)) % u32::from(out.config().sites);
         // A small blob overtakes a large one, but a stream of them does not starve it.
-        let due = out.now + transfer_time(blob, out) * (1 + stagger * STAGGER);
+        let due = out.now() + transfer_time(blob, out) * (1 + stagger * STAGGER);
         let (sources, chunks, in_flight, lost) = Default::default();
-        let (since, waiting_since, stalls_at) = (out.now, out.now, out.now);
+        let (since, waiting_since, stalls_at) = (out.now(), out.now(), out.now());
         Self {
             since,
             due,
@@ -231,8 +219,8 @@ impl Download {
             return Some(at_home);
         }
         let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
-        let may_cross =
-            at_once || out.is_due(self.waiting_since + out.timing.beat + transfer_time(blob, out));
+        let may_cross = at_once
+            || out.is_due(self.waiting_since + out.timing.gateway_head_start() + transfer_time(blob, out));
         // The site that offered it first is likely to have the rest of a batch to send.
         let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
         may_cross.then_some(third_site.unwrap_or(first))
@@ -263,30 +251,31 @@ mod tests {
     use crate::Effect;
     use crate::base::codec;
     use crate::base::message::Envelope;
+    use crate::base::tuning::{CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS};
 
     /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
     fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> Duration {
         let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
-        let (start, file) = (out.now, vec![0; 10 * CHUNK_BYTES]);
+        let (start, file) = (out.now(), vec![0; 10 * CHUNK_BYTES]);
         for number in 0..files {
             let job = crate::Digest::of(&[number]);
             [dead, live].into_iter().for_each(|source| downloads.offer(job, BlobId::of(&file), source, &out));
         }
         while !downloads.active.is_empty() {
-            out.next_tick = Time::MAX;
+            out.begin_tick();
             downloads.advance(&Overlay::default(), false, &mut out);
-            let mut wake = out.next_tick;
-            for effect in std::mem::take(&mut out.effects) {
+            let mut wake = out.next_tick();
+            for effect in out.take_effects() {
                 if let Effect::Send { to, message, .. } = effect
                     && to == live.address
                     && let Some(Envelope { body: Body::WantChunk { job, blob, index }, .. }) =
                         codec::decode(&message)
                 {
                     downloads.on_chunk(job, blob, index, vec![0; CHUNK_BYTES], &mut out);
-                    wake = out.now;
+                    wake = out.now();
                 }
             }
-            out.now = wake;
+            out.set_time(wake);
         }
         out.since(start)
     }
@@ -301,7 +290,7 @@ mod tests {
         }
         for _ in 0..1000 {
             downloads.advance(&Overlay::default(), false, &mut out);
-            assert!(downloads.active.len() <= MOST_ACTIVE);
+            assert!(downloads.active.len() <= MOST_ACTIVE_DOWNLOADS);
             let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
             let (&(job, _), _) = asked.unwrap();
             assert!(downloads.on_chunk(job, blob, 0, Vec::new(), &mut out).is_some());
@@ -313,7 +302,7 @@ mod tests {
         let timing = crate::Timing::default();
         let (home, abroad) = (|number| PeerId::for_test(0, number), |site| PeerId::for_test(site, 1));
         assert_eq!(time_to_fetch(40, home(1), home(2)), timing.retry());
-        assert_eq!(time_to_fetch(40, home(1), abroad(1)), timing.beat * 2);
-        assert_eq!(time_to_fetch(40, abroad(1), PeerId::for_test(1, 2)), timing.beat * 2);
+        assert_eq!(time_to_fetch(40, home(1), abroad(1)), timing.chunk_timeout());
+        assert_eq!(time_to_fetch(40, abroad(1), PeerId::for_test(1, 2)), timing.chunk_timeout());
     }
 }

@@ -5,11 +5,11 @@
 //! little more than its workers' current paths, so sending it whole costs about as much as a difference would, and
 //! repairs every loss. Leaves get [excerpts](super::excerpts). Solutions wait for none of this: they are flooded.
 
-use super::Outlook;
-use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope};
+use crate::base::claims::WireLease;
+use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS};
 use crate::overlay::{Audience, Overlay};
-use crate::schedule::WireLease;
 use crate::truth::search::{Early, Part};
 use crate::truth::{Job, Jobs, Search};
 use crate::{PeerId, Time};
@@ -34,18 +34,6 @@ impl Cadence {
     }
 }
 
-impl Audience {
-    /// The bytes a beat that one link may carry, and the longest rest in beats, which overrides that.
-    fn budget(self) -> (usize, u32) {
-        match self {
-            Self::Parents => (40_000, 1),
-            Self::Abroad => (40_000, 2),
-            Self::Children => (25_000, 3),
-            Self::Leaves => (250, 3),
-        }
-    }
-}
-
 impl Jobs {
     pub fn gossip(&mut self, on_beat: bool, last_chance: bool, overlay: &Overlay, out: &mut Outbox) {
         if !(on_beat || last_chance || self.running().any(|job| job.cadence.hurry.contains(&true))) {
@@ -56,7 +44,7 @@ impl Jobs {
             let (index, mut batch, mut peers) = (audience as usize, Vec::new(), None);
             self.for_each_running(|job| {
                 let Cadence { rested, hurry, .. } = job.cadence;
-                let beat_is_near = on_beat && rested[index] <= out.now + out.timing.beat / 4;
+                let beat_is_near = on_beat && rested[index] <= out.now() + out.timing.gossip_slack();
                 if !(last_chance || beat_is_near || (hurry[index] && out.is_due(rested[index]))) {
                     return;
                 }
@@ -65,11 +53,11 @@ impl Jobs {
                     return job.forget_news(audience);
                 }
                 let gossip = job.gossip(audience, hurry[index], overlay, out);
-                let (per_beat, longest) = audience.budget();
+                let (per_beat, longest) = budget(audience);
                 let beats = (gossip.size() * running) as f64 / per_beat as f64;
                 let rest = out.timing.beat.mul_f64(beats.min(longest.into())).max(out.timing.moment());
                 if gossip.size() > 0 {
-                    job.cadence.rested[index] = out.now + rest;
+                    job.cadence.rested[index] = out.now() + rest;
                     batch.push(gossip);
                 }
             });
@@ -89,14 +77,6 @@ impl Jobs {
         if !answers.is_empty() {
             out.send(from, Body::Gossip(answers));
         }
-    }
-}
-
-impl JobGossip {
-    /// Roughly, in bytes.
-    fn size(&self) -> usize {
-        let parts = self.parts.iter().map(|part| part.trie.len() + 20 * part.claims.len());
-        parts.sum::<usize>() + 20 * self.presolve_claims.len()
     }
 }
 
@@ -139,7 +119,7 @@ impl Job {
             Audience::Parents if overlay.is_leaf() => Scope::Paths,
             Audience::Parents => Scope::News,
             Audience::Children | Audience::Abroad => Scope::Whole,
-            Audience::Leaves => Scope::Sample(self.outlook(out)),
+            Audience::Leaves => Scope::Sample(self.totals(out)),
         };
         let mut gossip = JobGossip { hurry, ..self.blank_gossip(scope) };
         match (&mut self.search, audience) {
@@ -195,8 +175,8 @@ impl Job {
         };
         let plan = plan?;
         match scope {
-            Scope::Whole => search.outlook = Outlook::default(),
-            Scope::Sample(outlook) => search.outlook = outlook,
+            Scope::Whole => search.totals = Totals::default(),
+            Scope::Sample(totals) => search.totals = totals,
             _ => {}
         }
         let merge = |part: PartGossip| {
@@ -205,12 +185,6 @@ impl Job {
         };
         let parts: Vec<PartGossip> = gossip.parts.into_iter().filter_map(merge).collect();
         (!parts.is_empty()).then(|| JobGossip { parts, ..self.blank_gossip(Scope::Excerpt) })
-    }
-}
-
-impl Scope {
-    fn is_from_below(self) -> bool {
-        matches!(self, Self::News | Self::Paths)
     }
 }
 
@@ -272,5 +246,14 @@ impl Search {
         }
         let is_owed = matches!(scope, Scope::Paths) && overlay.is_in(Audience::Leaves, from, out);
         is_owed.then(|| self.parts[id.part as usize].excerpt(&gossip, trie, out))
+    }
+}
+
+fn budget(audience: Audience) -> (usize, u32) {
+    match audience {
+        Audience::Parents => GOSSIP_TO_PARENTS,
+        Audience::Abroad => GOSSIP_ABROAD,
+        Audience::Children => GOSSIP_TO_CHILDREN,
+        Audience::Leaves => GOSSIP_TO_LEAVES,
     }
 }

@@ -8,7 +8,5 @@ mod excerpts;
 pub mod gossip;
 mod solutions;
 
-pub use catalog::{Catalog, Gist};
-pub use digests::{Difference, Sketch, Span};
+pub use digests::Difference;
 pub use download::Downloads;
-pub use excerpts::Outlook;

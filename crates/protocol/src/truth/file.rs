@@ -1,8 +1,9 @@
 //! A job's file: from the disk or from another peer, parsed when it is needed, and let go when it is not.
 
-use super::{Job, Uptake};
-use crate::base::chore::{Chore, Input};
+use super::{Admission, Job};
+use crate::base::load::{Input, Load};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_CHUNKS_OWED;
 use crate::base::verdict::Verdict;
 use crate::overlay::Overlay;
 use crate::spread::Downloads;
@@ -10,10 +11,6 @@ use crate::spread::download::is_large;
 use crate::{BlobId, Bytes, Effect, Key, PeerId, Reply, RequestId, Time};
 use search::Instance;
 use std::sync::Arc;
-
-/// A job's file and instance stay in memory for this long after they were last needed.
-const LINGER_BEATS: u32 = 10;
-const MOST_CHUNKS_OWED: usize = 256;
 
 pub struct File {
     pub bytes: Option<Bytes>,
@@ -81,7 +78,7 @@ impl File {
     }
 
     pub fn on_loaded(&mut self, instance: Option<Arc<dyn Instance>>, out: &mut Outbox) {
-        self.no_memory_until = instance.is_none().then(|| out.timer(out.timing.beat));
+        self.no_memory_until = instance.is_none().then(|| out.timer(out.timing.back_off()));
         (self.instance, self.loading) = (instance, false);
     }
 
@@ -103,7 +100,7 @@ impl File {
     }
 
     pub fn need_bytes(&mut self, out: &Outbox) {
-        self.bytes_needed_until = out.now + out.timing.beat * LINGER_BEATS;
+        self.bytes_needed_until = out.now() + out.timing.linger();
     }
 
     /// Before this peer vouches for a file that it has not read since the boot.
@@ -163,10 +160,10 @@ impl Job {
 
     pub(crate) fn steer_download(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &Outbox) {
         if self.is_asked_for() {
-            self.file.awaited_until = out.now + out.timing.beat * LINGER_BEATS;
+            self.file.awaited_until = out.now() + out.timing.linger();
         }
         let is_kept_above = self.is_settled_above() && overlay.may_put_off();
-        self.file.need = if out.now < self.file.awaited_until {
+        self.file.need = if out.now() < self.file.awaited_until {
             Need::Awaited
         } else if self.file.is_held() || !self.is_said_to_have_ended() {
             Need::Search
@@ -183,7 +180,7 @@ impl Job {
 
     /// Returns whether anything is still in memory or on its way.
     pub(crate) fn advance_file(&mut self, downloads: &mut Downloads, out: &mut Outbox) -> bool {
-        if self.is_running() && self.fit.uptake == Uptake::TakenOn {
+        if self.is_running() && self.fit.admission == Admission::Admitted {
             self.file.need_instance(out);
         } else if self.is_running() && self.file.on_disk == OnDisk::Perhaps {
             self.file.need_bytes(out);
@@ -196,15 +193,15 @@ impl Job {
         if file.is_held() || self.verdict.mark().is_forgotten() {
             downloads.cancel(self.id, self.spec.file);
         }
-        let needed = out.now < file.bytes_needed_until;
+        let needed = out.now() < file.bytes_needed_until;
         match (&file.bytes, file.on_disk) {
             (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
                 file.on_disk = OnDisk::Reading;
-                out.effects.push(Effect::Read(Key::File(self.id)));
+                out.emit(Effect::Read(Key::File(self.id)));
             }
             (None, OnDisk::No) if !file.looked_for => {
                 file.looked_for = true;
-                out.effects.push(Effect::Read(Key::File(self.id)));
+                out.emit(Effect::Read(Key::File(self.id)));
             }
             (Some(_), OnDisk::Yes) if !needed => file.bytes = None,
             _ => {}
@@ -214,16 +211,16 @@ impl Job {
                 Downloads::serve(to, self.id, self.spec.file, index, bytes, out);
             }
         }
-        if out.now >= file.instance_needed_until {
+        if out.now() >= file.instance_needed_until {
             (file.instance, file.no_memory_until, file.unverified) = (None, None, None);
-        } else if !self.fit.can_be_read_here() || self.quarantine.unloaded {
-            file.no_memory_until = Some(out.now);
+        } else if !self.fit.can_be_read_here() || self.restrictions.unloaded {
+            file.no_memory_until = Some(out.now());
         } else if let (Some(bytes), None, false) = (&file.bytes, &file.instance, file.loading)
             && file.no_memory_until.is_none_or(|until| out.is_due(until))
         {
             file.loading = true;
             let input = Input::File { bytes: bytes.clone(), settings: self.spec.options.settings.clone() };
-            out.effects.push(Effect::Chore(Chore { job: self.id, input }));
+            out.emit(Effect::Load(Load { job: self.id, input }));
         }
         file.requests.retain(|&(request, deadline)| {
             let reply = match &file.bytes {
@@ -233,7 +230,7 @@ impl Job {
                 }
                 None => return true,
             };
-            out.effects.push(Effect::Reply(request, reply));
+            out.emit(Effect::Reply(request, reply));
             false
         });
         needed || file.bytes.is_some() || !file.requests.is_empty()

@@ -3,31 +3,25 @@
 //! Its [`Needs`] rule some out from the start. The rest is measured: a peer whose one worker outgrows its memory says
 //! so. One such word rules out only that peer, which may have troubles of its own. A second rules out all that are no larger.
 
-use crate::{BlobId, Config, Incarnation, Mib, Needs};
-use serde::{Deserialize, Serialize};
-
-/// One boot of a peer, and its memory.
-pub type Capacity = (Mib, Incarnation);
-
-/// The two largest peers that the job has outgrown, the larger first. It merges in any order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Outgrown([Option<Capacity>; 2]);
+use crate::base::message::{Capacity, Outgrown};
+use crate::base::tuning::DOWNLOAD_MEMORY_FACTOR;
+use crate::{BlobId, Config, Mib, Needs};
 
 /// Whether this peer keeps the job's file parsed.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Uptake {
+pub enum Admission {
     /// There is nothing to do for it here.
     Unwanted,
     /// There is, but other jobs fill the memory.
     Waiting,
-    TakenOn,
+    Admitted,
 }
 
 pub struct Fit {
     needs: Needs,
     me: Capacity,
     outgrown: Outgrown,
-    pub uptake: Uptake,
+    pub admission: Admission,
     /// The plan that others are searching, if this peer does without it.
     pub declined_plan: Option<BlobId>,
 }
@@ -35,7 +29,7 @@ pub struct Fit {
 impl Fit {
     pub fn new(needs: Needs, config: &Config) -> Self {
         let me = (config.memory, config.incarnation);
-        Self { needs, me, outgrown: Outgrown::default(), uptake: Uptake::Unwanted, declined_plan: None }
+        Self { needs, me, outgrown: Outgrown::default(), admission: Admission::Unwanted, declined_plan: None }
     }
 
     pub fn outgrown(&self) -> Outgrown {
@@ -63,7 +57,7 @@ impl Fit {
     }
 
     pub fn takes_work(&self) -> bool {
-        self.suits_this_peer() && self.uptake != Uptake::Waiting
+        self.suits_this_peer() && self.admission != Admission::Waiting
     }
 
     /// Whether this peer should hold the job's ledgers. Its children in the overlay are no larger than it is.
@@ -71,9 +65,8 @@ impl Fit {
         self.suits_peers_of(self.me.0)
     }
 
-    /// Putting a file's chunks together takes three times their size.
     pub fn can_fetch(&self, file: BlobId) -> bool {
-        (file.length >> 20) * 3 <= self.me.0
+        (file.length >> 20) * DOWNLOAD_MEMORY_FACTOR <= self.me.0
     }
 
     pub fn can_be_read_here(&self) -> bool {
@@ -101,11 +94,12 @@ impl Fit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::message::Outgrown;
     use crate::base::outbox::Outbox;
 
     #[test]
     fn one_peers_word_rules_out_itself_and_a_second_all_that_are_no_larger() {
-        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, &Outbox::for_test(0, 0).config);
+        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, Outbox::for_test(0, 0).config());
         let suited =
             |fit: &Fit| [(99, 1), (200, 2), (200, 3), (300, 4), (300, 5)].map(|peer| fit.suits(peer));
         for _repeated in 0..2 {

@@ -1,12 +1,15 @@
 //! Everything that a peer holds of one job.
 
-use super::{Search, Snapshot, file, fit, kept, lineage, plan, save};
-use crate::base::outbox::{EPOCH, Outbox};
+use super::{Restrictions, Search, file, fit, kept, lineage, plan, save};
+use crate::base::activity::Activity;
+use crate::base::claims::Claims;
+use crate::base::message::Subtree;
+use crate::base::outbox::Outbox;
+use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::overlay::Overlay;
-use crate::schedule::{Activity, Claims, Quarantine, Subtree};
 use crate::spread::{Downloads, catalog, gossip};
-use crate::{Acknowledged, Digest, Glance, JobId, JobView, Note, Spec, Status, Time};
+use crate::{Acknowledged, Assignment, Digest, JobId, JobSample, JobView, Note, Spec, Status, Time};
 use search::{Cost, Failure, Instance, Solution, Standing, Trie};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +32,8 @@ pub struct Job {
     /// Whether other peers' ledgers or claims have come in since this peer's workers were last reviewed.
     pub disturbed: bool,
     pub submitted: Time,
-    pub quarantine: Quarantine,
+    pub restrictions: Restrictions,
+    pub failures: Vec<(Assignment, Failure)>,
     /// The verdict should reach the keepers though no client is waiting.
     pub write_through: bool,
     /// A client, or a peer that polls for one, waits for the verdict to be stored here.
@@ -56,18 +60,19 @@ impl Job {
         Self {
             id: spec.id(),
             file: file::File::new(origin != Origin::Told),
-            fit: fit::Fit::new(spec.options.needs, &out.config),
+            fit: fit::Fit::new(spec.options.needs, out.config()),
             verdict: Verdict::default(),
             search: None,
             kept: Default::default(),
             presolve_claims: Claims::default(),
             presolve_bound: 0,
-            watched_since: out.now,
+            watched_since: out.now(),
             last_served: Time::ZERO,
             disturbed: false,
-            submitted: out.now,
-            quarantine: Quarantine::default(),
+            submitted: out.now(),
+            restrictions: Restrictions::default(),
             write_through: false,
+            failures: Vec::new(),
             is_awaited: false,
             acknowledged: None,
             adoption: Default::default(),
@@ -85,7 +90,7 @@ impl Job {
 
     /// Whether this peer would take work on it. The file is parsed once there is some.
     pub fn is_ready(&self) -> bool {
-        self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.quarantine.resting
+        self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.restrictions.resting
     }
 
     /// Whether it is here and fits, and no plan or verdict is on its way that would make new work on it a waste.
@@ -93,7 +98,7 @@ impl Job {
         self.is_running()
             && self.file.is_held()
             && self.fit.takes_work()
-            && !self.quarantine.unloaded
+            && !self.restrictions.unloaded
             && !self.awaits_plan()
             && !self.is_said_to_have_ended()
     }
@@ -160,7 +165,7 @@ impl Job {
     }
 
     pub(crate) fn was_submitted_ago(&mut self, elapsed: Duration, out: &Outbox) {
-        self.submitted = self.submitted.min(out.now - elapsed.min(EPOCH));
+        self.submitted = self.submitted.min(out.now() - elapsed.min(CLOCK_OFFSET));
     }
 
     /// Does whatever is due. Returns whether there is more to wait for.
@@ -196,7 +201,7 @@ impl Job {
         let after = self.verdict.mark();
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
             if let Some(search) = self.search.take().filter(|_| !matches!(end, EndKind::Optimal)) {
-                self.kept.keep(kept::Progress { ledgers: Snapshot::of(&search), plan: search.bytes }, out);
+                self.kept.keep(kept::Progress { ledgers: search.snapshot(), plan: search.bytes }, out);
             }
             self.presolve_claims = Claims::default();
             out.note(Note::Ended { job: self.id.to_string(), status: end.status() });
@@ -215,6 +220,13 @@ impl Job {
         self.write_through = true;
     }
 
+    /// Reports a failure of this peer's own.
+    pub fn set_back(&mut self, activity: Activity, failure: Failure) {
+        self.restrictions.resting = true;
+        self.restrictions.unloaded |= activity == Activity::Load;
+        self.failures.push((Assignment { job: self.id, activity, nodes: self.nodes() }, failure));
+    }
+
     /// Sets the job aside for the whole fleet. One peer's trouble is never reason enough (rule 11).
     pub fn fail(&mut self, failure: Failure, out: &mut Outbox) {
         out.note(Note::trouble(self.id, &failure));
@@ -224,7 +236,7 @@ impl Job {
     /// The only way to `optimal`: every part's root is finished (rule 5).
     fn conclude_if_proved(&mut self, out: &mut Outbox) {
         let (Some(search), Some(instance)) = (&self.search, self.file.instance.clone()) else { return };
-        if !search.is_finished() || self.quarantine.resting {
+        if !search.is_finished() || self.restrictions.resting {
             return;
         }
         match search.assemble(&*instance) {
@@ -234,9 +246,9 @@ impl Job {
             }
             Ok(best) => {
                 let failure = Failure(format!("proved {}, but holds a cheaper solution", best.cost));
-                self.set_back(Activity::Conclude, failure, out);
+                self.set_back(Activity::Conclude, failure);
             }
-            Err(failure) => self.set_back(Activity::Conclude, failure, out),
+            Err(failure) => self.set_back(Activity::Conclude, failure),
         }
     }
 
@@ -277,11 +289,11 @@ impl Job {
         self.standing().nodes
     }
 
-    pub fn glance(&self, out: &Outbox) -> Glance {
+    pub fn sample(&self, out: &Outbox) -> JobSample {
         let Standing { upper_bound, lower_bound, share_done, .. } = self.standing();
         let costs = self.search.as_ref().map(|_| upper_bound).into_iter();
         let cost = costs.chain(self.verdict.best.as_ref().map(|best| best.cost)).min();
-        Glance { elapsed: self.elapsed(out), cost, lower_bound, share_done }
+        JobSample { elapsed: self.elapsed(out), cost, lower_bound, share_done }
     }
 
     pub fn view(&self, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {

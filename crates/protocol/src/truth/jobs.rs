@@ -1,18 +1,15 @@
 //! The jobs that a peer knows.
 
 use super::file::Need;
-use super::{Job, Origin, Uptake};
+use super::{Admission, Job, Origin};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_JOBS;
 use crate::overlay::Overlay;
 use crate::spread::Downloads;
 use crate::spread::catalog::Herald;
-use crate::{JobId, Key, MAX_BLOB_BYTES, Mib, Note, Spec};
+use crate::{Assignment, JobId, Key, Mib, Note, Spec};
+use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// Forgotten jobs do not count. Each leaves a small record, so that an old disk cannot bring it back.
-const MOST_JOBS: usize = 100_000;
-const MOST_FOUNDERS: usize = 2048;
-const MOST_TEXT_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Jobs {
@@ -24,6 +21,8 @@ pub struct Jobs {
     /// Those that an event has touched since they were last advanced.
     touched: BTreeSet<JobId>,
     pub(crate) herald: Herald,
+    /// This peer's own, until they are taken.
+    failures: Vec<(Assignment, Failure)>,
 }
 
 impl Jobs {
@@ -57,7 +56,7 @@ impl Jobs {
     /// The job with this spec, which is added if it is new and valid.
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
-        if !self.all.contains_key(&id) && spec.is_valid(out) {
+        if !self.all.contains_key(&id) && spec.is_valid(out.config().sites) {
             let mut job = Job::new(spec, Origin::Told, out);
             self.follow_predecessor(&mut job, out);
             self.touched.extend(job.predecessor());
@@ -84,12 +83,16 @@ impl Jobs {
     pub fn drop_idle_instances(&mut self) -> Mib {
         let mut freed: Mib = 0;
         for job in self.all.values_mut().filter(|job| job.file.instance.is_some()) {
-            if !job.is_running() || job.fit.uptake != Uptake::TakenOn {
+            if !job.is_running() || job.fit.admission != Admission::Admitted {
                 job.file.drop_instance();
                 freed = freed.saturating_add(job.spec.options.needs.to_read);
             }
         }
         freed
+    }
+
+    pub fn take_failures(&mut self) -> Vec<(Assignment, Failure)> {
+        std::mem::take(&mut self.failures)
     }
 
     pub fn wake_for_timers(&mut self) {
@@ -112,6 +115,7 @@ impl Jobs {
                 self.awake.insert(id);
             }
             self.herald.notice(job, out);
+            self.failures.append(&mut job.failures);
             self.forgotten.extend(job.verdict.mark().is_forgotten().then_some(id));
             if !job.is_running() {
                 self.touched.extend(job.predecessor());
@@ -126,19 +130,10 @@ impl Jobs {
     }
 }
 
-impl Spec {
-    pub(crate) fn is_valid(&self, out: &Outbox) -> bool {
-        let text = self.options.name.len().max(self.options.settings.len());
-        self.file.length as usize <= MAX_BLOB_BYTES
-            && text <= MOST_TEXT_BYTES
-            && self.ticket.founders.iter().all(|one| one.peer.site < out.config.sites)
-            && self.ticket.founders.len() <= MOST_FOUNDERS
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::tuning::MOST_JOBS;
     use crate::base::verdict::EndKind;
     use crate::{BlobId, Ticket};
 

@@ -5,24 +5,13 @@
 //! last seconds of work, both sides of a partition and a wiped disk all end in one copy, and then nothing is sent.
 
 use super::save::Checkpoint;
-use super::{PlanOffer, Snapshot};
-use crate::base::message::Body;
+use crate::base::message::{Body, KeptOffer};
 use crate::base::outbox::Outbox;
+use crate::base::snapshot::Snapshot;
 use crate::spread::Downloads;
 use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, MAX_BLOB_BYTES, PeerId, Time};
 use search::{Cost, Trie};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// It stays in memory for this long after it was last needed.
-const LINGER_BEATS: u32 = 10;
-
-/// Names what a peer keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct KeptOffer {
-    plan: PlanOffer,
-    pub(crate) fingerprint: u64,
-}
 
 /// Ledgers with their plan, without which they mean nothing.
 #[derive(Clone)]
@@ -60,12 +49,6 @@ pub struct Kept {
     askers: BTreeSet<PeerId>,
 }
 
-impl KeptOffer {
-    fn of(ledgers: &Snapshot) -> Self {
-        Self { plan: ledgers.plan, fingerprint: ledgers.fingerprint() }
-    }
-}
-
 impl Kept {
     pub fn offer(&self) -> Option<KeptOffer> {
         self.offer
@@ -73,7 +56,7 @@ impl Kept {
 
     /// Has it read from the disk, if need be. Returns whether it has been.
     pub fn load(&mut self, out: &Outbox) -> bool {
-        self.needed_until = out.now + out.timing.beat * LINGER_BEATS;
+        self.needed_until = out.now() + out.timing.linger();
         matches!(self.stage, Stage::InMemory | Stage::Released)
     }
 
@@ -184,7 +167,7 @@ impl Kept {
             Some(Checkpoint { ledgers, .. }) => {
                 self.stage = Stage::ReadingPlan(KeptOffer::of(&ledgers));
                 self.merge(ledgers);
-                out.effects.push(Effect::Read(Key::Plan(job)));
+                out.emit(Effect::Read(Key::Plan(job)));
             }
             None => self.finish_reading(None),
         }
@@ -217,12 +200,12 @@ impl Kept {
         if !self.sources.is_empty() {
             self.load(out);
         }
-        let is_needed = out.now < self.needed_until;
+        let is_needed = out.now() < self.needed_until;
         match self.stage {
             Stage::OnDisk if !is_needed => {}
             Stage::Unknown | Stage::OnDisk => {
                 self.stage = Stage::ReadingLedgers;
-                out.effects.push(Effect::Read(Key::Ledgers(job)));
+                out.emit(Effect::Read(Key::Ledgers(job)));
             }
             Stage::InMemory if is_needed => self.exchange(job, out),
             Stage::InMemory if self.unsaved().is_none() => {
@@ -243,7 +226,7 @@ impl Kept {
             out.multicast(askers, Body::Kept(job, held.ledgers.clone()));
         }
         if !self.sources.is_empty() && out.is_due(self.next_ask) {
-            self.next_ask = out.now + out.timing.beat;
+            self.next_ask = out.now() + out.timing.stopped_ledgers_gap();
             let mut sources = Vec::from_iter(std::mem::take(&mut self.sources));
             sources.sort_by_key(|&(peer, offer)| (offer, out.is_abroad(peer)));
             sources.dedup_by_key(|&mut (_, offer)| offer);

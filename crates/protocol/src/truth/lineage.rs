@@ -4,8 +4,9 @@
 //! Each peer that knows both hands its own copy of the tree, the file and the progress from one to the other.
 //! Nothing of that is sent, and what reaches the stopped job late still reaches its successor.
 
-use super::kept::{KeptOffer, Progress};
+use super::kept::Progress;
 use super::{Job, Jobs};
+use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::{Effect, JobId};
 
@@ -107,7 +108,11 @@ impl Job {
             self.kept.release();
         }
         if mark.is_forgotten() && successor.is_none() && self.disk.discard_proof_once() {
-            out.effects.extend(self.spec.options.predecessors().chain([self.id]).map(Effect::DiscardProof));
+            self.spec
+                .options
+                .predecessors()
+                .chain([self.id])
+                .for_each(|job| out.emit(Effect::DiscardProof(job)));
         }
     }
 }

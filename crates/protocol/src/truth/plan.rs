@@ -3,43 +3,16 @@
 //! A job may be presolved twice, and the two ledgers never merge (rule 3). Every peer moves to the greatest
 //! [`PlanOffer`] that it can get hold of, so all converge on the plan with the most work behind it.
 
-use super::{Job, Search, Snapshot, Uptake};
-use crate::base::chore::{Chore, Input, Output};
+use super::{Admission, Job, Search};
+use crate::base::activity::Activity;
+use crate::base::load::{Input, Load, Output};
+use crate::base::message::{PlanOffer, Reach};
 use crate::base::outbox::Outbox;
-use crate::schedule::Activity;
+use crate::base::snapshot::Snapshot;
 use crate::spread::Downloads;
 use crate::{BlobId, Bytes, Effect, Key, MAX_BLOB_BYTES, PeerId, Time};
 use search::{Failure, Plan};
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PlanOffer {
-    /// The order of magnitude of the nodes searched. It travels with the plan and never falls.
-    pub work: u8,
-    pub id: BlobId,
-}
-
-impl PlanOffer {
-    /// The same plan, once this many of its nodes have been searched.
-    pub fn after(self, nodes: u64) -> Self {
-        Self { work: self.work.max(nodes.saturating_add(1).ilog(16) as u8), ..self }
-    }
-}
-
-/// How far one peer's copy of a search has got.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Reach {
-    plan: PlanOffer,
-    nodes: u64,
-}
-
-impl Reach {
-    /// The earlier one, unless its plan has been replaced.
-    pub fn or_earlier(self, earlier: Self) -> Self {
-        if self.plan.id == earlier.plan.id { earlier } else { self }
-    }
-}
 
 #[derive(Default)]
 pub struct Adoption {
@@ -67,7 +40,7 @@ impl Job {
         let is_as_far = |Reach { plan, nodes }| {
             if plan.id == theirs.plan.id { nodes >= theirs.nodes } else { plan > theirs.plan }
         };
-        let has_no_room = !self.fit.suits_peers_like_this() || self.fit.uptake == Uptake::Waiting;
+        let has_no_room = !self.fit.suits_peers_like_this() || self.fit.admission == Admission::Waiting;
         !self.is_running() || has_no_room || self.reach().is_some_and(is_as_far)
     }
 
@@ -99,14 +72,14 @@ impl Job {
         if beaten || !self.is_running() || offer.id.length as usize > MAX_BLOB_BYTES {
             return false;
         }
-        self.adoption.wanted = Some((wanted.map_or(offer, |wanted| wanted.max(offer)), out.now));
+        self.adoption.wanted = Some((wanted.map_or(offer, |wanted| wanted.max(offer)), out.now()));
         true
     }
 
     pub(crate) fn on_checkpoint(&mut self, checkpoint: Option<Snapshot>, out: &mut Outbox) {
         self.adoption.reading_disk = checkpoint.as_ref().is_some_and(|saved| self.want_plan(saved.plan, out));
         if self.adoption.reading_disk {
-            out.effects.push(Effect::Read(Key::Plan(self.id)));
+            out.emit(Effect::Read(Key::Plan(self.id)));
         }
         checkpoint.into_iter().for_each(|saved| self.add_checkpoint(saved));
     }
@@ -121,7 +94,7 @@ impl Job {
 
     fn add_checkpoint(&mut self, ledgers: Snapshot) {
         match (&mut self.search, &mut self.adoption.checkpoint) {
-            (Some(search), _) if search.offer.id == ledgers.plan.id => ledgers.restore(search),
+            (Some(search), _) if search.offer.id == ledgers.plan.id => search.restore(ledgers),
             (_, Some(held)) => held.merge(ledgers),
             (_, held) => *held = Some(ledgers),
         }
@@ -134,7 +107,7 @@ impl Job {
         }
     }
 
-    pub fn on_chore_done(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
+    pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
         match output {
             Ok(Output::Instance(instance)) => self.file.on_loaded(instance, out),
             Ok(Output::Plan(id, bytes, plan)) => {
@@ -144,7 +117,7 @@ impl Job {
             }
             Err(failure) => {
                 (self.file.loading, self.adoption.opening) = (false, false);
-                self.set_back(Activity::Load, failure, out);
+                self.set_back(Activity::Load, failure);
             }
         }
     }
@@ -159,7 +132,7 @@ impl Job {
         }
         self.assemble_best(out);
         self.search = Some(Search::new(offer, bytes, plan));
-        self.watched_since = out.now;
+        self.watched_since = out.now();
         self.restore_checkpoint();
         self.hurry();
         true
@@ -170,7 +143,7 @@ impl Job {
             && let Some(checkpoint) =
                 self.adoption.checkpoint.take_if(|saved| saved.plan.id == search.offer.id)
         {
-            checkpoint.restore(search);
+            search.restore(checkpoint);
         }
     }
 
@@ -187,13 +160,13 @@ impl Job {
         });
         let downloading = adoption.wanted.filter(|_| !in_hand).map(|(wanted, _)| wanted.id);
         downloads.keep_only(self.id, [Some(self.spec.file), downloading.or(self.kept.wanted_plan())]);
-        if let (Some(instance), false) = (&self.file.instance, adoption.opening || self.quarantine.unloaded)
-            && self.fit.uptake == Uptake::TakenOn
+        if let (Some(instance), false) = (&self.file.instance, adoption.opening || self.restrictions.unloaded)
+            && self.fit.admission == Admission::Admitted
             && let Some((id, bytes)) = adoption.bytes.clone()
         {
             adoption.opening = true;
             let input = Input::Plan { id, bytes, instance: instance.clone() };
-            out.effects.push(Effect::Chore(Chore { job: self.id, input }));
+            out.emit(Effect::Load(Load { job: self.id, input }));
         }
     }
 }

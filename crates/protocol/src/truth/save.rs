@@ -2,9 +2,10 @@
 
 use super::file::OnDisk;
 use super::kept::Progress;
-use super::{Job, Jobs, Origin, Snapshot};
+use super::{Job, Jobs, Origin};
 use crate::base::outbox::Outbox;
 use crate::base::record::{seal, unseal};
+use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
 use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
@@ -12,9 +13,6 @@ use rand::Rng;
 use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-
-/// A leaf checkpoints this many times less often, and takes up to this many beats to write what nobody waits for.
-const LEAF_LAZINESS: u32 = 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct JobRecord {
@@ -57,7 +55,7 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     fn written(&mut self, synced: bool, out: &Outbox) {
         match self.writing.take() {
             Some(version) if synced => self.stored = Some(version),
-            _ => self.not_before = out.now + out.timing.beat,
+            _ => self.not_before = out.now() + out.timing.back_off(),
         }
     }
 
@@ -136,7 +134,7 @@ impl Job {
 
     pub(crate) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
         let JobRecord { spec, verdict, settled } = unseal(bytes)?;
-        if Key::Job(spec.id()) != key || !spec.is_valid(out) {
+        if Key::Job(spec.id()) != key || !spec.is_valid(out.config().sites) {
             return None;
         }
         let mut job = Self::new(spec, Origin::Disk, out);
@@ -147,7 +145,7 @@ impl Job {
         job.verdict = verdict;
         if job.is_running() {
             job.adoption.reading_disk = true;
-            out.effects.push(Effect::Read(Key::Ledgers(job.id)));
+            out.emit(Effect::Read(Key::Ledgers(job.id)));
         }
         Some(job)
     }
@@ -227,13 +225,14 @@ impl Job {
         self.checkpoint(overlay.is_leaf(), out);
         self.save_kept(out);
         // On a full disk, deleting is what makes room for the record.
-        let may_tidy = !unsaved || out.stats.disk_error.is_some();
+        let may_tidy = !unsaved || out.disk_error().is_some();
         let Deleted { progress, file, .. } = &mut self.disk.deleted;
         if may_tidy && self.kept.is_released() && !std::mem::replace(progress, true) {
-            out.effects.extend([Key::Plan(id), Key::Ledgers(id)].map(Effect::Delete));
+            out.emit(Effect::Delete(Key::Plan(id)));
+            out.emit(Effect::Delete(Key::Ledgers(id)));
         }
         if may_tidy && mark.is_forgotten() && !std::mem::replace(file, true) {
-            out.effects.push(Effect::Delete(Key::File(id)));
+            out.emit(Effect::Delete(Key::File(id)));
         }
         unsaved
     }
@@ -260,29 +259,29 @@ impl Job {
         let until = *self
             .disk
             .put_off_until
-            .get_or_insert_with(|| out.now + (out.timing.beat * LEAF_LAZINESS).mul_f64(out.rng.random()));
+            .get_or_insert_with(|| out.now() + out.timing.leaf_write_delay().mul_f64(out.rng.random()));
         // It is looked at again with every beat, so it needs no timer.
-        out.now < until && !self.is_asked_for()
+        out.now() < until && !self.is_asked_for()
     }
 
     /// Jobs that end within a beat never write their plans. A leaf's copy is one of hundreds, so it can be older.
     fn checkpoint(&mut self, is_leaf: bool, out: &mut Outbox) {
-        let every = out.timing.checkpoint() * if is_leaf { LEAF_LAZINESS } else { 1 };
-        let first = if is_leaf { every } else { out.timing.beat };
+        let every = if is_leaf { out.timing.leaf_checkpoint() } else { out.timing.checkpoint() };
+        let first = if is_leaf { every } else { out.timing.first_checkpoint() };
         let (id, elapsed, disk) = (self.id, out.since(self.submitted), &mut self.disk);
         let Some(search) = self.search.as_mut().filter(|_| elapsed >= first) else { return };
         if disk.plan.keep(search.offer.id, Key::Plan(id), || search.bytes.clone(), out) {
             return;
         }
-        if out.now >= disk.next_checkpoint && std::mem::take(&mut search.unsaved) {
+        if out.now() >= disk.next_checkpoint && std::mem::take(&mut search.unsaved) {
             disk.checkpoints += 1;
-            disk.next_checkpoint = out.now + every.mul_f64(out.rng.random_range(0.5..1.0));
+            disk.next_checkpoint = out.now() + every.mul_f64(out.rng.random_range(0.5..1.0));
             let nodes = search.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
             search.offer = search.offer.after(nodes);
         }
         let mut size = None;
         let checkpoint = || {
-            let bytes = seal(&Checkpoint { job: id, elapsed, ledgers: Snapshot::of(search) });
+            let bytes = seal(&Checkpoint { job: id, elapsed, ledgers: search.snapshot() });
             size = Some(bytes.len());
             bytes
         };

@@ -1,9 +1,9 @@
 //! The search of one plan: a ledger and a table of claims for each part.
 
-use super::PlanOffer;
+use crate::base::claims::Claims;
+use crate::base::message::{PlanOffer, Totals};
 use crate::base::outbox::Outbox;
-use crate::schedule::Claims;
-use crate::spread::Outlook;
+use crate::base::snapshot::Snapshot;
 use crate::{Bytes, Time};
 use search::{Cost, Decision, Failure, Instance, Ledger, NeedsSolution, Plan, Solution, Standing, Trie};
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ pub struct Search {
     /// Rounds of heuristics that idle threads have run.
     pub heuristic_rounds: usize,
     /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
-    pub outlook: Outlook,
+    pub totals: Totals,
     plan: Arc<dyn Plan>,
 }
 
@@ -56,7 +56,7 @@ impl Search {
             is_new: true,
             second_copies: BTreeMap::new(),
             heuristic_rounds: 0,
-            outlook: Outlook::default(),
+            totals: Totals::default(),
             plan,
         }
     }
@@ -74,11 +74,27 @@ impl Search {
     }
 
     pub fn standing(&self) -> Standing {
-        self.outlook.complete(Standing::of(self.plan.fixed_cost(), self.ledgers()))
+        self.totals.complete(Standing::of(self.plan.fixed_cost(), self.ledgers()))
     }
 
     pub fn assemble(&self, instance: &dyn Instance) -> Result<Solution, Failure> {
         search::assemble(instance, &*self.plan, self.ledgers())
+    }
+
+    /// The plan, with all the work that is behind it now.
+    pub fn offer_now(&self) -> PlanOffer {
+        self.offer.after(self.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes())))
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::of(self.offer_now(), self.ledgers())
+    }
+
+    pub fn restore(&mut self, snapshot: Snapshot) {
+        for (index, (best, trie)) in (0..).zip(snapshot.into_parts()) {
+            self.offer(index, &best);
+            _ = self.merge(index, &trie, best.cost, false);
+        }
     }
 
     /// Returns whether the solution was verified and better.

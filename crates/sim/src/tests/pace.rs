@@ -37,7 +37,7 @@ impl Onlooker for Stopwatch {
 
     fn audit(&mut self, world: &World) {
         for peer in world.live().filter_map(|machine| world.peer(machine)) {
-            for (job, _) in peer.glances(&[]) {
+            for (job, _) in peer.samples(&[]) {
                 let held = peer.ledgers(job).map_or(0, |(_, ledgers)| ledgers[0].trie().nodes());
                 let most = self.nodes.entry(job).or_default();
                 *most = held.max(*most);

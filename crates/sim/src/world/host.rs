@@ -9,7 +9,7 @@ use protocol::{
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// About how long a thread or a chore takes to react.
+/// About how long a thread or a load takes to react.
 const REACTION: Duration = Duration::from_millis(5);
 
 /// A peer may not queue more operations on one key than this, however slow its disk.
@@ -115,11 +115,11 @@ impl World {
                 return self.step(machine, thread);
             }
             Input::Step { .. } => return,
-            Input::Chore(chore) => {
-                let failure = self.fall_ill(machine, &chore.assignment(), true);
+            Input::Load(load) => {
+                let failure = self.fall_ill(machine, &load.assignment(), true);
                 let done =
-                    failure.map_or_else(|| self.run_chore(machine, &chore), |failure| chore.failed(failure));
-                return self.tell(machine, Event::ChoreDone(done));
+                    failure.map_or_else(|| self.run_load(machine, &load), |failure| load.failed(failure));
+                return self.tell(machine, Event::Loaded(done));
             }
         }
         self.sightings.push((machine, Sighting::Acted));
@@ -164,9 +164,9 @@ impl World {
                 Effect::DiscardProof(_) => {}
                 Effect::Start(worker, task) => self.start(machine, worker, task),
                 Effect::Order(worker, order) => self.order(machine, worker, order),
-                Effect::Chore(chore) => {
+                Effect::Load(load) => {
                     let delay = self.dice.up_to(REACTION * 4) * self.machines[machine].slowdown;
-                    self.schedule(machine, delay, Input::Chore(chore));
+                    self.schedule(machine, delay, Input::Load(load));
                 }
                 Effect::Note(note) => self.sightings.push((machine, Sighting::Noted(note))),
             }

@@ -2,7 +2,7 @@
 
 use super::World;
 use crate::workload::Library;
-use protocol::{BlobId, Chore, ChoreDone, Event, JobId, Loader, Mib, Request, Spec};
+use protocol::{BlobId, Event, JobId, Load, LoadResult, Loader, Mib, Request, Spec};
 use search::{Failure, Instance};
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -42,10 +42,10 @@ impl World {
         }
     }
 
-    pub(super) fn run_chore(&mut self, machine: usize, chore: &Chore) -> ChoreDone {
+    pub(super) fn run_load(&mut self, machine: usize, load: &Load) -> LoadResult {
         let has_room = self.machines[machine].memory >= AMPLE_MEMORY || !self.dice.percent(CROWDED_PERCENT);
         let loader = Counting { library: &self.library, has_room, parses: Cell::new(0) };
-        let done = chore.run(&loader);
+        let done = load.run(&loader);
         self.machines[machine].parses += loader.parses.get();
         done
     }

@@ -24,7 +24,7 @@ use clock::Clock;
 use disk::Disk;
 use network::Network;
 use protocol::{
-    Bytes, Chore, Death, Event, Incarnation, Key, Mib, Note, Peer, PeerId, Reply, RequestId, Site, Time,
+    Bytes, Death, Event, Incarnation, Key, Load, Mib, Note, Peer, PeerId, Reply, RequestId, Site, Time,
     Timing,
 };
 use std::collections::BTreeMap;
@@ -81,7 +81,7 @@ pub(crate) struct Process {
 /// Something that a process must attend to.
 enum Input {
     Event(Event),
-    Chore(Chore),
+    Load(Load),
     Tick,
     Step { thread: usize, turn: u64 },
 }

@@ -1,6 +1,6 @@
 //! How long a search may still take. See `journal/time-left.md` for how often the range holds.
 
-use protocol::{Glance, JobView, Status};
+use protocol::{JobSample, JobView, Status};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -11,7 +11,7 @@ const MARGIN: f64 = 3.0;
 /// A search often spends most of its time at "99% done", so it may always need this many times its age.
 const TAIL: f64 = 2.0;
 const LEAST_SHARE_DONE: f64 = 0.01;
-const LEAST_GLANCES: usize = 3;
+const LEAST_SAMPLES: usize = 3;
 
 /// In seconds.
 #[derive(Debug, PartialEq, Serialize, ToSchema)]
@@ -21,23 +21,23 @@ pub struct TimeLeft {
     most: Option<f64>,
 }
 
-pub fn time_left(view: &JobView, glances: &[Glance]) -> Option<TimeLeft> {
+pub fn time_left(view: &JobView, samples: &[JobSample]) -> Option<TimeLeft> {
     if !matches!(view.status, Status::Queued | Status::Running) {
         return None;
     }
-    let forecast = forecast(glances, view.elapsed.as_secs_f64(), view.share_done);
+    let forecast = forecast(samples, view.elapsed.as_secs_f64(), view.share_done);
     let Some(limit) = view.options.time_limit else { return forecast };
     let limit = limit.saturating_sub(view.elapsed).as_secs_f64();
     let TimeLeft { least, most } = forecast.unwrap_or(TimeLeft { least: 0.0, most: None });
     Some(TimeLeft { least: least.min(limit), most: Some(most.map_or(limit, |most| most.min(limit))) })
 }
 
-fn forecast(glances: &[Glance], now: f64, share_done: f64) -> Option<TimeLeft> {
-    if glances.len() < LEAST_GLANCES || share_done < LEAST_SHARE_DONE {
+fn forecast(samples: &[JobSample], now: f64, share_done: f64) -> Option<TimeLeft> {
+    if samples.len() < LEAST_SAMPLES || share_done < LEAST_SHARE_DONE {
         return None;
     }
     let at_pace_of = |window: f64| {
-        let then = glances.iter().rfind(|glance| glance.elapsed.as_secs_f64() <= now * (1.0 - window));
+        let then = samples.iter().rfind(|sample| sample.elapsed.as_secs_f64() <= now * (1.0 - window));
         let (then, share_then) =
             then.map_or((0.0, 0.0), |then| (then.elapsed.as_secs_f64(), then.share_done));
         (now - then) * (1.0 - share_done) / (share_done - share_then).max(0.0)
@@ -58,14 +58,14 @@ mod tests {
 
     /// One share for each minute, of which the last is now.
     fn after(shares: &[f64]) -> Option<(f64, Option<f64>)> {
-        let glance = |(&share_done, minute): (&f64, u64)| Glance {
+        let sample = |(&share_done, minute): (&f64, u64)| JobSample {
             elapsed: Duration::from_secs(60 * minute),
             cost: None,
             lower_bound: 0,
             share_done,
         };
-        let glances: Vec<_> = shares.iter().zip(1..).map(glance).collect();
-        let left = forecast(&glances, 60.0 * shares.len() as f64, *shares.last()?)?;
+        let samples: Vec<_> = shares.iter().zip(1..).map(sample).collect();
+        let left = forecast(&samples, 60.0 * shares.len() as f64, *shares.last()?)?;
         Some(((left.least / 60.0).round(), left.most.map(|most| (most / 60.0).round())))
     }
 

@@ -10,11 +10,11 @@
 
 mod properties;
 
-use super::Epochs;
-use super::epoch::Epoch;
 use super::handover::Handover;
 use super::inventory::Inventory;
 use super::poll::Poll;
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
 use crate::base::message::Vote;
 use crate::base::verdict::Verdict;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};

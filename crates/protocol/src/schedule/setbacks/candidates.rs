@@ -1,19 +1,13 @@
 //! The peers that might do some work, and the rule for when none is left.
 
-use super::Activity;
-use super::evidence::Setback;
+use crate::base::activity::Activity;
+use crate::base::message::Setback;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{ENOUGH_PEERS, TRIES, TRIES_WHILE_SOME_ARE_AWAY};
 use crate::overlay::Overlay;
 use crate::truth::Job;
 use crate::{PeerId, Site};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// In a large fleet, this many peers that were well until they met the work speak for all.
-const ENOUGH_PEERS: usize = 8;
-/// In a small one every peer must have failed, and more than once.
-const TRIES: u8 = 2;
-/// With the rests between them, this many give peers that are out of reach about two minutes to come back.
-const TRIES_WHILE_SOME_ARE_AWAY: u8 = 8;
 
 pub struct Candidates {
     live: Vec<PeerId>,
@@ -34,8 +28,8 @@ impl Candidates {
             members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
         // The roster may have been lost with a disk, but the sites and the seeds are configured.
         let are_all_here = live.len() == members.len()
-            && sites_of(live.iter()).len() == usize::from(out.config.sites)
-            && out.config.join.iter().all(|&seed| live.iter().any(|peer| peer.address == seed));
+            && sites_of(live.iter()).len() == usize::from(out.config().sites)
+            && out.config().join.iter().all(|&seed| live.iter().any(|peer| peer.address == seed));
         // Those that are too small will never try. Of a member that is only remembered, the size is not known.
         let too_small =
             members.extract_if(.., |member| member.memory > 0 && !has_memory(member.peer, job, overlay));

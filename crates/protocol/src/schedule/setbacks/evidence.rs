@@ -3,39 +3,14 @@
 //! Each peer speaks only for itself, and repeats what it said for as long as it holds. So nothing is merged, and
 //! the word of a peer that is gone runs out.
 
-use super::Activity;
 use super::candidates::{Candidates, sites_of};
-use crate::schedule::Holder;
+use crate::base::activity::Activity;
+use crate::base::claims::Holder;
+use crate::base::message::{Setback, SetbackReport};
+use crate::base::tuning::{MOST_MEMBERS, MOST_SETBACKS};
 use crate::truth::Job;
-use crate::{Identity, JobId, MemberView, PeerId, Time};
-use serde::{Deserialize, Serialize};
+use crate::{MemberView, PeerId, Time};
 use std::collections::BTreeMap;
-
-/// Only a peer's latest are kept.
-const MOST_SETBACKS: usize = 8;
-const MOST_REPORTS: usize = 20_000;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Setback {
-    pub activity: Activity,
-    /// A death with other jobs at hand is not counted, since it may be theirs.
-    pub times: u8,
-    /// Whether the peer's last work before this had gone well.
-    pub was_well: bool,
-    pub is_death: bool,
-    pub message: String,
-}
-
-/// One peer's setbacks at one job. It replaces that boot's earlier reports.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SetbackReport {
-    pub job: JobId,
-    pub peer: PeerId,
-    pub identity: Identity,
-    pub boot: Holder,
-    pub serial: u64,
-    pub setbacks: Vec<Setback>,
-}
 
 #[derive(Default)]
 pub struct Evidence {
@@ -67,7 +42,7 @@ impl Evidence {
     pub fn hear(&mut self, report: &SetbackReport, now: Time) -> bool {
         let is_news = match self.heard.get(&report.boot) {
             Some((known, _)) => known.serial < report.serial,
-            None => self.heard.len() < MOST_REPORTS,
+            None => self.heard.len() < MOST_MEMBERS,
         };
         let is_news = is_news && report.setbacks.len() <= MOST_SETBACKS;
         if is_news {
@@ -101,7 +76,7 @@ impl Evidence {
         let heard = self.heard.values().map(|(report, _)| (report.peer, &report.setbacks));
         let all = heard.chain([(me, &self.own)]);
         all.flat_map(|(peer, setbacks)| setbacks.iter().map(move |setback| (peer, setback)))
-            .filter(|(_, setback)| !setback.activity.is_done(job))
+            .filter(|(_, setback)| !is_done(&setback.activity, job))
     }
 
     /// Why the job should be set aside, if it should.
@@ -127,5 +102,19 @@ impl Evidence {
             activity.in_words(),
             worst.message,
         ))
+    }
+}
+
+/// Whether some peer has got past it, which shows that the fault was not the work's.
+pub fn is_done(activity: &Activity, job: &Job) -> bool {
+    let Some(held) = job.plan() else { return false };
+    match activity {
+        Activity::Load | Activity::Presolve => true,
+        Activity::Subtree { plan, part, code } => {
+            let node = job.trie(Some(*part)).and_then(|trie| trie.wanted(code));
+            *plan != held || node.is_none_or(|node| node.split().is_some())
+        }
+        Activity::NextNode { plan, nodes } => *plan != held || job.nodes() > *nodes,
+        Activity::Conclude | Activity::Search => false,
     }
 }

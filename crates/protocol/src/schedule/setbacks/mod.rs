@@ -4,43 +4,26 @@
 //! passes the work to a peer that has not failed at it, and rests. The job is set aside only when no peer is left
 //! that might do the work.
 
-mod activity;
 mod candidates;
 mod evidence;
 mod rest;
 
-pub use activity::{Activity, Assignment, Death};
-pub use evidence::SetbackReport;
-
-use super::giving::give;
-use super::{Crew, Holder};
-use crate::base::message::Body;
+use super::Pool;
+use super::victim::give;
+use crate::base::activity::Activity;
+use crate::base::claims::Holder;
+use crate::base::message::{Body, Setback, SetbackReport};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{LONGEST_MESSAGE, SMALL_GIFT};
 use crate::overlay::Overlay;
-use crate::truth::{Job, Jobs};
-use crate::{JobId, Note, PeerId, Time};
+use crate::truth::{Job, Jobs, Restrictions};
+use crate::{Assignment, Death, JobId, Note, PeerId, Time};
 use candidates::{Candidates, has_memory};
-use evidence::{Evidence, Setback};
+use evidence::{Evidence, is_done};
 use rand::Rng;
 use rest::Rest;
 use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A peer repeats its report this often, and others keep it for four times as long.
-const REPEAT_BEATS: u32 = 5;
-const LONGEST_MESSAGE: usize = 200;
-const LARGEST_HAND_OVER: usize = 4;
-
-/// What this peer's setbacks forbid it to do with a job.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Quarantine {
-    /// It starts no work.
-    pub resting: bool,
-    /// It does not even load the file or the plan.
-    pub unloaded: bool,
-    /// The job may have killed a peer. It takes turns with the others, so that the next death has one suspect.
-    pub alone: bool,
-}
 
 #[derive(Default)]
 pub struct Setbacks {
@@ -58,15 +41,6 @@ struct Case {
     next_report: Time,
     /// Whether the evidence has changed since it was last weighed.
     is_fresh: bool,
-}
-
-impl Job {
-    /// Reports a failure of this peer's own.
-    pub fn set_back(&mut self, activity: Activity, failure: Failure, out: &mut Outbox) {
-        self.quarantine.resting = true;
-        self.quarantine.unloaded |= activity == Activity::Load;
-        out.failures.push((Assignment { job: self.id, activity, nodes: self.nodes() }, failure));
-    }
 }
 
 impl Setbacks {
@@ -101,7 +75,7 @@ impl Setbacks {
             // Suspects come back at different times, so that they are not loaded together again.
             let stretch = if is_clear { 1.0 } else { out.rng.random_range(1.0..1.5) };
             case.resting_until =
-                case.resting_until.max(out.now + self.rest.length(times, out).mul_f64(stretch));
+                case.resting_until.max(out.now() + self.rest.length(times, out).mul_f64(stretch));
             (case.next_report, case.is_fresh) = (Time::ZERO, true);
         }
     }
@@ -116,7 +90,7 @@ impl Setbacks {
     ) {
         let Some(job) = jobs.get(report.job).filter(|job| job.is_running()) else { return };
         let case = self.cases.entry(job.id).or_default();
-        if report.boot != Holder::me(out) && case.evidence.hear(&report, out.now) {
+        if report.boot != Holder::me(out) && case.evidence.hear(&report, out.now()) {
             case.is_fresh = true;
             spread(report, Some(from), job, overlay, out);
         }
@@ -125,36 +99,37 @@ impl Setbacks {
     pub fn advance(
         &mut self,
         on_beat: bool,
-        crew: &mut Crew,
+        pool: &mut Pool,
         jobs: &mut Jobs,
-        overlay: &Overlay,
+        overlay: &mut Overlay,
         out: &mut Outbox,
     ) {
-        let failures = std::mem::take(&mut out.failures);
+        let failures = jobs.take_failures();
         let has_just_failed = !failures.is_empty();
         for (assignment, Failure(message)) in failures {
             let doing = assignment.activity.in_words();
             out.note(Note::trouble(assignment.job, format!("this peer failed while {doing}: {message}")));
             self.record(vec![assignment], &message, false, out);
         }
-        out.is_unfit = self.cases.iter().any(|(&id, case)| {
+        let is_unfit = self.cases.iter().any(|(&id, case)| {
             case.failed_to_load && jobs.get(id).is_some_and(|job| job.is_running() && job.search.is_none())
         });
+        overlay.roster.set_unfit(is_unfit);
         if self.cases.is_empty() {
             return;
         }
         self.report(jobs, overlay, out);
         self.weigh(on_beat, jobs, overlay, out);
-        self.impose_quarantines(jobs, out);
+        self.impose_restrictions(jobs, out);
         // Only once a beat, or work would race round a fleet in which everyone rests.
         if on_beat || has_just_failed {
-            self.hand_on(crew, jobs, overlay, out);
+            self.hand_on(pool, jobs, overlay, out);
         }
         if on_beat {
             self.cases.retain(|&id, case| {
-                case.evidence.forget_before(out.now - out.timing.beat * REPEAT_BEATS * 4);
+                case.evidence.forget_before(out.now() - out.timing.setback_memory());
                 let is_open = !case.evidence.is_empty() && jobs.get(id).is_none_or(Job::is_running);
-                is_open || jobs.get(id).is_some_and(|job| job.quarantine != Quarantine::default())
+                is_open || jobs.get(id).is_some_and(|job| job.restrictions != Restrictions::default())
             });
         }
     }
@@ -162,16 +137,16 @@ impl Setbacks {
     fn report(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         for (&id, case) in &mut self.cases {
             // A peer that has just booted has nobody to tell yet.
-            if let Some(job) = jobs.get(id).filter(|job| job.is_running() && out.now >= case.next_report)
+            if let Some(job) = jobs.get(id).filter(|job| job.is_running() && out.now() >= case.next_report)
                 && overlay.links().next().is_some()
             {
                 self.serial += 1;
-                case.next_report = out.now + out.timing.beat * REPEAT_BEATS;
+                case.next_report = out.now() + out.timing.setback_repeat();
                 let (peer, boot, setbacks) = (out.me(), Holder::me(out), case.evidence.own().to_vec());
                 let report = SetbackReport {
                     job: id,
                     peer,
-                    identity: out.identity,
+                    identity: out.identity(),
                     boot,
                     serial: self.serial,
                     setbacks,
@@ -202,37 +177,38 @@ impl Setbacks {
         }
     }
 
-    fn impose_quarantines(&self, jobs: &mut Jobs, out: &mut Outbox) {
+    fn impose_restrictions(&self, jobs: &mut Jobs, out: &mut Outbox) {
         let from_all = self.rest.is_from_all_jobs(out);
         let ids: Vec<JobId> = jobs.running().map(|job| job.id).chain(self.cases.keys().copied()).collect();
         for id in ids {
-            let mut quarantine = Quarantine { resting: from_all, ..Quarantine::default() };
+            let mut restrictions = Restrictions { resting: from_all, ..Restrictions::default() };
             if let Some(case) = self.cases.get(&id) {
                 let resting = !out.is_due(case.resting_until);
-                quarantine.resting |= resting;
-                (quarantine.unloaded, quarantine.alone) = (resting && case.failed_to_load, case.runs_alone);
+                restrictions.resting |= resting;
+                (restrictions.unloaded, restrictions.alone) =
+                    (resting && case.failed_to_load, case.runs_alone);
             }
-            if jobs.get(id).is_some_and(|job| job.quarantine != quarantine)
+            if jobs.get(id).is_some_and(|job| job.restrictions != restrictions)
                 && let Some(job) = jobs.wake(id)
             {
-                job.quarantine = quarantine;
+                job.restrictions = restrictions;
             }
         }
     }
 
     /// Idle peers would steal it, but sick peers are the idlest of all.
-    fn hand_on(&self, crew: &mut Crew, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    fn hand_on(&self, pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         jobs.for_each_running(|job| {
-            while job.quarantine.resting
-                && crew.queue.len_of(job.id) > 0
-                && let Some(heir) = self.heir(job, overlay, out)
-                && give(heir, job, LARGEST_HAND_OVER, crew, out)
+            while job.restrictions.resting
+                && pool.queue.len_of(job.id) > 0
+                && let Some(receiver) = self.receiver(job, overlay, out)
+                && give(receiver, job, SMALL_GIFT, pool, out)
             {}
         });
     }
 
     /// The peer that has failed least, in the site that has. `None` if all have failed more than this one.
-    fn heir(&self, job: &Job, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
+    fn receiver(&self, job: &Job, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
         let me = out.me();
         let standing = self.cases.get(&job.id).into_iter().flat_map(|case| case.evidence.standing(job, me));
         let mut failures: BTreeMap<PeerId, u8> = BTreeMap::new();
@@ -242,7 +218,7 @@ impl Setbacks {
         }
         let of_peer = |peer| failures.get(&peer).copied().unwrap_or(0);
         let of_site = |site| failures.keys().filter(|peer| peer.site == site).count();
-        let others = (0..out.config.sites).flat_map(|site| overlay.usable(site)).copied();
+        let others = (0..out.config().sites).flat_map(|site| overlay.usable(site)).copied();
         let others = others.filter(|&peer| has_memory(peer, job, overlay));
         others.filter(|&peer| peer != me && of_peer(peer) <= of_peer(me)).min_by_key(|&peer| {
             (of_peer(peer), of_site(peer.site), peer.site != me.site, out.rng.random::<u32>())
@@ -252,7 +228,7 @@ impl Setbacks {
 
 /// Floods what still stands of a report. A leaf may never learn that the rest is done, but its parents do.
 fn spread(mut report: SetbackReport, from: Option<PeerId>, job: &Job, overlay: &Overlay, out: &mut Outbox) {
-    report.setbacks.retain(|setback| !setback.activity.is_done(job));
+    report.setbacks.retain(|setback| !is_done(&setback.activity, job));
     if !report.setbacks.is_empty() {
         out.multicast(overlay.links().filter(|&peer| Some(peer) != from), Body::Setbacks(report));
     }

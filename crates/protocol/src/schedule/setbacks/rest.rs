@@ -1,11 +1,9 @@
 //! How long a peer keeps off work after a failure: from that job at first, and from all if the next fails too.
 
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_DOUBLINGS;
 use crate::{JobId, Time};
 use std::time::Duration;
-
-/// A rest doubles up to 32 beats, so a machine that is mended is back at work within promise 5's minute.
-const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub struct Rest {
@@ -28,14 +26,14 @@ impl Rest {
     pub fn fail(&mut self, jobs: Vec<JobId>, out: &Outbox) {
         self.streak = self.streak.saturating_add(1);
         if self.streak > 1 && !jobs.iter().any(|job| self.last_jobs.contains(job)) {
-            self.from_all_until = out.now + self.length(0, out);
+            self.from_all_until = out.now() + self.length(0, out);
         }
         self.last_jobs = jobs;
     }
 
     /// The rest from a job, after failing this often at the same work.
     pub fn length(&self, times: u8, out: &Outbox) -> Duration {
-        out.timing.beat * (1 << self.streak.max(times.into()).saturating_sub(1).min(MOST_DOUBLINGS))
+        out.timing.first_rest() * (1 << self.streak.max(times.into()).saturating_sub(1).min(MOST_DOUBLINGS))
     }
 
     pub fn is_from_all_jobs(&self, out: &mut Outbox) -> bool {

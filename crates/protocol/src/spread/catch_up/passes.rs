@@ -3,48 +3,15 @@
 //! It begins when a beat shows another catalog, narrows the difference down by spans of ids, and then asks for a page
 //! at a time. The peer that lacks something sets the pace, so nothing is sent again while it is still being fetched.
 
-use super::Completeness;
-use crate::base::message::{Body, Summary};
+use crate::base::message::{Body, Comparison, Completeness, Differences, JobState, Reach, Source, Span};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
 use crate::overlay::Overlay;
-use crate::spread::{Difference, Downloads, Gist, Sketch, Span};
-use crate::truth::{Jobs, Reach};
-use crate::{Incarnation, JobId, PeerId, Time};
+use crate::spread::{Difference, Downloads};
+use crate::truth::Jobs;
+use crate::{JobId, PeerId, Time};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// The most summaries in one answer.
-const PAGE: usize = 64;
-/// The next page is asked for while fewer jobs than this are on their way. That covers the round trips of one page.
-const WINDOW: usize = 3 * PAGE;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Comparison {
-    round: u32,
-    span: Span,
-    sketch: Sketch,
-    wants_reach: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Differences {
-    round: u32,
-    source: Source,
-    is_refilling: bool,
-    /// The parts of the span to look into, one bit each.
-    parts: u16,
-    summaries: Vec<Summary>,
-    /// The first job that did not fit.
-    more: Option<JobId>,
-    reach: Vec<(JobId, Reach)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Source {
-    incarnation: Incarnation,
-    pub completeness: Completeness,
-}
 
 /// What a neighbour had during one whole pass.
 pub struct Outcome {
@@ -59,7 +26,7 @@ pub struct Outcome {
 pub struct Passes {
     under_way: BTreeMap<PeerId, Pass>,
     /// The jobs that passes have turned up, oldest first, each with the time at which it stops holding others back.
-    fetching: VecDeque<(JobId, Gist, Time)>,
+    fetching: VecDeque<(JobId, JobState, Time)>,
     /// When a parent last said that it was refilling.
     parent_refilled: Time,
 }
@@ -77,7 +44,7 @@ struct Pass {
 impl Pass {
     /// Whether it has turned up so much that it must be paced.
     fn is_long(&self) -> bool {
-        self.so_far.as_ref().is_some_and(|outcome| outcome.lacking.len() >= PAGE)
+        self.so_far.as_ref().is_some_and(|outcome| outcome.lacking.len() >= PASS_PAGE)
     }
 }
 
@@ -105,13 +72,13 @@ impl Passes {
             Difference::Parts(bits) => parts = bits,
             Difference::Jobs(differing) => {
                 let mut listed = differing.filter_map(|job| jobs.get(job)?.listing(out));
-                summaries.extend(listed.by_ref().take(PAGE));
+                summaries.extend(listed.by_ref().take(PASS_PAGE));
                 more = listed.next().map(|summary| summary.job);
             }
         }
         let running = jobs.running().filter(|_| wants_reach);
         let reach = running.filter_map(|job| Some((job.id, job.reach()?))).collect();
-        let source = Source { incarnation: out.config.incarnation, completeness };
+        let source = Source { incarnation: out.config().incarnation, completeness };
         let is_refilling = self.is_refilling();
         let differences = Differences { round, source, is_refilling, parts, summaries, more, reach };
         out.send(from, Body::Differences(Box::new(differences)));
@@ -129,16 +96,16 @@ impl Passes {
     ) -> Option<Outcome> {
         let Differences { round, source, is_refilling, parts, summaries, more, reach } = answer;
         if is_refilling && overlay.is_parent(from, out) {
-            self.parent_refilled = out.now;
+            self.parent_refilled = out.now();
         }
         // Even an answer that comes too late for its pass is news.
         let mut lacking = Vec::new();
-        for summary in summaries.into_iter().take(PAGE) {
-            let (job, gist) = (summary.job, summary.gist());
+        for summary in summaries.into_iter().take(PASS_PAGE) {
+            let (job, state) = (summary.job, summary.state());
             jobs.on_listing(from, summary, overlay, downloads, out);
-            if jobs.lacks(job, gist) {
+            if jobs.lacks(job, state) {
                 lacking.push(job);
-                self.fetching.push_back((job, gist, out.now + out.timing.silence()));
+                self.fetching.push_back((job, state, out.now() + out.timing.silence()));
             }
         }
 
@@ -162,11 +129,11 @@ impl Passes {
     pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         while self
             .fetching
-            .pop_front_if(|(job, gist, until)| out.now > *until || !jobs.lacks(*job, *gist))
+            .pop_front_if(|(job, state, until)| out.now() > *until || !jobs.lacks(*job, *state))
             .is_some()
         {}
         self.under_way.retain(|&peer, pass| {
-            overlay.is_linked(peer) && pass.asked.is_none_or(|(_, deadline)| out.now < deadline)
+            overlay.is_linked(peer) && pass.asked.is_none_or(|(_, deadline)| out.now() < deadline)
         });
         let turn = self.next_to_refill_from(out);
         for (&peer, pass) in &mut self.under_way {
@@ -174,7 +141,7 @@ impl Passes {
                 && (!pass.is_long() || turn == Some(peer))
             {
                 let (round, wants_reach) = (out.rng.random(), pass.is_catching_up && pass.so_far.is_none());
-                pass.asked = Some((round, out.now + out.timing.silence()));
+                pass.asked = Some((round, out.now() + out.timing.silence()));
                 let sketch = jobs.digests().sketch(span);
                 out.send(peer, Body::Comparison(Box::new(Comparison { round, span, sketch, wants_reach })));
             }
@@ -186,6 +153,6 @@ impl Passes {
         let long = self.under_way.iter().filter(|(_, pass)| pass.is_long()).map(|(&peer, _)| peer);
         let nearest = long.min_by_key(|&peer| out.is_abroad(peer))?;
         let is_coming = out.is_abroad(nearest) && out.since(self.parent_refilled) < out.timing.silence();
-        (self.fetching.len() < WINDOW && !is_coming).then_some(nearest)
+        (self.fetching.len() < PASS_WINDOW && !is_coming).then_some(nearest)
     }
 }

@@ -7,10 +7,9 @@
 //!   filled before;
 //! - at a fleet's first start: all of a gateway's neighbours, in every site, if its [`Seeds`] are empty too.
 
-use super::Completeness;
 use super::passes::Outcome;
 use super::seeds::Seeds;
-use crate::base::message::Body;
+use crate::base::message::{Body, Completeness};
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
 use crate::overlay::Overlay;
@@ -71,8 +70,8 @@ enum Stage {
 
 impl Readiness {
     pub fn new(is_filled: bool, out: &Outbox) -> Self {
-        let (stage, seeds) = (Stage::Comparing(BTreeMap::new()), Seeds::new(&out.config.join));
-        Self { stage, is_filled, record_at: (!is_filled).then_some(out.now), has_met_filled: false, seeds }
+        let (stage, seeds) = (Stage::Comparing(BTreeMap::new()), Seeds::new(&out.config().join));
+        Self { stage, is_filled, record_at: (!is_filled).then_some(out.now()), has_met_filled: false, seeds }
     }
 
     pub fn is_comparing(&self) -> bool {
@@ -91,8 +90,8 @@ impl Readiness {
 
     pub fn check(&self, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> Result<(), NotReady> {
         match &self.stage {
-            Stage::Comparing(debts) => {
-                self.has_enough(debts, jobs, overlay, out).and(Err(NotReady::Comparing))
+            Stage::Comparing(outcomes) => {
+                self.has_enough(outcomes, jobs, overlay, out).and(Err(NotReady::Comparing))
             }
             Stage::Saving { jobs, .. } if jobs.is_empty() => Ok(()),
             Stage::Saving { jobs, .. } => Err(NotReady::Saving(jobs.len())),
@@ -102,14 +101,14 @@ impl Readiness {
     /// Only what the first pass with a neighbour found is owed. A busy fleet always has something newer.
     pub fn on_outcome(&mut self, from: PeerId, mut outcome: Outcome) {
         self.has_met_filled |= outcome.source.completeness > Completeness::Empty;
-        let Stage::Comparing(debts) = &mut self.stage else { return };
-        if let Some(first) = debts.get(&from).filter(|first| first.source == outcome.source) {
+        let Stage::Comparing(outcomes) = &mut self.stage else { return };
+        if let Some(first) = outcomes.get(&from).filter(|first| first.source == outcome.source) {
             outcome.lacking.retain(|job| first.lacking.contains(job));
             outcome.reach.retain(|job, reach| {
                 first.reach.get(job).inspect(|&&earlier| *reach = reach.or_earlier(earlier)).is_some()
             });
         }
-        debts.insert(from, outcome);
+        outcomes.insert(from, outcome);
     }
 
     pub fn on_resolved(&mut self, name: String, addresses: Vec<SocketAddr>) {
@@ -127,18 +126,19 @@ impl Readiness {
     }
 
     pub fn on_written(&mut self, synced: bool, out: &Outbox) {
-        self.record_at = (!synced).then_some(out.now + out.timing.beat);
+        self.record_at = (!synced).then_some(out.now() + out.timing.back_off());
     }
 
     pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        if let Stage::Comparing(debts) = &mut self.stage {
-            debts.retain(|&peer, _| overlay.is_linked(peer));
+        if let Stage::Comparing(outcomes) = &mut self.stage {
+            outcomes.retain(|&peer, _| overlay.is_linked(peer));
             // The only filled disks may be far from the gateways.
-            self.is_filled |= debts.values().any(|debt| debt.source.completeness > Completeness::Empty)
-                && paid_to_all(debts, jobs, overlay).is_ok();
+            self.is_filled |=
+                outcomes.values().any(|outcome| outcome.source.completeness > Completeness::Empty)
+                    && holds_what_all_had(outcomes, jobs, overlay).is_ok();
         }
         match &self.stage {
-            Stage::Comparing(debts) => match self.has_enough(debts, jobs, overlay, out) {
+            Stage::Comparing(outcomes) => match self.has_enough(outcomes, jobs, overlay, out) {
                 Ok(()) => {
                     let as_leaf = overlay.is_leaf();
                     self.stage = Stage::Saving { jobs: jobs.save_now(as_leaf, out), as_leaf };
@@ -157,7 +157,7 @@ impl Readiness {
                 .is_some()
             {}
             self.is_filled |= unsaved.is_empty();
-            if unsaved.is_empty() && self.record_at.take_if(|time| out.now >= *time).is_some() {
+            if unsaved.is_empty() && self.record_at.take_if(|time| out.now() >= *time).is_some() {
                 out.write(Key::Filled, seal(&()));
             }
         }
@@ -166,19 +166,22 @@ impl Readiness {
     /// Whether this peer has in memory all that it must.
     fn has_enough(
         &self,
-        debts: &BTreeMap<PeerId, Outcome>,
+        outcomes: &BTreeMap<PeerId, Outcome>,
         jobs: &Jobs,
         overlay: &Overlay,
         out: &Outbox,
     ) -> Result<(), NotReady> {
-        let caught_up = debts.values().filter(|debt| debt.source.completeness == Completeness::CaughtUp);
-        if let Some(best) = caught_up.map(|debt| paid(debt, jobs, overlay)).reduce(Result::or) {
+        let caught_up =
+            outcomes.values().filter(|outcome| outcome.source.completeness == Completeness::CaughtUp);
+        if let Some(best) =
+            caught_up.map(|outcome| holds_what_it_had(outcome, jobs, overlay)).reduce(Result::or)
+        {
             return best;
         }
         if overlay.gateway_since().is_none() {
-            return Err(if debts.is_empty() { NotReady::Comparing } else { NotReady::NoSource });
+            return Err(if outcomes.is_empty() { NotReady::Comparing } else { NotReady::NoSource });
         }
-        paid_to_all(debts, jobs, overlay)?;
+        holds_what_all_had(outcomes, jobs, overlay)?;
         // Those that still count this peer among their neighbours are heard within a beat.
         if out.since(overlay.roster.last_arrival) <= out.timing.beat {
             return Err(NotReady::Comparing);
@@ -188,7 +191,7 @@ impl Readiness {
             if sites >= out.sites_to_store() { Ok(()) } else { Err(NotReady::OneSite) }
         } else if self.has_met_filled {
             Err(NotReady::NoSource)
-        } else if sites < usize::from(out.config.sites) {
+        } else if sites < usize::from(out.config().sites) {
             Err(NotReady::SilentSite)
         } else {
             self.seeds.in_doubt().map_or(Ok(()), |seed| Err(NotReady::SilentSeed(seed.into())))
@@ -196,16 +199,22 @@ impl Readiness {
     }
 }
 
-fn paid_to_all(debts: &BTreeMap<PeerId, Outcome>, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
-    overlay.links().try_for_each(|peer| paid(debts.get(&peer).ok_or(NotReady::Comparing)?, jobs, overlay))
+fn holds_what_all_had(
+    outcomes: &BTreeMap<PeerId, Outcome>,
+    jobs: &Jobs,
+    overlay: &Overlay,
+) -> Result<(), NotReady> {
+    overlay.links().try_for_each(|peer| {
+        holds_what_it_had(outcomes.get(&peer).ok_or(NotReady::Comparing)?, jobs, overlay)
+    })
 }
 
-fn paid(debt: &Outcome, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
+fn holds_what_it_had(outcome: &Outcome, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
     let is_short = |&(job, reach): &(&JobId, _)| {
         !overlay.is_leaf() && !jobs.get(*job).is_some_and(|job| job.has_reached(reach))
     };
-    match debt.lacking.first().or_else(|| debt.reach.iter().find(is_short).map(|(job, _)| job)) {
-        Some(&first) => Err(NotReady::Lacking { first, others: debt.lacking.len().saturating_sub(1) }),
+    match outcome.lacking.first().or_else(|| outcome.reach.iter().find(is_short).map(|(job, _)| job)) {
+        Some(&first) => Err(NotReady::Lacking { first, others: outcome.lacking.len().saturating_sub(1) }),
         None => Ok(()),
     }
 }

@@ -39,8 +39,7 @@ impl Seeds {
     pub fn ask(&mut self, out: &mut Outbox) {
         self.on_empty(out.me().address);
         for &address in self.unanswered().flat_map(|(_, addresses)| addresses) {
-            let question = Body::IsDiskEmpty(address);
-            out.post_to_address(address, question.lane(), &out.encode(&question));
+            out.send_to_address(address, &Body::IsDiskEmpty(address));
         }
     }
 

@@ -1,17 +1,17 @@
 //! What workers report, and where it goes.
 
-use super::{Crew, Slot, State};
-use crate::base::message::PartId;
+use super::{Pool, Slot, State};
+use crate::base::activity::Activity;
+use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
-use crate::schedule::{Activity, Subtree};
 use crate::truth::{Job, Jobs};
 use crate::{Effect, Ending, Order, PeerId, Progress, Report, WorkerId};
 use search::{Code, Solution, Trie};
 use std::sync::Arc;
 
-impl Crew {
+impl Pool {
     /// If the solution is better, every worker on its part prunes with it at once (rule 8).
     pub fn spread_solution(
         &self,
@@ -27,7 +27,7 @@ impl Crew {
         }
         for (&worker, slot) in &self.slots {
             if (slot.job, slot.plan, slot.subtree.part) == (id.job, Some(id.plan), Some(id.part)) {
-                out.effects.push(Effect::Order(worker, Order::Solution(solution.clone())));
+                out.emit(Effect::Order(worker, Order::Solution(solution.clone())));
             }
         }
     }
@@ -44,7 +44,7 @@ impl Crew {
             out.stats.nodes += progress.nodes;
         }
         let Some(mut slot) = self.slots.remove(&worker) else { return };
-        slot.heard = out.now;
+        slot.heard = out.now();
         let ended = matches!(report, Report::Ended(_));
         if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && job.plan() == slot.plan) {
             self.apply(&mut slot, report, job, overlay, out);
@@ -75,7 +75,7 @@ impl Crew {
                 if self.on_progress(slot, progress, job, out) && slot.state != State::Dismissed {
                     self.queue.push(job, slot.subtree.clone(), slot.generation, out);
                 }
-                self.last_meal = Some(out.since(slot.since));
+                self.last_task_time = Some(out.since(slot.since));
                 job.hurry();
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
@@ -103,7 +103,7 @@ impl Crew {
                         Activity::Subtree { plan, part, code: slot.subtree.code.clone() }
                     }
                 };
-                job.set_back(activity, failure, out);
+                job.set_back(activity, failure);
             }
             (Report::Ended(Ok(Ending::Nothing)) | Report::Alive, _) => {}
         }

@@ -1,6 +1,5 @@
 //! What a thread was doing when it failed.
 
-use crate::truth::Job;
 use crate::{Digest, JobId};
 use search::Code;
 use serde::{Deserialize, Serialize};
@@ -20,7 +19,7 @@ impl Assignment {
     }
 
     /// Peers seldom meet at one subtree if all are bad, so a failure at one also counts for the search as a whole.
-    pub(super) fn failed_at(self, is_death: bool) -> Vec<(JobId, Activity)> {
+    pub(crate) fn failed_at(self, is_death: bool) -> Vec<(JobId, Activity)> {
         let mut activities = Vec::new();
         if let Activity::Subtree { plan, .. } = self.activity {
             activities.push(Activity::NextNode { plan, nodes: self.nodes });
@@ -62,20 +61,6 @@ pub enum Activity {
 }
 
 impl Activity {
-    /// Whether some peer has got past it, which shows that the fault was not the work's.
-    pub fn is_done(&self, job: &Job) -> bool {
-        let Some(held) = job.plan() else { return false };
-        match self {
-            Self::Load | Self::Presolve => true,
-            Self::Subtree { plan, part, code } => {
-                let node = job.trie(Some(*part)).and_then(|trie| trie.wanted(code));
-                *plan != held || node.is_none_or(|node| node.split().is_some())
-            }
-            Self::NextNode { plan, nodes } => *plan != held || job.nodes() > *nodes,
-            Self::Conclude | Self::Search => false,
-        }
-    }
-
     /// Whether peers try it one after another. What all of them do at once fails on every sick machine.
     pub fn is_handed_on(&self) -> bool {
         matches!(self, Self::Presolve | Self::Subtree { .. })

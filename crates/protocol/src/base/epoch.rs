@@ -5,17 +5,10 @@
 
 use crate::base::codec;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{KEEPERS_PER_SITE, SILENT_SITE_WEIGHT, SITE_WEIGHT};
 use crate::{Digest, Founding, Process, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-pub const KEEPERS_PER_SITE: usize = 5;
-
-/// Both are divisible by any number of keepers that a site can have.
-const SITE_WEIGHT: usize = 600;
-/// A site that has gone silent must not make the others' quorums harder to find. But if it returns just as another
-/// is lost, it should tip the balance.
-const SILENT_SITE_WEIGHT: usize = 60;
 
 /// Epochs are totally ordered, by their fields in turn, so rival proposals need no agreement: the greatest wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -90,7 +83,7 @@ impl Epoch {
         let sites: BTreeSet<Site> = self.keepers.iter().map(|keeper| keeper.peer.site).collect();
         identities.len() == self.keepers.len()
             && !self.foundings.is_empty()
-            && sites.iter().all(|&site| site < out.config.sites && self.count_at(site) <= KEEPERS_PER_SITE)
+            && sites.iter().all(|&site| site < out.config().sites && self.count_at(site) <= KEEPERS_PER_SITE)
             && sites.difference(&self.silent_sites).count() >= out.sites_to_store()
     }
 

@@ -1,6 +1,6 @@
 //! Decoding that is too slow for the protocol's thread.
 
-use crate::schedule::Activity;
+use crate::base::activity::Activity;
 use crate::{Assignment, BlobId, Bytes, JobId};
 use search::{Failure, Instance, Plan};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ pub trait Loader {
     fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure>;
 }
 
-pub struct Chore {
+pub struct Load {
     pub(crate) job: JobId,
     pub(crate) input: Input,
 }
@@ -21,7 +21,7 @@ pub(crate) enum Input {
     Plan { id: BlobId, bytes: Bytes, instance: Arc<dyn Instance> },
 }
 
-pub struct ChoreDone {
+pub struct LoadResult {
     pub(crate) job: JobId,
     pub(crate) output: Result<Output, Failure>,
 }
@@ -31,23 +31,23 @@ pub(crate) enum Output {
     Plan(BlobId, Bytes, Arc<dyn Plan>),
 }
 
-impl Chore {
+impl Load {
     pub fn assignment(&self) -> Assignment {
         Assignment { job: self.job, activity: Activity::Load, nodes: 0 }
     }
 
-    pub fn run(&self, loader: &dyn Loader) -> ChoreDone {
+    pub fn run(&self, loader: &dyn Loader) -> LoadResult {
         let output = match &self.input {
             Input::File { bytes, settings } => loader.load(bytes, settings).map(Output::Instance),
             Input::Plan { id, bytes, instance } => {
                 instance.open(bytes).map(|plan| Output::Plan(*id, bytes.clone(), plan))
             }
         };
-        ChoreDone { job: self.job, output }
+        LoadResult { job: self.job, output }
     }
 
     /// For a host whose `run` panicked.
-    pub fn failed(&self, failure: Failure) -> ChoreDone {
-        ChoreDone { job: self.job, output: Err(failure) }
+    pub fn failed(&self, failure: Failure) -> LoadResult {
+        LoadResult { job: self.job, output: Err(failure) }
     }
 }

@@ -4,14 +4,12 @@
 //! foreseen, so the host measures it. When memory runs short all workers stop, and half as many start again.
 //! A job that is too much for one thread alone has outgrown this peer.
 
-use super::{Crew, State, WEDGED_AFTER_BEATS};
+use super::{Pool, State};
 use crate::base::outbox::Outbox;
-use crate::truth::{Job, Jobs, Uptake};
+use crate::base::tuning::HELD_FRACTION;
+use crate::truth::{Admission, Job, Jobs};
 use crate::{Digest, JobId, Mib, Note, Order, Time};
 use std::time::Duration;
-
-/// Parsed jobs beside the largest may fill this fraction of the memory. So may requests, before a shortage is laid to them.
-const HELD_FRACTION: Mib = 4;
 
 /// A job, and its plan if it has one.
 type Stage = (JobId, Option<Digest>);
@@ -27,27 +25,27 @@ pub(super) struct Throttle {
 
 impl Throttle {
     pub fn most_workers(&self, out: &Outbox) -> usize {
-        self.limit.as_ref().map_or(out.config.most_workers(), |&(workers, _)| workers)
+        self.limit.as_ref().map_or(out.most_workers(), |&(workers, _)| workers)
     }
 }
 
-impl Crew {
+impl Pool {
     pub fn on_short_of_memory(&mut self, requests: Mib, jobs: &mut Jobs, out: &mut Outbox) {
         if self.throttle.pause.is_some() {
             return;
         }
         let is_crowded =
-            requests.saturating_add(jobs.drop_idle_instances()) > out.config.memory / HELD_FRACTION;
+            requests.saturating_add(jobs.drop_idle_instances()) > out.config().memory / HELD_FRACTION;
         let Some(first) = self.slots.values().next() else { return };
         let is_heuristic = first.is_spare && first.plan.is_some();
-        let is_alone = self.slots.len() == 1 && out.config.threads == 1 && !is_heuristic;
+        let is_alone = self.slots.len() == 1 && out.threads() == 1 && !is_heuristic;
         let message = if is_crowded {
             "short of memory because of requests, so the workers start again".into()
         } else if let Some(job) = jobs.wake(first.job).filter(|_| is_alone) {
             job.fit.outgrew_this_peer();
-            format!("the job outgrew this peer's {} MiB, and is left to others", out.config.memory)
+            format!("the job outgrew this peer's {} MiB, and is left to others", out.config().memory)
         } else {
-            let workers = (self.slots.len() / 2).clamp(1, out.stats.threads.max(1));
+            let workers = (self.slots.len() / 2).clamp(1, out.config().threads.max(1));
             self.throttle.limit =
                 Some((workers, self.slots.values().map(|slot| (slot.job, slot.plan)).collect()));
             format!("short of memory, so only {workers} of the threads work for now")
@@ -57,12 +55,12 @@ impl Crew {
             let is_wanted = !slot.is_spare && slot.state != State::Dismissed;
             slot.stop(worker, Order::Abort, if is_wanted { State::Stopping } else { State::Dismissed }, out);
         }
-        self.throttle.pause = Some(out.timer(out.timing.beat));
+        self.throttle.pause = Some(out.timer(out.timing.memory_pause()));
     }
 
     /// Sets the threads that the rest of the protocol may count on.
     pub fn throttle(&mut self, jobs: &Jobs, out: &mut Outbox) {
-        let wedged_after = out.timing.beat * WEDGED_AFTER_BEATS;
+        let wedged_after = out.timing.wedged();
         let have_stopped =
             |out: &Outbox| self.slots.values().all(|slot| out.since(slot.heard) > wedged_after);
         self.throttle.pause.take_if(|until| out.is_due(*until) && have_stopped(out));
@@ -71,30 +69,31 @@ impl Crew {
                 .is_some_and(|job| job.is_running() && job.plan() == plan && job.fit.suits_this_peer())
         };
         self.throttle.limit.take_if(|(_, running)| !running.iter().all(goes_on));
-        out.config.threads = match &self.throttle {
+        out.set_threads(match &self.throttle {
             Throttle { pause: Some(_), .. } => 0,
             Throttle { limit: Some((workers, _)), .. } => *workers,
-            _ => out.stats.threads,
-        };
+            _ => out.config().threads,
+        });
     }
 
     /// Chooses the jobs to keep parsed: those with work here, and those whose ledgers pass through here (rule 2).
-    pub fn take_on_jobs(&self, jobs: &mut Jobs, out: &mut Outbox) {
+    pub fn admit_jobs(&self, jobs: &mut Jobs, out: &mut Outbox) {
         // The largest job, and the sum of the others.
         let add = |(largest, rest): (Mib, Mib), job: &Job| {
             let size = job.spec.options.needs.to_read;
             (largest.max(size), rest.saturating_add(largest.min(size)))
         };
-        let mut held = jobs.running().filter(|job| job.fit.uptake == Uptake::TakenOn).fold((0, 0), add);
+        let mut held =
+            jobs.running().filter(|job| job.fit.admission == Admission::Admitted).fold((0, 0), add);
         let mut any_new = false;
         jobs.for_each_running(|job| {
             let with_it = add(held, job);
             if !self.has_use_for(job, out) {
-                job.fit.uptake = Uptake::Unwanted;
-            } else if job.fit.uptake != Uptake::TakenOn {
-                let fits = with_it.1 <= out.config.memory / HELD_FRACTION;
-                (job.fit.uptake, held) =
-                    if fits { (Uptake::TakenOn, with_it) } else { (Uptake::Waiting, held) };
+                job.fit.admission = Admission::Unwanted;
+            } else if job.fit.admission != Admission::Admitted {
+                let fits = with_it.1 <= out.config().memory / HELD_FRACTION;
+                (job.fit.admission, held) =
+                    if fits { (Admission::Admitted, with_it) } else { (Admission::Waiting, held) };
                 any_new |= fits;
             }
         });
@@ -104,7 +103,7 @@ impl Crew {
     }
 
     fn has_use_for(&self, job: &Job, out: &Outbox) -> bool {
-        let backs_it_up = self.backup_due.is_some_and(|(id, due)| id == job.id && due <= out.now);
+        let backs_it_up = self.backup_due.is_some_and(|(id, due)| id == job.id && due <= out.now());
         job.search.is_some()
             || (job.fit.suits_peers_like_this() && job.awaits_plan())
             || (job.fit.suits_this_peer() && (backs_it_up || self.queue.len_of(job.id) > 0))
@@ -117,7 +116,7 @@ impl Crew {
         let needs =
             presolving.filter_map(|slot| jobs.get(slot.job)).map(|job| job.spec.options.needs.to_work);
         job.search.is_some()
-            || needs.fold(job.spec.options.needs.to_work, Mib::saturating_add) <= out.config.memory
+            || needs.fold(job.spec.options.needs.to_work, Mib::saturating_add) <= out.config().memory
     }
 
     /// Backups give way to a presolve that has no room beside them.

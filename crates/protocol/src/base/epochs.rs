@@ -11,13 +11,11 @@
 use super::epoch::Epoch;
 use crate::base::codec;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_EPOCHS;
 use crate::{Digest, Founding};
 use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// Only for a message that makes no sense. A fleet has one or two.
-const MOST_EPOCHS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epochs {

@@ -5,6 +5,7 @@
 //! known. So a claim under another is normal, and only one at or under a worker's own means double work.
 
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_LEASES;
 use crate::{Incarnation, Site, Time, Timing};
 use rand::Rng;
 use search::{Code, Decision, MAX_DEPTH, Trie};
@@ -12,9 +13,6 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
-
-/// A gateway keeps expired leases for a while. With 14,400 workers it holds over 100,000 as a job spreads.
-const MOST_LEASES: usize = 400_000;
 
 /// Names one boot of one peer, briefly. A boot restores no claims (rule 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,7 +31,7 @@ impl Holder {
     }
 
     pub fn me(out: &Outbox) -> Self {
-        Self::new(out.me().site, out.config.incarnation)
+        Self::new(out.me().site, out.config().incarnation)
     }
 }
 
@@ -58,7 +56,7 @@ pub struct WireLease {
     rest: Code,
     holder: Holder,
     generation: u32,
-    tolls_left: u8,
+    steps_left: u8,
 }
 
 #[derive(Default)]
@@ -71,7 +69,7 @@ pub struct Claims {
 
 impl Claims {
     pub fn claim(&mut self, code: &[Decision], generation: u32, out: &Outbox) {
-        let expires = out.now + out.timing.lease();
+        let expires = out.now() + out.timing.lease();
         self.add(code, Lease { holder: Holder::me(out), generation, expires }, true, out);
     }
 
@@ -80,7 +78,7 @@ impl Claims {
             self.drop_oldest_quarter();
         }
         match self.leases.get_mut(code) {
-            Some(known) if known.expires <= out.now || lease.precedence() > known.precedence() => {
+            Some(known) if known.expires <= out.now() || lease.precedence() > known.precedence() => {
                 *known = lease
             }
             Some(_) => return,
@@ -94,10 +92,10 @@ impl Claims {
     }
 
     pub fn merge(&mut self, leases: &[WireLease], is_news: bool, out: &Outbox) {
-        from_wire(leases, |code, &WireLease { holder, generation, tolls_left, .. }| {
-            if tolls_left > 1 && holder.site < out.config.sites {
+        from_wire(leases, |code, &WireLease { holder, generation, steps_left, .. }| {
+            if steps_left > 1 && holder.site < out.config().sites {
                 let expires =
-                    out.now + (out.timing.toll() * u32::from(tolls_left - 1)).min(out.timing.lease());
+                    out.now() + (out.timing.age_step() * u32::from(steps_left - 1)).min(out.timing.lease());
                 self.add(code, Lease { holder, generation, expires }, is_news, out);
             }
         });
@@ -105,7 +103,7 @@ impl Claims {
 
     /// Whether one of these is for the root, and another holder has that without having got it from this one.
     pub fn root_is_disputed_by(&self, leases: &[WireLease], out: &Outbox) -> bool {
-        let known = self.leases.get(&Code::new()).filter(|known| known.expires > out.now);
+        let known = self.leases.get(&Code::new()).filter(|known| known.expires > out.now());
         known.zip(leases.first()).is_some_and(|(known, told)| {
             told.rest.is_empty() && told.holder != known.holder && told.generation <= known.generation
         })
@@ -123,25 +121,26 @@ impl Claims {
     }
 
     pub fn all_for_sending(&self, out: &Outbox) -> Vec<WireLease> {
-        to_wire(self.leases.iter(), out.now, out.timing)
+        to_wire(self.leases.iter(), out.now(), out.timing)
     }
 
     pub fn under_for_sending(&self, codes: &[Code], out: &Outbox) -> Vec<WireLease> {
-        to_wire(codes.iter().flat_map(|code| self.under(code)), out.now, out.timing)
+        to_wire(codes.iter().flat_map(|code| self.under(code)), out.now(), out.timing)
     }
 
     pub fn sample_for_sending(&self, share: f64, out: &mut Outbox) -> Vec<WireLease> {
-        to_wire(self.live(out).filter(|_| out.rng.random_bool(share)), out.now, out.timing)
+        let (now, timing) = (out.now(), out.timing);
+        to_wire(self.live(out).filter(|_| out.rng.random_bool(share)), now, timing)
     }
 
     pub fn take_news(&mut self, out: &Outbox) -> Vec<WireLease> {
         let codes = std::mem::take(&mut self.news);
         let news = codes.iter().filter_map(|code| self.leases.get_key_value(code));
-        to_wire(news, out.now, out.timing)
+        to_wire(news, out.now(), out.timing)
     }
 
     pub fn live(&self, out: &Outbox) -> impl Iterator<Item = (&Code, &Lease)> + use<'_> {
-        let now = out.now;
+        let now = out.now();
         self.leases.iter().filter(move |(_, lease)| lease.expires > now)
     }
 
@@ -158,7 +157,7 @@ impl Claims {
         trie: &'a Trie,
         out: &Outbox,
     ) -> impl Iterator<Item = &'a Code> {
-        let (me, now) = (Holder::me(out), out.now);
+        let (me, now) = (Holder::me(out), out.now());
         let foreign = self.under(code).filter(move |(_, lease)| lease.holder != me && lease.expires > now);
         foreign.map(|(code, _)| code).filter(|code| trie.wanted(code).is_some())
     }
@@ -195,8 +194,8 @@ fn to_wire<'a>(
     let encode = |(code, &Lease { holder, generation, expires, .. }): (&'a Code, &Lease)| {
         let shared = last.iter().zip(code).take_while(|(a, b)| a == b).count();
         last = code;
-        let tolls_left = (expires - now).div_duration_f32(timing.toll()) as u8;
-        WireLease { shared: shared as u16, rest: code[shared..].to_vec(), holder, generation, tolls_left }
+        let steps_left = (expires - now).div_duration_f32(timing.age_step()) as u8;
+        WireLease { shared: shared as u16, rest: code[shared..].to_vec(), holder, generation, steps_left }
     };
     leases.filter(|(_, lease)| lease.expires > now).map(encode).collect()
 }
@@ -218,6 +217,7 @@ fn from_wire(leases: &[WireLease], mut visit: impl FnMut(&Code, &WireLease)) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::tuning::MOST_LEASES;
 
     fn code() -> Code {
         vec![Decision::new(7, true)]
@@ -256,7 +256,7 @@ mod tests {
     fn a_full_table_makes_room_for_a_new_claim() {
         let (mut claims, mut out) = (Claims::default(), Outbox::for_test(0, 1));
         for variable in 0..MOST_LEASES as u32 {
-            out.now += out.timing.beat / 1000;
+            out.set_time(out.now() + out.timing.beat / 1000);
             claims.claim(&[Decision::new(variable, false)], 0, &out);
         }
         claims.claim(&code(), 0, &out);
@@ -271,7 +271,7 @@ mod tests {
         claims.claim(&code(), 0, &out);
         for _ in 0..100 {
             let sent = claims.all_for_sending(&out);
-            out.now += out.timing.beat;
+            out.set_time(out.now() + out.timing.beat);
             claims = Claims::default();
             claims.merge(&sent, false, &out);
         }

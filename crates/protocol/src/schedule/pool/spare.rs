@@ -1,20 +1,19 @@
 //! What free threads do meanwhile. Spare work is not claimed, and is dropped as soon as real work comes.
 
-use super::{Crew, State};
+use super::{Pool, State};
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::HEURISTIC_ROUNDS;
 use crate::overlay::Overlay;
-use crate::schedule::queue::{End, Subtree};
+use crate::schedule::queue::End;
 use crate::truth::{Job, Jobs};
 use rand::Rng;
 use search::Code;
 
-/// Heuristic rounds for each thread and plan, while there is no node to search.
-const HEURISTIC_ROUNDS: usize = 2;
-
-impl Crew {
+impl Pool {
     /// Spare work is not worth a risk, or a second suspect.
     fn may_start_spare(&self, job: &Job) -> bool {
-        job.is_ready() && !job.quarantine.alone && self.slots.values().all(|slot| !slot.is_alone)
+        job.is_ready() && !job.restrictions.alone && self.slots.values().all(|slot| !slot.is_alone)
     }
 
     /// Runs heuristics on free threads, while a plan's search is too young to have nodes for them.
@@ -22,10 +21,10 @@ impl Crew {
         jobs.for_each_running(|job| {
             while !self.leaving
                 && self.may_start_spare(job)
-                && self.slots.len() < out.config.threads
+                && self.slots.len() < out.threads()
                 && out.since(job.watched_since) < out.timing.lease()
                 && let Some(search) = &mut job.search
-                && search.heuristic_rounds < HEURISTIC_ROUNDS * out.config.threads
+                && search.heuristic_rounds < HEURISTIC_ROUNDS * out.threads()
                 && !search.parts.is_empty()
             {
                 search.heuristic_rounds += 1;
@@ -41,10 +40,10 @@ impl Crew {
     /// The sites begin in turn, since plans that arrive together waste the search of all but one.
     pub fn back_up_presolve(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         let waiting = self.backup_due.take();
-        if self.leaving || self.slots.len() >= out.config.threads {
+        if self.leaving || self.slots.len() >= out.threads() {
             return;
         }
-        let (me, sites) = (out.me(), u32::from(out.config.sites));
+        let (me, sites) = (out.me(), u32::from(out.config().sites));
         let home = overlay.usable(me.site);
         let is_mine = |job: &&Job| {
             let draw = usize::from(u16::from_le_bytes([job.id.0[2], job.id.0[3]]));
@@ -57,9 +56,13 @@ impl Crew {
         };
         let Some(id) = jobs.running().find(is_mine).map(|job| job.id) else { return };
         let turn = 1 + (u32::from(id.0[4]) + u32::from(me.site)) % sites;
-        // Behind relays a plan takes longer to arrive, and a second root costs hundreds of peers their work.
-        let wait = out.timing.beat * turn / if overlay.has_relays(out) { 1 } else { 4 };
-        let due = waiting.filter(|&(job, _)| job == id).map_or(out.now + wait, |(_, due)| due);
+        let wait = turn
+            * if overlay.has_relays(out) {
+                out.timing.backup_turn_with_relays()
+            } else {
+                out.timing.backup_turn()
+            };
+        let due = waiting.filter(|&(job, _)| job == id).map_or(out.now() + wait, |(_, due)| due);
         if !out.is_due(due) || jobs.get(id).is_some_and(|job| job.file.instance.is_none()) {
             self.backup_due = Some((id, due));
         } else if let Some(job) = jobs.wake(id) {
@@ -76,7 +79,7 @@ impl Crew {
                 && let Some(job) = jobs.wake(slot.job).filter(|job| job.search.is_none())
                 && let Some((_, generation)) = self.queue.pop(job, End::Deepest, out)
             {
-                (slot.is_spare, slot.generation, slot.heard) = (false, generation, out.now);
+                (slot.is_spare, slot.generation, slot.heard) = (false, generation, out.now());
                 job.claim(&slot.subtree, generation, out);
             }
         }

@@ -5,19 +5,16 @@ mod reports;
 mod spare;
 mod turns;
 
-use super::queue::{Queue, Subtree, is_contested};
-use super::worker::Order;
+use super::queue::{Queue, is_contested};
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::truth::{Job, Jobs};
-use crate::{Digest, Effect, JobId, Note, Time, WorkerId};
+use crate::{Digest, Effect, JobId, Note, Order, Time, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A worker that has been silent for this long is taken to be wedged, and its work is queued again.
-const WEDGED_AFTER_BEATS: u32 = 60;
-
 #[derive(Default)]
-pub struct Crew {
+pub struct Pool {
     pub queue: Queue,
     /// Claimed, but neither searched nor given away while there is other work.
     pub reserve: Queue,
@@ -27,7 +24,7 @@ pub struct Crew {
     /// The presolve that this peer will back up if it stays idle, and when.
     backup_due: Option<(JobId, Time)>,
     /// How long the search that ended last had run, until the thief takes note of it.
-    pub last_meal: Option<Duration>,
+    pub last_task_time: Option<Duration>,
     pub leaving: bool,
 }
 
@@ -71,18 +68,18 @@ impl Slot {
     fn stop(&mut self, worker: WorkerId, order: Order, state: State, out: &mut Outbox) {
         self.state = state;
         self.aborted |= matches!(order, Order::Abort);
-        out.effects.push(Effect::Order(worker, order));
+        out.emit(Effect::Order(worker, order));
     }
 }
 
-impl Crew {
+impl Pool {
     /// Workers that are searching or presolving.
     pub fn busy(&self) -> usize {
         self.slots.values().filter(|slot| !slot.is_spare && slot.state != State::Dismissed).count()
     }
 
     pub fn free_threads(&self, out: &Outbox) -> usize {
-        out.config.threads.saturating_sub(self.slots.values().filter(|slot| slot.is_working()).count())
+        out.threads().saturating_sub(self.slots.values().filter(|slot| slot.is_working()).count())
     }
 
     pub fn workers_on(&self, job: JobId) -> usize {
@@ -122,8 +119,8 @@ impl Crew {
         let Some((&worker, slot)) = old_enough.min_by_key(|(_, slot)| slot.subtree.code.len()) else {
             return false;
         };
-        slot.asked = Some((out.now, min_age));
-        out.effects.push(Effect::Order(worker, Order::Share(min_age)));
+        slot.asked = Some((out.now(), min_age));
+        out.emit(Effect::Order(worker, Order::Share(min_age)));
         true
     }
 
@@ -137,8 +134,7 @@ impl Crew {
     pub fn renew_claims(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         for (&worker, slot) in self.slots.iter_mut().filter(|(_, slot)| !slot.is_spare) {
             let Some(job) = jobs.wake(slot.job).filter(|job| job.plan() == slot.plan) else { continue };
-            if slot.state != State::Dismissed && out.since(slot.heard) > out.timing.beat * WEDGED_AFTER_BEATS
-            {
+            if slot.state != State::Dismissed && out.since(slot.heard) > out.timing.wedged() {
                 slot.stop(worker, Order::Yield, State::Dismissed, out);
                 self.queue.push(job, slot.subtree.clone(), slot.generation, out);
             } else if slot.state != State::Dismissed {

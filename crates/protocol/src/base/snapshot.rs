@@ -3,8 +3,8 @@
 //! Two snapshots merge without the instance, so a stopped job is never parsed for the sake of its progress. Each
 //! trie stays with a solution as good as its author's, which is verified before the trie is used (rule 2).
 
-use super::{PlanOffer, Search};
-use search::{Cost, Solution, Trie, mix};
+use crate::base::message::PlanOffer;
+use search::{Cost, Ledger, Solution, Trie, mix};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::sync::Arc;
@@ -16,17 +16,14 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn of(search: &Search) -> Self {
-        let parts = search.ledgers().map(|ledger| (ledger.best().clone(), ledger.trie().to_bytes().into()));
-        let nodes = search.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes()));
-        Self { plan: search.offer.after(nodes), parts: parts.collect() }
+    pub fn of<'a>(plan: PlanOffer, ledgers: impl Iterator<Item = &'a Ledger>) -> Self {
+        let parts = ledgers.map(|ledger| (ledger.best().clone(), ledger.trie().to_bytes().into()));
+        Self { plan, parts: parts.collect() }
     }
 
-    pub fn restore(self, search: &mut Search) {
-        for (index, (best, trie)) in (0..).zip(self.parts) {
-            search.offer(index, &best);
-            _ = search.merge(index, &decode(&trie), best.cost, false);
-        }
+    /// Each part's finished codes, with the solution that they rest on.
+    pub fn into_parts(self) -> impl Iterator<Item = (Arc<Solution>, Trie)> {
+        self.parts.into_iter().map(|(best, trie)| (best, decode(&trie)))
     }
 
     /// The ledgers of two plans never merge (rule 3): the greater plan's stay.
@@ -91,6 +88,7 @@ fn fingerprint(trie: &Trie, inherited: Cost) -> u64 {
 mod tests {
     use super::*;
     use crate::BlobId;
+    use crate::base::message::PlanOffer;
     use search::Decision;
 
     /// One part, with a subtree finished at each (variable, side, nodes) just below the root.

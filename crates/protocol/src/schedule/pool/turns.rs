@@ -1,18 +1,16 @@
 //! How the jobs held at one peer share its threads: by weight, and in turn if there are too few.
 
-use super::{Crew, Slot, State};
+use super::{Pool, Slot, State};
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
-use crate::schedule::queue::{End, Subtree};
-use crate::schedule::worker::Work;
+use crate::base::task::Work;
+use crate::base::tuning::{MOST_SLICES, MUCH_SMALLER, PRESOLVE_SLICES};
+use crate::schedule::queue::End;
 use crate::truth::{Job, Jobs};
 use crate::{Effect, JobId, Order, Task, Time, Timing};
 use rand::Rng;
 use std::cmp::Reverse;
 use std::time::Duration;
-
-/// A presolve has its core to itself for this many slices, unless the job that waits has a smaller file.
-const PRESOLVE_SLICES: f64 = 4.0;
-const MUCH_SMALLER: u32 = 4;
 
 impl Slot {
     /// How long this worker runs before a job with no worker here gets one.
@@ -20,7 +18,7 @@ impl Slot {
         let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
         let weight = job.weight() / waiting.weight();
         let slices = if waiting.last_served != Time::ZERO {
-            weight.clamp(1.0, 64.0)
+            weight.clamp(1.0, MOST_SLICES)
         } else if self.is_presolving() {
             // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
             let size = f64::from(waiting.spec.file.length) / f64::from(job.spec.file.length.max(1));
@@ -32,7 +30,7 @@ impl Slot {
     }
 }
 
-impl Crew {
+impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.promote_backups(jobs, out);
@@ -68,7 +66,7 @@ impl Crew {
 
     /// A job that must run alone takes turns for the whole peer. Returns whether no worker is in `job`'s way.
     fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
-        let is_in_the_way = |slot: &Slot| slot.job != job.id && (slot.is_alone || job.quarantine.alone);
+        let is_in_the_way = |slot: &Slot| slot.job != job.id && (slot.is_alone || job.restrictions.alone);
         for (&worker, slot) in &mut self.slots {
             if !is_in_the_way(slot) || slot.state != State::Active || slot.is_presolving() {
                 continue;
@@ -124,7 +122,7 @@ impl Crew {
         let sizes: Vec<u32> =
             presolving.filter_map(|slot| Some(jobs.get(slot.job)?.spec.file.length)).collect();
         job.search.is_none()
-            && sizes.len() + 1 >= out.config.most_workers()
+            && sizes.len() + 1 >= out.most_workers()
             && sizes.iter().any(|size| size / MUCH_SMALLER < job.spec.file.length)
     }
 
@@ -137,7 +135,7 @@ impl Crew {
             return false;
         }
         let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
-        let (threads, has_thread) = (out.config.threads, self.slots.len() < self.throttle.most_workers(out));
+        let (threads, has_thread) = (out.threads(), self.slots.len() < self.throttle.most_workers(out));
         let mut has_had_its_turn =
             |slot: &Slot| starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing));
         // Presolve cannot stop halfway. Once it has had its turn, the other job runs beside it.
@@ -193,10 +191,10 @@ impl Crew {
             (None, None) => return,
         };
         if !is_spare {
-            job.last_served = out.now;
+            job.last_served = out.now();
         }
         self.last_worker += 1;
-        let (since, heard, state, plan) = (out.now, out.now, State::Active, job.plan());
+        let (since, heard, state, plan) = (out.now(), out.now(), State::Active, job.plan());
         let slot = Slot {
             job: job.id,
             plan,
@@ -205,14 +203,14 @@ impl Crew {
             own_nodes: 0,
             state,
             is_spare,
-            is_alone: job.quarantine.alone,
+            is_alone: job.restrictions.alone,
             since,
             heard,
             asked: None,
             aborted: false,
         };
         self.slots.insert(self.last_worker, slot);
-        out.effects.push(Effect::Start(
+        out.emit(Effect::Start(
             self.last_worker,
             Task { job: job.id, work, best, nodes: job.nodes(), report_every: out.timing.beat },
         ));

@@ -1,0 +1,77 @@
+//! What a peer says that it has of a job.
+
+use crate::base::snapshot::Snapshot;
+use crate::base::verdict::Mark;
+use crate::{BlobId, Incarnation, JobId, Mib, Spec};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// What the sender has of a job, so that the receiver can ask for what it lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub job: JobId,
+    /// Left out once the receiver should have it.
+    pub spec: Option<Spec>,
+    pub elapsed: Duration,
+    pub has_file: bool,
+    pub plan: Option<PlanOffer>,
+    /// Its progress, if it has stopped unproved.
+    pub kept: Option<KeptOffer>,
+    pub outgrown: Outgrown,
+    /// The sender's verdict, once the job has ended.
+    pub ended: Option<Mark>,
+    /// Whether that verdict is final and acknowledged.
+    pub settled: bool,
+}
+
+/// What two peers with the same copy of a job agree on. The fields are those of its [`Summary`].
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
+pub struct JobState {
+    pub has_file: bool,
+    pub plan: Option<BlobId>,
+    pub kept: Option<KeptOffer>,
+    pub outgrown: Outgrown,
+    pub ended: Option<Mark>,
+    pub settled: bool,
+}
+
+impl Summary {
+    pub fn state(&self) -> JobState {
+        let Self { has_file, plan, kept, outgrown, ended, settled, .. } = *self;
+        JobState { has_file, plan: plan.map(|offer| offer.id), kept, outgrown, ended, settled }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PlanOffer {
+    /// The order of magnitude of the nodes searched. It travels with the plan and never falls.
+    pub work: u8,
+    pub id: BlobId,
+}
+
+impl PlanOffer {
+    /// The same plan, once this many of its nodes have been searched.
+    pub fn after(self, nodes: u64) -> Self {
+        Self { work: self.work.max(nodes.saturating_add(1).ilog(16) as u8), ..self }
+    }
+}
+
+/// Names what a peer keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeptOffer {
+    pub plan: PlanOffer,
+    pub fingerprint: u64,
+}
+
+impl KeptOffer {
+    pub fn of(ledgers: &Snapshot) -> Self {
+        Self { plan: ledgers.plan, fingerprint: ledgers.fingerprint() }
+    }
+}
+
+/// One boot of a peer, and its memory.
+pub type Capacity = (Mib, Incarnation);
+
+/// The two largest peers that the job has outgrown, the larger first. It merges in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outgrown(pub [Option<Capacity>; 2]);

@@ -1,0 +1,87 @@
+//! Ledgers and claims as they travel.
+
+use crate::base::claims::WireLease;
+use crate::base::tuning::CLAIM_BYTES;
+use crate::{Digest, JobId};
+use search::{Cost, Standing};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+/// Ledgers of different plans never merge (rule 3), so every fact names its plan.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PartId {
+    pub job: JobId,
+    pub plan: Digest,
+    pub part: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct JobGossip {
+    pub job: JobId,
+    pub plan: Option<Digest>,
+    pub scope: Scope,
+    /// A task has ended, and it may have been the last.
+    pub hurry: bool,
+    pub presolve_bound: Cost,
+    pub presolve_claims: Vec<WireLease>,
+    pub parts: Vec<PartGossip>,
+}
+
+/// How much of its ledgers and claims the sender has put in.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Scope {
+    /// Upwards: what the parents have yet to be told.
+    News,
+    /// Downwards or abroad: all of them.
+    Whole,
+    /// From a leaf: its few paths, and its claims.
+    Paths,
+    /// The answer to that.
+    Excerpt,
+    /// To leaves: the parts' roots, and a sample of the claims.
+    Sample(Totals),
+}
+
+impl Scope {
+    pub fn is_from_below(self) -> bool {
+        matches!(self, Self::News | Self::Paths)
+    }
+}
+
+impl JobGossip {
+    /// Roughly, in bytes.
+    pub fn size(&self) -> usize {
+        let parts = self.parts.iter().map(|part| part.trie.len() + CLAIM_BYTES * part.claims.len());
+        parts.sum::<usize>() + CLAIM_BYTES * self.presolve_claims.len()
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PartGossip {
+    pub part: u32,
+    /// The cost of the sender's solution. The trie means nothing without one as good (rule 2).
+    pub cutoff: Cost,
+    pub trie: ByteBuf,
+    pub claims: Vec<WireLease>,
+}
+
+/// How a job stands, as a peer with the whole ledger sees it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub lower_bound: Cost,
+    pub nodes: u64,
+    pub share_done: f32,
+    pub holders: u32,
+}
+
+impl Totals {
+    /// What this peer's own paths show, raised to what the totals say.
+    pub fn complete(&self, own: Standing) -> Standing {
+        Standing {
+            upper_bound: own.upper_bound,
+            lower_bound: own.lower_bound.max(self.lower_bound),
+            nodes: own.nodes.max(self.nodes),
+            share_done: own.share_done.max(f64::from(self.share_done).min(1.0)),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Beats: who is alive, and who is linked to whom.
+
+use super::Fingerprint;
+use crate::{Identity, Incarnation, Mib, PeerId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Beat {
+    pub attachment: Attachment,
+    /// The sender has only just chosen this link, though the receiver may remember it from before.
+    pub is_greeting: bool,
+    /// A leaf has no use for whole ledgers.
+    pub is_leaf: bool,
+    pub members: Vec<RosterEntry>,
+    pub digests: Digests,
+}
+
+/// Of what neighbours should hold alike. Every beat carries them, so that lost news is repaired for ever.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Digests {
+    pub catalog: Fingerprint,
+    #[serde(with = "postcard::fixint::le")]
+    pub epochs: u64,
+}
+
+/// What the sender of a beat wants of its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Attachment {
+    /// Nothing: this is an answer.
+    None,
+    /// One answer, with enough of the roster to find its parents.
+    Probe,
+    /// The sender is shutting down.
+    Leaving,
+    /// Beats, solutions and news of jobs.
+    Backup,
+    /// Those, and ledgers too.
+    Primary,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RosterEntry {
+    pub peer: PeerId,
+    pub identity: Identity,
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: Incarnation,
+    /// In steps of `age_step`.
+    pub age: u16,
+    /// By the sender's own lights. One that was a leaf a moment ago has old ages, but knows better.
+    pub is_alive: bool,
+    pub threads: u16,
+    pub busy: u16,
+    pub is_unfit: bool,
+    pub memory: Mib,
+}

@@ -1,0 +1,119 @@
+//! Everything that peers say to each other. Any message may be lost, repeated or late.
+
+mod catalog;
+mod comparison;
+mod keepers;
+mod ledgers;
+mod membership;
+mod work;
+
+pub use catalog::*;
+pub use comparison::*;
+pub use keepers::*;
+pub use ledgers::*;
+pub use membership::*;
+pub use work::*;
+
+use crate::base::snapshot::Snapshot;
+use crate::base::verdict::Verdict;
+use crate::{BlobId, JobId, Lane, PeerId};
+use search::Solution;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope<B = Body> {
+    pub from: PeerId,
+    pub body: B,
+}
+
+/// An [`Envelope`] on its way through the gateways, to some peers of one site.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    pub to: Vec<PeerId>,
+    pub lane: Lane,
+    pub message: ByteBuf,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    // Who is alive, and which jobs exist.
+    Beat(Beat),
+    Forward(Parcel),
+    Summaries(Vec<Summary>),
+    WantChunk {
+        job: JobId,
+        blob: BlobId,
+        index: u32,
+    },
+    Chunk {
+        job: JobId,
+        blob: BlobId,
+        index: u32,
+        bytes: ByteBuf,
+    },
+
+    // The ledger.
+    Solution(PartId, Arc<Solution>),
+    WantSolution(PartId),
+    Gossip(Vec<JobGossip>),
+    /// A stopped job's ledgers.
+    Kept(JobId, Snapshot),
+    WantKept(JobId),
+
+    // The register.
+    Verdict(JobId, Verdict),
+    WantVerdict(JobId),
+    Keep(Box<Keep>),
+    Vote(Vote),
+    Change(Change),
+
+    // Stealing.
+    Steal(Steal),
+    Gift(Gift),
+    NothingToGive,
+    CancelSteal,
+    /// Asks for fresh claims on these jobs, and their ledgers.
+    RollCall(Vec<JobId>),
+    Setbacks(SetbackReport),
+
+    // Catching up.
+    Comparison(Box<Comparison>),
+    Differences(Box<Differences>),
+    /// To a seed, with the address that it is sent to. Only a peer whose disk was never filled answers.
+    IsDiskEmpty(SocketAddr),
+    DiskIsEmpty(SocketAddr),
+}
+
+impl Body {
+    /// The one job that the message is about, which the receiver must already know.
+    pub fn job(&self) -> Option<JobId> {
+        match self {
+            Self::WantChunk { job, .. } | Self::Chunk { job, .. } | Self::Vote(Vote { job, .. }) => {
+                Some(*job)
+            }
+            Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
+            Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
+            Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
+            _ => None,
+        }
+    }
+
+    /// Whether it is small, and goes to a peer that the sender seldom talks to.
+    pub fn is_occasional(&self) -> bool {
+        matches!(self, Self::Steal(_) | Self::Gift(_) | Self::NothingToGive | Self::Keep(_) | Self::Vote(_))
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Forward(parcel) => parcel.lane,
+            Self::Chunk { .. } | Self::Kept(..) | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
+            Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
+            Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
+            Self::Gossip(_) => Lane::Gossip,
+            _ => Lane::Urgent,
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Work that changes hands, and failures at it.
+
+use crate::base::activity::Activity;
+use crate::base::claims::Holder;
+use crate::{Digest, Identity, JobId, PeerId};
+use search::Code;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A unit of work. With no part it is the presolve, a task like any other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Subtree {
+    pub part: Option<u32>,
+    pub code: Code,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Steal {
+    /// The jobs that the thief can work on, each with its plan if it has one.
+    pub ready: Vec<(JobId, Option<Digest>)>,
+    /// Only a node that has been open for this long is wanted. Its age is the best guess at its size.
+    pub min_age: Duration,
+    /// A lifeline is remembered for a few beats, even by a peer with nothing to give.
+    pub lifeline: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Gift {
+    pub job: JobId,
+    pub plan: Option<Digest>,
+    /// Each with the generation of its claim.
+    pub subtrees: Vec<(Subtree, u32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setback {
+    pub activity: Activity,
+    /// A death with other jobs at hand is not counted, since it may be theirs.
+    pub times: u8,
+    /// Whether the peer's last work before this had gone well.
+    pub was_well: bool,
+    pub is_death: bool,
+    pub message: String,
+}
+
+/// One peer's setbacks at one job. It replaces that boot's earlier reports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetbackReport {
+    pub job: JobId,
+    pub peer: PeerId,
+    pub identity: Identity,
+    pub boot: Holder,
+    pub serial: u64,
+    pub setbacks: Vec<Setback>,
+}

@@ -1,0 +1,113 @@
+//! What a peer and its search threads say to each other.
+
+use crate::base::activity::Activity;
+use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
+use search::{Code, Cost, Failure, Fragment, Instance, Plan, Problem, Solution, Trie};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Task {
+    pub(crate) job: JobId,
+    pub(crate) work: Work,
+    pub(crate) best: Option<Arc<Solution>>,
+    /// How far the job's search had come.
+    pub(crate) nodes: u64,
+    pub(crate) report_every: Duration,
+}
+
+impl Task {
+    pub fn assignment(&self) -> Assignment {
+        let activity = match &self.work {
+            Work::Presolve { .. } => Activity::Presolve,
+            Work::Search { plan: (plan, _), part, code, .. } => {
+                Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
+            }
+            Work::Improve { .. } => Activity::Search,
+        };
+        Assignment { job: self.job, activity, nodes: self.nodes }
+    }
+
+    /// The job and the part, if it is a search.
+    pub fn searches(&self) -> Option<(JobId, u32)> {
+        match self.work {
+            Work::Search { part, .. } => Some((self.job, part)),
+            _ => None,
+        }
+    }
+}
+
+pub(crate) enum Work {
+    Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
+    Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32 },
+    Improve { problem: Arc<dyn Problem>, seed: u64 },
+}
+
+pub enum Order {
+    /// Prune with this from now on.
+    Solution(Arc<Solution>),
+    /// Give away one node, as soon as one has been open for this long. It replaces the last such order.
+    Share(Duration),
+    /// Stop after the current node.
+    Yield,
+    /// Stop at once.
+    Abort,
+}
+
+pub enum Report {
+    /// Always comes before any progress that rests on it.
+    Found(Arc<Solution>),
+    /// A bound on the whole part, or during presolve on the whole instance.
+    Bound(Cost),
+    Progress(Progress),
+    /// The worker is in a long computation, and not wedged.
+    Alive,
+    /// The task is over, and this is its last report. A host whose worker panics reports a failure.
+    Ended(Result<Ending, Failure>),
+}
+
+impl Report {
+    /// Whether it shows that this machine can get work done.
+    pub(crate) fn is_success(&self) -> bool {
+        match self {
+            Self::Progress(progress) | Self::Ended(Ok(Ending::Searched(progress))) => progress.nodes > 0,
+            other => matches!(other, Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible))),
+        }
+    }
+}
+
+pub enum Ending {
+    Searched(Progress),
+    Planned(BlobId, Bytes, Arc<dyn Plan>),
+    Infeasible,
+    Nothing,
+}
+
+pub struct Progress {
+    pub trie: Trie,
+    /// The cost of the solution that the trie rests on (rule 2).
+    pub cutoff: Cost,
+    /// The subtree that holds all that the walk has yet to do.
+    pub remaining: Option<Code>,
+    pub gift: Option<Code>,
+    /// Expanded since the last report.
+    pub nodes: u64,
+}
+
+/// Something towards a job's certificate. It goes straight to the host, and the peer never hears of it.
+pub struct ProofPiece {
+    pub job: JobId,
+    pub plan: Digest,
+    pub plan_bytes: Bytes,
+    /// With its part, and the solution that it rests on.
+    pub fragment: Option<(u32, Arc<Solution>, Fragment)>,
+}
+
+/// A worker's connection to its peer.
+pub trait Line {
+    fn now(&self) -> Time;
+    /// The next order, without waiting. It is called very often.
+    fn order(&self) -> Option<Order>;
+    fn report(&self, report: Report);
+    /// A host may lose what it is given, which is then searched again if a certificate is asked for.
+    fn keep(&self, _piece: ProofPiece) {}
+}

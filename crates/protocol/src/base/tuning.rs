@@ -1,0 +1,365 @@
+//! Every timer and constant of the protocol, with its reason. `layering.rs` fails if one is written anywhere else.
+//!
+//! A wrong timer costs time and nothing else. A `MOST_` bounds memory or work whatever other peers send.
+
+use std::time::Duration;
+
+/// The two times that a host may set.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// Heartbeats, workers' reports and the renewal of claims. Every timer below is counted in beats.
+    pub beat: Duration,
+    /// How long a request may wait before it is answered `Unavailable`.
+    pub request: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { beat: Duration::from_secs(1), request: Duration::from_secs(3) }
+    }
+}
+
+/// Makes a method of [`Timing`] of each line.
+macro_rules! in_beats {
+    ($($(#[$reason:meta])+ $name:ident = $beats:literal $(/ $divisor:literal)?;)*) => {
+        impl Timing {
+            $($(#[$reason])+ pub(crate) fn $name(&self) -> Duration { self.beat * $beats $(/ $divisor)? })*
+        }
+    };
+}
+
+in_beats! {
+    // ---- base
+
+    /// The shortest wait that is worth a timer.
+    moment = 1 / 20;
+    /// How long to wait for an answer that is due at once: a few round trips between sites.
+    retry = 2 / 5;
+    /// A neighbour that has not answered for this long is replaced. One lost beat is not enough.
+    silence = 5 / 2;
+    /// A claim lasts this long. It takes up to three beats to reach a gateway, and one renewal may be lost.
+    lease = 6;
+    /// A peer that stood still for half a lease was paused, and doubts what it knew.
+    pause = 3;
+    /// The unit of ages on the wire. Each hop adds one, so that hints that go round in circles still expire.
+    age_step = 1 / 10;
+    /// After a failed write, or no memory to parse a file. Neither is likely to be mended sooner.
+    back_off = 1;
+
+    // ---- overlay
+
+    /// A peer that has not been heard of for this long holds no role. An age takes several hops to arrive.
+    fresh = 7;
+    /// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
+    lost = 25;
+    /// A lost member is forgotten after this long, which is longer than a machine takes to reboot.
+    forgotten = 600;
+    /// A leaf stops believing its relay after two silences, which leaves time to find another.
+    relay_silence = 5;
+    /// A child answers its parent's beat at most this often.
+    echo_gap = 1 / 2;
+    /// And beats by its own clock again once the parent's is this old.
+    echo_lasts = 9 / 8;
+
+    // ---- truth
+
+    /// Between checkpoints. A blackout repeats at most this much work.
+    checkpoint = 5;
+    /// A leaf's copy is one of hundreds, so it can be older.
+    leaf_checkpoint = 100;
+    /// Jobs that end sooner never write their plans.
+    first_checkpoint = 1;
+    /// A leaf takes up to this long to write what nobody waits for, so that hundreds do not sync at once.
+    leaf_write_delay = 20;
+    /// A file or a stopped job's progress stays in memory this long after it was needed, since clients ask again.
+    linger = 10;
+
+    // ---- spread
+
+    /// The next batch of summaries waits this long for each job in the last, so that a burst makes few messages.
+    announcement_gap = 1 / 50;
+    /// But no longer than this.
+    longest_announcement_gap = 3 / 10;
+    /// Gossip that would be due this soon goes with the beat, and does not wait for the next.
+    gossip_slack = 1 / 4;
+    /// How long a leaf's second parent holds a solution back, so that the first copies are not delayed.
+    second_copy = 1 / 50;
+    /// A generous time for a MiB to cross a slow link.
+    transfer_per_mib = 1;
+    /// A chunk is asked for elsewhere after this. Sooner would only lengthen a slow link's queue.
+    chunk_timeout = 2;
+    /// Other peers give their first gateway this head start on a blob from abroad, so that it crosses once.
+    gateway_head_start = 1;
+    /// Between requests for a stopped job's ledgers. Nobody is waiting for them.
+    stopped_ledgers_gap = 1;
+
+    // ---- answers
+
+    /// However many clients watch a job, its keepers see only a few polls a beat.
+    poll_gap = 1 / 10;
+    /// How long the keepers get before a client that can do without a quorum is answered without one.
+    quorum_wait = 1;
+    /// A keeper that has answered no ping for this long is replaced. The roster would take too long to doubt it.
+    attendance = 3 / 2;
+    /// Between rounds of pings while the keepers must change. Otherwise it is a beat.
+    hurried_ping_gap = 1 / 4;
+    /// The least wait before a survey is repeated: a round trip and a sync.
+    survey_retry = 1 / 5;
+    /// How long the other keepers are waited for before a quorum of restarted ones will do, whose disks may be old.
+    patience = 5;
+    /// How long `recover` may wait before it is answered `Unavailable`.
+    recovery = 20;
+    /// The first keepers are chosen once no peer has arrived for this long, so that they need not change at once.
+    founding_calm = 1 / 4;
+    /// The same, while a whole site has yet to be heard.
+    founding_calm_with_site_missing = 2;
+    /// A request for a ticket takes whatever keepers there are this long before its deadline.
+    ticket_margin = 1;
+
+    // ---- schedule
+
+    /// How long a thief and its victim wait for a worker to share.
+    steal = 1 / 10;
+    /// How long a victim remembers a lifeline.
+    lifeline = 4;
+    /// A thief renews its lifelines before they are forgotten.
+    lifeline_renewal = 3;
+    /// Lifelines hear of new jobs after this long for each running job, and so once for a whole batch.
+    lifeline_delay = 1 / 100;
+    /// But no later than this.
+    longest_lifeline_delay = 2 / 5;
+    /// Between early steals, however many tasks end.
+    early_steal_gap = 1 / 50;
+    /// Between an idle peer's steals abroad, at first. It grows to a beat.
+    steal_abroad_gap = 1 / 6;
+    /// A node that has been open for less is likely too small to repay a move within a site.
+    least_age_at_home = 1 / 100;
+    /// The same between sites.
+    least_age_abroad = 1 / 10;
+    /// A site's second gateway rescues this long after its first, whose claims will have reached it by then.
+    second_gateway_turn = 2;
+    /// And each further site this long after the one before.
+    next_site_turn = 4;
+    /// By now a live holder's first claim would have reached its gateway, even with the beat.
+    first_claim = 3 / 2;
+    /// What two more hops add to the age of a claim, in a site with relays.
+    relay_delay = 2;
+    /// A holder that was heard this long after its last renewal did not die with that claim.
+    heard_since_renewal = 3;
+    /// The shortest roll call: long enough to open a connection to another site, and to hear back.
+    roll_call = 3 / 10;
+    /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.
+    reserve_wait = 3 / 10;
+    /// Sites begin to back up a presolve this far apart, since plans that arrive together waste all but one.
+    backup_turn = 1 / 4;
+    /// Behind relays a plan takes longer to arrive, and a second root costs hundreds of peers their work.
+    backup_turn_with_relays = 1;
+    /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
+    slice = 1;
+    /// A worker that has been silent for this long is taken to be wedged, and its work is queued again.
+    wedged = 60;
+    /// No worker starts for this long after memory ran short, so that the host can measure again.
+    memory_pause = 1;
+    /// A job waits this long for a large peer that is down or cut off.
+    large_peer_absence = 600;
+    /// And this long for peers that may exist, but have never been heard of.
+    meeting = 60;
+    /// A peer's first rest after a failure. It doubles with each further one.
+    first_rest = 1;
+    /// A peer repeats its setbacks this often, for those that missed them.
+    setback_repeat = 5;
+    /// Others keep them through three lost repeats.
+    setback_memory = 20;
+}
+
+// ---- base
+
+/// Added to the host's time, so that moments before the boot can be named, and `Time::ZERO` is long ago.
+pub const CLOCK_OFFSET: Duration = Duration::from_secs(365 * 24 * 3600);
+/// The largest message. A whole ledger or solution must fit.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// The largest file or plan. Every peer stores each.
+pub const MAX_BLOB_BYTES: usize = 256 << 20;
+/// Workers that were told to yield and have not yet, because they are presolving or in a long node.
+pub const LINGERING_WORKERS: usize = 2;
+/// Addresses to join by. A name may resolve to new ones for ever.
+pub const MOST_SEEDS: usize = 1024;
+/// Of one forwarded message. It is more than a site has keepers and stand-ins.
+pub const MOST_ADDRESSEES: usize = 16;
+/// A gateway keeps expired leases for a while. With 14,400 workers it holds over 100,000 as a job spreads.
+pub const MOST_LEASES: usize = 400_000;
+/// In a ticket. It is more than any fleet has keepers.
+pub const MOST_FOUNDERS: usize = 2048;
+/// Of a job's name or settings, which travel with its spec.
+pub const MOST_TEXT_BYTES: usize = 1024;
+
+// ---- overlay
+
+/// In each site. With two, no death delays a solution.
+pub const GATEWAYS: usize = 2;
+/// A site of up to this many peers has no leaves. All attach to its gateways, as relays do.
+pub const FLAT_SITE: usize = 16;
+/// The front of another site is this long, to serve as keepers and gateways.
+pub const FRONT_ABROAD: usize = 8;
+/// The front of a peer's own site has this many more than its gateways and relays, in case some die.
+pub const SPARE_RELAYS: usize = 4;
+/// One beat in this many carries the whole roster over the primary links, which repairs lost news.
+pub const WHOLE_ROSTER_EVERY: u64 = 10;
+/// A fleet of up to this many peers can afford to spread the news of an arrival at once.
+pub const SMALL_FLEET: usize = 100;
+/// Children of one peer. All of a site may take it for their gateway for a moment.
+pub const MOST_ATTACHED: usize = 4096;
+/// In a roster, and so the largest fleet.
+pub const MOST_MEMBERS: usize = 20_000;
+/// The last few lost members of each site are never forgotten, since a partition is healed through them.
+pub const LOST_KEPT_PER_SITE: usize = 8;
+/// A leaf hears of about this many members a beat, each in its turn, so its costs do not grow with the fleet.
+pub const MEMBERS_PER_TURN: usize = 64;
+/// But of no member more often than once in this many beats.
+pub const FEWEST_TURNS: usize = 10;
+/// An arrival or a death is told in this many beats running, since one may be lost.
+pub const ROSTER_NEWS_REPEATS: u8 = 3;
+/// One answer is enough, and each probe costs a handshake, so a peer begins with few.
+pub const FIRST_PROBES: usize = 2;
+/// It asks more seeds as it stays alone, up to this many a beat.
+pub const MOST_SEEDS_AT_ONCE: usize = 8;
+/// Only first gateways dial an unknown seed at every beat. The others come to do so once in this many.
+pub const SEED_PROBE_EVERY: u64 = 256;
+/// In the end a first gateway probes one in this many of the silent members at each beat, and at most this many.
+pub const SWEEP: usize = 32;
+
+// ---- truth
+
+/// Every peer holds each in memory. Forgotten jobs do not count.
+pub const MOST_JOBS: usize = 100_000;
+/// Putting a file's chunks together takes this many times their size.
+pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
+
+// ---- spread
+
+/// Summaries in one message, so that it holds up nothing urgent.
+pub const LARGEST_BATCH: usize = 256;
+/// A span of job ids is compared in this many parts, one for each bit of the answer.
+pub const SKETCH_PARTS: usize = 16;
+/// A span with more jobs than this is sketched by its parts. Fewer are cheaper to list than to ask about again.
+pub const MOST_LISTED: usize = 64;
+/// The most summaries in one answer to a comparison. The asker sets the pace by them.
+pub const PASS_PAGE: usize = 64;
+/// The next page is asked for while fewer jobs than this are on their way. That covers the round trips of one page.
+pub const PASS_WINDOW: usize = 3 * PASS_PAGE;
+/// The bytes of ledgers a beat that a link to a parent may carry, and the longest rest in beats, which overrides that.
+pub const GOSSIP_TO_PARENTS: (usize, u32) = (40_000, 1);
+/// The same between sites: a third of a Mbit/s.
+pub const GOSSIP_ABROAD: (usize, u32) = (40_000, 2);
+/// A gateway has many children, so each gets less. The rest stays within half a lease.
+pub const GOSSIP_TO_CHILDREN: (usize, u32) = (25_000, 3);
+/// Leaves are most of the fleet, and need only the totals.
+pub const GOSSIP_TO_LEAVES: (usize, u32) = (250, 3);
+/// About what one claim adds to a message.
+pub const CLAIM_BYTES: usize = 20;
+/// About this many of a job's claims go to a leaf at a time, for it to choose victims by.
+pub const SAMPLED_CLAIMS: usize = 24;
+/// Small enough that a solution never waits long behind one.
+pub const CHUNK_BYTES: usize = 32 << 10;
+/// Less than a slow link's bandwidth times its delay, so that no queue builds up.
+pub const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
+/// A parent serves many children at once.
+pub const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
+/// What a chunk in flight counts for, however small it is.
+pub const LEAST_CHUNK_BYTES: usize = 4 << 10;
+/// A blob of more chunks than this is large. The file of a 6,000-town map is not.
+pub const PROMPT_CHUNKS: u32 = 128;
+/// Busy leaves take turns at a large blob. The turns are spread over a beat for this many chunks.
+pub const LEAVES_CHUNKS_PER_BEAT: f64 = 3.0;
+/// Relays are fewer, and their leaves wait for them.
+pub const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
+/// How much the order of a batch differs from site to site, so that each file soon has a second site.
+pub const STAGGER: u32 = 2;
+/// Of one download. One is used at a time.
+pub const MOST_SOURCES: usize = 8;
+/// Every event walks the active downloads. Beyond this many, those that only make a copy are put aside.
+pub const MOST_ACTIVE_DOWNLOADS: usize = 128;
+/// Requests for chunks of one file that wait for it to be read from the disk.
+pub const MOST_CHUNKS_OWED: usize = 256;
+
+// ---- answers
+
+/// A site then outlives the death of two.
+pub const KEEPERS_PER_SITE: usize = 5;
+/// This and the next are divisible by any number of keepers that a site can have.
+pub const SITE_WEIGHT: usize = 600;
+/// A site that has gone silent must not make the others' quorums harder to find. But if it returns just as another
+/// is lost, it should tip the balance.
+pub const SILENT_SITE_WEIGHT: usize = 60;
+/// Only for a message that makes no sense. A fleet has one or two.
+pub const MOST_EPOCHS: usize = 256;
+/// Peers that wait for one job to be stored here. The rest ask again.
+pub const MOST_ASKERS: usize = 1024;
+/// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.
+pub const STAND_INS: usize = 3;
+/// A page of an inventory ends with the bucket that takes it past this many marks.
+pub const PAGE_MARKS: usize = 1024;
+/// Each rival proposer has one. The rest ask again.
+pub const MOST_WAITING_SURVEYS: usize = 64;
+/// A recovery reads the disks of this many peers of each site.
+pub const SURVIVORS_PER_SITE: usize = 32;
+/// Requests to recover that wait at one peer.
+pub const MOST_OPERATORS: usize = 64;
+
+// ---- schedule
+
+/// Subtrees of one job at one peer. Anything more is dropped, and so becomes an orphan.
+pub const MOST_QUEUED: usize = 50_000;
+/// Thieves that one victim remembers. The rest ask again.
+pub const MOST_WAITING_THIEVES: usize = 64;
+/// Subtrees in one gift. A thief gets half of what is queued, up to this.
+pub const LARGEST_GIFT: usize = 128;
+/// A peer that leaves or rests hands its work on in gifts this small, so that it spreads over many.
+pub const SMALL_GIFT: usize = 4;
+/// Victims that a thief tries before it settles for its lifelines.
+pub const RANDOM_TRIES: u32 = 2;
+/// An early steal abroad asks for a node this many times as old as recent tasks were long: much more than is at home.
+pub const ABROAD_AGE_FACTOR: u32 = 5;
+/// A peer whose threads can still supply each other asks at home for this many times.
+pub const HOME_AGE_FACTOR: u32 = 2;
+/// About this many of a site's peers steal early from abroad. With fewer, sites drift apart and the tail is longer.
+pub const EARLY_THIEVES: usize = 60;
+/// Of an idle site's peers, about this many ask abroad at a time, which spares the slow link.
+pub const IDLE_THIEVES_ABROAD: usize = 32;
+/// Of this many claims drawn at random, the shallowest names the victim.
+pub const CLAIMS_PER_DRAW: usize = 8;
+/// With more holders than this the fleet is not idle, and work will turn up without a roll call.
+pub const MOST_HOLDERS_CALLED: usize = 32;
+/// How many peers a job must be short of its share before one joins it. Over a half, or one would go to and fro.
+pub const LEAST_SHARE_GAP: f64 = 0.6;
+/// A job may be too small for its share, so the whole fleet must not ask for it at once.
+pub const THIEVES_PER_HOLDER: f64 = 8.0;
+/// The longest turn, in slices, however much heavier a job is than the one that waits.
+pub const MOST_SLICES: f64 = 64.0;
+/// A presolve has its core to itself for this many slices, unless the job that waits has a smaller file.
+pub const PRESOLVE_SLICES: f64 = 4.0;
+/// A file this many times smaller than all that are being presolved may have the last worker.
+pub const MUCH_SMALLER: u32 = 4;
+/// Heuristic rounds for each thread and plan, while there is no node to search.
+pub const HEURISTIC_ROUNDS: usize = 2;
+/// Parsed jobs beside the largest may fill this fraction of the memory. So may requests, before a shortage is laid to them.
+pub const HELD_FRACTION: u32 = 4;
+/// A rest doubles up to 32 beats, so a machine that is mended is back at work within promise 5's minute.
+pub const MOST_DOUBLINGS: u32 = 5;
+/// A peer reports only its latest setbacks at a job, since every report is flooded.
+pub const MOST_SETBACKS: usize = 8;
+/// The characters of a failure's message that go with each.
+pub const LONGEST_MESSAGE: usize = 200;
+/// In a large fleet, this many peers that were well until they met the work speak for all.
+pub const ENOUGH_PEERS: usize = 8;
+/// In a small one every peer must have failed, and more than once.
+pub const TRIES: u8 = 2;
+/// With the rests between them, this many give peers that are out of reach about two minutes to come back.
+pub const TRIES_WHILE_SOME_ARE_AWAY: u8 = 8;
+
+// ---- requests
+
+/// At one peer, and for one job. More are refused at once.
+pub const MOST_WAITING_REQUESTS: usize = 4096;
+/// Every event walks the running jobs, and every steal lists them.
+pub const MOST_RUNNING_JOBS: usize = 1000;

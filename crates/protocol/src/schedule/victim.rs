@@ -1,0 +1,115 @@
+//! The victim's side of stealing: thieves wait here until a worker has a node for them.
+
+use super::Pool;
+use super::queue::End;
+use crate::base::message::{Body, Gift, Steal};
+use crate::base::outbox::Outbox;
+use crate::base::tuning::{CLOCK_OFFSET, LARGEST_GIFT, MOST_WAITING_THIEVES, SMALL_GIFT};
+use crate::overlay::Overlay;
+use crate::truth::{Job, Jobs};
+use crate::{JobId, PeerId, Time};
+use rand::seq::IndexedRandom;
+
+#[derive(Default)]
+pub struct Victim {
+    waiting: Vec<Waiting>,
+}
+
+struct Waiting {
+    thief: PeerId,
+    steal: Steal,
+    until: Time,
+}
+
+fn suits(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
+    // A presolve that moved on while its file was being parsed would have every idle peer parse it in turn.
+    let is_being_parsed =
+        |job: &Job| job.is_ready() && job.file.instance.is_none() && !job.file.lacks_memory();
+    jobs.get(job).is_some_and(|job| steal.ready.contains(&(job.id, job.plan())) && !is_being_parsed(job))
+}
+
+fn is_hopeless(steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
+    !steal.lifeline && !pool.might_share(|job| suits(steal, job, jobs), steal.min_age, out)
+}
+
+impl Victim {
+    pub fn on_steal(&mut self, thief: PeerId, mut steal: Steal, pool: &Pool, jobs: &Jobs, out: &mut Outbox) {
+        steal.min_age = steal.min_age.min(CLOCK_OFFSET);
+        if is_hopeless(&steal, pool, jobs, out) {
+            return out.send(thief, Body::NothingToGive);
+        }
+        self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.lifeline != steal.lifeline);
+        let until = out.now() + if steal.lifeline { out.timing.lifeline() } else { out.timing.steal() };
+        if self.waiting.len() < MOST_WAITING_THIEVES {
+            self.waiting.push(Waiting { thief, steal, until });
+        }
+    }
+
+    pub fn forget(&mut self, thief: PeerId) {
+        self.waiting.retain(|waiting| waiting.thief != thief);
+    }
+
+    pub fn serve(&mut self, pool: &mut Pool, jobs: &mut Jobs, out: &mut Outbox) {
+        self.waiting.retain(|waiting| waiting.until > out.now());
+        let mut served = Vec::new();
+        let mut shares_due = if self.waiting.is_empty() { 0 } else { pool.shares_due(out) };
+        for Waiting { thief, steal, .. } in &self.waiting {
+            let queued: Vec<JobId> = pool.queue.jobs().filter(|&job| suits(steal, job, jobs)).collect();
+            if served.contains(thief) {
+                continue;
+            } else if !queued.is_empty() {
+                // Every other job, so that a batch submitted to one peer spreads by halves.
+                for &job in queued.iter().step_by(2) {
+                    let count = pool.queue.len_of(job).div_ceil(2).min(LARGEST_GIFT);
+                    let given = jobs.wake(job).is_some_and(|job| give(*thief, job, count, pool, out));
+                    served.extend(given.then_some(*thief));
+                }
+            } else if shares_due > 0 {
+                shares_due -= 1;
+            } else {
+                pool.ask_to_share(|job| suits(steal, job, jobs), steal.min_age, out);
+            }
+        }
+        self.waiting.retain(|waiting| !served.contains(&waiting.thief));
+        // Near a job's end most tasks are over before they can be shared, and their thieves should not wait on.
+        for Waiting { thief, .. } in self
+            .waiting
+            .extract_if(.., |waiting| is_hopeless(&waiting.steal, pool, jobs, out))
+            .collect::<Vec<_>>()
+        {
+            out.send(thief, Body::NothingToGive);
+        }
+    }
+
+    /// Passes all queued work to other peers, before this one stops.
+    pub fn hand_over(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        if pool.queue.len() == 0 {
+            return;
+        }
+        let me = out.me();
+        let mut sites = [me.site].into_iter().chain(0..out.config().sites);
+        let others =
+            |site| overlay.usable(site).iter().copied().filter(|&peer| peer != me).collect::<Vec<_>>();
+        let Some(receivers) = sites.find_map(|site| Some(others(site)).filter(|peers| !peers.is_empty()))
+        else {
+            return;
+        };
+        jobs.for_each_running(|job| {
+            while let Some(&receiver) = receivers.choose(&mut out.rng)
+                && give(receiver, job, SMALL_GIFT, pool, out)
+            {}
+        });
+    }
+}
+
+/// The gift stays under this peer's last claim until that runs out, and is not finished by being given (rule 5).
+pub(super) fn give(thief: PeerId, job: &mut Job, count: usize, pool: &mut Pool, out: &mut Outbox) -> bool {
+    let popped = std::iter::from_fn(|| pool.queue.pop(job, End::Shallowest, out)).take(count);
+    let subtrees: Vec<_> =
+        popped.map(|(subtree, generation)| (subtree, generation.saturating_add(1))).collect();
+    let any = !subtrees.is_empty();
+    if any {
+        out.send(thief, Body::Gift(Gift { job: job.id, plan: job.plan(), subtrees }));
+    }
+    any
+}
