@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 /// The widest boundary. Nine terminals could be crossed in 21,147 ways.
 pub(super) const MOST_WIDTH: usize = 8;
-/// The lists of partners and of joins grow with the square of this, to some 30 MB.
+/// The lists of partners grow with the square of this, to some 10 MB.
 pub(super) const MOST_CROSSINGS: usize = 4_140;
 
 pub(super) type Crossing = u16;
@@ -61,7 +61,7 @@ impl Crossings {
         for (a, &(used, links)) in shapes.iter().enumerate() {
             for (b, other) in shapes[..=a].iter().enumerate() {
                 if links + other.1 + 1 == (used | other.0).count_ones()
-                    && self.list[a].united(self.list[b]).is_some()
+                    && self.list[a].united(self.list[b]).is_one_block()
                 {
                     partners[a].push(b as Crossing);
                     partners[b].extend((a != b).then_some(a as Crossing));

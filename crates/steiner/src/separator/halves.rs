@@ -47,8 +47,7 @@ pub(super) struct Halves {
 
 impl Halves {
     pub fn work(&self, growth: f64) -> f64 {
-        let [first, second] = self.extents;
-        first.work(growth) + second.work(growth) + 30.0 * (first.cases * second.cases) as f64
+        self.extents.iter().map(|extent| extent.work(growth)).sum()
     }
 
     pub fn regions(&self, region: &Region, whole: &Graph) -> [Region; 2] {

@@ -8,6 +8,7 @@ use super::region::{Region, saving};
 use crate::effort::Effort;
 use crate::graph::{Graph, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
+use crate::partition::Partition;
 use search::Cost;
 
 /// A case is tried on this many of the latest samples.
@@ -66,6 +67,10 @@ impl Table {
 
     pub fn case_count(&self) -> usize {
         self.lower.len()
+    }
+
+    pub fn crossings(&self) -> &[Partition] {
+        self.crossings.list()
     }
 
     pub fn graph_of(&self, case: Crossing) -> Graph {

@@ -7,7 +7,6 @@
 //! Of several optima it finds any one, so it may solve only a whole piece (design rule 3).
 
 mod order;
-mod represent;
 mod table;
 
 use crate::branch::Part;

@@ -1,9 +1,8 @@
 //! The cheapest forest for each partition of a bag, and the step that eliminates a bag's first vertex.
 
-use super::represent::Basis;
 use crate::effort::Effort;
 use crate::graph::capped_sum;
-use crate::partition::{Partition, Places, members};
+use crate::partition::{Basis, Partition, Places, members};
 use rustc_hash::FxHashMap;
 use search::Cost;
 

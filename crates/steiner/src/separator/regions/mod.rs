@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 /// How many pairs of vertices are tried for the first cut.
 const FIRST_TRIES: usize = 4;
 /// Before any case is measured, a cut is judged as if the whole graph's search branched into this many easy ones.
-const FIRST_GUESS: f64 = 1e5;
+const FIRST_GUESS: f64 = 1e10;
 
 pub(crate) struct Regions {
     part: Arc<Part>,
@@ -81,7 +81,7 @@ impl Regions {
         let found = (0..FIRST_TRIES).flat_map(|_| halves(&whole, &mut self.random, &mut work));
         let best = found.min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)));
         effort.spend(work);
-        let best = best.filter(|best| 4.0 * best.work(growth) < Extent { edges, cases: 1 }.work(growth));
+        let best = best.filter(|best| 30.0 * best.work(growth) < Extent { edges, cases: 1 }.work(growth));
         best.map(|halves| self.divide(0, &whole, &halves, effort)).is_some()
     }
 
@@ -89,7 +89,6 @@ impl Regions {
         tracing::trace!(id, halves = ?halves.extents, "divided");
         self.searches.retain(|search| search.region != id);
         let regions = halves.regions(region, self.part.graph());
-        effort.spend(30 * (halves.extents[0].cases * halves.extents[1].cases) as u64);
         for (id, region) in self.joins.split(id, region, &regions).into_iter().zip(regions) {
             let table = Table::new(region, &self.best, effort);
             self.leaves.insert(id, Leaf::new(table));
@@ -105,8 +104,13 @@ impl Regions {
     fn refresh(&mut self, id: RegionId, effort: &mut Effort) {
         let table = &self.leaves[&id].table;
         effort.spend(3 * table.pass_work());
-        effort.spend(self.joins.set(id, Costs::Least, table.least_costs(&self.in_hand(id))));
-        effort.spend(self.joins.set(id, Costs::Known, table.forest_costs()));
+        effort.spend(self.joins.set(
+            id,
+            Costs::Least,
+            table.crossings(),
+            table.least_costs(&self.in_hand(id)),
+        ));
+        effort.spend(self.joins.set(id, Costs::Known, table.crossings(), table.forest_costs()));
         if self.joins.total(Costs::Known) < self.cutoff {
             self.cutoff = self.joins.total(Costs::Known);
             let mut edges = Vec::new();

@@ -1,5 +1,9 @@
 //! Which vertices of a bag a forest uses, and which of them it joins.
 
+mod represent;
+
+pub use represent::Basis;
+
 use crate::bits::ones;
 
 pub const MOST_PLACES: usize = 15;
@@ -56,11 +60,9 @@ impl Partition {
         members(self.used()).map(move |place| [self.leader(place), place]).filter(|[a, b]| a != b)
     }
 
-    /// That of two forests together. `None` if they would close a cycle.
-    pub fn united(self, other: Self) -> Option<Self> {
-        other.links().try_fold(self.with(other.used()), |united, [a, b]| {
-            (united.leader(a) != united.leader(b)).then(|| united.joined(a, b))
-        })
+    /// That of two forests together.
+    pub fn united(self, other: Self) -> Self {
+        other.links().fold(self.with(other.used()), |united, [a, b]| united.joined(a, b))
     }
 
     pub fn is_one_block(self) -> bool {

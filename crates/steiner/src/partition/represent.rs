@@ -3,7 +3,7 @@
 //! Write a partition as the set of cuts that split none of its blocks. If it is the sum, modulo two, of
 //! partitions that cost no more, then whatever completes it to a tree completes one of those too.
 
-use crate::partition::{Partition, Places, members};
+use super::{Partition, Places, members};
 
 /// The partitions that have been kept, in echelon form.
 pub struct Basis {
