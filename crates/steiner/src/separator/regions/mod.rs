@@ -33,9 +33,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 const FIRST_TRIES: usize = 4;
 /// Before any case is measured, a cut is judged as if the whole graph's search branched into this many easy ones.
 const FIRST_GUESS: f64 = 1e10;
+/// But no more than doubles with every 20 edges, which is what random covers do.
+const MOST_GROWTH: f64 = std::f64::consts::LN_2 / 20.0;
+/// It must gain this factor then, since the search that it competes with could be shared.
+const LEAST_GAIN: f64 = 30.0;
 
 pub(crate) struct Regions {
     part: Arc<Part>,
+    /// From the first turn until the second, which makes the tables.
+    first_cut: Option<(Region, Halves)>,
     joins: Joins,
     /// Those that are not divided.
     leaves: BTreeMap<RegionId, Leaf>,
@@ -62,6 +68,7 @@ impl Regions {
     pub fn new(part: Arc<Part>) -> Option<Self> {
         (capped_sum(part.graph().edges().iter().map(|edge| edge.cost)) < TOO_DEAR).then(|| Self {
             part,
+            first_cut: None,
             joins: Joins::new(),
             leaves: BTreeMap::new(),
             searches: Vec::new(),
@@ -73,16 +80,14 @@ impl Regions {
         })
     }
 
-    /// False if no cut is worth having.
-    fn cut_first(&mut self, effort: &mut Effort) -> bool {
+    /// `None` if no cut is worth having.
+    fn first_cut(&mut self) -> Option<(Region, Halves)> {
         let edges = self.part.graph().edges().len();
         let whole = Region::new(self.part.graph(), (0..edges as EdgeId).collect());
-        let (mut work, growth) = (0, FIRST_GUESS.ln() / edges as f64);
-        let found = (0..FIRST_TRIES).flat_map(|_| halves(&whole, &mut self.random, &mut work));
-        let best = found.min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)));
-        effort.spend(work);
-        let best = best.filter(|best| 30.0 * best.work(growth) < Extent { edges, cases: 1 }.work(growth));
-        best.map(|halves| self.divide(0, &whole, &halves, effort)).is_some()
+        let growth = (FIRST_GUESS.ln() / edges as f64).min(MOST_GROWTH);
+        let found = (0..FIRST_TRIES).flat_map(|_| halves(&whole, &mut self.random, &mut self.work));
+        let best = found.min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)))?;
+        (LEAST_GAIN * best.work(growth) < Extent { edges, cases: 1 }.work(growth)).then_some((whole, best))
     }
 
     fn divide(&mut self, id: RegionId, region: &Region, halves: &Halves, effort: &mut Effort) {
@@ -127,6 +132,9 @@ impl Regions {
     fn advance(&mut self, budget: u64, stop: &AtomicBool) -> u64 {
         let stopped = || stop.load(Ordering::Relaxed);
         let effort = &mut Effort::new(budget, &stopped);
+        if let Some((whole, halves)) = self.first_cut.take() {
+            self.divide(0, &whole, &halves, effort);
+        }
         while effort.remains() && !stopped() {
             let least = self.joins.total(Costs::Least);
             if self.searches.is_empty() {
@@ -208,13 +216,11 @@ impl Method for Regions {
             self.best = part.tree_of(&best.bytes).unwrap_or_default().vertices(part.graph());
             self.cutoff = context.cutoff();
         }
-        let stop = || context.interrupted();
-        if self.leaves.is_empty() {
-            let effort = &mut Effort::new(u64::MAX, &stop);
-            let is_cut = self.cut_first(effort);
-            self.work += effort.spent();
-            return if is_cut { Turn::Paused } else { Turn::GaveUp };
+        if self.leaves.is_empty() && self.first_cut.is_none() {
+            self.first_cut = self.first_cut();
+            return if self.first_cut.is_some() { Turn::Paused } else { Turn::GaveUp };
         }
+        let stop = || context.interrupted();
         let threads = rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads());
         if share::aside(threads, |stop| self.work += self.advance(budget, stop), &stop).is_err() {
             return Turn::GaveUp;
@@ -229,7 +235,8 @@ impl Method for Regions {
     }
 
     fn forecast(&self, _: Gap) -> f64 {
-        self.leaves.values().map(Leaf::forecast).sum()
+        let undivided = self.first_cut.iter().map(|(_, halves)| halves.work(0.0));
+        undivided.chain(self.leaves.values().map(Leaf::forecast)).sum()
     }
 }
 

@@ -82,7 +82,7 @@ fn any_cuts_agree_with_brute_force() {
 fn it_finds_the_cuts_between_larger_districts() {
     let mut cut = 0;
     for seed in 0..30 {
-        let (_, graph) = districts(4, 30, seed);
+        let (_, graph) = districts(4, 50, seed);
         let mut plain =
             Solver::new(&graph, TOO_DEAR, Settings::default().without([Technique::Regions]), seed);
         plain.run(u64::MAX, &|| false);
