@@ -104,7 +104,9 @@ impl Reduction {
             Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES, run),
             Self::LargeSides => sides::reduce(piece, LARGE_SIDES, run),
         }
-        tidy(&mut piece.network, run);
+        if piece.race.is_none() {
+            tidy(&mut piece.network, run);
+        }
     }
 }
 

@@ -125,6 +125,7 @@ fn reduce(piece: &mut Piece, reduction: Reduction, run: Run) {
 
 fn take_turn(piece: &mut Piece, run: Run) {
     let Some(mut race) = piece.race.take().or_else(|| start_race(piece, run)) else { return };
+    assert_eq!(piece.network.edge_count(), race.graph().edges().len(), "a change ends the race");
     race.lower_cutoff(piece.ceiling.saturating_sub(piece.network.fixed_cost));
     let cutoff = race.gap().cutoff;
     let (work, outcome) = race.step(run.may_share, &|| run.stopped());

@@ -69,11 +69,41 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
 mod tests {
     use super::*;
     use crate::Settings;
-    use crate::evidence::Trail;
-    use crate::reduce::{history::History, network::Network};
+    use crate::evidence::{Notes, Trail};
+    use crate::graph::Graph;
+    use crate::race::{Form, Race};
+    use crate::reduce::{history::History, network::Network, reduction::Reduction};
     use crate::separator::districts::districts;
     use std::sync::OnceLock;
     use std::sync::atomic::{AtomicBool, AtomicU64};
+
+    fn start(graph: &Graph, seed: u64) -> Piece {
+        Piece::new(Network::new(graph, History::new(graph.edges().len()).into(), Trail::default()), seed)
+    }
+
+    fn with_run(act: impl FnOnce(Run)) {
+        act(Run {
+            settings: Settings::default().without([Technique::Degree]),
+            may_share: false,
+            patience: f64::INFINITY,
+            stop: &AtomicBool::new(false),
+            work: &AtomicU64::new(0),
+            first_tree: &OnceLock::new(),
+        });
+    }
+
+    /// The race's trees go by the numbers of the edges.
+    #[test]
+    fn a_race_that_goes_on_keeps_its_network() {
+        let (_, graph) = districts(2, 4, 0);
+        let mut piece = start(&graph, 0);
+        let (graph, tree) = piece.snapshot().unwrap();
+        let race = Race::new(graph.clone(), tree, 0, Form::default(), Settings::default(), &Notes::default());
+        piece.race = Some(Box::new(race));
+        with_run(|run| Reduction::SmallSides.run(&mut piece, run));
+        assert!(piece.race.is_some());
+        assert_eq!(piece.network.snapshot().edges(), graph.edges());
+    }
 
     #[test]
     fn it_keeps_the_optimum() {
@@ -81,17 +111,8 @@ mod tests {
         for seed in 0..800 {
             let (mut case, graph) = districts(3 + seed as u32 % 2, 8 - seed as u32 % 2, seed);
             let optimum = case.optimum().unwrap();
-            let network = Network::new(&graph, History::new(graph.edges().len()).into(), Trail::default());
-            let mut piece = Piece::new(network, seed);
-            let run = Run {
-                settings: Settings::default().without([Technique::Degree]),
-                may_share: false,
-                patience: f64::INFINITY,
-                stop: &AtomicBool::new(false),
-                work: &AtomicU64::new(0),
-                first_tree: &OnceLock::new(),
-            };
-            reduce(&mut piece, SideSize { edges: 64, cases: 52, least_edges: 0 }, run);
+            let mut piece = start(&graph, seed);
+            with_run(|run| reduce(&mut piece, SideSize { edges: 64, cases: 52, least_edges: 0 }, run));
             let network = &piece.network;
             case.edges = network.edges().map(|(_, wire)| (wire.ends[0], wire.ends[1], wire.cost)).collect();
             case.terminals = network.terminals().collect();

@@ -38,7 +38,9 @@ fn start(graph: Graph) -> (Regions, Holder) {
 
 /// In short turns, on a pool of this many threads.
 fn finish(mut regions: Regions, mut holder: Holder, threads: usize) -> Cost {
-    share::pool(threads).unwrap().install(|| while let Turn::Paused = regions.run(300_000, &mut holder) {});
+    share::pool(threads).unwrap().install(|| {
+        assert!((0..10_000).any(|_| matches!(regions.run(300_000, &mut holder), Turn::Proved(_))))
+    });
     assert_eq!(holder.bound, holder.best.cost);
     holder.best.cost
 }
