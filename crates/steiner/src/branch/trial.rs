@@ -20,19 +20,21 @@ pub(super) struct Trial {
     /// Those that have yet to try, last first.
     waiting: Vec<Engine>,
     attempt: Option<Attempt>,
+    /// Those that were still warming up when they lost. They keep what they have done.
+    warming: Vec<(Engine, Box<dyn Searcher>)>,
 }
 
 struct Attempt {
     engine: Engine,
     searcher: Box<dyn Searcher>,
     search: DepthFirst,
-    /// The work at which it has lost. Its first node is a cold start, for which it gets as much again.
+    /// The work at which it has lost. Its first node is a cold start, after which the count begins again.
     limit: u64,
 }
 
 impl Trial {
     pub fn new(leader: Engine) -> Self {
-        Self { leader, sample: None, waiting: Vec::new(), attempt: None }
+        Self { leader, sample: None, waiting: Vec::new(), attempt: None, warming: Vec::new() }
     }
 
     pub fn is_running(&self) -> bool {
@@ -54,9 +56,12 @@ impl Trial {
         let allowance = sample.work / MARGIN;
         let next = || {
             let engine = self.waiting.pop()?;
-            let mut searcher = engine.searcher(part.clone(), Notes::default());
+            let kept =
+                self.warming.extract_if(.., |(kept, _)| *kept == engine).next().map(|(_, searcher)| searcher);
+            let mut searcher = kept.unwrap_or_else(|| engine.searcher(part.clone(), Notes::default()));
             searcher.jump(&sample.code);
-            Some(Attempt { engine, searcher, search: DepthFirst::default(), limit: allowance })
+            let limit = searcher.work() + allowance;
+            Some(Attempt { engine, searcher, search: DepthFirst::default(), limit })
         };
         let Some(mut attempt) = self.attempt.take().or_else(next) else { return (0, None) };
         let (before, is_cold) = (attempt.searcher.work(), attempt.search.nodes == 0);
@@ -64,7 +69,7 @@ impl Trial {
         let until = attempt.limit.min(before.saturating_add(budget));
         let is_finished = if is_cold {
             let expansion = attempt.searcher.expand(context, until).filter(|_| !context.interrupted());
-            attempt.limit += expansion.map_or(0, |_| attempt.searcher.work());
+            attempt.limit = expansion.map_or(attempt.limit, |_| attempt.searcher.work() + allowance);
             expansion
                 .is_some_and(|expansion| !attempt.search.advance(expansion, &mut *attempt.searcher, notes))
         } else {
@@ -80,7 +85,11 @@ impl Trial {
             self.waiting.clear();
             return (work - before, Some(attempt.engine));
         }
-        self.attempt = Some(attempt).filter(|_| is_in_time);
+        if is_in_time {
+            self.attempt = Some(attempt);
+        } else if attempt.search.nodes == 0 {
+            self.warming.push((attempt.engine, attempt.searcher));
+        }
         (work - before, None)
     }
 }

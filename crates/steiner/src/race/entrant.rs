@@ -13,7 +13,7 @@ use crate::{Settings, Technique};
 use std::sync::Arc;
 
 /// For each edge. A search needs the tree and the bound that the deep reductions find, so it starts after them.
-const SEARCH_WAITS: f64 = 30_000.0;
+const SEARCH_WAITS: f64 = 80_000.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
@@ -61,11 +61,14 @@ impl Entrant {
             Self::AllSubsets => {
                 (settings.uses(Technique::AllSubsets) && AllSubsets::fits(size), AllSubsets::work(size))
             }
+            // Dense graphs have too many near ties for its pruning.
             Self::Subsets => (
                 settings.uses(Technique::Subsets) && Subsets::fits(size),
-                (3_000.0 + 10.0 * terminals * terminals) * edges,
+                (2_000.0 + 4.0 * terminals * terminals)
+                    * edges
+                    * (edges / size.vertices as f64 / 2.0).max(1.0).powi(2),
             ),
-            Self::Treewidth => (settings.uses(Technique::Treewidth), 10_000.0 * edges),
+            Self::Treewidth => (settings.uses(Technique::Treewidth), 30_000.0 * edges),
             // Each case costs a root of its own, so it waits until the roots have failed.
             Self::Regions => (settings.uses(Technique::Regions), 300_000.0 * edges),
             Self::Search(engine) => {

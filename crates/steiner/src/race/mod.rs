@@ -23,8 +23,9 @@ use std::sync::Arc;
 
 /// A turn is this share of the forecast.
 const TURN: f64 = 0.125;
-/// The forecast of a search that does not lead counts this many times.
-const TRAILING: f64 = 8.0;
+/// The forecast of a search that does not lead counts this many times, at its root and below.
+const TRAILING: f64 = 32.0;
+const TRAILING_BELOW: f64 = 2.0;
 /// A dynamic program has taken up to 100 MB by the time that it has done this much work.
 const HEAVY: u64 = 400_000_000;
 /// A method that gave up is remembered as needing this many times the work that it did.
@@ -206,7 +207,9 @@ impl Race {
     /// Gives the favourite a turn, and returns the work that it did. Unless `may_share`, searches run to their end.
     pub fn step(&mut self, may_share: bool, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
         let mut lane = self.favourite().0;
-        if let Some(search) = self.prospect(lane).filter(|search| search.is_long) {
+        if let Some(search) =
+            self.prospect(lane).filter(|search| search.is_long && Some(search.engine) == self.leader())
+        {
             // The shared search goes on doubting its bound, but it cannot take up the other methods' work on the root.
             let others =
                 (0..self.lanes.len()).filter(|&lane| !matches!(Entrant::ALL[lane], Entrant::Search(_)));
@@ -256,10 +259,10 @@ impl Race {
         method.prospect(self.gap())
     }
 
-    /// A search that trails may go on at its root, where its bound may yet win. Below the root only the leader does.
+    /// A search that trails goes on slowly. At its root its bound may yet win, and below it its tree may prove small.
     fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
         match self.prospect(lane).filter(|own| Some(own.engine) != leader) {
-            Some(own) if own.nodes > 0 => f64::INFINITY,
+            Some(own) if own.nodes > 0 => TRAILING_BELOW,
             Some(_) => TRAILING,
             None => 1.0,
         }

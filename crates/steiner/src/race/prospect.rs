@@ -27,7 +27,9 @@ pub(super) fn best(prospects: &[Prospect]) -> Option<Engine> {
     if most_informed.nodes == 0 {
         return prospects.iter().min_by(|a, b| a.gap.total_cmp(&b.gap)).map(|prospect| prospect.engine);
     }
-    let growth = most_informed.tree_size.ln() / most_informed.gap;
+    // A dive that has not ended is taken to be half way.
+    let depths = if most_informed.has_dived { 1.0 } else { 2.0 };
+    let growth = depths * most_informed.tree_size.ln() / most_informed.gap;
     let log_work = |prospect: &Prospect| prospect.node_work.ln() + growth * prospect.gap;
     prospects.iter().min_by(|a, b| log_work(a).total_cmp(&log_work(b))).map(|prospect| prospect.engine)
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 /// A root that is not finished is expected to take this many times its work so far.
 pub(super) const UNFINISHED: f64 = 2.0;
 /// An estimate is believed up to this many times the work behind it, so that the other methods get no more.
-const BELIEVED: f64 = 32.0;
+const BELIEVED: f64 = 12.0;
 /// A search is long if it has this many times its work so far to go.
 const LONG: f64 = 8.0;
 
@@ -114,10 +114,7 @@ impl Method for Search {
     }
 
     fn prospect(&self, gap: Gap) -> Option<Prospect> {
-        // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
-        let is_known = |(tree, then): &(DepthFirst, Cost)| {
-            *then == gap.cutoff && (tree.leaves > 0 || self.bound >= gap.bound)
-        };
+        let has_dived = self.tree.as_ref().is_some_and(|(tree, _)| tree.leaves > 0);
         Some(Prospect {
             engine: self.engine,
             gap: self.gap(gap.cutoff),
@@ -125,8 +122,9 @@ impl Method for Search {
             nodes: self.tree.as_ref().map_or(0, |(tree, _)| tree.nodes),
             tree_size: self.tree_size(gap.cutoff),
             work: self.estimate(gap.cutoff),
-            has_dived: self.tree.as_ref().is_some_and(|(tree, _)| tree.leaves > 0),
-            is_long: self.tree.as_ref().is_some_and(is_known) && self.is_long(gap.cutoff),
+            has_dived,
+            // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
+            is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),
         })
     }
 

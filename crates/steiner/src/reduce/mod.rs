@@ -39,8 +39,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 
-/// Removing a share of the edges saves the other methods this many times that share of their work.
-const LEVERAGE: f64 = 2.0;
 /// A pass may take this share of the waiting method's forecast before it has removed anything.
 const GRACE: f64 = 0.5;
 
@@ -71,7 +69,7 @@ impl Run<'_> {
 
     /// Whether a pass that has done this `work`, and removed this `share` of the edges, should go on.
     pub fn still_pays(&self, work: u64, share: f64) -> bool {
-        !self.stopped() && (work as f64) < self.patience * (GRACE + LEVERAGE * share)
+        !self.stopped() && (work as f64) < self.patience * (GRACE + share)
     }
 
     fn work(&self) -> u64 {

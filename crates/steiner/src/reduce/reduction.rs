@@ -37,6 +37,8 @@ const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 2
 const LARGER_WORK: f64 = 6.0;
 const LEAST_HOPE: f64 = 0.02;
 
+/// The rate that is hoped for on a piece that has changed altogether.
+const FRESH_RATE: f64 = 0.2;
 /// The work for each edge of a pass that counts none itself.
 const PASS_WORK: u64 = 150;
 
@@ -57,10 +59,10 @@ impl Reduction {
         match self {
             Self::Cheap => (300.0, 0.5),
             Self::Dominance => (600.0, 0.3),
-            Self::Light => (1_500.0, 0.3),
-            Self::Shallow => (5_000.0, 0.3),
-            Self::Deep => (15_000.0, 0.3),
-            Self::SmallSides => (20_000.0, 0.1),
+            Self::Light => (1_500.0, 0.1),
+            Self::Shallow => (5_000.0, 0.1),
+            Self::Deep => (15_000.0, 0.1),
+            Self::SmallSides => (15_500.0, 0.1),
             Self::MediumSides | Self::LargeSides => (f64::INFINITY, 0.1),
         }
     }
@@ -104,6 +106,7 @@ impl Reduction {
             Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES, run),
             Self::LargeSides => sides::reduce(piece, LARGE_SIDES, run),
         }
+        // A race that goes on needs the network to stay as it is.
         if piece.race.is_none() {
             tidy(&mut piece.network, run);
         }
@@ -137,7 +140,7 @@ impl Yield {
         let changed = 1.0 - self.unchanged * (1.0 - changed);
         // The more has changed, the less its last rate says.
         let unknown = if self.has_run { changed * changed } else { 0.0 };
-        (self.rate + (1.0 - self.rate) * unknown * 0.5) * changed
+        (self.rate + (1.0 - self.rate) * unknown * FRESH_RATE) * changed
     }
 
     pub fn record(&mut self, work: u64, edges: usize, removed: f64) {

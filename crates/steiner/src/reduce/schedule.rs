@@ -6,7 +6,7 @@
 
 use super::piece::Piece;
 use super::reduction::{Reduction, Yield, apply, tidy};
-use super::{LEVERAGE, Run, degree, split};
+use super::{Run, degree, split};
 use crate::Technique;
 use crate::race::{Form, Outcome, Race};
 use std::sync::atomic::AtomicU64;
@@ -100,7 +100,7 @@ fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
     let forecast = |(reduction, known): (Reduction, Yield)| {
         let (share, stake) =
             if reduction.looks_first() { (known.share(0.0), 0.0) } else { (known.share(pruned), stake) };
-        (reduction, (known.work(piece.network.edge_count()) + stake) / (LEVERAGE * share))
+        (reduction, (known.work(piece.network.edge_count()) + stake) / share)
     };
     let allowed =
         Reduction::ALL.into_iter().zip(piece.course.yields).filter(|pair| pair.0.is_allowed(run.settings));

@@ -3,10 +3,10 @@
 //! An edge that none of them has is deleted, and one that all have is contracted. Sides share no edge, and an optimum
 //! can be changed in each without a change in the others, so all are solved on the same graph, side by side.
 
+use super::Run;
 use super::piece::Piece;
 use super::reduction::apply;
 use super::terminal_distances::{FAR, TerminalDistances};
-use super::{LEVERAGE, Run};
 use crate::Technique;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, Vertex};
@@ -52,8 +52,7 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         needless.extend(edges.iter().filter(|&&edge| uses[edge as usize] == 0));
         needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
     }
-    let saving =
-        LEVERAGE * run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
+    let saving = run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
     if piece.race.as_ref().is_some_and(|race| ALLOWANCE * saving <= race.stake() as f64) {
         return;
     }

@@ -124,7 +124,7 @@ impl Method for Subsets {
                 continue;
             };
             table.process(graph, digraph, sinks, seeds);
-            let work = std::mem::take(&mut table.work);
+            let work = 2 * std::mem::take(&mut table.work);
             (self.sets_done, self.work) = (self.sets_done + 1, self.work + work);
             self.size_work[0] += work;
             if table.labels.len() + table.waiting_labels + LABELS_PER_SET * table.catalogue.entries.len()
@@ -146,12 +146,13 @@ impl Method for Subsets {
         self.work
     }
 
-    /// The work for one size rises, levels off and falls, so this is a fair guess at the least that is to come.
+    /// The work for one size rises, levels off and falls. The faster it still rises, the higher that level.
     fn forecast(&self, _: Gap) -> f64 {
-        let whole_size =
-            self.size_work[0] as f64 * (1.0 + self.sets.len() as f64 / self.sets_done.max(1) as f64);
+        let [this, last] = self.size_work.map(|work| work as f64);
+        let whole = this * (1.0 + self.sets.len() as f64 / self.sets_done.max(1) as f64);
         let sizes_left = (self.part.graph().terminals().len() - self.size) as f64;
-        whole_size.max(self.size_work[1] as f64) * sizes_left / 2.0
+        let growth = if last > 0.0 { (whole / last / 1.5).max(1.0) } else { 1.0 };
+        whole.max(last) * sizes_left / 2.0 * growth
     }
 }
 

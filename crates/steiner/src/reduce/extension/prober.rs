@@ -148,7 +148,7 @@ impl Prober {
             }
             let Some(steps_left) = self.steps_left.checked_sub(1) else { return false };
             self.steps_left = steps_left;
-            self.work += 20 * size as u64;
+            self.work += (6 * size * size) as u64;
             let mut chosen = (0..count).filter(|index| choice >> index & 1 == 1);
             let fails = !chosen.all(|index| self.go_on(facts, leaf, size, base + index))
                 || self.is_beaten(facts)
