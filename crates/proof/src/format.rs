@@ -139,9 +139,12 @@ pub struct Dual {
     pub balances: Vec<(Vertex, u64)>,
     /// Prices on an arc's being used while its tail is entered by no other edge, which never happens.
     pub feeds: Vec<(Ends, u64)>,
+    /// A price on having fewer non-terminals than [`crate::search::Problem::least_non_terminals`], as no tree does.
+    pub count: u64,
 }
 
-/// A potential for each vertex, which the way from the root to `sink` must climb. It is 0 where not listed.
+/// A potential for each vertex, which the way from the root to `sink` must climb if the tree has that. It is 0
+/// where not listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layer {
     pub sink: Vertex,

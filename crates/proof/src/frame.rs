@@ -6,7 +6,7 @@ use crate::format::Record;
 use crate::rejection::{ensure, rejection};
 use std::io::{self, Read};
 
-pub const MAGIC: &[u8; 16] = b"gridwise proof 1";
+pub const MAGIC: &[u8; 16] = b"gridwise proof 2";
 
 /// The most that a record may take, compressed or not.
 pub const MAX_RECORD_BYTES: u64 = 1 << 30;
@@ -40,7 +40,10 @@ pub fn pad(packed: &mut Vec<u8>, least: usize) {
 }
 
 pub fn read_magic(input: &mut dyn Read) -> Verdict {
-    ensure!(read_up_to(input, MAGIC.len() as u64)? == MAGIC, "this is not a Gridwise certificate");
+    ensure!(
+        read_up_to(input, MAGIC.len() as u64)? == MAGIC,
+        "this is not a Gridwise certificate of this version"
+    );
     Ok(())
 }
 

@@ -115,7 +115,7 @@ impl Dice<'_> {
     fn dual(&mut self) -> Dual {
         let scale = self.0.random_range(1..3);
         let layers = self.some(3, |dice| {
-            let sink = dice.likely_terminal();
+            let sink = if dice.0.random() { dice.vertex() } else { dice.likely_terminal() };
             let mut vertices = dice.walk(sink);
             vertices.dedup();
             Layer {
@@ -134,6 +134,7 @@ impl Dice<'_> {
             tolls: self.some(8, |dice| (dice.vertex(), dice.0.random_range(-3..12))),
             balances: self.some(1, |dice| (dice.vertex(), dice.0.random_range(0..3))),
             feeds: self.some(1, |dice| (dice.edge(), dice.0.random_range(0..3))),
+            count: if self.0.random_ratio(1, 4) { self.0.random_range(0..6) } else { 0 },
         }
     }
 

@@ -83,6 +83,8 @@ techniques! {
     StarBound = "star-bound",
     /// The bound by a covering problem that the graph contains, with lookahead.
     CoverBound = "cover-bound",
+    /// Its row that asks for as many non-terminals as any tree must have.
+    Counting = "counting",
     /// Dives and annealing from the root's relaxation, beside the search.
     Exploring = "exploring",
     /// The dual-ascent bound at the nodes of parts that no other bound suits.
@@ -113,6 +115,7 @@ const CHECKABLE: &[Technique] = &[
     Technique::FlowBound,
     Technique::StarBound,
     Technique::CoverBound,
+    Technique::Counting,
     Technique::Exploring,
     Technique::DualAscent,
     Technique::ReducedCosts,

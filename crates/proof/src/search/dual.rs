@@ -28,9 +28,20 @@ struct Prices {
 }
 
 /// Returns the node's bound, which is `Cost::MAX` if it holds no tree below the target.
-pub(super) fn apply(problem: &Problem, node: &mut Node, dual: &Dual, target: Cost) -> Verdict<Cost> {
+/// Every tree has at `least` so many non-terminals.
+pub(super) fn apply(
+    problem: &Problem,
+    node: &mut Node,
+    dual: &Dual,
+    least: u64,
+    target: Cost,
+) -> Verdict<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
     node.ensure_required(dual.root)?;
+    ensure!(
+        dual.count == 0 || problem.is_terminal[dual.root as usize],
+        "nothing enters the root, so it is not counted"
+    );
     node.direct_from(dual.root);
     let entries = node.drop_dead_ends(problem);
     let unreachable =
@@ -39,7 +50,7 @@ pub(super) fn apply(problem: &Problem, node: &mut Node, dual: &Dual, target: Cos
     if node.vertices().any(|vertex| node.is_required[vertex as usize] && is_lost(vertex)) {
         return Ok(Cost::MAX);
     }
-    let prices = Prices::new(problem, node, &entries, dual)?;
+    let prices = Prices::new(problem, node, &entries, dual, least)?;
     let unit = Scaled::from(dual.scale) * Scaled::from(problem.divisor);
     let slack = Scaled::from(target.saturating_sub(1) / problem.divisor) * unit - prices.bound;
     if slack < 0 || !eliminate(problem, node, &entries, dual.root, &prices, slack) {
@@ -49,14 +60,14 @@ pub(super) fn apply(problem: &Problem, node: &mut Node, dual: &Dual, target: Cos
 }
 
 impl Prices {
-    fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual) -> Verdict<Self> {
+    fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual, least: u64) -> Verdict<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
         let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
         let mut potential = vec![0; vertex_count];
         for layer in &dual.layers {
-            node.ensure_required(layer.sink)?;
-            prices.charge_layer(entries, dual.root, layer, &mut potential)?;
+            ensure!((layer.sink as usize) < vertex_count, "a layer's sink is no vertex");
+            prices.charge_layer(node, entries, dual.root, layer, &mut potential)?;
         }
         prices.charge_table(node, dual.root, &dual.table)?;
         for &(vertex, price) in &dual.balances {
@@ -77,6 +88,12 @@ impl Prices {
                 others.for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(price));
             }
         }
+        prices.bound += Scaled::from(dual.count) * Scaled::from(least);
+        for vertex in
+            node.vertices().filter(|&vertex| dual.count > 0 && !problem.is_terminal[vertex as usize])
+        {
+            entries.of(vertex).for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(dual.count));
+        }
         let mut tolls = vec![0; vertex_count];
         for &(vertex, toll) in &dual.tolls {
             ensure!((vertex as usize) < vertex_count, "a toll is on no vertex");
@@ -91,6 +108,7 @@ impl Prices {
     /// `potential` is all zeros, before and after.
     fn charge_layer(
         &mut self,
+        node: &Node,
         entries: &Entries,
         root: Vertex,
         layer: &Layer,
@@ -102,7 +120,13 @@ impl Prices {
             ensure!(potential.get(vertex as usize) == Some(&0), "vertex {vertex} is repeated or unknown");
             potential[vertex as usize] = value;
         }
-        self.bound += Scaled::from(potential[layer.sink as usize]) - Scaled::from(potential[root as usize]);
+        let height = Scaled::from(potential[layer.sink as usize]) - Scaled::from(potential[root as usize]);
+        if node.is_required[layer.sink as usize] {
+            self.bound += height;
+        } else {
+            // The climb is certain only if the tree enters the sink.
+            entries.of(layer.sink).for_each(|(arc, _)| self.reduced[arc] += height);
+        }
         ensure!(layer.vertices.iter().all(|&vertex| (vertex as usize) < potential.len()), "no such vertex");
         for &head in &layer.vertices {
             for (arc, tail) in entries.of(head) {

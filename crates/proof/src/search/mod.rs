@@ -3,6 +3,7 @@
 //! Suppose that it has, and fix one optimal tree whose leaves are all terminals. Everything here is a
 //! deduction about that one tree, and no tie is ever broken, so deductions from different runs combine.
 
+mod count;
 mod coverage;
 mod dual;
 mod node;
@@ -55,6 +56,8 @@ pub struct Search {
     current: Frame,
     /// What is assumed or learned on the way to the current node, in order.
     facts: Vec<Literal>,
+    /// Worked out when a dual first needs it.
+    least_non_terminals: Option<u64>,
 }
 
 #[derive(Default)]
@@ -69,7 +72,14 @@ struct Frame {
 
 impl Search {
     pub fn new(problem: Arc<Problem>, target: Cost) -> Self {
-        Self { problem, target, above: Vec::new(), current: Frame::default(), facts: Vec::new() }
+        Self {
+            problem,
+            target,
+            above: Vec::new(),
+            current: Frame::default(),
+            facts: Vec::new(),
+            least_non_terminals: None,
+        }
     }
 
     /// What was shown of trees below one target also holds below a lower one.
@@ -169,7 +179,11 @@ impl Search {
     fn apply(&mut self, dual: &Dual) -> Verdict {
         if !self.is_refuted() {
             let mut node = self.node();
-            let bound = dual::apply(&self.problem, &mut node, dual, self.target)?;
+            if dual.count > 0 && self.least_non_terminals.is_none() {
+                self.least_non_terminals = Some(self.problem.least_non_terminals());
+            }
+            let least = self.least_non_terminals.unwrap_or(0);
+            let bound = dual::apply(&self.problem, &mut node, dual, least, self.target)?;
             self.current.bound = self.current.bound.max(bound);
             self.current.node = Some((node.pack(&self.problem), self.facts.len()));
         }

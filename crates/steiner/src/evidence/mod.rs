@@ -29,7 +29,7 @@ use proof::search::Problem;
 use search::Failure;
 
 /// The graph as the checker sees it.
-fn problem_of(graph: &Graph) -> Problem {
+pub(crate) fn problem_of(graph: &Graph) -> Problem {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
     Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied())
 }

@@ -108,7 +108,7 @@ fn mutate_moves(moves: &mut Vec<Move>, random: &mut Random) {
 fn mutate_dual(dual: &mut Dual, random: &mut Random) {
     let mut price = dual.scale;
     inflate(&mut price, random);
-    match random.random_range(0..12) {
+    match random.random_range(0..13) {
         0 => dual.root = vertex(random),
         1 => dual.scale = if random.random() { price } else { dual.scale / 2 },
         2 => dual.tolls.push((vertex(random), (price as i64).wrapping_mul(random.random_range(-2..3)))),
@@ -126,6 +126,7 @@ fn mutate_dual(dual: &mut Dual, random: &mut Random) {
             .choose_mut(random)
             .into_iter()
             .for_each(|value| *value = value.wrapping_add(price as u32)),
+        8 => dual.count = price,
         _ => match dual.layers.choose_mut(random) {
             Some(layer) if random.random_ratio(1, 5) => layer.sink = vertex(random),
             Some(layer) if random.random_ratio(1, 4) => mutate_list(&mut layer.vertices, random),

@@ -6,124 +6,173 @@
 use super::model::{DearArc, HARD, Model, Row};
 use crate::bound::arc;
 use crate::disjoint_sets::DisjointSets;
-use crate::graph::{Graph, Vertex};
+use crate::graph::{Graph, Neighbour, Vertex};
 
-/// A cut is worth its row if the way across costs at least a typical price over this.
-const LEAST_SURCHARGE: f32 = 8.0;
+/// A set is loose if the way out of it costs this part of a typical price more than the ways within.
+const LEAST_SURCHARGE: f32 = 0.125;
+/// A cut is worth its row if the shares miss it by this much.
+const LEAST_VIOLATION: f32 = 0.15;
 /// Each cut takes a pass over the graph.
-const MOST_AT_ONCE: usize = 8;
+const MOST_AT_ONCE: usize = 16;
 /// The cuts may name this many vertices and arcs for each edge of the graph.
 const MEMORY: usize = 16;
 
+/// Vertices that nothing joins to the others at this level.
+struct Loose {
+    holds: Vec<bool>,
+    level: i64,
+}
+
+/// Where a search from the root stopped, short of a loose set.
+struct Border {
+    is_outside: Vec<bool>,
+    /// The non-terminals with an edge to the set at its level. Sorted.
+    rim: Vec<Vertex>,
+    /// The other ways in: each head, and its edge.
+    crossing: Vec<(Vertex, Neighbour)>,
+}
+
 impl Model {
-    /// Adds a row for each set that the `chosen` vertices join to the root only at a high cost, or not at all.
-    /// Says whether there was one.
-    pub fn separate(&mut self, graph: &Graph, chosen: &[bool]) -> bool {
+    /// Looks for violated cuts between the vertices that have more than `least_share`. Says whether there was one.
+    pub fn separate(&mut self, graph: &Graph, shares: &[f32], least_share: f32) -> bool {
         let before = self.rows.len();
-        for (core, level) in self.loose_sets(graph, chosen) {
-            self.add_cut(graph, &core, level);
+        let size = |row: &Row| row.members.len() + row.choices.len() + row.arcs.len();
+        if self.rows[self.first_cut..].iter().map(size).sum::<usize>() <= MEMORY * graph.edges().len() {
+            let sets = self.loose_sets(graph, |vertex| shares[vertex as usize] > least_share);
+            self.work += (40 + 20 * sets.len() as u64) * graph.edges().len() as u64;
+            sets.iter().for_each(|set| self.add_cut(graph, set, shares));
         }
         self.rows.len() > before
     }
 
-    /// Kruskal's algorithm on the `chosen` vertices finds the sets, each with the level up to which nothing leaves it.
-    fn loose_sets(&mut self, graph: &Graph, chosen: &[bool]) -> Vec<(Vec<bool>, i64)> {
-        let sizes = self.rows[self.first_cut..]
-            .iter()
-            .map(|row| row.members.len() + row.choices.len() + row.arcs.len());
-        if sizes.sum::<usize>() > MEMORY * graph.edges().len() {
-            return Vec::new();
-        }
-        self.work += 40 * graph.edges().len() as u64;
+    /// Kruskal's algorithm on the chosen vertices.
+    fn loose_sets(&self, graph: &Graph, is_chosen: impl Fn(Vertex) -> bool) -> Vec<Loose> {
+        let vertices = 0..graph.vertex_count() as Vertex;
         let mut found = Vec::new();
         let mut report = |sets: &mut DisjointSets, name: Vertex, level: i64| {
             if found.len() < MOST_AT_ONCE && sets.find(self.root) != name {
-                found.push((
-                    (0..chosen.len() as Vertex).map(|vertex| sets.find(vertex) == name).collect(),
+                found.push(Loose {
+                    holds: vertices.clone().map(|vertex| sets.find(vertex) == name).collect(),
                     level,
-                ));
+                });
             }
         };
-        let least = (self.typical_price / LEAST_SURCHARGE) as i64;
-        let inside = self.costs.iter().copied().zip(graph.edges().iter().map(|edge| edge.ends));
-        let mut edges: Vec<_> =
-            inside.filter(|(_, ends)| ends.iter().all(|&end| chosen[end as usize])).collect();
+        let edges = self.costs.iter().copied().zip(graph.edges().iter().map(|edge| edge.ends));
+        let mut edges: Vec<_> = edges.filter(|(_, ends)| ends.iter().all(|&end| is_chosen(end))).collect();
         edges.sort_unstable();
-        let mut sets = DisjointSets::new(chosen.len());
-        // The level at which each set was formed, if it has a non-terminal. The other sets have their rows.
-        let mut formed: Vec<Option<i64>> = vec![None; chosen.len()];
+        let mut sets = DisjointSets::new(vertices.len());
+        // The level at which each set was formed. Single vertices and sets of terminals have their rows already.
+        let mut formed: Vec<Option<i64>> = vec![None; vertices.len()];
         for (level, ends) in edges {
             let names = ends.map(|end| sets.find(end));
             if names[0] == names[1] {
                 continue;
             }
+            let is_far = |since: &i64| (level - since) as f32 > LEAST_SURCHARGE * self.typical_price;
             for name in names {
-                if let Some(since) = formed[name as usize].filter(|since| level - since > least) {
-                    report(&mut sets, name, since);
+                if let Some(since) = formed[name as usize].filter(is_far) {
+                    report(&mut sets, name, since.midpoint(level));
                 }
             }
             sets.join(names);
             let is_mixed = |&name: &Vertex| formed[name as usize].is_some() || !graph.is_terminal(name);
             formed[names[0] as usize] = names.iter().any(is_mixed).then_some(level);
         }
-        for name in 0..chosen.len() as Vertex {
+        for name in vertices.clone() {
             if let Some(since) = formed[name as usize].filter(|_| sets.find(name) == name) {
-                report(&mut sets, name, since + least);
+                report(&mut sets, name, since + self.typical_price as i64 / 2);
             }
         }
         found
     }
 
-    /// The rim of the set is the non-terminals that have an edge to it up to `level`.
-    fn add_cut(&mut self, graph: &Graph, core: &[bool], level: i64) {
-        self.work += 20 * graph.edges().len() as u64;
-        let Some(&sink) = graph.terminals().iter().find(|&&terminal| core[terminal as usize]) else { return };
-        let is_rim = |vertex: Vertex| {
-            let mut around = graph.neighbours(vertex).iter();
-            !graph.is_terminal(vertex)
-                && around.any(|next| core[next.vertex as usize] && self.costs[next.edge as usize] <= level)
-        };
-        // All that the root does not reach around the set and its rim goes into the cut.
-        let (mut is_outside, mut pending) = (vec![false; core.len()], vec![self.root]);
-        is_outside[self.root as usize] = true;
-        let (mut choices, mut crossing) = (Vec::new(), Vec::new());
+    fn border(&self, graph: &Graph, set: &Loose) -> Border {
+        let is_tie =
+            |next: &Neighbour| set.holds[next.vertex as usize] && self.costs[next.edge as usize] <= set.level;
+        let mut border =
+            Border { is_outside: vec![false; set.holds.len()], rim: Vec::new(), crossing: Vec::new() };
+        border.is_outside[self.root as usize] = true;
+        let mut pending = vec![self.root];
         while let Some(tail) = pending.pop() {
-            for next in graph.neighbours(tail) {
-                if core[next.vertex as usize] {
-                    crossing.push(([tail, next.vertex], arc(next.edge, tail, next.vertex)));
-                } else if is_outside[next.vertex as usize] {
+            for &next in graph.neighbours(tail) {
+                if set.holds[next.vertex as usize] {
+                    border.crossing.push((next.vertex, Neighbour { vertex: tail, ..next }));
+                } else if border.is_outside[next.vertex as usize] {
                     continue;
-                } else if is_rim(next.vertex) {
-                    choices.push(next.vertex);
+                } else if !graph.is_terminal(next.vertex) && graph.neighbours(next.vertex).iter().any(is_tie)
+                {
+                    border.rim.push(next.vertex);
                 } else {
-                    is_outside[next.vertex as usize] = true;
+                    border.is_outside[next.vertex as usize] = true;
                     pending.push(next.vertex);
                 }
             }
         }
-        choices.sort_unstable();
-        choices.dedup();
-        let is_member =
-            |vertex: &Vertex| !is_outside[*vertex as usize] && choices.binary_search(vertex).is_err();
-        let others = (0..core.len() as Vertex).filter(is_member).filter(|&vertex| vertex != sink);
-        let members: Vec<Vertex> = [sink].into_iter().chain(others).collect();
-        let is_known =
-            self.rows[self.first_cut..].iter().any(|row| row.members == members && row.choices == choices);
-        let is_cheap =
-            |&(_, arc): &(_, usize)| (self.spare[arc] as f32) < self.typical_price / LEAST_SURCHARGE / 4.0;
-        if is_known || crossing.iter().any(is_cheap) {
-            return;
-        }
-        let arcs = crossing.into_iter().map(|(ends, arc)| self.column_of(ends, arc)).collect();
-        self.rows.push(Row { members, choices, arcs, penalty: HARD });
+        border.rim.sort_unstable();
+        border.rim.dedup();
+        // A vertex that has only dear ways in is harder to pass than to buy, so its arcs make the stronger row.
+        border.rim.retain(|&head| {
+            let ways_in =
+                || graph.neighbours(head).iter().filter(|from| border.is_outside[from.vertex as usize]);
+            let is_easy = ways_in().any(|from| (self.spare(head, from) as f32) < self.typical_price / 2.0);
+            border.crossing.extend(ways_in().filter(|_| !is_easy).map(|&from| (head, from)));
+            is_easy
+        });
+        border
     }
 
-    fn column_of(&mut self, [tail, head]: [Vertex; 2], arc: usize) -> u32 {
+    /// The cut holds all that the root does not reach around the set and its rim.
+    fn add_cut(&mut self, graph: &Graph, set: &Loose, shares: &[f32]) {
+        let Border { is_outside, rim, crossing } = self.border(graph, set);
+        let share = |vertex: Vertex| shares[vertex as usize];
+        let is_member = |vertex: &Vertex| !is_outside[*vertex as usize] && rim.binary_search(vertex).is_err();
+        let mut members: Vec<Vertex> = (0..graph.vertex_count() as Vertex).filter(is_member).collect();
+        // The row binds if its first member is in, so that is the likeliest one.
+        let rank = |vertex: Vertex| {
+            (graph.is_terminal(vertex), (8.0 * share(vertex)).round() as u32, graph.neighbours(vertex).len())
+        };
+        let first =
+            (0..members.len()).max_by_key(|&index| rank(members[index])).expect("the set is not empty");
+        members.swap(0, first);
+        let violation = share(members[0]) - rim.iter().copied().map(share).sum::<f32>();
+        let is_known = |row: &Row| row.members == members && row.choices == rim;
+        let is_cheap = |&(head, from): &(Vertex, Neighbour)| {
+            (self.spare(head, &from) as f32) < LEAST_SURCHARGE / 4.0 * self.typical_price
+        };
+        if violation < LEAST_VIOLATION
+            || crossing.iter().any(is_cheap)
+            || self.rows[self.first_cut..].iter().any(is_known)
+        {
+            return;
+        }
+        let mut arcs: Vec<u32> =
+            crossing.into_iter().map(|(head, from)| self.column_of(graph, head, from)).collect();
+        arcs.sort_unstable();
+        arcs.dedup();
+        self.rows.push(Row { members, choices: rim, arcs, penalty: HARD });
+    }
+
+    fn spare(&self, head: Vertex, from: &Neighbour) -> i64 {
+        self.spare[arc(from.edge, from.vertex, head)]
+    }
+
+    fn column_of(&mut self, graph: &Graph, head: Vertex, mut from: Neighbour) -> u32 {
+        // A non-terminal's arcs from terminals cross the same rows, so the cheapest of like ones stands for them all.
+        if !graph.is_terminal(head) && graph.is_terminal(from.vertex) {
+            let size = |from: &Neighbour| self.spare(head, from).checked_ilog2();
+            let alike = graph
+                .neighbours(head)
+                .iter()
+                .filter(|other| graph.is_terminal(other.vertex) && size(other) == size(&from));
+            from = alike.copied().min_by_key(|other| self.spare(head, other)).unwrap_or(from);
+        }
+        let tail = from.vertex;
+        self.work += self.dear_arcs.len() as u64;
         if let Some(known) = self.dear_arcs.iter().position(|known| known.ends == [tail, head]) {
             return known as u32;
         }
         let column = self.dear_arcs.len() as u32;
-        self.dear_arcs.push(DearArc { ends: [tail, head], price: self.spare[arc] });
+        self.dear_arcs.push(DearArc { ends: [tail, head], price: self.spare(head, &from) });
         for row in self.rows[..self.first_cut].iter_mut().filter(|row| !row.choices.is_empty()) {
             if row.members.contains(&head) && !row.members.contains(&tail) && !row.choices.contains(&tail) {
                 row.arcs.push(column);

@@ -42,6 +42,7 @@ pub struct Probe {
     deduced: Vec<Decision>,
     shares: Vec<f32>,
     pub(super) multipliers: Vec<f32>,
+    pub(super) count_multiplier: f32,
 }
 
 impl Lookahead {
@@ -56,7 +57,7 @@ impl Lookahead {
         self.choose(residual, count);
         self.decide(residual);
         vectorise!(self.solve(residual));
-        self.work += 1000 + 24 * residual.size();
+        self.work += 1000 + 28 * residual.size();
     }
 
     /// By lane.
@@ -70,6 +71,7 @@ impl Lookahead {
         probe.shares.extend(self.sweeper.shares.iter().map(|share| share.0[lane]));
         probe.multipliers.clear();
         probe.multipliers.extend(self.sweeper.multipliers.iter().map(|multiplier| multiplier.0[lane]));
+        probe.count_multiplier = self.sweeper.count_multiplier.0[lane];
         probe.forced.clear();
         probe.deduced.clear();
         let Some(child) = self.tried.get(lane) else { return };
@@ -157,6 +159,13 @@ impl Lookahead {
                 None => (0..LANES).for_each(|lane| bounds[lane] += exact[lane]),
             }
         }
+        if residual.lacking > 0 {
+            let exact = self.sweeper.count_multiplier.0.map(|multiplier| whole(multiplier, HARD));
+            (0..LANES).for_each(|lane| bounds[lane] += exact[lane] * i64::from(residual.lacking));
+            for reduced in &mut reduced[..residual.vertices] {
+                (0..LANES).for_each(|lane| reduced[lane] -= exact[lane]);
+            }
+        }
         for (reduced, &[out, inside]) in reduced.iter().zip(&self.decided) {
             for lane in 0..LANES {
                 let is_used = has(inside, lane) | (!has(out, lane) & (reduced[lane] < 0));
@@ -171,6 +180,7 @@ impl Probe {
     pub fn copy_from(&mut self, other: &Self) {
         self.forced.clone_from(&other.forced);
         self.deduced.clone_from(&other.deduced);
+        self.count_multiplier = other.count_multiplier;
         self.shares.clone_from(&other.shares);
         self.multipliers.clone_from(&other.multipliers);
     }
@@ -184,6 +194,7 @@ impl Residual {
             .iter_mut()
             .zip(&probe.multipliers)
             .for_each(|(row, &multiplier)| row.multiplier = multiplier);
+        self.count_multiplier = probe.count_multiplier;
         probe.forced.iter().chain(&probe.deduced).all(|&decision| self.decide(decision))
     }
 }

@@ -29,10 +29,11 @@ const MOST_UNSEEN: f32 = 8.0;
 /// The floors that are tried are this many quantiles of the edges' costs.
 const FLOORS: usize = 16;
 
-/// A tree that has the `members` has one of the `choices`, or costs `penalty` more.
+/// A tree that has the first of the `members` has one of the `choices` or `arcs`, or costs `penalty` more.
 pub(super) struct Row {
-    /// Some terminals, or one non-terminal.
+    /// With the choices, they are a set that the tree must enter.
     pub members: Vec<Vertex>,
+    /// Sorted.
     pub choices: Vec<Vertex>,
     /// The dear arcs that also meet it, by their places in the model.
     pub arcs: Vec<u32>,

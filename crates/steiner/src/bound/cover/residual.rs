@@ -50,12 +50,16 @@ pub struct Residual {
     pub(super) vertices: usize,
     pub(super) rows: Vec<Row>,
     choices: Vec<u32>,
+    /// One more row: at least so many of the undecided vertices are in. It is gone if that is 0.
+    pub(super) lacking: u32,
+    pub(super) count_multiplier: f32,
 }
 
 impl Hint for Residual {
     fn copy_from(&mut self, other: &Self) {
         self.statuses.clone_from(&other.statuses);
         (self.constant, self.vertices) = (other.constant, other.vertices);
+        (self.lacking, self.count_multiplier) = (other.lacking, other.count_multiplier);
         self.columns.clone_from(&other.columns);
         self.rows.clone_from(&other.rows);
         self.choices.clone_from(&other.choices);
@@ -74,9 +78,9 @@ const IN: u32 = u32::MAX - 2;
 const OUT: u32 = u32::MAX - 1;
 
 impl Residual {
-    /// All of the model, not yet shrunk.
-    pub fn new(model: &Model, graph: &Graph) -> Self {
-        let mut this = Self { constant: model.ascent, ..Self::default() };
+    /// All of the model, not yet shrunk. Every tree has at `least` so many non-terminals.
+    pub fn new(model: &Model, graph: &Graph, least: u32) -> Self {
+        let mut this = Self { constant: model.ascent, lacking: least, ..Self::default() };
         this.statuses.resize(graph.vertex_count(), Status::In);
         let mut places = vec![NONE; graph.vertex_count()];
         for vertex in graph.non_terminals() {
@@ -113,6 +117,11 @@ impl Residual {
     /// The undecided vertices, each with how much of it the LP uses.
     pub fn shares(&self) -> impl Iterator<Item = (Vertex, f32)> {
         self.columns[..self.vertices].iter().map(|column| (column.name, column.share))
+    }
+
+    /// Decisions mostly raise the number of vertices that the LP uses, so a count that is slack is of no more use.
+    pub fn drop_slack_count(&mut self) {
+        self.lacking = if self.count_multiplier > 0.0 { self.lacking } else { 0 };
     }
 
     /// False if the decision contradicts what is known.
@@ -189,6 +198,7 @@ impl Residual {
             };
             places.push([kept, IN, OUT][status as usize]);
             self.constant += if status == Status::In { column.price } else { 0 };
+            self.lacking = self.lacking.saturating_sub(u32::from(status == Status::In));
             self.columns[kept as usize] = column;
             kept += u32::from(status == Status::Free);
             self.vertices += usize::from(status == Status::Free && index < vertices);

@@ -8,7 +8,7 @@ use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
 
 const SWEEPS: usize = 11;
 /// The first step's length is this over a typical price, and each is `GROWTH` times the last.
-const FIRST_LENGTH: f32 = 0.7;
+const FIRST_LENGTH: f32 = 0.8;
 const GROWTH: f32 = 1.25;
 /// A share overshoots by this part of its move.
 const MOMENTUM: f32 = 0.3;
@@ -24,6 +24,7 @@ pub struct Sweeper {
     pub shares: Vec<Lanes>,
     targets: Vec<Lanes>,
     pub multipliers: Vec<Lanes>,
+    pub count_multiplier: Lanes,
     /// The rows again, packed: their columns with any member last, and their penalties.
     columns: Vec<u32>,
     penalties: Vec<f32>,
@@ -54,6 +55,9 @@ impl Sweeper {
         self.load_columns(simd, residual, decided, length);
         for _ in 0..SWEEPS {
             self.sweep(simd, length);
+            if residual.lacking > 0 {
+                self.project_count(simd, residual, length);
+            }
             self.step(simd);
             length *= GROWTH;
         }
@@ -63,6 +67,9 @@ impl Sweeper {
     fn load_rows(&mut self, residual: &Residual) {
         self.reduced.clear();
         self.reduced.extend(residual.columns.iter().map(|column| column.price as f32));
+        let count_multiplier = if residual.lacking > 0 { residual.count_multiplier } else { 0.0 };
+        self.count_multiplier = Lanes([count_multiplier; LANES]);
+        self.reduced[..residual.vertices].iter_mut().for_each(|reduced| *reduced -= count_multiplier);
         self.multipliers.resize(residual.rows.len(), Lanes::default());
         self.penalties.clear();
         self.penalties.extend(residual.rows.iter().map(|row| row.penalty as f32));
@@ -124,6 +131,23 @@ impl Sweeper {
         }
     }
 
+    /// Like any row, but each vertex counts for at most 1.
+    #[inline(always)]
+    fn project_count<S: Simd>(&mut self, simd: S, residual: &Residual, length: f32) {
+        let (zero, one) = (Wide::splat(simd, 0.0), Wide::splat(simd, 1.0));
+        let targets = &mut self.targets[..residual.vertices];
+        let mut lack = Wide::splat(simd, residual.lacking as f32);
+        for target in targets.iter() {
+            lack = lack - target.get(simd).max(zero).min(one);
+        }
+        let old = self.count_multiplier.get(simd);
+        let change = (lack * Wide::splat(simd, 1.0 / (length * (targets.len() + 1) as f32))).max(zero - old);
+        self.count_multiplier.set(old + change);
+        for target in targets {
+            target.set(change.mul_add(Wide::splat(simd, length), target.get(simd)));
+        }
+    }
+
     /// Moves the shares to their targets, and lengthens the next step.
     #[inline(always)]
     fn step<S: Simd>(&mut self, simd: S) {
@@ -155,7 +179,9 @@ impl Block<'_> {
     fn project<S: Simd>(&mut self, simd: S, width: usize, has_member: bool) {
         let (zero, one, length) =
             (Wide::splat(simd, 0.0), Wide::splat(simd, 1.0), Wide::splat(simd, self.length));
-        let stride = Wide::splat(simd, 1.0 / (self.length * width as f32));
+        // Most targets of a long row are below 0, where they do not resist.
+        let stiffness = (width * width.min(3)) as f32;
+        let stride = Wide::splat(simd, 1.0 / (self.length * stiffness.sqrt()));
         let rows = self.columns.chunks_exact(width).zip(self.penalties).zip(&mut *self.multipliers);
         for ((columns, &penalty), multiplier) in rows {
             let (choices, member) = columns.split_at(width - usize::from(has_member));

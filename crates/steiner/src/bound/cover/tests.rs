@@ -32,7 +32,7 @@ fn district(random: &mut Random) -> Graph {
     for hub in 0..HUBS {
         costs.insert([hub, HUBS + hub * towns / HUBS], 100);
         if hub > 0 {
-            costs.insert([hub - 1, hub], *[50, 100, 400].choose(random).unwrap());
+            costs.insert([hub - 1, hub], *[20, 50, 100, 400].choose(random).unwrap());
         }
     }
     let edges = costs.into_iter().map(|(ends, cost): (_, Cost)| Edge { ends, cost: cost * factor }).collect();
@@ -68,9 +68,13 @@ fn no_lane_overrates_a_tree_or_loses_one_below_the_threshold() {
         let &(guide, cutoff) = trees.choose(random).unwrap();
         let mut model = Model::fitted(&graph, &chosen(&graph, guide), &notes, &|| false);
         for _ in 0..random.random_range(0..12) {
-            model.separate(&graph, &chosen(&graph, random.random()));
+            let share =
+                |vertex| if vertex < HUBS { *[0.0, 0.0, 0.2, 1.0].choose(random).unwrap() } else { 1.0 };
+            let shares: Vec<f32> = (0..graph.vertex_count() as u32).map(share).collect();
+            model.separate(&graph, &shares, 0.5);
         }
-        let (mut residual, mut probe) = (Residual::new(&model, &graph), Probe::default());
+        let least = trees.iter().map(|tree| tree.0.count_ones()).min().unwrap();
+        let (mut residual, mut probe) = (Residual::new(&model, &graph, least), Probe::default());
         let mut lookahead = Lookahead::new(model.typical_price);
         let mut is_open = residual.shrink(&model, &mut Vec::new(), &notes);
         while is_open && residual.vertices > 0 {
@@ -87,6 +91,7 @@ fn no_lane_overrates_a_tree_or_loses_one_below_the_threshold() {
             let decision = lookahead.tried()[lane].decision;
             lookahead.probe(lane, &residual, Some(model.scale.threshold(cutoff)), &mut probe);
             *seen.entry("forced vertices").or_insert(0) += probe.forced.len();
+            *seen.entry("counts").or_insert(0) += usize::from(probe.count_multiplier > 0.0);
             trees.retain(|tree| obeys(tree.0, decision) && tree.1 < cutoff);
             is_open = residual.decide(decision)
                 && residual.follow(&probe)
@@ -104,6 +109,10 @@ fn no_lane_overrates_a_tree_or_loses_one_below_the_threshold() {
             ("sets", sets),
             ("ascents", usize::from(model.ascent > 0)),
             ("cuts", model.rows.len() - model.first_cut),
+            (
+                "cuts without terminals",
+                model.rows[model.first_cut..].iter().filter(|row| row.members[0] < HUBS).count(),
+            ),
             ("dear arcs", model.dear_arcs.len()),
         ];
         features.into_iter().for_each(|(name, count)| *seen.entry(name).or_insert(0) += count);

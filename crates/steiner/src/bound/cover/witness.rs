@@ -1,9 +1,10 @@
 //! A probe's bound in the checker's terms.
 //!
-//! A row of several terminals is the cut around them and its choices. A row of one vertex, like a floor, is a price
+//! A row of several members is the cut around them and its choices. A row of one vertex, like a floor, is a price
 //! on each choice's arc to it needing another to feed it, and the checker's tolls do the rest.
 
 use super::lookahead::whole;
+use super::model::HARD;
 use super::{Model, Probe, Residual};
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
@@ -50,6 +51,7 @@ impl Model {
         }
         feeds.retain(|&([tail, _], _)| status(tail) != Status::Out);
         let tolls = (0..residual.statuses.len() as Vertex).map(|vertex| (vertex, i64::MAX)).collect();
-        Dual { root: self.root, scale: 1 << self.scale.up(), layers, tolls, feeds, ..Dual::default() }
+        let count = whole(probe.count_multiplier, HARD) as u64 * unit;
+        Dual { root: self.root, scale: 1 << self.scale.up(), layers, tolls, feeds, count, ..Dual::default() }
     }
 }

@@ -6,7 +6,7 @@ use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
 use crate::branch::Part;
 use crate::branch::hints::Hints;
-use crate::evidence::Notes;
+use crate::evidence::{Notes, problem_of};
 use crate::graph::{Edge, Graph, Vertex};
 use crate::settings::Technique;
 use search::{Context, Cost, Decision};
@@ -18,13 +18,18 @@ const WARMING_RUNS: usize = 6;
 const SHRINKAGE: f32 = 2.5;
 /// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
 const WHOLE: f32 = 0.5;
-/// The root looks for cuts between the vertices that have more than this share.
-const SUPPORT: f32 = 0.1;
+/// Cuts are looked for between the vertices that have more than each of these shares.
+const SUPPORTS: [f32; 4] = [0.05, 0.25, 0.5, 0.75];
+/// Unless the LP's solution is whole, the search does this many times the work of looking for cuts.
+const PATIENCE: u64 = 16;
+/// New rows cost the ancestors their states, so it also waits for its work to grow by one part in this many.
+const ROUNDS: u64 = 32;
 
 pub struct Node {
     part: Arc<Part>,
     notes: Notes,
     model: Model,
+    least_non_terminals: u32,
     residual: Residual,
     ancestors: Hints<Parent>,
     lookahead: Lookahead,
@@ -32,6 +37,8 @@ pub struct Node {
     parent: Parent,
     probe: Probe,
     places: Vec<u32>,
+    /// The work at which to look for cuts again.
+    next_separation: u64,
     other_work: u64,
 }
 
@@ -69,14 +76,21 @@ impl Node {
         let best = context.best().and_then(|best| part.tree_of(&best.bytes));
         let guide = best.unwrap_or_else(|| part.first_tree()).vertices(&part.graph);
         let model = Model::fitted(&part.graph, &guide, &notes, &|| context.interrupted());
+        let counts = part.settings.uses(Technique::Counting);
         Self {
+            least_non_terminals: if counts {
+                problem_of(&part.graph).least_non_terminals() as u32
+            } else {
+                0
+            },
             lookahead: Lookahead::new(model.typical_price),
             residual: Residual::default(),
             ancestors: Hints::default(),
             parent: Parent::default(),
             probe: Probe::default(),
             places: Vec::new(),
-            other_work: 0,
+            next_separation: 0,
+            other_work: 200 * part.graph.edges().len() as u64,
             model,
             part,
             notes,
@@ -93,7 +107,7 @@ impl Node {
 
     /// Makes the node from the model. False if it holds no tree.
     pub fn rebuild(&mut self, code: &[Decision], context: &dyn Context) -> bool {
-        self.residual = Residual::new(&self.model, &self.part.graph);
+        self.residual = Residual::new(&self.model, &self.part.graph, self.least_non_terminals);
         self.other_work += 20 * self.residual.size();
         let is_open = code.iter().all(|&decision| self.residual.decide(decision));
         if !self.shrink(is_open) {
@@ -108,6 +122,7 @@ impl Node {
             }
             self.residual.follow(&self.probe);
         }
+        self.residual.drop_slack_count();
         true
     }
 
@@ -185,21 +200,26 @@ impl Node {
     /// A whole solution of the LP is a better tree, or has cycles that the model does not see.
     fn strengthen(&mut self, depth: usize, context: &mut dyn Context) -> Option<Progress> {
         let doubt: f32 = self.residual.shares().map(|(_, share)| share.min(1.0 - share)).sum();
-        if doubt > WHOLE {
-            return (depth == 0 && self.separate(SUPPORT)).then_some(Progress::NewRows);
+        let is_whole = doubt < WHOLE;
+        if is_whole {
+            self.offer(context);
         }
-        self.offer(context);
-        if self.separate(0.5) {
+        if (is_whole || depth == 0 || self.work() >= self.next_separation) && self.separate() {
             return Some(Progress::NewRows);
+        } else if !is_whole {
+            return None;
         }
         let is_closed = self.part.settings.uses(Technique::DualAscent)
             && self.ascend(&|| context.interrupted()) >= self.part.closing_bound(context.cutoff());
         is_closed.then_some(Progress::Closed)
     }
 
-    /// Gives the model the cuts between the vertices that have this share, and says whether there were any.
-    fn separate(&mut self, least_share: f32) -> bool {
-        let has_grown = self.model.separate(&self.part.graph, &self.chosen(least_share));
+    /// Gives the model cuts that the LP violates, and says whether there were any.
+    fn separate(&mut self) -> bool {
+        let (shares, before) = (self.shares(), self.work());
+        let has_grown =
+            SUPPORTS.map(|least| self.model.separate(&self.part.graph, &shares, least)).contains(&true);
+        self.next_separation = self.work() + (PATIENCE * (self.work() - before)).max(self.work() / ROUNDS);
         if has_grown {
             self.ancestors = Hints::default();
         }
@@ -231,21 +251,22 @@ impl Node {
         if self.notes.are_wanted() {
             self.ascend(&|| false);
         }
-        self.separate(0.5);
+        self.separate();
         Progress::Closed
     }
 
-    /// The vertices that are in, and those of which the LP uses more than this.
-    fn chosen(&self, least_share: f32) -> Vec<bool> {
-        let mut chosen: Vec<bool> =
-            self.residual.statuses.iter().map(|&status| status == Status::In).collect();
-        self.residual.shares().for_each(|(vertex, share)| chosen[vertex as usize] = share > least_share);
-        chosen
+    /// How much of each vertex the LP uses.
+    fn shares(&self) -> Vec<f32> {
+        let mut shares: Vec<f32> =
+            self.residual.statuses.iter().map(|&status| f32::from(status == Status::In)).collect();
+        self.residual.shares().for_each(|(vertex, share)| shares[vertex as usize] = share);
+        shares
     }
 
     fn offer(&mut self, context: &mut dyn Context) {
         self.other_work += 30 * self.part.graph.edges().len() as u64;
-        self.part.offer(&self.chosen(0.5), context);
+        let chosen: Vec<bool> = self.shares().into_iter().map(|share| share > 0.5).collect();
+        self.part.offer(&chosen, context);
     }
 
     fn ascend(&mut self, stop: &dyn Fn() -> bool) -> Cost {
