@@ -34,7 +34,7 @@ they are bounded by the optimum or already stop at a cutoff. These did:
 
 - a tree's cost, the sum of the pieces' trees, the edge that replaces a vertex, and the treewidth program's tables;
 - dual ascent in a node whose own optimum is past the cap, which now stops there;
-- local search and annealing, which leave a tree at the cap alone, and their distances;
+- local search, which leaves a tree at the cap alone, and its distances;
 - vertices too far away to have a nearest terminal, and the sums of extended reductions and their witnesses;
 - a whole solution from parts whose first trees are at the cap. The quick tree stands in for it.
 

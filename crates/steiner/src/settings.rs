@@ -85,7 +85,9 @@ techniques! {
     CoverBound = "cover-bound",
     /// Its row that asks for as many non-terminals as any tree must have.
     Counting = "counting",
-    /// Dives and annealing from the root's relaxation, beside the search.
+    /// Local search steered by weights on the terminals, before the search and beside it.
+    Weighting = "weighting",
+    /// Dives from the root's relaxation, beside the search.
     Exploring = "exploring",
     /// The dual-ascent bound at the nodes of parts that no other bound suits.
     DualAscent = "dual-ascent",
@@ -116,6 +118,7 @@ const CHECKABLE: &[Technique] = &[
     Technique::StarBound,
     Technique::CoverBound,
     Technique::Counting,
+    Technique::Weighting,
     Technique::Exploring,
     Technique::DualAscent,
     Technique::ReducedCosts,

@@ -6,7 +6,7 @@
 //! from the root to an arc and from there to a leaf (Duin 1993; Polzin and Vahdati Daneshmand 2001).
 
 use super::subgraph::{Link, Status, Subgraph};
-use crate::graph::{EdgeId, Vertex};
+use crate::graph::Vertex;
 use search::{Cost, Decision};
 
 /// The reduced cost of a closed arc. Real ones are far smaller, and a few of these add without overflow.
@@ -120,25 +120,6 @@ impl Prices {
     /// What an arc adds to the bound, in scaled units.
     fn excess(&self, link: usize, arc: usize, head: Vertex) -> i64 {
         self.reduced[link][arc] - self.entry[head as usize]
-    }
-
-    /// After [`Self::settle`]: the edges of the `count` links that add least to the bound.
-    pub fn most_promising(&self, node: &Subgraph, count: usize) -> Vec<EdgeId> {
-        let mut way_in = vec![CLOSED; self.entry.len()];
-        for (index, link) in node.links().iter().enumerate() {
-            for (arc, &head) in link.ends.iter().enumerate() {
-                way_in[head as usize] = way_in[head as usize].min(self.excess(index, arc, head));
-            }
-        }
-        way_in[node.root as usize] = 0;
-        let price = |(index, link): (usize, &Link)| {
-            let through =
-                |arc: usize| way_in[link.ends[1 - arc] as usize] + self.excess(index, arc, link.ends[arc]);
-            (through(0).min(through(1)), link.edge)
-        };
-        let mut ranked: Vec<_> = node.links().iter().enumerate().map(price).collect();
-        ranked.sort_unstable();
-        ranked.into_iter().take(count).map(|(_, edge)| edge).collect()
     }
 
     /// After [`Self::settle`]: removes from `node` what no tree cheaper than `closing` uses, and marks `In`

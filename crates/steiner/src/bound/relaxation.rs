@@ -43,9 +43,6 @@ pub trait Relaxation: Send + 'static {
     /// The edges in use, and how much of each.
     fn usage(&self) -> Vec<(EdgeId, f32)>;
 
-    /// The edges that the last prices leave most hope for.
-    fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId>;
-
     /// All work so far, in its own units.
     fn work(&self) -> u64;
 }

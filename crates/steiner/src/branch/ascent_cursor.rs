@@ -127,7 +127,7 @@ impl Searcher for AscentCursor {
         }
         let heuristics_are_due = self.nodes == (self.nodes / FIRST_GAP).isqrt().pow(2) * FIRST_GAP;
         if heuristics_are_due && self.part.settings.uses(Technique::Heuristics) {
-            self.work += self.part.anneal(self.random.random(), context);
+            self.work += self.part.follow_ascent(self.random.random(), context);
         }
         self.nodes += 1;
         let mut graph = self.path.pop_back().unwrap_or_else(|| decide(&self.part.graph, &self.code));

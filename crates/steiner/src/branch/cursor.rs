@@ -7,7 +7,7 @@
 use super::position::{Position, Sample};
 use super::restart::Restart;
 use super::trial::Trial;
-use super::{Part, Searcher};
+use super::{Improver, Part, Searcher};
 use crate::Technique;
 use crate::evidence::Notes;
 use search::{Context, Cursor, Decision, Expansion, Failure};
@@ -30,6 +30,7 @@ pub(super) struct PartCursor {
     /// The leader's work at which the next round is due.
     due: u64,
     trial: Trial,
+    improver: Improver,
     restart: Option<Restart>,
     /// The work that the round may do now. It is negative after a long step.
     credit: i64,
@@ -46,6 +47,7 @@ impl PartCursor {
             position: Position::default(),
             due: 0,
             trial: Trial::new(engine),
+            improver: Improver::for_long_search(&part),
             restart: None,
             credit: 0,
             closed_at: None,
@@ -102,6 +104,7 @@ impl PartCursor {
 impl Cursor for PartCursor {
     fn jump(&mut self, code: &[Decision]) {
         self.position.jump(code);
+        self.improver.reseed(code);
         (self.jumped_at, self.restart, self.closed_at) = (None, None, None);
     }
 
@@ -121,6 +124,7 @@ impl Cursor for PartCursor {
         let work = self.leader.work() - before;
         self.position.count_node(work);
         self.credit += (PACE * work) as i64;
+        self.improver.keep_up(&self.part, self.position.work(), PACE * work, context);
         Ok(expansion)
     }
 

@@ -15,6 +15,7 @@ mod elite;
 mod engine;
 mod explorer;
 mod hints;
+mod improver;
 mod position;
 mod relaxed;
 mod relaxed_cursor;
@@ -25,14 +26,14 @@ mod trial;
 
 pub(crate) use depth_first::DepthFirst;
 pub(crate) use engine::{Engine, Searcher};
+pub(crate) use improver::Improver;
 
 use crate::bitmap;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::bound::{flow::Flow, star::Stars};
-use crate::effort::Effort;
 use crate::evidence::{Auditor, Notes};
 use crate::graph::{EdgeId, Graph};
-use crate::heuristic::{self, Tree, annealing::anneal};
+use crate::heuristic::{self, Tree};
 use crate::race::Size;
 use crate::settings::{Settings, Technique};
 use crate::share::lock;
@@ -40,10 +41,6 @@ use cursor::PartCursor;
 use explorer::Explorer;
 use search::{Context, Cost, Cursor, Problem, Solution};
 use std::sync::{Arc, Mutex};
-
-/// Sweeps of annealing in one round of heuristics. Large graphs get fewer, so that it stays short.
-const MOST_SWEEPS: usize = 500;
-const MOST_SWEPT_EDGES: usize = 5_000_000;
 
 /// A connected graph with positive costs and no parallel edges, to be searched.
 ///
@@ -99,20 +96,14 @@ impl Part {
         Box::new(PartCursor::new(self, notes))
     }
 
-    /// Anneals a tree that follows a dual ascent, and returns the work.
-    fn anneal(&self, seed: u64, context: &mut dyn Context) -> u64 {
+    /// Offers a tree that follows a dual ascent, and returns the work.
+    fn follow_ascent(&self, seed: u64, context: &mut dyn Context) -> u64 {
         let (graph, terminals) = (&self.graph, self.graph.terminals());
         let stop = || context.interrupted();
         let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
         let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return 0 };
-        let guided = heuristic::local_search(graph, guided, &stop);
-        let sweeps = MOST_SWEEPS.min(MOST_SWEPT_EDGES / graph.edges().len());
-        let mut effort = Effort::new(u64::MAX, &stop);
-        let fresh = anneal(graph, guided, sweeps, seed, &mut effort);
-        let work = effort.spent() + 3 * heuristic::local_search_work(graph);
-        let fresh = heuristic::local_search(graph, fresh, &stop);
-        self.offer(&fresh.vertices(graph), context);
-        work
+        self.offer(&heuristic::local_search(graph, guided, &stop).vertices(graph), context);
+        2 * heuristic::local_search_work(graph)
     }
 
     pub(crate) fn settings(&self) -> Settings {
@@ -173,10 +164,11 @@ impl Problem for Part {
         if !self.settings.uses(Technique::Heuristics) || self.graph.terminals().len() < 2 {
             return;
         }
+        Improver::new(seed).keep_up(self, 0, u64::MAX, context);
         match self.settings.uses(Technique::Exploring).then(|| self.leader()) {
             Some(Engine::Stars) => Explorer::<Stars>::improve(self, seed, context),
             Some(Engine::Flow) => Explorer::<Flow>::improve(self, seed, context),
-            _ => _ = self.anneal(seed, context),
+            _ => _ = self.follow_ascent(seed, context),
         }
     }
 }

@@ -32,7 +32,7 @@ pub fn round(
 }
 
 /// The same for a tree of a `subgraph`. If it is promising, it gets a local search on the whole graph.
-pub fn polish(
+fn polish(
     part: &Part,
     subgraph: &Graph,
     tree: &Tree,

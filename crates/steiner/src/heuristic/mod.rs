@@ -1,13 +1,12 @@
 //! Ways to find good trees quickly. They prove nothing.
 
-pub(crate) mod annealing;
-mod dynamic_tree;
 mod insertion;
 mod key_moves;
 mod mergeable_heap;
 pub(crate) mod shortest_paths;
 mod tree;
 mod voronoi;
+pub(crate) mod weighting;
 
 use crate::bound::{arc, dual_ascent::Dual};
 use crate::graph::{Graph, TOO_DEAR};

@@ -11,7 +11,7 @@ mod search;
 pub(crate) use entrant::Size;
 
 use crate::Settings;
-use crate::branch::{Engine, Part};
+use crate::branch::{Engine, Improver, Part};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
@@ -116,6 +116,7 @@ pub(crate) struct Race {
     part: Arc<Part>,
     held: Held,
     lanes: Vec<Lane>,
+    improver: Improver,
     form: Form,
     wants_notes: bool,
 }
@@ -138,6 +139,7 @@ impl Race {
         Self {
             held: Held::new(&part, bound),
             lanes: lanes.collect(),
+            improver: Improver::new(0),
             part,
             form,
             wants_notes: notes.are_wanted(),
@@ -220,6 +222,11 @@ impl Race {
                 _ => {}
             }
         }
+        if matches!(Entrant::ALL[lane], Entrant::Search(_))
+            && let work @ 1.. = self.improve_cutoff(stop)
+        {
+            return (work, Outcome::Undecided);
+        }
         let forecast = self.forecast_of(lane);
         if let Lane::Waiting { .. } = self.lanes[lane] {
             let method = Entrant::ALL[lane].start(&self.part, Notes::new(self.wants_notes));
@@ -240,6 +247,14 @@ impl Race {
             }
         };
         (work - before, outcome)
+    }
+
+    /// Bounds are judged by their gaps, so a better tree is sought before each of their turns. Returns the work.
+    fn improve_cutoff(&mut self, stop: &dyn Fn() -> bool) -> u64 {
+        let proving = self.methods().map(|method| method.work()).sum();
+        let work = self.improver.keep_up(&self.part, proving, u64::MAX, &mut self.held.context(stop));
+        tracing::trace!(work, cutoff = self.held.gap().cutoff, "weighting");
+        work
     }
 
     fn methods(&self) -> impl Iterator<Item = &dyn Method> {

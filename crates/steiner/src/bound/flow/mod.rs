@@ -247,10 +247,6 @@ impl Relaxation for Flow {
         usage.filter(|&(_, used)| used > 0.0).collect()
     }
 
-    fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId> {
-        self.prices.most_promising(node, 2 * self.state.pipes.len())
-    }
-
     fn work(&self) -> u64 {
         self.work
     }

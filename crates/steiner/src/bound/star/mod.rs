@@ -227,10 +227,6 @@ impl Relaxation for Stars {
             .collect()
     }
 
-    fn promising_edges(&self, node: &Subgraph) -> Vec<EdgeId> {
-        node.links().iter().map(|link| link.edge).collect()
-    }
-
     fn work(&self) -> u64 {
         self.work
     }

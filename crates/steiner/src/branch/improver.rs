@@ -1,0 +1,87 @@
+//! Runs the weighting search beside a proof, for as much work as its finds have earned.
+
+use super::Part;
+use crate::Technique;
+use crate::effort::Effort;
+use crate::heuristic::{self, weighting::Weighting};
+use rustc_hash::FxBuildHasher;
+use search::{Context, Decision};
+use std::hash::BuildHasher;
+
+/// The work that it gets before it has found anything, for each of the geometric mean of vertices and terminals.
+const TRIAL: f64 = 12_000.0;
+/// After a find, it goes on until it has done this many times the work that the find took.
+const PATIENCE: f64 = 1.5;
+/// The least and the most that it does beside a proof, as shares of the proof's work.
+const SHARES: [f64; 2] = [0.04, 0.3];
+/// Before the proof has begun, its finds earn it at most this many further trials.
+const HEAD_START: f64 = 3.0;
+/// A shorter turn would do little but fill the cache.
+const SHORTEST_TURN: u64 = 200_000;
+
+pub(crate) struct Improver {
+    seed: u64,
+    search: Option<Box<Weighting>>,
+    work: u64,
+    /// Its work when it last beat the cutoff.
+    found_at: u64,
+}
+
+impl Improver {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, search: None, work: 0, found_at: 0 }
+    }
+
+    /// Only a hard part comes this far, so it starts as if it had made a find.
+    pub fn for_long_search(part: &Part) -> Self {
+        Self { found_at: trial(part) as u64, ..Self::new(0) }
+    }
+
+    /// So that workers differ. It counts only before the first turn.
+    pub fn reseed(&mut self, code: &[Decision]) {
+        self.seed = FxBuildHasher.hash_one(code);
+    }
+
+    /// Does what is due beside a proof that has had `proving` work, but no more than `most`. Returns that work.
+    pub fn keep_up(&mut self, part: &Part, proving: u64, most: u64, context: &mut dyn Context) -> u64 {
+        let before = self.work;
+        while let budget = self.due(part, proving).min(most.saturating_sub(self.work - before))
+            && budget >= SHORTEST_TURN.min(most).max(1)
+            && self.run(part, budget, context)
+        {}
+        self.work - before
+    }
+
+    /// The longer a find took, the longer the next may. The longer the proof, the more it would be worth.
+    fn due(&self, part: &Part, proving: u64) -> u64 {
+        let (trial, found_at, proving) = (trial(part), self.found_at as f64, proving as f64);
+        let earned = PATIENCE * found_at + (found_at * proving).sqrt() / 2.0 + SHARES[0] * proving;
+        ((trial + earned.min(HEAD_START * trial + SHARES[1] * proving)) as u64).saturating_sub(self.work)
+    }
+
+    /// Whether it found a better tree.
+    fn run(&mut self, part: &Part, budget: u64, context: &mut dyn Context) -> bool {
+        let (graph, uses) = (&part.graph, |technique| part.settings.uses(technique));
+        if !uses(Technique::Heuristics) || !uses(Technique::Weighting) || graph.terminals().len() < 2 {
+            return false;
+        }
+        let search = self.search.get_or_insert_with(|| {
+            let held = context.best().and_then(|best| part.tree_of(&best.bytes));
+            Box::new(Weighting::new(graph, &held.unwrap_or_else(|| part.first_tree()), self.seed))
+        });
+        let stop = || context.interrupted();
+        let mut effort = Effort::new(budget, &stop);
+        let found = search.find(graph, context.cutoff(), &mut effort);
+        self.work += effort.spent();
+        let Some(tree) = found else { return false };
+        let tree = heuristic::local_search(graph, tree, &stop);
+        self.work += heuristic::local_search_work(graph);
+        self.found_at = self.work;
+        part.offer(&tree.vertices(graph), context);
+        true
+    }
+}
+
+fn trial(part: &Part) -> f64 {
+    TRIAL * (part.graph.vertex_count() as f64 * part.graph.terminals().len() as f64).sqrt()
+}
