@@ -54,3 +54,4 @@
 | Sick peers that had lost their rosters set a valid job aside while the healthy peer was away | sim: seeds 4765, 5435, 5896, 8905, 9375 and 10479, at 3227de7 | Configured sites and seeds count as absent peers |
 | A peer never became ready if every copy of an ended job's file was lost, if only leaves' disks had been filled, or if the record of that was torn | sim: seeds 1147, 770 and 684, on the first run of the `readiness` check | A verdict that nobody can verify is not owed, relays pass a filled disk's word up, and the record counts by its name |
 | A wrong bound, and a wrong optimum that the last check of the parts' sum caught: the tests that follow a reduction contracted an edge while a race went on with the old graph. It was never released | `differential`, grids, seed 19; `pace/track2-191` | They wait for the race's end, and each turn asserts that the graph is the race's |
+| After `--round`, a job's `cost` could rise from one read to the next | Reading the code. One seed in eight now has rounded jobs | [The verdict holds two trees](large-costs.md#rounding) |

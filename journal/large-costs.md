@@ -65,6 +65,15 @@ The guess was wrong, so `auto` keeps 17, the most that leaves room for a dearer 
 **Not built: closing that last gap.** Solve again with the tree's own edges rounded up and the others down. If the tree
 is still optimal, it is so for the true costs. That doubles the time to gain 1e-13, and fails whenever two trees tie.
 
-**What stays open.** A fleet keeps the tree that is best after rounding. Its true cost can therefore rise, by less than
-the rounding of its edges, as the search goes on. Keeping the best in true costs would take a second order on solutions
-in the keepers' verdict.
+**Two trees in the verdict.** At first a fleet kept only the tree that was best after rounding, so `cost` could rise from one read to
+the next. The verdict now also holds the cheapest in the user's numbers, and that one is shown. Both only improve, so it is still a lattice.
+The other ways were weighed on paper:
+
+| | Why not |
+|---|---|
+| Keep only the cheapest | A certificate needs the rounded optimum, and so does the check of a claimed end (rule 2) |
+| Take a tree only if it is better in both | The result depends on the order of merges, so keepers never agree |
+| Show no tree until the end | Stopped jobs can still improve, and two optima after rounding differ before it |
+
+It has two prices. A mark orders trees by a number of 256 bits, so a fleet refuses to drop more than 58 decimals. And a proved verdict is no
+longer the last word: a read that overlaps the end may show a cheaper tree than the prover had. So such a job never settles, and is always read from a quorum.

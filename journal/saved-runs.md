@@ -11,6 +11,7 @@ needs to continue has rarely planned for it. Benchmarks and tests run one file m
 | When to continue | On `--resume`. A fresh run says that it could have | Continuing by default makes the second timing of a file meaningless |
 | Where | The user's state directory, under hashes of the file and the settings | Beside the input, which may be read-only, shared, or Python's temporary file |
 | How many | A folder for each run. One is deleted once another has searched more nodes | With one for each file, the natural act after a crash, running the same command again, destroys the save in 2 s |
+| For how long | Until it is proved, or dropped with `gridwise saves --drop` | The first version deleted a run after 30 days, to keep an unasked-for directory small. That broke rule 11 |
 | Which solver may read it | The same executable, by its hash | A version number rests on someone's remembering to raise it. A changed order of ties (rule 3) would then give a wrong `optimal`. The price is that an upgrade starts afresh |
 | A presolve that was cut short | Done again, keeping its tree and bound | Its plan is valid, but the search would be left with all that the later reductions remove. The price is that a crash costs a long presolve whole |
 

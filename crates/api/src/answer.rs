@@ -32,23 +32,19 @@ pub struct Answer {
     /// Only if some cost was rounded for the search. All that is above is still in the file's own numbers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rounded: Option<Rounded>,
+    /// What `import` joined, closed, left apart or made up, in brief. The answer is about that network.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
     /// The stopped job that this one carries on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resumes: Option<String>,
-}
-
-impl Answer {
-    /// What a later read passes as `seen`: the cost that the search lowers.
-    pub fn seen(&self) -> Option<&Decimal> {
-        self.rounded.as_ref().map_or(&self.cost, |rounded| &rounded.cost).as_ref()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Rounded {
     /// Each cost was rounded down to this many.
     pub decimals: u32,
-    /// The tree's cost after that.
+    /// The least that any tree found so far costs after that. It need not be the answer's tree.
     pub cost: Option<Decimal>,
 }
 

@@ -109,7 +109,7 @@ impl Session {
                     return Ok(answer);
                 }
                 line.update(show::summary(&answer));
-                parameters.seen = answer.seen().map(|cost| cost.to_string()).or(parameters.seen);
+                parameters.seen = answer.cost.as_ref().map(|cost| cost.to_string()).or(parameters.seen);
                 heard = Instant::now();
             }
             let turn = self.polls.acquire().await;

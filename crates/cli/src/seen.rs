@@ -13,7 +13,7 @@ pub fn recall(job: &str) -> Option<Decimal> {
 pub fn remember(answer: &Answer) {
     let Some(directory) = directory().filter(|_| is_job_id(&answer.job)) else { return };
     let path = directory.join(&answer.job);
-    let _ = match answer.seen() {
+    let _ = match answer.cost.as_ref() {
         _ if answer.status == Status::Forgotten => fs::remove_file(path),
         Some(cost) if recall(&answer.job).as_ref() != Some(cost) => {
             fs::create_dir_all(directory).and_then(|()| fs::write(path, format!("{cost}\n")))

@@ -22,6 +22,7 @@ pub fn answer(answer: &Answer) -> Result<()> {
         writeln!(out, "{:>8} {:>8} {:>12}", "from", "to", "cost")?;
         edges.iter().try_for_each(|(from, to, cost)| writeln!(out, "{from:>8} {to:>8} {cost:>12}"))?;
     }
+    answer.notes.iter().try_for_each(|note| writeln!(out, "note: {note}"))?;
     writeln!(out, "{}: {}", answer.name, summary(answer))?;
     out.flush()
 }
@@ -107,7 +108,7 @@ pub fn keepers(keepers: &Keepers) -> Result<()> {
     line(format_args!("{} keepers in epoch {}{state}", keepers.addresses.len(), keepers.epoch))
 }
 
-fn table<const COLUMNS: usize>(
+pub fn table<const COLUMNS: usize>(
     heading: [&str; COLUMNS],
     numeric: std::ops::Range<usize>,
     rows: impl Iterator<Item = [String; COLUMNS]>,

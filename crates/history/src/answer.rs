@@ -10,6 +10,7 @@ pub enum Status {
     Queued,
     Running,
     Optimal,
+    OptimalRounded,
     Infeasible,
     TimeLimit,
     Cancelled,
@@ -19,7 +20,7 @@ pub enum Status {
 
 impl Status {
     pub fn is_proved(self) -> bool {
-        matches!(self, Self::Optimal | Self::Infeasible)
+        matches!(self, Self::Optimal | Self::OptimalRounded | Self::Infeasible)
     }
 
     pub fn has_ended(self) -> bool {
@@ -55,6 +56,12 @@ pub struct Answer {
     edges: Option<Vec<(u32, u32, Number)>>,
     pub nodes: Option<u64>,
     pub acknowledged: Option<Acknowledged>,
+    rounded: Option<Rounded>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+struct Rounded {
+    cost: Option<Number>,
 }
 
 impl Answer {
@@ -64,6 +71,11 @@ impl Answer {
 
     pub fn cost(&self) -> Option<Cost> {
         self.cost.map(|number| number.0)
+    }
+
+    /// The least cost so far after rounding, if anything was rounded.
+    pub fn rounded_cost(&self) -> Option<Cost> {
+        self.rounded.as_ref()?.cost.map(|number| number.0)
     }
 
     pub fn lower_bound(&self) -> Option<Cost> {

@@ -111,6 +111,12 @@ pub struct Job {
     pub load: bool,
     /// Further query parameters of the submission, such as `without=heuristics`.
     pub parameters: Vec<(String, String)>,
+    /// The optimum once the costs are rounded as the parameters ask, if it is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rounded_optimum: Option<Cost>,
+    /// The name of the stopped job that it carries on from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumes: Option<String>,
 }
 
 /// What is known of a job from outside the system.
@@ -142,6 +148,10 @@ pub enum Request {
     Submit {
         ticket: String,
     },
+    /// The submission of a job that resumes the one with this id.
+    Resume {
+        id: String,
+    },
     /// `seen` is the best cost that the client was ever told. A call without it stands for a new client.
     Read {
         id: String,
@@ -168,7 +178,20 @@ pub enum Reply {
 impl Job {
     /// A job under test, as opposed to load.
     pub fn new(name: impl Into<String>, file: impl Into<String>, optimum: Optimum) -> Self {
-        Self { name: name.into(), file: file.into(), optimum, load: false, parameters: vec![] }
+        let (name, file) = (name.into(), file.into());
+        Self { name, file, optimum, load: false, parameters: vec![], rounded_optimum: None, resumes: None }
+    }
+
+    pub fn parameter(&self, wanted: &str) -> Option<&str> {
+        self.parameters.iter().find(|(name, _)| name == wanted).map(|(_, value)| value.as_str())
+    }
+
+    /// The job that resumes this one. It has no limits.
+    pub fn successor(&self) -> Self {
+        let mut job =
+            Self { name: format!("{}+", self.name), resumes: Some(self.name.clone()), ..self.clone() };
+        job.parameters.retain(|(name, _)| name != "time_limit" && name != "gap");
+        job
     }
 }
 
@@ -181,6 +204,10 @@ impl Call {
 }
 
 impl Request {
+    pub fn is_submission(&self) -> bool {
+        matches!(self, Self::Submit { .. } | Self::Resume { .. })
+    }
+
     pub fn seen(&self) -> Option<Cost> {
         match self {
             Self::Read { seen, .. } | Self::Cancel { seen, .. } => *seen,

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 const PREFIX: &str = "#map ";
+/// Brief notes travel with every read of a job, and a file may hold any number.
+const MOST_BRIEF_NOTES: usize = 8;
+const BRIEF_CHARACTERS: usize = 200;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,6 +26,18 @@ pub enum Entry {
 pub fn read(file: &[u8]) -> impl Iterator<Item = Entry> {
     let lines = file.split(|&byte| byte == b'\n');
     lines.filter_map(|line| serde_json::from_slice(line.strip_prefix(PREFIX.as_bytes())?).ok())
+}
+
+/// The file's notes, with their counts and without their examples, for an answer (rule 12).
+pub fn brief_notes(file: &[u8]) -> Vec<String> {
+    let brief = |entry| {
+        let Entry::Note(note) = entry else { return None };
+        let is_count =
+            |(head, _): &(&str, _)| head.rsplit(": ").next().is_some_and(|n| n.parse::<u64>().is_ok());
+        let head = note.split_once(" (").filter(is_count).map_or(&*note, |(head, _)| head);
+        Some(head.chars().take(BRIEF_CHARACTERS).collect::<String>().replace(char::is_control, " "))
+    };
+    read(file).filter_map(brief).take(MOST_BRIEF_NOTES).collect()
 }
 
 impl fmt::Display for Entry {

@@ -11,3 +11,4 @@ mod join;
 mod legend;
 
 pub use export::Atlas;
+pub use legend::brief_notes;

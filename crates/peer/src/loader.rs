@@ -73,6 +73,24 @@ impl Loaded {
         }
     }
 
+    /// What a solution costs in the file's own numbers, if they were rounded.
+    pub fn unrounded_cost(&self, solution: &Solution) -> Option<Amount> {
+        let Self::Steiner(instance) = self else { return None };
+        instance.rounded_to()?;
+        Some(instance.stated_edges_of(&solution.bytes)?.iter().map(|(.., cost)| cost).sum())
+    }
+
+    /// A fleet tells which of two trees is cheaper by a number of fixed length.
+    pub fn check_for_fleet(&self) -> Result<(), Failure> {
+        let most = steiner::Instance::MOST_DROPPED_DECIMALS;
+        match self {
+            Self::Steiner(instance) if instance.dropped_decimals() > most => Err(Failure(format!(
+                "a fleet cannot round away more than {most} decimals: shorten the file's finest costs, or use `solve`"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Gives an answer its tree, in the file's own numbers. After rounding, that decides its cost, its gap and
     /// whether it is optimal (rule 12). `None` unless the solution is valid, and costs what it says.
     pub fn with_tree(&self, mut answer: Answer, solution: &Solution) -> Option<Answer> {
@@ -85,8 +103,8 @@ impl Loaded {
             if answer.status == Status::Optimal && cost != bound {
                 answer.status = Status::OptimalRounded;
             }
-            (answer.cost, answer.gap) = (Some(json_number(&cost)), Some(cost.share_above(&bound)));
-            answer.rounded = Some(Rounded { decimals, cost: Some(self.units().format(solution.cost)) });
+            answer.rounded = Some(Rounded { decimals, cost: answer.cost.replace(json_number(&cost)) });
+            answer.gap = Some(cost.share_above(&bound));
         }
         let edges = edges.iter().map(|(from, to, cost)| (*from, *to, json_number(cost)));
         Some(Answer { edges: Some(edges.collect()), ..answer })
@@ -133,6 +151,9 @@ pub struct JobSettings {
     pub rounded_to: Option<u32>,
     /// With these, a peer can print a job's costs before it has the file.
     pub units: Units,
+    /// See [`Answer::notes`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
 }
 
 impl JobSettings {

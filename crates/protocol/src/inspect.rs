@@ -82,7 +82,7 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
     })
 }
 
-fn mark(Mark { cost, end }: Mark) -> String {
+fn mark(Mark { cost, end, .. }: Mark) -> String {
     let cost = if cost == Cost::MAX { "no solution".into() } else { cost.to_string() };
     end.map_or(format!("({cost})"), |end| format!("({cost}, {end:?})"))
 }

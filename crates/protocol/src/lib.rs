@@ -33,4 +33,4 @@ pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;
 
 /// Peers of different versions refuse each other.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;

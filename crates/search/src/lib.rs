@@ -23,6 +23,7 @@ pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
 pub use problem::{
     Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution, Unheeded,
+    Unrounded,
 };
 pub use trie::{Split, Trie};
 pub use walk::{Step, Walk};

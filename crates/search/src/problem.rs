@@ -10,6 +10,10 @@ use std::sync::Arc;
 /// Costs are exact integers, and smaller is better. `Cost::MAX` means "no solution".
 pub type Cost = u64;
 
+/// Orders whole solutions by the user's own costs, where the search has rounded them. The greatest digit is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Unrounded(pub [u64; 4]);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Solution {
     pub cost: Cost,
@@ -67,6 +71,11 @@ impl<F: Fn() -> bool> Context for Unheeded<F> {
 pub trait Instance: Send + Sync {
     /// The cost of a whole solution, or `None` if the bytes, which may be anything, are not one.
     fn cost_of(&self, solution: &[u8]) -> Option<Cost>;
+
+    /// `None` if no cost was rounded, or the bytes are not a solution.
+    fn unrounded_cost_of(&self, _solution: &[u8]) -> Option<Unrounded> {
+        None
+    }
 
     /// Simplifies the instance and splits it into parts. Two runs need not agree.
     /// If interrupted, it still returns a valid plan.

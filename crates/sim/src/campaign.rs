@@ -100,8 +100,10 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
     let mut counter = Counter { tally: Tally::default(), transcript };
     let played = catch_unwind(AssertUnwindSafe(|| {
         let mut dice = Dice::new(seed);
-        let setup =
-            Setup::random(&mut dice).with_sick_peers(Dice::new(!seed)).with_turnover(Dice::new(mix(seed)));
+        let setup = Setup::random(&mut dice)
+            .with_sick_peers(Dice::new(!seed))
+            .with_turnover(Dice::new(mix(seed)))
+            .with_rounding(Dice::new(mix(!seed)));
         let mut run = Run::new(setup, &mut counter, &mut dice);
         let checked = run.play();
         let time = run.world.now();

@@ -51,6 +51,13 @@ impl Setup {
         self
     }
 
+    /// In one run in eight the jobs' costs count as rounded.
+    pub fn with_rounding(mut self, mut dice: Dice) -> Self {
+        let is_rounded = dice.percent(12);
+        self.subjects.iter_mut().for_each(|subject| subject.is_rounded = is_rounded);
+        self
+    }
+
     pub fn random(dice: &mut Dice) -> Self {
         let theme =
             dice.pick(&[[Theme::Anything; 5].as_slice(), &[Theme::Keepers, Theme::SplitBrain]].concat());

@@ -5,7 +5,7 @@ use crate::evidence::Dossier;
 use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, bitmap, plan, reduce};
-use search::{Context, Cost, Failure, Presolved};
+use search::{Context, Cost, Failure, Presolved, Unrounded};
 use std::sync::Arc;
 
 /// An edge in the file's own vertex numbers: from, to and cost.
@@ -41,6 +41,9 @@ pub enum WrongAnswer {
 }
 
 impl Instance {
+    /// With more, a tree's own cost may not fit in an [`Unrounded`]: 2^61 times 10^58 is just under 2^256.
+    pub const MOST_DROPPED_DECIMALS: u32 = 58;
+
     /// Reads a SteinLib `.stp` or PACE `.gr` file.
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         let format::File { name, graph, numbering, costs, coordinates } =
@@ -112,7 +115,11 @@ impl Instance {
 
     /// How many decimals were kept, if any cost had more.
     pub fn rounded_to(&self) -> Option<u32> {
-        self.costs.is_rounded.then_some(self.scale().places)
+        (self.dropped_decimals() > 0).then_some(self.scale().places)
+    }
+
+    pub fn dropped_decimals(&self) -> u32 {
+        self.costs.finest.places - self.scale().places
     }
 
     /// In the file's units, exactly, and valid as a JSON number.
@@ -185,6 +192,12 @@ fn first_stray(sets: &mut DisjointSets, mut vertices: impl Iterator<Item = Verte
 impl search::Instance for Instance {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
         bitmap::tree_of(&self.graph, solution).map(|tree| tree.cost).filter(|&cost| cost < TOO_DEAR)
+    }
+
+    fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
+        self.rounded_to()?;
+        let edges = self.stated_edges_of(solution)?;
+        edges.iter().map(|(.., cost)| cost).sum::<Amount>().counted_in(self.costs.finest)
     }
 
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {

@@ -98,7 +98,7 @@ class Fleet:
     def _wait(self, answer: Answer) -> Answer:
         seen = {}
         while answer["status"] in OPEN_STATUSES:
-            if (cost := (answer["rounded"] or answer)["cost"]) is not None:
+            if (cost := answer["cost"]) is not None:
                 seen["seen"] = cost
             target = f"/v1/jobs/{answer['job']}?" + urlencode(
                 {"wait": WAIT_SECONDS, "edges": "ended", **seen}

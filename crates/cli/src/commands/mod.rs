@@ -34,6 +34,7 @@ mod peer;
 mod recover;
 mod result;
 mod resume;
+mod saves;
 mod sim;
 mod solve;
 mod status;
@@ -43,6 +44,7 @@ commands! {
     Import => import,
     Generate => generate,
     Solve => solve,
+    Saves => saves,
     Estimate => estimate,
     Check => check,
     Init => init,

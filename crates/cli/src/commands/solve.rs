@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
+use steiner::format::Amount;
 
 /// Prove an instance's optimum on this machine
 ///
@@ -67,7 +68,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
 
     let hash = blake3::hash(&input.bytes);
-    let (mut saves, mut checkpoint) = Saves::open(&args.saving, hash, &settings, started)?;
+    let (mut saves, mut checkpoint) = Saves::open(&args.saving, &args.file, hash, &settings, started)?;
     let draft = args.certificate.as_ref().map(|path| {
         let fragments =
             saves.fragments(path, checkpoint.as_mut()).with_context(|| path.display().to_string())?;
@@ -81,7 +82,10 @@ pub fn run(args: Args) -> Result<Exit> {
     }
 
     let id = hash.to_hex()[..32].to_owned();
-    let mut job = Job { id, input, started, saves, assurance: settings.assurance, is_done: false };
+    let notes = maps::brief_notes(&input.bytes);
+    let least = saves.cheapest.as_ref().and_then(|tree| input.loaded.unrounded_cost(tree));
+    let mut job =
+        Job { id, input, notes, least, started, saves, assurance: settings.assurance, is_done: false };
     let answer = job.solve(&args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|Failure(failure)| {
         Answer { failure: Some(failure), ..job.answer(Status::Failed, Progress::default()) }
     });
@@ -107,8 +111,11 @@ fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
 struct Job {
     id: String,
     input: Input,
+    notes: Vec<String>,
     started: Instant,
     saves: Saves,
+    /// What the cheapest tree of `saves` costs.
+    least: Option<Amount>,
     assurance: Assurance,
     /// Whether continuing could add nothing.
     is_done: bool,
@@ -129,11 +136,14 @@ impl Job {
         };
         let line = Line::new(&MultiProgress::new(), &self.input.name);
         let mut last = Progress::default();
-        let watch = |progress| {
+        let watch = |progress: Progress| {
+            if progress.best != last.best && self.input.loaded.rounded_to().is_some() {
+                run.best_so_far().iter().for_each(|best| self.offer(best));
+            }
             last = progress;
             self.saves.save_if_due(run);
             let answer = self.answer(Status::Running, progress);
-            line.update(show::summary(&answer));
+            line.update(show::summary(&self.unrounded(answer.clone())));
             let is_close =
                 args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
             !is_close && !interrupted.load(Ordering::Relaxed)
@@ -147,11 +157,33 @@ impl Job {
             // A proof that is over its limit is not left on the disk.
             self.is_done &= matches!(error.downcast_ref(), Some(ArchiveError::Full(_)));
         }
+        if let Outcome::Optimal { best, .. } | Outcome::Stopped { best, .. } = &outcome {
+            self.offer(best);
+        }
         if !self.is_done {
             self.saves.save(run);
         }
         let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
         self.conclude(outcome, stopped, last)
+    }
+
+    /// A tree that is better after rounding may be dearer before it, and what is shown never gets worse (rule 9).
+    fn offer(&mut self, tree: &Solution) {
+        let Some(cost) = self.input.loaded.unrounded_cost(tree) else { return };
+        if self.least.as_ref().is_none_or(|least| cost < *least) {
+            (self.saves.cheapest, self.least) = (Some(tree.clone()), Some(cost));
+        }
+    }
+
+    /// For a line of progress.
+    fn unrounded(&self, answer: Answer) -> Answer {
+        let Some(cost) = &self.least else { return answer };
+        let bound = answer.lower_bound.as_ref().and_then(|bound| Amount::parse(bound.as_str()));
+        Answer {
+            cost: cost.to_string().parse().ok(),
+            gap: bound.map(|bound| cost.share_above(&bound)),
+            ..answer
+        }
     }
 
     fn conclude(&self, outcome: Outcome, stopped: Status, last: Progress) -> Result<Answer, Failure> {
@@ -173,7 +205,8 @@ impl Job {
     }
 
     fn with_tree(&self, answer: Answer, best: &Solution) -> Result<Answer, Failure> {
-        self.input.loaded.with_tree(answer, best).ok_or(Failure("the solver's tree is not valid".into()))
+        let shown = self.saves.cheapest.as_ref().unwrap_or(best);
+        self.input.loaded.with_tree(answer, shown).ok_or(Failure("the solver's tree is not valid".into()))
     }
 
     fn answer(&self, status: Status, progress: Progress) -> Answer {
@@ -194,6 +227,7 @@ impl Job {
             assurance: self.assurance,
             failure: None,
             rounded: self.input.loaded.rounded_to().map(|decimals| Rounded { decimals, cost: None }),
+            notes: self.notes.clone(),
             resumes: None,
         }
     }

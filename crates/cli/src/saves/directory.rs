@@ -5,33 +5,29 @@
 use super::folder::{Folder, Hash, Header, Locked};
 use anyhow::{Result, ensure};
 use std::cell::OnceCell;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
-
-/// In the default directory, which nobody asked for, runs are deleted so long after their last save.
-pub const KEPT_DAYS: u64 = 30;
 
 /// The directory, as seen by the runs of one file under one set of settings.
 pub struct Directory {
     path: PathBuf,
-    pub expires: bool,
+    /// Where the file was read from.
+    source: PathBuf,
     file: Hash,
     settings: Hash,
     build: OnceCell<Hash>,
 }
 
 impl Directory {
-    pub fn new(chosen: Option<PathBuf>, file: Hash, settings: Hash) -> Option<Self> {
-        let default =
-            || Some(crate::output::user_directory("XDG_STATE_HOME", ".local/state")?.join("solves"));
-        let expires = chosen.is_none();
-        Some(Self { path: chosen.or_else(default)?, expires, file, settings, build: OnceCell::new() })
+    pub fn new(path: PathBuf, source: &Path, file: Hash, settings: Hash) -> Self {
+        let source = std::path::absolute(source).unwrap_or_else(|_| source.into());
+        Self { path, source, file, settings, build: OnceCell::new() }
     }
 
     pub fn create(&self) -> Result<Locked> {
-        Locked::create(&self.path, &self.prefix())
+        Locked::create(&self.path, &self.prefix(), &self.source)
     }
 
     pub fn header(&self, proof: Hash, nodes: u64, elapsed: Duration) -> Result<Header> {
@@ -61,13 +57,12 @@ impl Directory {
         self.named(&short(&self.file)).filter(Folder::has_state).filter_map(fault).collect()
     }
 
-    /// Deletes the runs that another has overtaken, that never saved, or that have expired.
+    /// Deletes the runs that another has overtaken, or that never saved.
     /// One that cannot be read may be good for another build, and stays.
     pub fn tidy(&self) {
         let overtaken = self.usable().into_iter().rev().skip(1).map(|(folder, _)| folder);
         let empty = self.named(&self.prefix()).filter(|folder| !folder.has_state());
-        let has_expired = |folder: &Folder| self.expires && folder.age().as_secs() > KEPT_DAYS * 24 * 3600;
-        remove_idle(overtaken.chain(empty).chain(self.named("").filter(has_expired)));
+        remove_idle(overtaken.chain(empty));
     }
 
     /// Deletes all the runs, since their work is done.
@@ -81,9 +76,7 @@ impl Directory {
 
     fn named(&self, prefix: &str) -> impl Iterator<Item = Folder> + use<> {
         let prefix = prefix.to_owned();
-        let folders =
-            fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| Folder(entry.path()));
-        folders.filter(move |folder| folder.name().starts_with(&prefix))
+        Folder::all_in(&self.path).filter(move |folder| folder.name().starts_with(&prefix))
     }
 
     /// Another build may read a plan, or break ties, in another way (rule 3), whatever its version says.

@@ -1,8 +1,7 @@
 //! One run's folder. It holds `state`, which is replaced whole, a `lock` that the living run holds,
-//! and with a certificate a link to the `fragments`.
+//! the path of its `source`, and with a certificate a link to the `fragments`.
 
 use anyhow::{Context, Result, ensure};
-use search::local::Checkpoint;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -10,7 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// The state is this, a checksum of the rest, a [`Header`] and a [`Checkpoint`].
+/// The state is this, a checksum of the rest, a [`Header`] and what the run has found.
 const MAGIC: &[u8; 16] = b"gridwise saved 1";
 
 pub type Hash = [u8; 32];
@@ -36,6 +35,15 @@ pub struct Locked {
 }
 
 impl Folder {
+    pub fn all_in(directory: &Path) -> impl Iterator<Item = Self> + use<> {
+        fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| Self(entry.path()))
+    }
+
+    /// Where its file was when the run began. It is only for people.
+    pub fn source(&self) -> Option<String> {
+        fs::read_to_string(self.0.join("source")).ok()
+    }
+
     pub fn name(&self) -> &str {
         self.0.file_name().and_then(|name| name.to_str()).unwrap_or_default()
     }
@@ -75,16 +83,17 @@ impl Folder {
 
 impl Locked {
     /// Only its owner can read it, since a plan gives the network away.
-    pub fn create(directory: &Path, prefix: &str) -> Result<Self> {
+    pub fn create(directory: &Path, prefix: &str, source: &Path) -> Result<Self> {
         let path = directory.join(format!("{prefix}{:08x}", rand::random::<u32>()));
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         let locked = Folder(path).lock()?;
+        fs::write(locked.folder.0.join("source"), source.display().to_string())?;
         File::open(directory)?.sync_all()?;
         Ok(locked)
     }
 
     /// A crash at any moment leaves the old state or the new.
-    pub fn write(&self, header: &Header, checkpoint: &Checkpoint) -> Result<()> {
+    pub fn write(&self, header: &Header, checkpoint: &impl Serialize) -> Result<()> {
         let (path, body) = (&self.folder.0, postcard::to_stdvec(&(header, checkpoint))?);
         let mut file = File::create(path.join("state.new"))?;
         [&MAGIC[..], blake3::hash(&body).as_bytes(), &body]

@@ -3,16 +3,20 @@
 mod directory;
 mod folder;
 mod fragments;
+mod listing;
+
+pub use listing::{Place, SavedRun};
 
 use anyhow::{Context, Result, ensure};
-use directory::{Directory, KEPT_DAYS};
+use directory::Directory;
 use folder::{Header, Locked};
 use fragments::Fragments;
 use peer::loader::JobSettings;
+use search::Solution;
 use search::local::{Checkpoint, Run};
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// Between saves lies a tenth of the time so far, within these limits. A shorter solve writes nothing.
@@ -25,9 +29,8 @@ pub struct Saving {
     #[arg(long)]
     resume: bool,
 
-    /// Where unfinished runs are saved [default: ~/.local/state/gridwise/solves, for 30 days]
-    #[arg(long, value_name = "DIR", env = "GRIDWISE_SAVE_DIR")]
-    save_dir: Option<PathBuf>,
+    #[command(flatten)]
+    place: Place,
 
     /// Save nothing, and leave saved runs alone
     #[arg(long, env = "GRIDWISE_NO_SAVE", value_parser = clap::builder::BoolishValueParser::new())]
@@ -35,6 +38,8 @@ pub struct Saving {
 }
 
 pub struct Saves {
+    /// Where costs were rounded: the best tree in the file's own numbers, which the search does not keep.
+    pub cheapest: Option<Solution>,
     /// `None` if nothing is to be saved.
     directory: Option<Directory>,
     /// Made when it is first needed, unless the run is a continued one.
@@ -51,6 +56,7 @@ impl Saves {
     /// Also returns the checkpoint to start from, which is only ever there on request.
     pub fn open(
         flags: &Saving,
+        source: &Path,
         file: blake3::Hash,
         settings: &JobSettings,
         started: Instant,
@@ -59,15 +65,23 @@ impl Saves {
         settings.without.sort();
         settings.without.dedup();
         let settings = blake3::hash(settings.encode().as_bytes());
-        let directory = Directory::new(flags.save_dir.clone(), file.into(), settings.into());
-        let directory = directory.filter(|_| !flags.no_save);
+        let directory = flags.place.path().filter(|_| !flags.no_save);
+        let directory = directory.map(|path| Directory::new(path, source, file.into(), settings.into()));
         ensure!(
             directory.is_some() || !flags.resume,
             "--resume needs a --save-dir, and cannot go with --no-save"
         );
         let due = started + SHORTEST_PAUSE;
-        let mut saves =
-            Self { directory, own: None, earlier: None, fragments: None, started, due, is_failing: false };
+        let mut saves = Self {
+            cheapest: None,
+            directory,
+            own: None,
+            earlier: None,
+            fragments: None,
+            started,
+            due,
+            is_failing: false,
+        };
         let checkpoint = saves.look_back(flags.resume)?;
         Ok((saves, checkpoint))
     }
@@ -84,7 +98,9 @@ impl Saves {
                 let (header, checkpoint) = directory.read(&own.folder).context(place)?;
                 say(format!("continuing the saved run, which searched {}", extent(&header)));
                 (self.own, self.earlier) = (Some(own), Some(header));
-                return Ok(Some(postcard::from_bytes(&checkpoint)?));
+                let (checkpoint, cheapest) = postcard::from_bytes(&checkpoint)?;
+                self.cheapest = cheapest;
+                return Ok(Some(checkpoint));
             }
             Some((_, header)) => {
                 say(format!(
@@ -164,20 +180,17 @@ impl Saves {
             proof = fragments.sync(checkpoint.proof_bytes())?;
             own.adopt_fragments(&fragments.path)?;
         }
-        own.write(&directory.header(proof, nodes, elapsed)?, &checkpoint)?;
+        own.write(&directory.header(proof, nodes, elapsed)?, &(&checkpoint, &self.cheapest))?;
         directory.tidy();
         Ok(())
     }
 
     /// Says how to go on, if that can be done.
     pub fn keep(self) {
-        if let Some((own, directory)) =
-            self.own.as_ref().filter(|own| own.folder.has_state()).zip(self.directory.as_ref())
-        {
-            let term = if directory.expires { format!(" for {KEPT_DAYS} days") } else { String::new() };
+        if let Some(own) = self.own.as_ref().filter(|own| own.folder.has_state()) {
             let place = own.folder.0.display();
             say(format!(
-                "to continue, run the same command with --resume. The run is saved{term} in {place}"
+                "to continue, run the same command with --resume. The run is saved in {place}, until `gridwise saves --drop`"
             ));
         }
     }

@@ -78,7 +78,32 @@ fn a_fleet_takes_dear_and_rounded_costs() {
             continue;
         }
         assert!(result.stdout.contains(ROUNDED), "{}", result.stdout);
-        let (_, brief) = insist(&fleet, 1, &format!("GET /v1/jobs/{job}?edges=false&seen=3.8"), b"");
+        let read = format!("GET /v1/jobs/{job}?edges=false&seen=3.8");
+        let (_, brief) = insist(&fleet, 1, &format!("{read}000000000000000000000001"), b"");
+        assert_eq!(fleet.http(1, &read, b"").0, 503);
         assert!(brief.contains(&format!(r#"{ROUNDED}"edges":null"#)), "{brief}");
     }
+}
+
+#[test]
+fn a_fleet_refuses_to_round_away_more_than_it_can_compare() {
+    let fleet = Fleet::of("a");
+    fleet.desk.write("job.stp", triangle(["1", "1e-70", "3"]));
+    fleet.ask("submit job.stp --round 0").complains(2, "more than 58 decimals");
+    fleet.ask("submit job.stp --round 12 --wait").exits(0);
+}
+
+/// After rounding the star through 4 is best, at 3, but it really costs 5.7. Shortest paths find two sides first.
+#[test]
+fn a_tree_that_is_better_only_after_rounding_does_not_replace_a_cheaper_one() {
+    let fleet = Fleet::of("ab");
+    let edges = "E 1 2 2\nE 2 3 2\nE 1 3 2\nE 1 4 1.9\nE 2 4 1.9\nE 3 4 1.9";
+    let terminals = "SECTION Terminals\nTerminals 3\nT 1\nT 2\nT 3\nEND";
+    fleet.desk.write("job.stp", format!("SECTION Graph\nNodes 4\nEdges 6\n{edges}\nEND\n{terminals}\nEOF\n"));
+    fleet.ask("submit job.stp --round 0 --wait --certify --without heuristics").exits(0);
+    let result = fleet.ask("result job --certificate proof").exits(0);
+    let answer = result.answer();
+    assert!(answer["cost"] == 4 && answer["lower_bound"] == 3 && answer["rounded"]["cost"] == 3, "{answer}");
+    fleet.desk.write("answer.json", &result.stdout);
+    assert!(fleet.desk.run(CHECK).exits(0).stdout.contains("no tree costs less than 3"));
 }

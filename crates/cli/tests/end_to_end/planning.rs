@@ -26,6 +26,23 @@ fn a_spreadsheet_becomes_the_same_plan_on_one_machine_and_on_a_fleet() {
 }
 
 #[test]
+fn an_answer_says_what_import_did_to_the_network() {
+    let fleet = Fleet::of("ab");
+    let desk = &fleet.desk;
+    desk.write("towns.csv", "id,name,lat,lon\na,A,50,9\nb,B,50,9.1\nc,C,50,9.2\n");
+    let line = r#"{"type": "LineString", "coordinates": [[9, 50], [9.1, 50], [9.2, 50]]}"#;
+    let feature = format!(r#"{{"type": "Feature", "properties": {{"cost": 8}}, "geometry": {line}}}"#);
+    desk.write("roads.geojson", format!(r#"{{"type": "FeatureCollection", "features": [{feature}]}}"#));
+    desk.run("import --towns towns.csv --routes roads.geojson -o map.stp").exits(0);
+    let note = "Lines cut where a town or another line meets them: 1";
+    assert!(desk.run("solve map.stp").exits(0).stdout.contains(&format!("note: {note}\n")));
+    for ran in [desk.run("solve map.stp --json"), fleet.ask("submit map.stp --wait"), fleet.ask("result map")]
+    {
+        assert_eq!(ran.exits(0).answer()["notes"], serde_json::json!([note]));
+    }
+}
+
+#[test]
 fn each_file_of_a_batch_is_checked_against_its_own_answer() {
     let fleet = Fleet::of("a");
     let desk = &fleet.desk;

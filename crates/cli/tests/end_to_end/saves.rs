@@ -197,14 +197,21 @@ fn a_short_solve_writes_nothing_and_a_failed_save_costs_no_answer() {
 }
 
 #[test]
-fn old_runs_expire_only_in_the_default_directory() {
+fn an_old_run_stays_until_its_user_drops_it() {
     let desk = desk_with(ENDLESS);
     search_at_least(&desk, "", 1);
     let old = folders(&desk).remove(0);
-    File::open(&old).unwrap().set_modified(SystemTime::now() - Duration::from_secs(31 * 24 * 3600)).unwrap();
+    File::open(&old).unwrap().set_modified(SystemTime::now() - Duration::from_secs(400 * 24 * 3600)).unwrap();
     desk.write("job", ENDLESS.replace("seed=1", "seed=2"));
-    solve(&desk, "--time-limit 0 --save-dir state/gridwise/solves").exits(3);
-    assert!(old.exists());
     solve(&desk, "--time-limit 0").exits(3);
-    assert!(!old.exists());
+    assert!(old.exists());
+
+    let [first, second] = desk.run("saves --json").exits(0).answers().try_into().unwrap();
+    assert!(first["days_old"] == 400 && first["file"].as_str().unwrap().ends_with("/job"), "{first}");
+    desk.run("saves --drop nothing").complains(2, "names 0 saved runs");
+    let left = desk.run(&format!("saves --json --drop {}", &first["run"].as_str().unwrap()[..12])).exits(0);
+    assert!(left.answer() == second && !old.exists());
+    fs::create_dir(old.with_file_name("not a run")).unwrap();
+    desk.run("saves --drop-all").exits(0);
+    assert_eq!(folders(&desk), [old.with_file_name("not a run")]);
 }

@@ -26,9 +26,10 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
 
 /// A time before which the job's search cannot have been over.
 pub fn earliest_proof(evidence: &Evidence, story: &Story) -> Seconds {
+    let began = evidence.predecessor(story).unwrap_or(story).first_submitted();
     match story.file {
-        Ok(File::Synthetic { nodes }) => evidence.work.earliest_time_for(nodes, story.first_submitted()),
-        _ => story.first_submitted(),
+        Ok(File::Synthetic { nodes }) => evidence.work.earliest_time_for(nodes, began),
+        _ => began,
     }
 }
 
@@ -52,11 +53,13 @@ fn was_asked_for(story: &Story, told: &Told) -> Result<(), String> {
 }
 
 fn has_met_a_limit(story: &Story, told: &Told) -> bool {
-    let limit = |wanted: &str| {
-        let (_, value) = story.job.parameters.iter().find(|(name, _)| name == wanted)?;
-        value.parse::<f64>().ok()
-    };
-    let gap = told.answer.cost().zip(told.answer.lower_bound()).map(|(cost, bound)| cost.gap_to(bound));
+    let limit = |wanted| story.job.parameter(wanted)?.parse::<f64>().ok();
+    let gap = told
+        .answer
+        .rounded_cost()
+        .or(told.answer.cost())
+        .zip(told.answer.lower_bound())
+        .map(|(cost, bound)| cost.gap_to(bound));
     limit("time_limit").is_some_and(|seconds| story.first_submitted() + seconds <= told.returned)
         || limit("gap").zip(gap).is_some_and(|(limit, gap)| gap <= limit)
 }

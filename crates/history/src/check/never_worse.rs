@@ -1,11 +1,12 @@
 //! Promise 4: the best solution that clients see never gets worse.
 
-use super::evidence::Told;
+use super::evidence::{Story, Told};
 use super::{Evidence, Findings};
 use crate::Cost;
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
     for story in evidence.jobs.values() {
+        check_rounded_and_resumed(story, evidence.predecessor(story), findings);
         let lowest_so_far = |lowest: &mut Option<Cost>, told: &Told| {
             *lowest = told.answer.cost().into_iter().chain(*lowest).min();
             Some(*lowest)
@@ -24,6 +25,27 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
             } else {
                 findings.judge_answer(told, Ok(()));
             }
+        }
+    }
+}
+
+/// Nor does its rounded cost, and a job that resumes another starts from what that one has shown.
+fn check_rounded_and_resumed(story: &Story, predecessor: Option<&Story>, findings: &mut Findings) {
+    if predecessor.is_none() && story.job.parameter("round").is_none() {
+        return;
+    }
+    for told in &story.answers {
+        let is_better = |earlier: &&Told| {
+            let rounded = earlier.answer.rounded_cost();
+            is_worse(told, earlier.answer.cost())
+                || rounded.is_some_and(|than| told.answer.rounded_cost().is_none_or(|cost| cost > than))
+        };
+        let mut before = predecessor.into_iter().chain([story]).flat_map(|story| story.before(told));
+        if let Some(earlier) = before.rfind(is_better) {
+            findings.judge_answer(
+                told,
+                Err(format!("before that {earlier}, which is better as it is or rounded")),
+            );
         }
     }
 }

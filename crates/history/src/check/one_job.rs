@@ -14,6 +14,7 @@ struct List {
 struct Listed {
     job: String,
     name: Option<String>,
+    resumes: Option<String>,
 }
 
 /// The pairing of the history's names with the fleet's ids, which has to be one to one.
@@ -26,7 +27,12 @@ struct Pairs {
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
     let mut pairs = Pairs::default();
     for (story, told) in evidence.answers() {
-        findings.judge_answer(told, pairs.add(&story.job.name, &told.answer.id));
+        // A job that turns out to be proved is resumed as itself.
+        let proved = evidence.predecessor(story).and_then(|stopped| stopped.answers.first());
+        let is_itself =
+            told.answer.status.is_proved() && proved.is_some_and(|it| it.answer.id == told.answer.id);
+        findings
+            .judge_answer(told, if is_itself { Ok(()) } else { pairs.add(&story.job.name, &told.answer.id) });
     }
     for record in evidence.records {
         let Event::Call(call) = &record.event else { continue };
@@ -35,7 +41,11 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
             findings.judge("", record.at, Err(format!("peer {} sent an unreadable list", call.peer)));
             continue;
         };
-        for Listed { job: id, name } in jobs {
+        for Listed { job: id, mut name, resumes } in jobs {
+            // The fleet gives a job the name of the one that it resumes.
+            let successor =
+                evidence.jobs.values().find(|story| resumes.is_some() && story.job.resumes == name);
+            name = successor.map(|story| story.job.name.clone()).or(name);
             if let Some(name) = name.filter(|name| evidence.jobs.contains_key(name.as_str())) {
                 let outcome = pairs
                     .add(&name, &id)

@@ -9,7 +9,11 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         let Ok(file) = &story.file else { continue };
         let (best, feasible) = (story.best_known(), file.is_feasible());
         for told in &story.answers {
-            findings.judge_answer(told, is_feasible(story, file, told).and(is_optimal(told, best, feasible)));
+            let is_optimal = match told.answer.status {
+                Status::OptimalRounded => is_optimal_rounded(story, told),
+                _ => is_optimal(told, best, feasible),
+            };
+            findings.judge_answer(told, is_feasible(story, file, told).and(is_optimal));
         }
     }
 }
@@ -29,6 +33,17 @@ fn is_feasible(story: &Story, file: &File, told: &Told) -> Result<(), String> {
         return Ok(());
     };
     file.check_tree(&tree, cost)
+}
+
+/// The bound is the optimum of the rounded costs. That it holds for the file's own is for `lower_bounds` to say.
+fn is_optimal_rounded(story: &Story, told: &Told) -> Result<(), String> {
+    require!(story.job.parameter("round").is_some(), "nobody asked for rounding");
+    let proved = told.answer.rounded_cost().ok_or("it does not say what was rounded")?;
+    require!(told.answer.lower_bound() == Some(proved), "its lower bound is not its rounded cost, {proved}");
+    let shown = story.answers.iter().filter_map(|other| other.answer.rounded_cost());
+    let best = story.job.rounded_optimum.or(shown.min()).unwrap_or(proved);
+    require!(proved == best, "after rounding the optimum is {best}, not {proved}");
+    Ok(())
 }
 
 fn is_optimal(told: &Told, best: Option<Cost>, feasible: bool) -> Result<(), String> {

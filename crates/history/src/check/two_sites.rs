@@ -7,7 +7,7 @@ use super::evidence::{SPREAD, Story, Timeline, Told};
 use super::never_early::earliest_proof;
 use super::{Evidence, Findings, require};
 use crate::fleet::Fleet;
-use crate::{Acknowledged, Event, PeerIndex, Request, Seconds};
+use crate::{Acknowledged, Event, PeerIndex, Seconds};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
@@ -53,7 +53,7 @@ fn could_be_stored(
     proved_from: Seconds,
 ) -> Result<(), String> {
     let shows_a_result = told.answer.cost().is_some() || told.answer.status.has_ended();
-    if shows_a_result || matches!(told.call.request, Request::Submit { .. }) {
+    if shows_a_result || told.call.request.is_submission() {
         let sources: Vec<_> = story.submissions().map(|call| (Some(call.peer), call.invoked)).collect();
         require!(could_confirm(timeline, &sources, told), "no second site can have confirmed the job");
     }

@@ -8,6 +8,7 @@ use rand_pcg::Pcg64;
 use serde::Deserialize;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 pub struct Client {
     pub shared: Arc<Shared>,
@@ -45,7 +46,7 @@ impl Client {
                 if let Some(ticket) = ticket.clone()
                     && let Some(answer) = self.ask(peer, job, Request::Submit { ticket: ticket.clone() })
                 {
-                    tracked.receipt.get_or_init(|| Receipt { ticket, id: answer.id });
+                    tracked.receipt.get_or_init(|| Receipt { ticket: Some(ticket), id: answer.id });
                     return;
                 }
             }
@@ -66,6 +67,32 @@ impl Client {
         }
     }
 
+    /// Waits for the job to end. If it stops unproved, retries until a job that resumes it is acknowledged.
+    pub fn resume_once_stopped(&mut self, stopped: &Tracked) {
+        let mut successor: Option<Arc<Tracked>> = None;
+        while !self.shared.is_stopped() {
+            if let Some((peer, Receipt { id, .. })) = self.any_peer().zip(stopped.receipt.get()) {
+                let id = id.clone();
+                if let Some(tracked) = &successor {
+                    if let Some(answer) = self.ask(peer, &tracked.job, Request::Resume { id }) {
+                        tracked.receipt.get_or_init(|| Receipt { ticket: None, id: answer.id });
+                        break;
+                    }
+                } else if let Some(answer) =
+                    self.ask(peer, &stopped.job, Request::Read { id, seen: None, edges: false })
+                {
+                    if answer.status.is_proved() {
+                        break;
+                    }
+                    successor =
+                        answer.status.has_ended().then(|| self.shared.track(stopped.job.successor(), false));
+                }
+            }
+            self.pause();
+        }
+        stopped.may_be_resumed.store(false, Ordering::Relaxed);
+    }
+
     /// Reads jobs until stopped. Now and then it repeats a submission, as if the reply had been lost.
     pub fn watch(mut self, sends_best_seen: bool) {
         while !self.shared.is_stopped() {
@@ -74,7 +101,10 @@ impl Client {
             {
                 let best = self.best.get(&tracked.job.name).copied();
                 // A submission cannot carry `seen`, so only clients that never send it repeat one.
-                let request = if !sends_best_seen && self.random.random_ratio(1, 40) {
+                let request = if !sends_best_seen
+                    && self.random.random_ratio(1, 40)
+                    && let Some(ticket) = ticket
+                {
                     Request::Submit { ticket: ticket.clone() }
                 } else {
                     // Large trees would swamp the history, so each is fetched about once a client.

@@ -71,6 +71,7 @@ impl Http {
             Request::Cancel { id, .. } => {
                 post(&format!("jobs/{id}/cancel"), 0).query_pairs(seen).send_empty()
             }
+            Request::Resume { id } => post(&format!("jobs/{id}/resume"), 0).send_empty(),
             Request::Read { id, edges, .. } => {
                 get(&format!("jobs/{id}")).query("edges", edges.to_string()).query_pairs(seen).call()
             }

@@ -3,7 +3,8 @@
 use super::client::Client;
 use crate::{Job, Optimum};
 use oracle::Case;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
 use std::sync::atomic::Ordering;
 
 /// The stream holds back while so many jobs await acknowledgement, as during an outage.
@@ -11,7 +12,7 @@ const MOST_UNACKNOWLEDGED: usize = 8;
 
 pub fn generate(mut source: Client) {
     let shared = source.shared.clone();
-    let (mut due, mut seed) = (shared.recorder.now(), source.random.random());
+    let (mut due, mut seed): (_, u64) = (shared.recorder.now(), source.random.random());
     while !shared.is_stopped() && !shared.load_stopped.load(Ordering::Relaxed) {
         let jobs = shared.jobs();
         let unacknowledged = jobs.iter().filter(|tracked| tracked.receipt.get().is_none()).count();
@@ -22,8 +23,11 @@ pub fn generate(mut source: Client) {
         let gap = 1.0 / shared.workload.load_jobs_per_second;
         due = (due + gap).max(shared.recorder.now() - gap);
         let number = jobs.iter().filter(|tracked| tracked.job.load).count();
-        let tracked = shared.track(small_job(format!("load-{number}{}", shared.workload.load_suffix), seed));
+        let is_rounded = ((seed >> 32) as f64) < shared.workload.rounded_share * 2f64.powi(32);
+        let job = small_job(format!("load-{number}{}", shared.workload.load_suffix), seed, is_rounded);
         let cancelled = source.random.random::<f64>() < shared.workload.cancelled_share;
+        let resumes = cancelled && shared.workload.resumes;
+        let tracked = shared.track(job, resumes);
         // The file of a cancelled job is submitted again, and has to become a job of its own.
         if !cancelled {
             seed = source.random.random();
@@ -33,12 +37,24 @@ pub fn generate(mut source: Client) {
             if cancelled {
                 client.cancel(&tracked);
             }
+            if resumes {
+                client.resume_once_stopped(&tracked);
+            }
         });
     }
 }
 
-fn small_job(name: String, seed: u64) -> Job {
-    let case = Case::any(seed);
+fn small_job(name: String, seed: u64, is_rounded: bool) -> Job {
+    let mut case = Case::any(seed);
+    let (mut rounded_optimum, mut round) = (None, None);
+    // One more decimal on every cost, which the fleet is asked to round away again.
+    if is_rounded && case.decimals < 16 && case.edges.iter().all(|edge| edge.2 < 1 << 40) {
+        rounded_optimum = case.optimum().and_then(|cost| case.format_cost(cost).parse().ok());
+        round = Some(("round".into(), case.decimals.to_string()));
+        let mut digits = Pcg64::seed_from_u64(seed);
+        case.edges.iter_mut().for_each(|edge| edge.2 = edge.2 * 10 + digits.random_range(0..10));
+        case.decimals += 1;
+    }
     let exact = |cost| case.format_cost(cost).parse().map_or(Optimum::Unknown, Optimum::Cost);
     let optimum = case.optimum().map_or(Optimum::Infeasible, exact);
     let file = if seed & 1 == 0 { case.stp() } else { case.gr() };
@@ -48,6 +64,6 @@ fn small_job(name: String, seed: u64) -> Job {
         2 => Some("heuristics"),
         _ => Some("heuristics,presolve,flow-bound,cut-lp,reduced-costs"),
     };
-    let parameters = Vec::from_iter(without.map(|names| ("without".into(), names.into())));
-    Job { name, file, optimum, load: true, parameters }
+    let parameters = without.map(|names| ("without".into(), names.into())).into_iter().chain(round).collect();
+    Job { load: true, parameters, rounded_optimum, ..Job::new(name, file, optimum) }
 }

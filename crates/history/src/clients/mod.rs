@@ -26,6 +26,10 @@ pub struct Workload {
     pub load_suffix: String,
     /// The share of side jobs that are cancelled as soon as they are acknowledged.
     pub cancelled_share: f64,
+    /// The share of side jobs whose costs are rounded.
+    pub rounded_share: f64,
+    /// Whether a job that is cancelled or meets a limit is resumed.
+    pub resumes: bool,
     /// The mean wait between one client's calls.
     pub pause: Duration,
     pub call_timeout: Duration,
@@ -39,6 +43,8 @@ impl Default for Workload {
             load_jobs_per_second: 0.5,
             load_suffix: String::new(),
             cancelled_share: 0.25,
+            rounded_share: 0.0,
+            resumes: false,
             pause: Duration::from_millis(100),
             call_timeout: Duration::from_secs(6),
         }
@@ -66,10 +72,13 @@ struct Tracked {
     job: Job,
     /// Set once the job is acknowledged.
     receipt: OnceLock<Receipt>,
+    /// A client is waiting for it to stop.
+    may_be_resumed: AtomicBool,
 }
 
 struct Receipt {
-    ticket: String,
+    /// A job that resumes another has none.
+    ticket: Option<String>,
     id: String,
 }
 
@@ -98,8 +107,15 @@ impl Clients {
 
     /// Returns at once. A new client tries `first_peer`, then random peers, until the job is acknowledged.
     pub fn submit(&self, job: Job, first_peer: Option<PeerIndex>) {
-        let tracked = self.0.track(job);
-        self.0.spawn(move |mut client| client.submit(&tracked, first_peer));
+        let resumes =
+            self.0.workload.resumes && job.parameter("time_limit").or(job.parameter("gap")).is_some();
+        let tracked = self.0.track(job, resumes);
+        self.0.spawn(move |mut client| {
+            client.submit(&tracked, first_peer);
+            if resumes {
+                client.resume_once_stopped(&tracked);
+            }
+        });
     }
 
     /// Returns at once. A new client tries random peers until one says that the job has ended.
@@ -154,9 +170,10 @@ impl Shared {
         threads.push(thread::spawn(move || act(client)));
     }
 
-    fn track(&self, job: Job) -> Arc<Tracked> {
+    fn track(&self, job: Job, may_be_resumed: bool) -> Arc<Tracked> {
         self.recorder.record(Event::Job(job.clone()));
-        let tracked = Arc::new(Tracked { job, receipt: OnceLock::new() });
+        let tracked =
+            Arc::new(Tracked { job, receipt: OnceLock::new(), may_be_resumed: may_be_resumed.into() });
         lock(&self.jobs).push(tracked.clone());
         tracked
     }
@@ -166,7 +183,8 @@ impl Shared {
     }
 
     fn has_ended(&self, tracked: &Tracked) -> bool {
-        self.recorder.wait_for(&tracked.job.name, Moment::Ended, Duration::ZERO).is_some()
+        !tracked.may_be_resumed.load(Ordering::Relaxed)
+            && self.recorder.wait_for(&tracked.job.name, Moment::Ended, Duration::ZERO).is_some()
     }
 
     fn may_call(&self, peer: PeerIndex) -> bool {

@@ -3,6 +3,7 @@
 mod answers;
 mod durability;
 mod order;
+mod rounded;
 mod script;
 mod throughput;
 mod uneven_nodes;

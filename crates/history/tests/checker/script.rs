@@ -94,6 +94,12 @@ impl Script {
         self
     }
 
+    /// The checks that fail, but for those that need the history to be closed.
+    pub fn broken_so_far(self) -> Vec<&'static str> {
+        let broken = check_with_control(&History { records: self.records }, None).broken.into_iter();
+        broken.filter(|violation| !violation.job.is_empty()).map(|violation| violation.check).collect()
+    }
+
     pub fn wait(mut self, seconds: f64) -> Self {
         self.now += seconds;
         self

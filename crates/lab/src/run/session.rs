@@ -64,6 +64,8 @@ impl Session {
         let workload = Workload {
             clients: scenario.clients.count,
             load_jobs_per_second: scenario.clients.load_jobs_per_second,
+            rounded_share: scenario.clients.rounded_share,
+            resumes: scenario.clients.resumes,
             seed: self.manifest.seed,
             load_suffix: self.manifest.suffix.clone(),
             ..Workload::default()

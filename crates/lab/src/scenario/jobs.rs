@@ -26,6 +26,9 @@ pub struct Jobs {
     /// In seconds.
     time_limit: Option<f64>,
     gap: Option<f64>,
+    /// Gives each whole cost of the file random decimals, and asks the fleet to round them away.
+    #[serde(default)]
+    rounded: bool,
     /// Its certificate is collected and checked once the faults are over.
     #[serde(default)]
     certify: bool,
@@ -78,12 +81,25 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
             job.parameters.extend(group.without.clone().map(|names| ("without".into(), names)));
             job.parameters.extend(group.time_limit.map(|limit| ("time_limit".into(), limit.to_string())));
             job.parameters.extend(group.gap.map(|gap| ("gap".into(), gap.to_string())));
+            if group.rounded {
+                job.file = with_decimals(&job.file, &mut random);
+                (job.optimum, job.rounded_optimum) = (Optimum::Unknown, group.optimum.map(Into::into));
+                job.parameters.push(("round".into(), "0".into()));
+            }
             job.parameters.extend(group.certify.then(|| ("assurance".into(), "certify".into())));
             submissions.push(Submission { at: group.at.0, via: group.via, job, is_certified: group.certify });
         }
     }
     submissions.sort_by_key(|submission| submission.at);
     Ok(submissions)
+}
+
+fn with_decimals(file: &str, random: &mut Pcg64) -> String {
+    let line = |line: &str| match line.starts_with("E ") {
+        true => format!("{}.{:03}\n", line.trim_end(), random.random_range(0..1000)),
+        false => format!("{line}\n"),
+    };
+    file.lines().map(line).collect()
 }
 
 impl Jobs {

@@ -48,11 +48,15 @@ pub struct Clients {
     pub count: usize,
     /// Small jobs that they submit on the side.
     pub load_jobs_per_second: f64,
+    /// The share of those whose costs are rounded.
+    pub rounded_share: f64,
+    /// Whether they resume each job that is cancelled or meets a limit.
+    pub resumes: bool,
 }
 
 impl Default for Clients {
     fn default() -> Self {
-        Self { count: 4, load_jobs_per_second: 1.0 }
+        Self { count: 4, load_jobs_per_second: 1.0, rounded_share: 0.0, resumes: false }
     }
 }
 

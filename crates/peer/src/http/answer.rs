@@ -50,11 +50,14 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         assurance: settings.assurance,
         failure: view.failure.clone(),
         rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
+        notes: settings.notes.clone(),
         resumes: resumes(&view.options),
     };
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (with_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
-    let Some(best) = view.best.clone().filter(|_| needs_tree) else { return Ok(Json(answer)) };
+    let Some(best) = view.cheapest.clone().or(view.best.clone()).filter(|_| needs_tree) else {
+        return Ok(Json(answer));
+    };
     let (file, library) = (packed_file(state, view.job).await?, state.library.clone());
     let add_tree = move || {
         let answer = library.open(&file, &settings)?.with_tree(answer, &best);

@@ -1,12 +1,13 @@
 //! Reading, waiting for, cancelling and forgetting jobs.
 
 use super::answer::{describe, packed_file, resumes, settings, view};
-use super::{JobPath, Outcome, Parameters, Shared, State, bad_input};
+use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
 use crate::loader::JobSettings;
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters};
 use axum::Json;
 use protocol::{JobId, JobView, Request, Status};
 use std::time::Duration;
+use steiner::format::Amount;
 use tokio::sync::broadcast::Receiver;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -76,7 +77,7 @@ async fn ending(endings: &mut Receiver<String>, job: JobId) {
 async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
     if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
         let JobSettings { units, rounded_to, .. } = settings(&latest.options)?;
-        // A client that knows nothing of rounding sends the cost in the file's own numbers, which is no lower.
+        // After rounding the protocol's cost is no higher than the one shown, so this is a first test only.
         let seen = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
         let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
         let is_behind = |view: &JobView| match &view.best {
@@ -87,12 +88,19 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
             latest = view(state, Request::Status { job: latest.job, seen: Some(seen) }).await?;
         }
         if is_behind(&latest) {
-            return Err(ErrorKind::Unavailable
-                .because("this peer is behind what the client has seen")
-                .into());
+            return Err(behind());
         }
     }
-    describe(state, &latest, parameters.edges.unwrap_or_default()).await
+    let answer = describe(state, &latest, parameters.edges.unwrap_or_default()).await?;
+    let cost = answer.cost.as_ref().and_then(|cost| Amount::parse(cost.as_str()));
+    match cost.zip(parameters.seen.as_deref().and_then(Amount::parse)) {
+        Some((cost, seen)) if cost > seen => Err(behind()),
+        _ => Ok(answer),
+    }
+}
+
+fn behind() -> Refusal {
+    ErrorKind::Unavailable.because("this peer is behind what the client has seen").into()
 }
 
 /// Cancel a job. One that has ended stays as it is

@@ -67,9 +67,12 @@ pub async fn submit(
         if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
             return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
         }
+        loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
+        let notes = maps::brief_notes(&library.unpack(&file, 1)?.0);
         options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
         options.settings =
-            JobSettings { units: loaded.units(), rounded_to: loaded.rounded_to(), ..settings }.encode();
+            JobSettings { units: loaded.units(), rounded_to: loaded.rounded_to(), notes, ..settings }
+                .encode();
         if options.name.is_empty() {
             options.name = job_name(loaded.name().unwrap_or("unnamed"));
         }

@@ -50,14 +50,15 @@ impl Inventory {
     /// Returns whether that brought a cheaper solution.
     pub fn raise(&mut self, job: JobId, mark: Mark) -> bool {
         let held = self.0.entry(job).or_insert(mark);
-        let is_cheaper = mark.cost < held.cost;
+        let is_cheaper = mark.is_cheaper_than(*held);
         *held = held.join(mark);
         is_cheaper || *held == mark
     }
 
     pub fn digests(&self) -> BTreeMap<u8, u64> {
         let mut digests = BTreeMap::new();
-        for (job, Mark { cost, end }) in self.marks() {
+        for (job, Mark { cost, unrounded, end }) in self.marks() {
+            let cost = unrounded.iter().flat_map(|digits| digits.0).fold(cost, |all, digit| mix(all) ^ digit);
             let end = end.map_or(0, |kind| kind as u64 + 1);
             *digests.entry(index(job)).or_default() ^= mix(mix(mix(job.short()) ^ cost) ^ end);
         }

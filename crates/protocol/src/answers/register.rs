@@ -187,7 +187,7 @@ impl Register {
     ) {
         let mut view = None;
         for Waiter { request, seen, .. } in self.waiters.extract_if(.., |waiter| to(waiter)) {
-            let reply = if seen.is_some_and(|seen| !shown.mark().covers(Mark { cost: seen, end: None })) {
+            let reply = if seen.is_some_and(|seen| !shown.mark().covers(Mark::of_cost(seen))) {
                 Reply::Unavailable("this peer has yet to learn of the solution that you have seen".into())
             } else {
                 Reply::Job(view.get_or_insert_with(|| Box::new(job.view(shown, how, out))).clone())
@@ -211,7 +211,10 @@ impl Polling {
     fn progress(&self, out: &Outbox) -> Progress {
         let sites =
             self.proof_stored.values().filter(|&&heard| out.since(heard) <= out.timing.silence()).count();
-        match self.poll.value().mark().is_proved() {
+        let mark = self.poll.value().mark();
+        match mark.is_proved() {
+            // Only a quorum knows whether a cheaper tree of a rounded job has been shown.
+            true if sites >= out.sites_to_store() && !mark.is_unbeatable() => Progress::Unproved,
             true if sites >= out.sites_to_store() => Progress::ProvedAtTwoSites,
             true if out.config().sites > 1 => Progress::ProvedAtOneSite,
             _ => Progress::Unproved,
@@ -235,7 +238,7 @@ impl Polling {
         // And one that is slow is more likely waiting for its disk than for another copy.
         let must_send = (mark.end.is_some()
             || is_slow
-            || (job.search.is_none() && !job.is_acknowledged(mark)))
+            || ((job.search.is_none() || mark.unrounded.is_some()) && !job.is_acknowledged(mark)))
             && self.sent_value.is_none_or(|(sent, at)| sent != mark || out.since(at) >= out.timing.silence());
         if must_send {
             self.sent_value = Some((mark, out.now()));

@@ -110,6 +110,8 @@ pub struct JobView {
     pub status: Status,
     /// Only ever an acknowledged solution.
     pub best: Option<Arc<Solution>>,
+    /// The one to show instead, where costs were rounded: the best in the user's own numbers.
+    pub cheapest: Option<Arc<Solution>>,
     pub acknowledged: Acknowledged,
     pub lower_bound: Cost,
     /// The size of the search tree so far, without repeated work.

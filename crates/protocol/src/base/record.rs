@@ -10,7 +10,7 @@ use std::fmt;
 use std::str::FromStr;
 
 /// The version of all records. A peer reads no other.
-pub(crate) const FORMAT: u8 = 3;
+pub(crate) const FORMAT: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("its records are in format {0}, and this release reads only format {FORMAT}")]

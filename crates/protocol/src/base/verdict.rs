@@ -1,7 +1,7 @@
 //! What clients are told of a job: its best whole solution, and how it ended. It only grows.
 
 use crate::Status;
-use search::{Cost, Instance, Solution};
+use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Verdict {
     pub best: Option<Arc<Solution>>,
+    /// Only where costs were rounded: the best in the user's own numbers, which is the one shown (rule 9).
+    pub cheapest: Option<(Unrounded, Arc<Solution>)>,
     pub end: Option<End>,
 }
 
@@ -49,22 +51,38 @@ impl EndKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
     pub cost: Cost,
+    pub unrounded: Option<Unrounded>,
     pub end: Option<EndKind>,
 }
 
 impl Mark {
+    /// Of a running job.
+    pub fn of_cost(cost: Cost) -> Self {
+        Self { cost, unrounded: None, end: None }
+    }
+
+    /// Whether it has a solution that `other` has no match for.
+    pub fn is_cheaper_than(self, other: Self) -> bool {
+        self.cost < other.cost || self.unrounded.is_some_and(|cost| other.is_dearer_than(cost))
+    }
+
+    fn is_dearer_than(self, cost: Unrounded) -> bool {
+        self.unrounded.is_none_or(|own| cost < own)
+    }
+
     /// Whether this says at least as much as `other`.
     pub fn covers(self, other: Self) -> bool {
-        self.is_forgotten() || (self.cost <= other.cost && self.end >= other.end)
+        self.is_forgotten() || (!other.is_cheaper_than(self) && self.end >= other.end)
     }
 
     /// The least mark that covers both.
     pub fn join(self, other: Self) -> Self {
         let end = self.end.max(other.end);
-        Self {
-            cost: if end == Some(EndKind::Forgotten) { Cost::MAX } else { self.cost.min(other.cost) },
-            end,
+        if end == Some(EndKind::Forgotten) {
+            return Self { end, ..Self::of_cost(Cost::MAX) };
         }
+        let unrounded = self.unrounded.into_iter().chain(other.unrounded).min();
+        Self { cost: self.cost.min(other.cost), unrounded, end }
     }
 
     pub fn is_proved(self) -> bool {
@@ -76,26 +94,54 @@ impl Mark {
         self.end >= Some(EndKind::Infeasible)
     }
 
+    /// No other copy can improve on it. After rounding one always may, with a tree that the search passed over.
+    pub fn is_unbeatable(self) -> bool {
+        self.is_final() && self.unrounded.is_none()
+    }
+
     pub fn is_forgotten(self) -> bool {
         self.end == Some(EndKind::Forgotten)
     }
 }
 
 impl Verdict {
+    pub fn of(best: Arc<Solution>) -> Self {
+        Self { best: Some(best), ..Self::default() }
+    }
+
     pub fn mark(&self) -> Mark {
         let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
-        Mark { cost, end: self.end.as_ref().map(|end| end.kind) }
+        let unrounded = self.cheapest.as_ref().map(|&(cost, _)| cost);
+        Mark { cost, unrounded, end: self.end.as_ref().map(|end| end.kind) }
     }
 
     /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2).
     pub fn merge(&mut self, other: &Self, instance: Option<&dyn Instance>) {
         let price = |best: &Solution| instance?.cost_of(&best.bytes);
+        // A solution that has just been found is its own cheapest.
+        let offered = other.cheapest.as_ref().map(|(_, solution)| solution).or(other.best.as_ref());
+        if let Some(solution) = offered
+            && other.cheapest.as_ref().is_none_or(|&(cost, _)| self.mark().is_dearer_than(cost))
+            && let Some(cost) = instance.and_then(|instance| instance.unrounded_cost_of(&solution.bytes))
+            && price(solution) == Some(solution.cost)
+        {
+            self.offer_cheapest(cost, solution);
+        }
         self.merge_if(other, |best| price(best) == Some(best.cost));
     }
 
     /// For a peer with no memory to read the file. The sender has verified the solution, and nothing here prunes with it.
     pub fn merge_unread(&mut self, other: &Self) {
+        if let Some((cost, solution)) = &other.cheapest {
+            self.offer_cheapest(*cost, solution);
+        }
         self.merge_if(other, |_| true);
+    }
+
+    fn offer_cheapest(&mut self, cost: Unrounded, solution: &Arc<Solution>) {
+        if self.mark().is_dearer_than(cost) {
+            self.cheapest = Some((cost, solution.clone()));
+        }
     }
 
     fn merge_if(&mut self, other: &Self, is_valid: impl Fn(&Solution) -> bool) {
@@ -115,7 +161,7 @@ impl Verdict {
             self.end.clone_from(&other.end);
         }
         if self.mark().is_forgotten() {
-            self.best = None;
+            (self.best, self.cheapest) = (None, None);
         }
     }
 }

@@ -166,7 +166,7 @@ impl Job {
         let (mine, my_plan) = (self.verdict.mark(), self.search.as_ref().map(|search| search.offer.id));
         let is_wanted = !mine.is_forgotten() && self.file.need != Need::None;
         // If every copy of the file is lost, nobody can verify the verdict any more.
-        let can_verify = |theirs: Mark| has_file || self.file.is_held() || theirs.cost >= mine.cost;
+        let can_verify = |theirs: Mark| has_file || self.file.is_held() || !theirs.is_cheaper_than(mine);
         is_wanted
             && ((has_file && !self.file.is_held() && self.fit.can_fetch(self.spec.file))
                 || (plan.is_some() && plan != my_plan && self.awaits_plan())
@@ -214,7 +214,7 @@ impl Job {
         let mine = self.verdict.mark();
         self.announcements.wanted.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = self.announcements.wanted else { return false };
-        if theirs.cost < mine.cost && self.file.instance.is_none() && !self.file.lacks_memory() {
+        if theirs.is_cheaper_than(mine) && self.file.instance.is_none() && !self.file.lacks_memory() {
             self.file.need_instance(out);
             out.timer(out.timing.moment());
             return self.file.is_held();

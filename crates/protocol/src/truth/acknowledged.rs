@@ -17,7 +17,7 @@ impl Job {
     /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
     pub fn is_settled(&self) -> bool {
         let mark = self.verdict.mark();
-        mark.is_final() && self.acknowledged == Some(mark)
+        mark.is_unbeatable() && self.acknowledged == Some(mark)
     }
 
     /// Whether a client, or a peer that polls for one, is waiting for this copy of the job.

@@ -184,7 +184,7 @@ impl Job {
 
     /// A whole solution from this peer's own presolve.
     pub fn found_whole(&mut self, best: Arc<Solution>, out: &mut Outbox) {
-        self.merge(&Verdict { best: Some(best), end: None }, out);
+        self.merge(&Verdict::of(best), out);
         self.write_through = true;
     }
 
@@ -216,7 +216,7 @@ impl Job {
     pub fn end(&mut self, kind: EndKind, failure: Option<String>, out: &mut Outbox) {
         let Standing { lower_bound, nodes, .. } = self.standing();
         let end = End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure };
-        self.merge(&Verdict { best: self.verdict.best.clone(), end: Some(end) }, out);
+        self.merge(&Verdict { end: Some(end), ..self.verdict.clone() }, out);
         self.write_through = true;
     }
 
@@ -241,7 +241,7 @@ impl Job {
         }
         match search.assemble(&*instance) {
             Ok(best) if best.cost <= self.verdict.mark().cost => {
-                self.merge(&Verdict { best: Some(Arc::new(best)), end: None }, out);
+                self.merge(&Verdict::of(Arc::new(best)), out);
                 self.end(EndKind::Optimal, None, out);
             }
             Ok(best) => {
@@ -271,9 +271,7 @@ impl Job {
         if std::mem::take(&mut search.improved) {
             let instance: &dyn Instance = &**instance;
             match search.assemble(instance) {
-                Ok(best) => {
-                    self.verdict.merge(&Verdict { best: Some(Arc::new(best)), end: None }, Some(instance))
-                }
+                Ok(best) => self.verdict.merge(&Verdict::of(Arc::new(best)), Some(instance)),
                 Err(failure) => out.note(Note::trouble(self.id, failure)),
             }
         }
@@ -297,7 +295,7 @@ impl Job {
     }
 
     pub fn view(&self, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {
-        let Mark { cost, end } = shown.mark();
+        let Mark { cost, end, .. } = shown.mark();
         let figures = shown.end.as_ref().or(self.verdict.end.as_ref());
         let standing = match figures {
             Some(&End { lower_bound, nodes, .. }) => Standing { lower_bound, nodes, ..Standing::default() },
@@ -311,6 +309,7 @@ impl Job {
             options: self.spec.options.clone(),
             status: end.map_or(unended, EndKind::status),
             best: shown.best.clone(),
+            cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),
             acknowledged,
             lower_bound: standing.lower_bound.min(cost),
             nodes: standing.nodes.max(proved.into()),

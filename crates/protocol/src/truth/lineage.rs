@@ -8,6 +8,7 @@ use super::kept::Progress;
 use super::{Job, Jobs};
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
+use crate::base::verdict::Verdict;
 use crate::{Effect, JobId};
 
 /// What a stopped job's successor has been given.
@@ -51,11 +52,11 @@ impl Job {
     /// Both have the same file, so what this peer has verified for one holds for the other.
     fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
         let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
-        if mine.is_final() || theirs.is_forgotten() {
+        if mine.is_unbeatable() || theirs.is_forgotten() {
             return;
         }
-        if theirs.cost < mine.cost {
-            self.verdict.best.clone_from(&predecessor.verdict.best);
+        if theirs.is_cheaper_than(mine) {
+            self.verdict.merge_unread(&Verdict { end: None, ..predecessor.verdict.clone() });
         }
         let bound = predecessor.verdict.end.as_ref().map_or(0, |end| end.lower_bound);
         self.presolve_bound = self.presolve_bound.max(bound);

@@ -169,6 +169,15 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// The best whole solution so far. It copies the ledgers, so it is dearer than [`progress`](Self::progress).
+    pub fn best_so_far(&self) -> Option<Solution> {
+        let assemble = |Searching { plan, pool, .. }: &Searching| {
+            crate::ledger::assemble(self.instance, &**plan, &pool.ledgers()).ok()
+        };
+        let early = lock(&self.early).best.as_deref().cloned();
+        self.searching.get().and_then(assemble).into_iter().chain(early).min_by_key(|best| best.cost)
+    }
+
     pub fn progress(&self) -> Progress {
         let standing = self.searching.get().map(|searching| searching.pool.standing());
         let early = lock(&self.early);

@@ -4,6 +4,7 @@ use super::durability::strength;
 use super::lost_disks::LostDisks;
 use super::{Checked, Promise::NeverWorse, require};
 use crate::clients::{Ask, Call, Job};
+use crate::workload::unrounded;
 use crate::world::World;
 use protocol::{Acknowledged, JobView, Reply, Status, Time};
 use search::Cost;
@@ -12,6 +13,8 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Shown {
     cost: Cost,
+    /// Of the tree that is shown, if the job is rounded.
+    unrounded: Cost,
     status: Status,
 }
 
@@ -54,7 +57,7 @@ impl Reads {
         let answers =
             histories.flat_map(|of| self.shown.get(&of).into_iter().flatten().map(move |shown| (of, shown)));
         for (of, &(asked, given, earlier)) in answers.filter(|(_, (_, given, _))| *given < call.sent_at) {
-            if now.follows(&earlier) || (of != call.job && now.keeps(earlier.cost)) {
+            if now.follows(&earlier) || (of != call.job && now.keeps_tree_of(&earlier)) {
                 continue;
             }
             require(self.lost_disks.may_have_forgotten(asked), NeverWorse, || {
@@ -79,7 +82,13 @@ impl Reads {
 impl Shown {
     fn of(view: &JobView) -> Self {
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
-        Self { cost, status: view.status }
+        let shown = view.cheapest.as_ref();
+        let unrounded = shown.map_or(Cost::MAX, |tree| unrounded(tree.cost, &tree.bytes));
+        Self { cost, unrounded, status: view.status }
+    }
+
+    fn keeps_tree_of(&self, earlier: &Self) -> bool {
+        self.keeps(earlier.cost) && (self.unrounded <= earlier.unrounded || self.status == Status::Forgotten)
     }
 
     fn keeps(&self, cost: Cost) -> bool {
@@ -90,6 +99,6 @@ impl Shown {
         // Deleting reaches each peer in its own time. Until then that peer shows the final answer.
         let least =
             strength(if earlier.status == Status::Forgotten { Status::Optimal } else { earlier.status });
-        self.keeps(earlier.cost) && strength(self.status) >= least
+        self.keeps_tree_of(earlier) && strength(self.status) >= least
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Subject {
     /// About how many nodes one thread needs.
     pub nodes: u64,
     pub worker_memory: protocol::Mib,
+    /// Its solutions then have a second cost, [`unrounded`].
+    pub is_rounded: bool,
     instance: Arc<dyn Instance>,
     kind: Kind,
 }
@@ -61,6 +63,7 @@ impl Subject {
                 return Self {
                     file: file.into(),
                     worker_memory: 0,
+                    is_rounded: false,
                     optimum,
                     nodes,
                     instance,
@@ -76,6 +79,7 @@ impl Subject {
         Self {
             file: format!("TABLES seed={seed} parts={parts} variables={variables}").into_bytes().into(),
             worker_memory: 0,
+            is_rounded: false,
             optimum: Some(tables.optimum()),
             nodes: reference::tree_size(&tables, u64::MAX).unwrap_or(1),
             instance: Arc::new(tables),
@@ -89,6 +93,7 @@ impl Subject {
         Self {
             file: file.into(),
             worker_memory: 0,
+            is_rounded: false,
             optimum: Some(Synthetic::OPTIMUM),
             nodes: tree.nodes,
             instance: Arc::new(tree),
@@ -134,6 +139,11 @@ impl Subject {
     }
 }
 
+/// What a solution of a rounded subject costs in its user's numbers. They often disagree with the search's.
+pub(crate) fn unrounded(cost: Cost, solution: &[u8]) -> u64 {
+    cost.saturating_add(protocol::Digest::of(solution).0[0].into())
+}
+
 /// Mostly few techniques and no heuristics: a strong solver closes these instances at the root.
 pub(crate) fn weak_settings(dice: &mut Dice) -> Settings {
     let chance = dice.pick(&[0, 0, 15, 30, 50, 90]);
@@ -162,7 +172,12 @@ impl Library {
         let watch = |subject: &Subject| {
             let synthetic =
                 if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
-            Arc::new(WatchedInstance::new(subject.instance.clone(), synthetic, meter.clone()))
+            Arc::new(WatchedInstance::new(
+                subject.instance.clone(),
+                synthetic,
+                subject.is_rounded,
+                meter.clone(),
+            ))
         };
         let mut instances: Vec<Arc<WatchedInstance>> = Vec::new();
         for subject in &subjects {

@@ -39,13 +39,19 @@ pub(super) struct WatchedInstance {
     inner: Arc<dyn Instance>,
     /// The tree, and the size of the subtrees to skip through.
     synthetic: Option<(Synthetic, u64)>,
+    is_rounded: bool,
     meter: Arc<Meter>,
     plans: Mutex<Vec<(Vec<u8>, Arc<WatchedPlan>)>>,
 }
 
 impl WatchedInstance {
-    pub fn new(inner: Arc<dyn Instance>, synthetic: Option<(Synthetic, u64)>, meter: Arc<Meter>) -> Self {
-        Self { inner, synthetic, meter, plans: Mutex::default() }
+    pub fn new(
+        inner: Arc<dyn Instance>,
+        synthetic: Option<(Synthetic, u64)>,
+        is_rounded: bool,
+        meter: Arc<Meter>,
+    ) -> Self {
+        Self { inner, synthetic, is_rounded, meter, plans: Mutex::default() }
     }
 
     pub fn part(&self, problem: &Arc<dyn Problem>) -> Option<Arc<WatchedPart>> {
@@ -82,6 +88,11 @@ impl WatchedInstance {
 impl Instance for WatchedInstance {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
         self.inner.cost_of(solution)
+    }
+
+    fn unrounded_cost_of(&self, solution: &[u8]) -> Option<search::Unrounded> {
+        let cost = self.is_rounded.then(|| self.cost_of(solution))??;
+        Some(search::Unrounded([0, 0, 0, super::unrounded(cost, solution)]))
     }
 
     /// Always on one thread, since real threads would not replay.

@@ -36,7 +36,8 @@ impl std::str::FromStr for Rounding {
 #[derive(Debug)]
 pub struct Costs {
     pub scale: Scale,
-    pub is_rounded: bool,
+    /// The finest place that any of the file's costs needs.
+    pub finest: Scale,
     /// The file's cost of each edge that was rounded or capped, in order.
     changed: Vec<(EdgeId, Amount)>,
 }
@@ -88,7 +89,7 @@ impl StatedGraph<'_> {
         let changed =
             changed.filter(|((_, stated), edge)| stated.cost.places() > places || edge.cost == TOO_DEAR);
         let changed = changed.map(|((edge, stated), _)| (edge, stated.cost.amount())).collect();
-        Ok((graph, Costs { scale: Scale { places }, is_rounded: places < finest, changed }))
+        Ok((graph, Costs { scale: Scale { places }, finest: Scale { places: finest }, changed }))
     }
 
     fn counted_in(&self, places: u32) -> Graph {

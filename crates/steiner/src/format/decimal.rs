@@ -1,7 +1,7 @@
 //! Decimal costs, kept exact by counting in the file's finest decimal place.
 
 use bigdecimal::BigDecimal;
-use search::Cost;
+use search::{Cost, Unrounded};
 use std::fmt;
 
 /// The most digits on either side of the point. Every float fits.
@@ -84,6 +84,13 @@ impl Amount {
     /// `None` unless a file could have it as a cost.
     pub fn parse(text: &str) -> Option<Self> {
         Decimal::parse(text.as_bytes()).ok().map(Decimal::amount)
+    }
+
+    /// As a whole number of the scale's units, if that fits.
+    pub fn counted_in(&self, scale: Scale) -> Option<Unrounded> {
+        let (_, digits) = self.0.with_scale(scale.places.into()).into_bigint_and_exponent().0.to_u64_digits();
+        let digit = |place: usize| digits.get(3 - place).copied().unwrap_or(0);
+        (digits.len() <= 4).then(|| Unrounded(std::array::from_fn(digit)))
     }
 
     /// By what share of itself it exceeds `bound`.

@@ -10,7 +10,7 @@ pub use file::File;
 pub use timeline::Timeline;
 pub use work::Work;
 
-use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Reason, Record, Request, Seconds};
+use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Reason, Record, Seconds};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -81,6 +81,11 @@ impl<'a> Evidence<'a> {
         Self { records, jobs, timeline, work, last_reads, end, control }
     }
 
+    /// The job that this one resumes.
+    pub fn predecessor(&self, story: &Story) -> Option<&Story<'a>> {
+        self.jobs.get(story.job.resumes.as_deref()?)
+    }
+
     pub fn answers(&self) -> impl Iterator<Item = (&Story<'a>, &Told<'a>)> {
         self.jobs.values().flat_map(|story| story.answers.iter().map(move |told| (story, told)))
     }
@@ -105,7 +110,7 @@ impl<'a> Story<'a> {
     }
 
     pub fn submissions(&self) -> impl Iterator<Item = &'a Call> {
-        self.calls.iter().copied().filter(|call| matches!(call.request, Request::Submit { .. }))
+        self.calls.iter().copied().filter(|call| call.request.is_submission())
     }
 
     pub fn first_submitted(&self) -> Seconds {

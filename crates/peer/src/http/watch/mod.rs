@@ -104,6 +104,7 @@ fn running_job() -> JobView {
         options: JobOptions::default(),
         status: protocol::Status::Running,
         best: None,
+        cheapest: None,
         acknowledged: protocol::Acknowledged::ByQuorum,
         lower_bound: 5,
         nodes: 0,

@@ -130,7 +130,7 @@ impl Fleet {
             gives_up: true,
             slow_disks: false,
             flaw: None,
-            solved: Verdict { best: Some(Synthetic::new(1, 0).first_solution().into()), end: None },
+            solved: Verdict::of(Synthetic::new(1, 0).first_solution().into()),
         }
     }
 
