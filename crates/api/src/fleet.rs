@@ -49,6 +49,8 @@ pub struct Member {
     pub alive: bool,
     pub threads: u16,
     pub busy: u16,
+    /// The newest version that it speaks. The fleet runs at the lowest of its live peers'.
+    pub protocol: u8,
 }
 
 impl Site {

@@ -1,6 +1,7 @@
 //! Answers on standard output, for people or as JSON.
 
 use api::{Acknowledged, Answer, Assurance, Decimal, Fleet, Keepers, Status};
+use std::collections::BTreeSet;
 use std::io::{Result, Write, stdout};
 
 /// Enough of a job's id to name it.
@@ -93,9 +94,11 @@ pub fn sites(fleet: &Fleet) -> Result<()> {
         let busy: usize = site.alive().map(|peer| usize::from(peer.busy)).sum();
         let [alive, dead, threads, busy] =
             [alive, site.peers.len() - alive, threads, busy].map(|count| count.to_string());
-        [site.name.clone(), alive, dead, threads, busy]
+        let versions: BTreeSet<_> = site.alive().map(|peer| peer.protocol).collect();
+        let versions: Vec<_> = versions.iter().map(u8::to_string).collect();
+        [site.name.clone(), alive, dead, threads, busy, versions.join(" and ")]
     });
-    table(["site", "live peers", "dead", "threads", "busy"], 1..5, rows)?;
+    table(["site", "live peers", "dead", "threads", "busy", "protocol"], 1..5, rows)?;
     fleet.keepers.iter().try_for_each(keepers)
 }
 

@@ -61,7 +61,7 @@ impl Up {
     fn serve(&self, dir: &Path, interrupted: &AtomicBool) -> Result<()> {
         fs::remove_file(dir.join("env")).ok();
         let Self { sites, peers_per_site, threads, .. } = *self;
-        let layout = Layout { sites, peers_per_site, threads, spares_per_site: 0 };
+        let layout = Layout { sites, peers_per_site, threads, ..Layout::default() };
         let mut fleet = Fleet::new(layout, self.shaped.then(Shape::default), &self.binary, dir)?;
         fleet.traces = self.trace.then(|| dir.join(crate::evidence::TRACES));
         let links = fleet.network.measure()?;

@@ -25,6 +25,7 @@ mod workers;
 pub use fleet_file::FleetFile;
 pub use memory::LEAST_BUDGET;
 pub use process::{Options, run};
+pub use protocol::{PREVIOUS_VERSION, VERSION, Version};
 
 /// No lock here guards anything that a panic could leave half done.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -14,7 +14,7 @@ use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
 use crate::{FleetFile, contacts, http};
 use anyhow::{Context, Result, anyhow};
-use protocol::{Config, Event, Peer, PeerId, Site, Timing};
+use protocol::{Config, Event, PREVIOUS_VERSION, Peer, PeerId, Site, Timing, Version};
 use search::local::WORKER_STACK_BYTES;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
@@ -46,6 +46,8 @@ pub struct Options {
     pub proof_limit: u64,
     /// Whether clients may submit synthetic trees here. It works on any job that another peer has accepted.
     pub allow_synthetic: bool,
+    /// The newest version of the protocol that it speaks, and the one that its disk is kept in.
+    pub version: Version,
     pub trace: Option<PathBuf>,
     /// Where the lab says that this peer is sick.
     pub fault_file: Option<PathBuf>,
@@ -55,6 +57,7 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let site = options.fleet.site_named(&options.site)?;
     let (store, records) = Store::open(&options.data, &options.fleet.id)?;
+    store.convert(&records, options.version);
     let (worklog, deaths) = Worklog::open(&options.data);
     let (socket, me) = listen(&options, site)?;
 
@@ -80,7 +83,7 @@ pub fn run(options: Options) -> Result<()> {
     api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
-    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, "started");
+    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
 
     let config = config(&options, me, &memory);
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
@@ -157,7 +160,13 @@ fn join_network(
     for name in options.join.iter().filter(|name| name.parse::<SocketAddr>().is_err()) {
         tokio::spawn(contacts::follow(name.clone(), me.address, events.clone()));
     }
-    let network = Network::open(&options.fleet, protocol::VERSION, socket, me.address, events.clone())?;
+    let network = Network::open(
+        &options.fleet,
+        PREVIOUS_VERSION..=options.version,
+        socket,
+        me.address,
+        events.clone(),
+    )?;
     network.answer_with(Arc::new(move |question| shelf.answer(question)));
     Ok(network)
 }
@@ -179,6 +188,7 @@ fn config(options: &Options, me: PeerId, memory: &Memory) -> Config {
         memory: memory.for_jobs(),
         join: options.join.iter().filter_map(|address| address.parse().ok()).collect(),
         timing: Timing::default(),
+        version: options.version,
     }
 }
 

@@ -24,18 +24,19 @@ struct Node {
 }
 
 impl Node {
-    fn at(fleet: &FleetFile, version: u32, address: &str) -> Self {
+    fn at(fleet: &FleetFile, version: u8, address: &str) -> Self {
         let socket = UdpSocket::bind(address).unwrap();
         let address = socket.local_addr().unwrap();
         Self::advertising(fleet, version, socket, address)
     }
 
-    fn advertising(fleet: &FleetFile, version: u32, socket: UdpSocket, address: SocketAddr) -> Self {
+    fn advertising(fleet: &FleetFile, version: u8, socket: UdpSocket, address: SocketAddr) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (sender, events) = mpsc::channel(16);
-        let network =
-            runtime.block_on(async { Network::open(fleet, version, socket, address, sender).unwrap() });
+        let network = runtime.block_on(async {
+            Network::open(fleet, version - 1..=version, socket, address, sender).unwrap()
+        });
         Self { runtime, network, address, events }
     }
 
@@ -157,11 +158,21 @@ fn another_fleet_version_or_list_of_sites_is_refused() {
     let mut reordered = ours.clone();
     reordered.sites.reverse();
     for (theirs, version) in
-        [(fleet(), 1), (ours.clone(), 2), (reordered, 1), (ours.clone().rekeyed().unwrap(), 1)]
+        [(fleet(), 1), (ours.clone(), 3), (reordered, 1), (ours.clone().rekeyed().unwrap(), 1)]
     {
         let (stranger, mut peer) = (Node::at(&theirs, version, "127.0.0.1:0"), Node::new(&ours));
         stranger.send(peer.address, Lane::Urgent, b"stranger");
         peer.refuses(&ours);
+    }
+}
+
+#[test]
+fn neighbouring_versions_meet() {
+    let fleet = fleet();
+    for versions in [[1, 2], [2, 1]] {
+        let [caller, mut callee] = versions.map(|version| Node::at(&fleet, version, "127.0.0.1:0"));
+        caller.send(callee.address, Lane::Urgent, b"neighbour");
+        assert_eq!(*callee.receive(), *b"neighbour");
     }
 }
 

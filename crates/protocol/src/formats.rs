@@ -1,16 +1,18 @@
 //! Fails when a message or a record changes and its version number does not.
 //!
 //! `formats/` describes each, in a file named after its version. The description is derived from the types, and from
-//! samples of what is encoded by hand.
+//! samples of what is encoded by hand. CONTRIBUTING.md says how to change a format.
 
 use crate::base::activity::Activity;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Attachment, Body, Change, Completeness, Envelope, Scope, Sketch};
-use crate::base::record::{FORMAT, seal};
+use crate::base::record::seal_in;
 use crate::base::verdict::EndKind;
+use crate::base::version;
 use crate::truth::{Checkpoint, JobRecord};
-use crate::{Digest, Identity, JobOptions, Lane, PeerId, VERSION};
+use crate::{Digest, Identity, JobOptions, Lane, PREVIOUS_VERSION, PeerId, VERSION, Version};
 use search::{Decision, Trie};
+use serde_json::Value;
 use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
 use std::fs;
 use std::net::SocketAddr;
@@ -42,7 +44,23 @@ fn lines(tracer: Tracer) -> Vec<String> {
 }
 
 fn json(value: &impl serde::Serialize) -> String {
-    serde_json::to_string(value).unwrap().replace('"', "")
+    let mut value = serde_json::to_value(value).unwrap();
+    drop_empty_fields(&mut value);
+    value.to_string().replace('"', "")
+}
+
+/// A field that a version lacks takes no bytes in it.
+fn drop_empty_fields(value: &mut Value) {
+    match value {
+        Value::Array(fields) => {
+            fields.retain(|field| {
+                field.as_object().is_none_or(|named| named.values().any(|kind| kind != "UNIT"))
+            });
+            fields.iter_mut().for_each(drop_empty_fields);
+        }
+        Value::Object(entries) => entries.values_mut().for_each(drop_empty_fields),
+        _ => {}
+    }
 }
 
 fn samples() -> [String; 2] {
@@ -53,44 +71,62 @@ fn samples() -> [String; 2] {
     [format!("a trie: {:?}", trie.to_bytes()), format!("a resumed job's id: {resumed}")]
 }
 
-fn compare(kind: &str, version: u32, constant: &str, mut lines: Vec<String>) {
-    lines.extend(samples());
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("formats/{kind}-{version}.txt"));
-    let Ok(recorded) = fs::read_to_string(&file) else {
-        fs::write(&file, lines.join("\n") + "\n").unwrap();
-        panic!("wrote {}: commit it in place of the last version's, and run this again", file.display());
-    };
-    let recorded: Vec<&str> = recorded.lines().collect();
-    let new: Vec<_> = lines.iter().filter(|line| !recorded.contains(&line.as_str())).collect();
-    assert!(
-        lines == recorded,
-        "the {kind} format has changed, so raise {constant}. If only names have, delete {}. New: {new:#?}",
-        file.display()
-    );
+/// The previous version's types may have gained variants, which are not sent while it is in use.
+fn compare(kind: &str, describe: impl Fn(Version) -> Vec<String>) {
+    for version in PREVIOUS_VERSION..=VERSION {
+        let mut lines = version::using(version, || describe(version));
+        lines.extend(samples());
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("formats/{kind}-{version}.txt"));
+        let read =
+            || fs::read_to_string(&file).unwrap_or_default().lines().map(String::from).collect::<Vec<_>>();
+        let holds = |recorded: Vec<String>| match version == VERSION {
+            true => recorded == lines,
+            false => !recorded.is_empty() && recorded.iter().all(|line| lines.contains(line)),
+        };
+        if !holds(read()) && std::env::var_os("GRIDWISE_RECORD_FORMATS").is_some() {
+            fs::write(&file, lines.join("\n") + "\n").unwrap();
+        }
+        let recorded = read();
+        let new: Vec<_> = lines.iter().filter(|line| !recorded.contains(line)).collect();
+        assert!(
+            holds(recorded),
+            "{} no longer holds: see \"A format\" in CONTRIBUTING.md. New: {new:#?}",
+            file.display()
+        );
+    }
 }
 
 #[test]
 fn messages_change_only_with_the_version() {
-    let lines = describe!(
-        SocketAddr,
-        Activity,
-        Attachment,
-        Completeness,
-        EndKind,
-        Change,
-        Lane,
-        Scope,
-        Sketch,
-        Body,
-        Envelope
-    );
-    compare("wire", VERSION, "VERSION in lib.rs", lines);
+    compare("wire", |_| {
+        describe!(
+            SocketAddr,
+            Activity,
+            Attachment,
+            Completeness,
+            EndKind,
+            Change,
+            Lane,
+            Scope,
+            Sketch,
+            Body,
+            Envelope
+        )
+    });
 }
 
 #[test]
-fn records_change_only_with_the_format() {
-    let mut lines =
-        describe!(SocketAddr, EndKind, Vec<(PeerId, Identity)>, (Identity, Epochs), JobRecord, Checkpoint);
-    lines.push(format!("a sealed record: {:?}", seal(&(300u32, "text"))));
-    compare("disk", FORMAT.into(), "FORMAT in record.rs", lines);
+fn records_change_only_with_the_version() {
+    compare("disk", |version| {
+        let mut lines = describe!(
+            SocketAddr,
+            EndKind,
+            Vec<(PeerId, Identity)>,
+            (Identity, Epochs),
+            JobRecord,
+            Checkpoint
+        );
+        lines.push(format!("a sealed record: {:?}", seal_in(version, &(300u32, "text"))));
+        lines
+    });
 }

@@ -1,9 +1,9 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
-use crate::base::codec;
 use crate::base::message::{Body, Change, Envelope, JobGossip, Subtree, Summary};
 use crate::base::record::unseal;
 use crate::base::verdict::Mark;
+use crate::base::version::{self, VERSION};
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{BlobId, Status};
 use search::{Cost, Trie};
@@ -29,13 +29,13 @@ pub fn ledgers_record(bytes: &[u8]) -> Option<(BlobId, u64)> {
 
 /// A message as one line of text.
 pub fn message(bytes: &[u8]) -> String {
-    codec::decode::<Envelope>(bytes)
+    version::decode::<Envelope>(VERSION, bytes)
         .map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
 }
 
 /// What a message is for, in a word.
 pub fn purpose(bytes: &[u8]) -> &'static str {
-    match codec::decode(bytes).map(|Envelope { body, .. }| body) {
+    match version::decode(VERSION, bytes).map(|Envelope { body, .. }| body) {
         Some(Body::Forward(parcel)) => purpose(&parcel.message),
         Some(Body::Beat(_) | Body::IsDiskEmpty(_) | Body::DiskIsEmpty(_)) => "membership",
         Some(Body::Change(Change::Ping(_) | Change::Pong(_))) => "membership",
@@ -52,7 +52,7 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
 
 /// What a message says of a job, in a few words. `None` for those that only keep the fleet together.
 pub fn outline(bytes: &[u8]) -> Option<String> {
-    let Envelope { body, .. } = codec::decode(bytes)?;
+    let Envelope { body, .. } = version::decode(VERSION, bytes)?;
     let list = |items: Vec<String>| items.join("; ");
     Some(match body {
         Body::Forward(parcel) => return outline(&parcel.message),

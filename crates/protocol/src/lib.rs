@@ -6,6 +6,7 @@
 
 mod answers;
 mod base;
+mod conversion;
 #[cfg(test)]
 mod formats;
 pub mod inspect;
@@ -28,9 +29,8 @@ pub use base::record::{Key, OtherFormat, check_format};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task};
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Timing};
+pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
+pub use conversion::convert;
 pub use peer::Peer;
 pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;
-
-/// Peers of different versions refuse each other.
-pub const VERSION: u32 = 8;

@@ -1,11 +1,11 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
 use crate::answers::Answers;
-use crate::base::codec;
 use crate::base::message::{Body, Digests, Envelope};
 use crate::base::outbox::Outbox;
 use crate::base::record::{seal, unseal};
 use crate::base::tuning::CLOCK_OFFSET;
+use crate::base::version::{self, VERSION};
 use crate::overlay::Overlay;
 use crate::requests::Requests;
 use crate::schedule::{Pool, RollCall, Setbacks, Thief, Victim, place_by_memory, rescue, share_fleet};
@@ -83,7 +83,10 @@ impl Peer {
         self.set_time(now);
         let Self { out, overlay, jobs, pool, .. } = self;
         match event {
-            Event::Received(bytes) => self.receive_envelope(codec::decode(&bytes)),
+            Event::Received(bytes) => {
+                let envelope = version::decode(out.config().version, &bytes);
+                self.receive_envelope(envelope)
+            }
             Event::Request(id, request) => self.requests.add(id, request, out),
             Event::Written(id, result) => self.on_written(id, result),
             Event::Read(key, bytes) => {
@@ -137,7 +140,16 @@ impl Peer {
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
-        self.out.take_effects()
+        let (mut effects, version) = (self.out.take_effects(), self.out.config().version);
+        // A peer that is held back keeps a disk that the previous release can read.
+        for effect in effects.iter_mut().filter(|_| version != VERSION) {
+            if let Effect::Write(_, key, record) = effect
+                && let Some(older) = crate::convert(*key, record, version)
+            {
+                *record = older;
+            }
+        }
+        effects
     }
 
     /// After [`Event::Leave`]: whether the work is handed on and the disk is up to date.

@@ -103,7 +103,8 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
         let setup = Setup::random(&mut dice)
             .with_sick_peers(Dice::new(!seed))
             .with_turnover(Dice::new(mix(seed)))
-            .with_rounding(Dice::new(mix(!seed)));
+            .with_rounding(Dice::new(mix(!seed)))
+            .with_mixed_versions(Dice::new(!mix(seed)));
         let mut run = Run::new(setup, &mut counter, &mut dice);
         let checked = run.play();
         let time = run.world.now();

@@ -58,6 +58,12 @@ impl Setup {
         self
     }
 
+    /// In one run in four, peers go up and down between two versions as they restart.
+    pub fn with_mixed_versions(mut self, mut dice: Dice) -> Self {
+        self.physics.mixes_versions = dice.percent(25);
+        self
+    }
+
     pub fn random(dice: &mut Dice) -> Self {
         let theme =
             dice.pick(&[[Theme::Anything; 5].as_slice(), &[Theme::Keepers, Theme::SplitBrain]].concat());
@@ -86,7 +92,14 @@ impl Setup {
         add_resumptions(&mut subjects, &mut errands, calm_at);
         let disk_time = dice.millis(1.0, 256.0);
         Self {
-            physics: Physics { sites, timing: Timing::default(), node_time, erratic: !endless, disk_time },
+            physics: Physics {
+                sites,
+                timing: Timing::default(),
+                node_time,
+                erratic: !endless,
+                disk_time,
+                mixes_versions: false,
+            },
             machines,
             subjects,
             errands,

@@ -14,6 +14,8 @@ pub mod effort;
 mod evidence;
 mod exact;
 pub mod format;
+#[cfg(test)]
+mod formats;
 mod frontier;
 pub mod graph;
 pub mod heuristic;

@@ -14,6 +14,9 @@ use std::sync::Arc;
 /// Each part costs every peer a ledger.
 const MAX_PARTS: usize = 256;
 
+/// The first byte of a plan. It also covers what a solution's bytes and a code mean, which `formats` holds it to.
+pub(crate) const FORMAT: u8 = 1;
+
 /// A plan as it is stored and sent.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Blueprint {
@@ -58,7 +61,8 @@ impl Blueprint {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
-        postcard::to_stdvec(self).map_err(|error| Failure(format!("cannot encode the plan: {error}")))
+        postcard::to_stdvec(&(FORMAT, self))
+            .map_err(|error| Failure(format!("cannot encode the plan: {error}")))
     }
 }
 
@@ -115,6 +119,9 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn open(graph: Arc<Graph>, bytes: &[u8], settings: &Settings) -> Result<Self, Failure> {
+        let [FORMAT, bytes @ ..] = bytes else {
+            return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
+        };
         let Blueprint { fixed_cost, fixed, parts, evidence } = postcard::from_bytes(bytes)
             .map_err(|error| Failure(format!("cannot decode the plan: {error}")))?;
         if !are_edges_of(&graph, &fixed) || !parts.iter().all(|part| part.fits(&graph)) {

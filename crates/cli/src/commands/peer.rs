@@ -4,7 +4,7 @@ use crate::input::Threads;
 use crate::logging::Logging;
 use crate::remote::address;
 use anyhow::Result;
-use peer::{FleetFile, LEAST_BUDGET, Options};
+use peer::{FleetFile, LEAST_BUDGET, Options, PREVIOUS_VERSION, VERSION, Version};
 use std::path::PathBuf;
 
 /// Run one peer of a fleet, until SIGTERM or Ctrl-C
@@ -52,6 +52,10 @@ pub struct Args {
     #[arg(long, env = "GRIDWISE_ALLOW_SYNTHETIC", value_parser = clap::builder::BoolishValueParser::new())]
     allow_synthetic: bool,
 
+    /// Speak no newer version than this, and keep --data in it, so that its release can take over again: a number, or `previous`
+    #[arg(long, value_name = "VERSION", env = "GRIDWISE_PROTOCOL", value_parser = version, default_value_t = VERSION)]
+    protocol: Version,
+
     /// Append what the peer does to this file, as JSON lines
     #[arg(long, value_name = "FILE", env = "GRIDWISE_TRACE")]
     trace: Option<PathBuf>,
@@ -62,6 +66,12 @@ pub struct Args {
 
     #[command(flatten)]
     logging: Logging,
+}
+
+fn version(text: &str) -> Result<Version, String> {
+    let version = if text == "previous" { Some(PREVIOUS_VERSION) } else { text.parse().ok() };
+    let spoken = version.filter(|version| (PREVIOUS_VERSION..=VERSION).contains(version));
+    spoken.ok_or_else(|| format!("this release speaks versions {PREVIOUS_VERSION} to {VERSION}"))
 }
 
 fn memory(text: &str) -> Result<u64, String> {
@@ -83,6 +93,7 @@ pub fn run(args: Args) -> Result<Exit> {
         memory: args.memory,
         proof_limit: args.limit.proof_limit,
         allow_synthetic: args.allow_synthetic,
+        version: args.protocol,
         trace: args.trace,
         fault_file: args.fault_file,
     })?;

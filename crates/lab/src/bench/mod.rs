@@ -124,7 +124,7 @@ impl Bench {
             None => attempt::alone(self, &files[0], dir.path()),
             Some((sites, peers_per_site)) => {
                 let layout =
-                    Layout { sites, peers_per_site, spares_per_site: 0, threads: self.threads.get() };
+                    Layout { sites, peers_per_site, threads: self.threads.get(), ..Layout::default() };
                 attempt::on_fleet(self, layout, &files, dir.path())
             }
         };

@@ -7,6 +7,7 @@ use nix::unistd::Pid;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -19,6 +20,8 @@ pub struct Machine {
     pub api: SocketAddr,
     pub data: PathBuf,
     pub log: PathBuf,
+    /// Whether its next start is of this version, and not the previous one.
+    pub is_upgraded: AtomicBool,
     state: Mutex<State>,
     host: IpAddr,
     /// All that it has had, so that none is given out again. It listens on the last.
@@ -38,6 +41,7 @@ impl Machine {
             api: (Ipv4Addr::LOCALHOST, ports.api).into(),
             data: dir.join(format!("data/{index}")),
             log: dir.join(format!("logs/{index}.log")),
+            is_upgraded: true.into(),
             state: Mutex::default(),
             host: address,
             ports: Mutex::new(vec![ports]),

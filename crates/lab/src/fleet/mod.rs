@@ -18,6 +18,7 @@ use serde::Deserialize;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -34,11 +35,13 @@ pub struct Layout {
     pub spares_per_site: usize,
     /// Search threads in each peer.
     pub threads: usize,
+    /// Peers speak the previous version of the protocol until they are upgraded.
+    pub previous_version: bool,
 }
 
 impl Default for Layout {
     fn default() -> Self {
-        Self { sites: 3, peers_per_site: 3, spares_per_site: 0, threads: 1 }
+        Self { sites: 3, peers_per_site: 3, spares_per_site: 0, threads: 1, previous_version: false }
     }
 }
 
@@ -72,6 +75,8 @@ pub struct Fleet {
     pub network: Network,
     /// Where peers write traces, if they do. Traces grow for as long as peers run.
     pub traces: Option<PathBuf>,
+    /// A build of the previous version. Without one, this build is held at it.
+    pub previous: Binary,
     binary: Binary,
     dir: PathBuf,
 }
@@ -95,11 +100,20 @@ impl Fleet {
         for (index, ports) in Ports::claim(layout.machines())?.into_iter().enumerate() {
             let site = index % layout.sites;
             machines.push(Machine::new(index, site, network.sites[site].address, ports, &dir));
+            machines[index].is_upgraded.store(!layout.previous_version, Ordering::Relaxed);
             if network.is_shaped() {
                 network.sites[site].expose(machines[index].api)?;
             }
         }
-        Ok(Self { layout, machines, network, traces: None, binary: binary.clone(), dir })
+        Ok(Self {
+            layout,
+            machines,
+            network,
+            traces: None,
+            previous: Binary::default(),
+            binary: binary.clone(),
+            dir,
+        })
     }
 
     pub fn client_file(&self) -> PathBuf {
@@ -151,6 +165,13 @@ impl Fleet {
         self.machines[peer].stop()
     }
 
+    /// As an operator does before taking the next peer down.
+    pub fn await_readiness(&self) -> Result<()> {
+        let deadline = Instant::now() + BOOTING;
+        let mut running = (0..self.machines.len()).filter(|&peer| self.machines[peer].is_running());
+        running.try_for_each(|peer| self.await_route(peer, "readyz", deadline))
+    }
+
     pub fn kill(&self, peers: &[usize]) {
         Machine::kill_all(peers.iter().map(|&peer| &self.machines[peer]));
     }
@@ -172,7 +193,10 @@ impl Fleet {
     fn peer_command(&self, peer: usize) -> Result<Command> {
         let machine = &self.machines[peer];
         let log = File::options().create(true).append(true).open(&machine.log)?;
-        let mut command = self.binary.command("peer");
+        let is_old = !machine.is_upgraded.load(Ordering::Relaxed);
+        let has_old_build = is_old && self.previous.binary.is_some();
+        let mut command = if has_old_build { &self.previous } else { &self.binary }.command("peer");
+        command.envs((is_old && !has_old_build).then_some(("GRIDWISE_PROTOCOL", "previous")));
         command.arg("--fleet").arg(self.dir.join("fleet.toml")).arg("--data").arg(&machine.data);
         command.args(["--site", &self.site_name(peer), "--threads", &self.layout.threads.to_string()]);
         command.args(["--listen", &machine.listen().to_string(), "--api", &machine.api.to_string()]);

@@ -114,6 +114,7 @@ impl<'a> Script<'a> {
                     text: format!("{job} was readable in {:.2} s", recorder.now() - began),
                 });
             }
+            Step::UntilReady => self.stage.fleet.await_readiness()?,
             Step::Recover => {
                 self.stage.record(Event::Note { text: "an operator recovers the fleet".into() });
                 ensure!(self.stage.fleet.recover()?, "there was nothing to recover");
@@ -212,6 +213,10 @@ impl<'a> Script<'a> {
                 machines.try_for_each(|machine| machine.relocate())?;
                 stage.record(Event::Note { text: format!("peers {peers:?} have new addresses") });
             }
+            Action::Upgrade => {
+                machines.for_each(|machine| machine.is_upgraded.store(true, Ordering::Relaxed));
+                stage.record(Event::Note { text: format!("peers {peers:?} are upgraded") });
+            }
             Action::BackUp => {
                 self.backed_up = Some(stage.recorder.now());
                 machines.try_for_each(|machine| machine.back_up())?;
@@ -238,7 +243,12 @@ impl<'a> Script<'a> {
             Action::Pause => machine.is_running(),
             Action::Resume => machine.pid().is_some() && !machine.is_running(),
             Action::Sicken(None) => machine.has_been_sick(),
-            Action::Wipe | Action::BackUp | Action::Restore | Action::Move | Action::Sicken(_) => true,
+            Action::Wipe
+            | Action::BackUp
+            | Action::Restore
+            | Action::Move
+            | Action::Upgrade
+            | Action::Sicken(_) => true,
         }
     }
 

@@ -17,6 +17,7 @@ use crate::scenario::{Scenario, Step, Submission};
 use anyhow::{Result, ensure};
 use faults::Stage;
 use session::{Options, Play, Session};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -38,6 +39,9 @@ pub struct Run {
     json: bool,
     #[command(flatten)]
     binary: Binary,
+    /// The build that peers run until they are upgraded [default: this one, held at the previous version]
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
 }
 
 impl Run {
@@ -88,6 +92,7 @@ impl Run {
     fn boot(&self, scenario: &Scenario, session: &mut Session) -> Result<Fleet> {
         let shape = (!self.unshaped).then_some(scenario.links);
         let mut fleet = Fleet::new(scenario.fleet, shape, &self.binary, &session.dir)?;
+        fleet.previous.binary.clone_from(&self.previous);
         fleet.traces = Some(session.dir.join(evidence::TRACES));
         session.manifest.links = fleet.network.measure()?;
         (0..fleet.layout.peers()).for_each(|peer| session.recorder.record(faults::started(&fleet, peer)));

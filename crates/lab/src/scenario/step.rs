@@ -20,6 +20,8 @@ pub enum Step {
     ExpectRunning(JobName),
     /// Fails the scenario unless new clients are shown the job in time, at peers of every site that runs.
     ExpectReadable(JobName),
+    /// Waits until every running peer passes `/readyz`.
+    UntilReady,
     /// Runs `gridwise recover`, and fails the scenario unless it was needed.
     Recover,
     /// Replaces the picked peers.
@@ -49,6 +51,7 @@ pub enum Action {
     /// `None` is the cure.
     Sicken(Option<Symptom>),
     Move,
+    Upgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,6 +89,7 @@ impl Step {
         let job = |rest: &[&str]| (!rest.is_empty()).then(|| rest.join(" "));
         Ok(match *words {
             ["wait", seconds] => Self::Wait(crate::parse_seconds(seconds)?),
+            ["until", "ready"] => Self::UntilReady,
             ["until", name, ref rest @ ..] => Self::Until(moment(name)?, job(rest)),
             ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),
             ["expect", "readable", ref rest @ ..] => Self::ExpectReadable(job(rest)),
@@ -105,6 +109,7 @@ impl Step {
             ["sicken", "threads"] => Self::Act(Action::Sicken(Some(Symptom::NoThreads))),
             ["sicken", "memory"] => Self::Act(Action::Sicken(Some(Symptom::NoMemory))),
             ["cure"] => Self::Act(Action::Sicken(None)),
+            ["upgrade"] => Self::Act(Action::Upgrade),
             ["move"] => Self::Act(Action::Move),
             ["cut", from, "to", to] => Self::Cut(vec![(site(from)?, site(to)?)]),
             ["cut", one, other] => Self::Cut(vec![(site(one)?, site(other)?), (site(other)?, site(one)?)]),
@@ -134,7 +139,12 @@ impl Step {
                 ensure!(from != to, "a link joins two different sites");
                 has_site(from.max(to))
             })?,
-            Self::Wait(_) | Self::Act(_) | Self::ConfineClients | Self::Heal | Self::Recover => {}
+            Self::Wait(_)
+            | Self::Act(_)
+            | Self::ConfineClients
+            | Self::Heal
+            | Self::Recover
+            | Self::UntilReady => {}
         }
         Ok(())
     }

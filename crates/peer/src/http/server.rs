@@ -126,7 +126,7 @@ mod tests {
         let me = PeerId { site: 0, address: listener.local_addr().unwrap() };
         let (socket, data) =
             (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
-        let network = Network::open(&fleet, 0, socket, me.address, mpsc::channel(1).0).unwrap();
+        let network = Network::open(&fleet, 0..=0, socket, me.address, mpsc::channel(1).0).unwrap();
         let desk = Desk::new(me, Arc::new(Shelf::open(data.path(), 0)), network, 1);
         let library = Arc::new(crate::library::Library::new(crate::memory::Memory::new(u64::MAX)));
         let state = State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, library, desk, false);

@@ -4,12 +4,14 @@ use super::link::MOST_STREAMS;
 use super::window::FlooredCubic;
 use crate::FleetFile;
 use anyhow::Result;
+use protocol::Version;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{Endpoint, EndpointConfig, TransportConfig};
 use quinn_proto::HashedConnectionIdGenerator;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +25,7 @@ const ED25519_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65
 
 pub fn endpoint(
     fleet: &FleetFile,
-    version: &str,
+    versions: RangeInclusive<Version>,
     socket: UdpSocket,
     advertised: SocketAddr,
 ) -> Result<Endpoint> {
@@ -34,7 +36,8 @@ pub fn endpoint(
     roots.add(certificate.clone())?;
     let roots = Arc::new(roots);
     let crypto = api::cryptography();
-    let protocols = vec![format!("gridwise/{version}").into_bytes()];
+    let protocols =
+        versions.rev().map(|version| format!("gridwise/{version}").into_bytes()).collect::<Vec<_>>();
 
     let mut server = rustls::ServerConfig::builder_with_provider(crypto.clone())
         .with_safe_default_protocol_versions()?

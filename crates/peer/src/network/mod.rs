@@ -11,10 +11,11 @@ mod window;
 use crate::{FleetFile, lock};
 use anyhow::{Context, Result};
 use link::{Link, Parcel};
-use protocol::{Bytes, Event, Lane, MAX_MESSAGE_BYTES};
+use protocol::{Bytes, Event, Lane, MAX_MESSAGE_BYTES, Version};
 use quinn::{Connection, Endpoint, Incoming};
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -30,9 +31,12 @@ const MOST_HANDSHAKES: usize = 512;
 const TRUSTED_HANDSHAKES: usize = 64;
 /// Unacknowledged bytes to all peers together.
 const MOST_BYTES_IN_FLIGHT: usize = 512 << 20;
+/// TLS's alert 120, as QUIC reports it.
+const NO_APPLICATION_PROTOCOL: u64 = 0x178;
 
 pub struct Network {
     endpoint: Endpoint,
+    versions: RangeInclusive<Version>,
     /// Only addresses with a connection or a message in flight have a link.
     links: Mutex<HashMap<SocketAddr, Arc<Link>>>,
     room: Arc<Semaphore>,
@@ -52,18 +56,19 @@ pub struct Counters {
 }
 
 impl Network {
-    /// Starts to deliver what arrives as [`Event::Received`]. Peers of another `version` are refused.
+    /// Starts to deliver what arrives as [`Event::Received`]. Peers that speak none of the `versions` are refused.
     pub fn open(
         fleet: &FleetFile,
-        version: impl std::fmt::Display,
+        versions: RangeInclusive<Version>,
         socket: std::net::UdpSocket,
         advertised: SocketAddr,
         events: mpsc::Sender<Event>,
     ) -> Result<Arc<Self>> {
-        let endpoint = config::endpoint(fleet, &version.to_string(), socket, advertised)
-            .context("cannot set up QUIC")?;
+        let endpoint =
+            config::endpoint(fleet, versions.clone(), socket, advertised).context("cannot set up QUIC")?;
         let network = Arc::new(Self {
             endpoint,
+            versions,
             links: Mutex::default(),
             room: Arc::new(Semaphore::new(MOST_BYTES_IN_FLIGHT)),
             next_dial: Mutex::new(Instant::now()),
@@ -165,8 +170,11 @@ impl Network {
         // QUIC's range for TLS alerts.
         if (0x100..0x200).contains(&u64::from(code)) {
             let count = self.counters.handshakes_refused.fetch_add(1, Ordering::Relaxed) + 1;
-            if count.is_power_of_two() {
-                tracing::warn!(%address, %error, count, "handshake refused: another fleet or version?");
+            if count.is_power_of_two() && u64::from(code) == NO_APPLICATION_PROTOCOL {
+                let (oldest, newest) = (self.versions.start(), self.versions.end());
+                tracing::warn!(%address, count, "handshake refused: that peer speaks no protocol version from {oldest} to {newest}, as this one does. Upgrade a fleet one version at a time");
+            } else if count.is_power_of_two() {
+                tracing::warn!(%address, %error, count, "handshake refused: another fleet, or other keys?");
             }
         }
     }

@@ -7,7 +7,7 @@ mod queue;
 pub(crate) use queue::{Operation, Queue};
 
 use anyhow::{Context, Result, bail};
-use protocol::{Bytes, Key, MAX_BLOB_BYTES, check_format};
+use protocol::{Bytes, Key, MAX_BLOB_BYTES, Version, check_format};
 use rustix::fs::{FlockOperation, flock};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -57,10 +57,27 @@ impl Store {
         let records: Vec<_> = keys.into_iter().filter_map(|key| Some((key, store.read(key)?))).collect();
         if let Some(other) = records.iter().find_map(|(_, record)| check_format(record).err()) {
             bail!(
-                "{other}. Fetch its jobs with the release that wrote it, and give this one an empty directory"
+                "{other}. Upgrade one release at a time, or fetch its jobs with the release that wrote it and give this one an empty directory"
             );
         }
         Ok((store, records))
+    }
+
+    /// Rewrites what is in another version, or the release after this one could not read it.
+    /// Both are read meanwhile, so a write that fails is left to the next start.
+    pub fn convert(&self, records: &[(Key, Bytes)], to: Version) {
+        let mut count = 0;
+        for (key, record) in records {
+            let Some(record) = protocol::convert(*key, record, to) else { continue };
+            // Ledgers go first, since only their job's record tells of them.
+            let ledgers = key.job().map(Key::Ledgers);
+            let ledgers = ledgers.and_then(|key| Some((key, protocol::convert(key, &self.read(key)?, to)?)));
+            let mut both = ledgers.into_iter().chain([(*key, record)]);
+            count += usize::from(both.try_for_each(|(key, record)| self.write(key, &record)).is_ok());
+        }
+        if count > 0 {
+            tracing::info!(records = count, protocol = to, "converted the data directory");
+        }
     }
 
     fn lock(&self) -> Result<()> {

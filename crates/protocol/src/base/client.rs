@@ -148,6 +148,8 @@ pub struct KeepersView {
 /// A hint, some seconds old.
 #[derive(Clone, Copy, Debug)]
 pub struct MemberView {
+    /// The newest that it speaks.
+    pub version: crate::Version,
     pub peer: PeerId,
     pub identity: Identity,
     pub alive: bool,

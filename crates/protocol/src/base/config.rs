@@ -2,7 +2,7 @@
 
 use crate::base::claims::Holder;
 use crate::base::tuning::LINGERING_WORKERS;
-use crate::{Incarnation, Mib, PeerId, Timing};
+use crate::{Incarnation, Mib, PeerId, Timing, Version};
 use std::net::SocketAddr;
 
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Config {
     /// Any peers to contact. They may be dead, or this peer itself.
     pub join: Vec<SocketAddr>,
     pub timing: Timing,
+    /// The newest that it speaks. An operator may hold it at the previous one.
+    pub version: Version,
 }
 
 impl Config {

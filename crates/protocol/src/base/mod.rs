@@ -21,4 +21,5 @@ pub mod spec;
 pub mod task;
 pub mod tuning;
 pub mod verdict;
+pub mod version;
 mod writes;

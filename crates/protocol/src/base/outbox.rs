@@ -3,9 +3,9 @@
 use super::clock::Clock;
 use super::router::Router;
 use super::writes::Writes;
-use crate::base::codec;
 use crate::base::message::{Body, Envelope, Parcel};
 use crate::base::tuning::{LINGERING_WORKERS, MOST_SEEDS};
+use crate::base::version::{self, PREVIOUS_VERSION, Version};
 use crate::{
     Bytes, Config, Effect, Identity, Key, Lane, Note, PeerId, Process, Stats, Time, Timing, WriteId,
 };
@@ -24,6 +24,7 @@ pub struct Outbox {
     /// A new one, until the boot finds one on the disk.
     identity: Identity,
     threads: usize,
+    version: Version,
     clock: Clock,
     router: Router,
     writes: Writes,
@@ -41,6 +42,7 @@ impl Outbox {
             stats: Stats { threads: config.threads, ..Stats::default() },
             identity: Identity(search::mix(config.incarnation)),
             threads: config.threads,
+            version: PREVIOUS_VERSION,
             clock: Clock::new(now),
             router: Router::new(config.me, config.sites),
             writes: Writes::default(),
@@ -173,9 +175,18 @@ impl Outbox {
         }
     }
 
-    /// For a seed, whose site is not known yet.
+    /// For a seed, whose site and version are not known yet.
     pub fn send_to_address(&mut self, to: SocketAddr, body: &Body) {
-        self.post_to_address(to, body.lane(), &self.encode(body));
+        self.post_to_address(to, body.lane(), &self.encode_in(PREVIOUS_VERSION, body));
+    }
+
+    /// The one that messages are written in.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub fn set_version(&mut self, wanted: Version) {
+        self.version = wanted.min(self.config.version).max(PREVIOUS_VERSION);
     }
 
     pub fn set_gateways(&mut self, gateways: Vec<Vec<PeerId>>) {
@@ -194,7 +205,11 @@ impl Outbox {
     }
 
     pub fn encode(&self, body: &Body) -> Bytes {
-        codec::encode(&Envelope { from: self.me(), body }).into()
+        self.encode_in(self.version, body)
+    }
+
+    fn encode_in(&self, version: Version, body: &Body) -> Bytes {
+        version::encode(version, &Envelope { from: self.me(), body }).into()
     }
 
     fn post(&mut self, to: PeerId, lane: Lane, message: &Bytes) {
@@ -260,7 +275,16 @@ impl Outbox {
         let (me, timing) = (PeerId::for_test(site, number), Timing::default());
         let incarnation = me.rank();
         Self::new(
-            Config { me, incarnation, sites: 3, threads: 1, memory: 4096, join: Vec::new(), timing },
+            Config {
+                me,
+                incarnation,
+                sites: 3,
+                threads: 1,
+                memory: 4096,
+                join: Vec::new(),
+                timing,
+                version: crate::VERSION,
+            },
             crate::base::tuning::CLOCK_OFFSET,
         )
     }

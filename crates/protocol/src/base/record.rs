@@ -1,7 +1,7 @@
 //! What a peer keeps on its disk. The disk may be old, torn or empty (rule 7), so the protocol checks
 //! everything that it reads back, and the host's store need not.
 
-use crate::base::codec;
+use crate::base::version::{self, PREVIOUS_VERSION, VERSION, Version};
 use crate::{Bytes, Digest, JobId};
 use search::flaws::{Flaw, is_planted};
 use serde::Serialize;
@@ -9,12 +9,9 @@ use serde::de::DeserializeOwned;
 use std::fmt;
 use std::str::FromStr;
 
-/// The version of all records. A peer reads no other.
-pub(crate) const FORMAT: u8 = 4;
-
 #[derive(Debug, thiserror::Error)]
-#[error("its records are in format {0}, and this release reads only format {FORMAT}")]
-pub struct OtherFormat(u8);
+#[error("its records are in format {0}, and this release reads formats {PREVIOUS_VERSION} to {VERSION}")]
+pub struct OtherFormat(Version);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
@@ -82,29 +79,31 @@ impl FromStr for Key {
     }
 }
 
-/// Adds the format and a checksum. Files and plans need neither, since they are named by their digests.
+/// Adds the version and a checksum. Files and plans need neither, since they are named by their digests.
 pub(crate) fn seal(value: &impl Serialize) -> Bytes {
-    let mut bytes = codec::encode(&(FORMAT, value));
+    seal_in(VERSION, value)
+}
+
+pub(crate) fn seal_in(version: Version, value: &impl Serialize) -> Bytes {
+    let mut bytes = version::encode(version, value);
     bytes.extend(Digest::of(&bytes).0);
     bytes.into()
 }
 
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    open(bytes).filter(|&(format, _)| format == FORMAT).and_then(|(_, value)| codec::decode(value))
+    version::decode(VERSION, open(bytes)?)
 }
 
-/// Tells another release's record from a damaged one. A host must not boot from it, or the peer would drop its jobs.
+/// Tells a distant release's record from a damaged one. A host must not boot from it, or the peer would drop its jobs.
 pub fn check_format(record: &[u8]) -> Result<(), OtherFormat> {
     match open(record) {
-        Some((format, _)) if format != FORMAT => Err(OtherFormat(format)),
+        Some(&[format, ..]) if !(PREVIOUS_VERSION..=VERSION).contains(&format) => Err(OtherFormat(format)),
         _ => Ok(()),
     }
 }
 
-/// The format and the value, if the record is intact.
-fn open(bytes: &[u8]) -> Option<(u8, &[u8])> {
+/// What comes before the checksum, if the record is intact.
+fn open(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    let (&format, value) = body.split_first()?;
-    let is_intact = Digest::of(body).0 == *checksum || is_planted(Flaw::NoChecksum);
-    is_intact.then_some((format, value))
+    (Digest::of(body).0 == *checksum || is_planted(Flaw::NoChecksum)).then_some(body)
 }

@@ -162,6 +162,9 @@ impl Overlay {
 
     pub fn on_beat(&mut self, from: PeerId, beat: &Beat, digests: Digests, out: &mut Outbox) {
         self.merge_members(from, beat, out);
+        // At once, since the answer may be for an older peer.
+        let versions = beat.members.iter().filter(|entry| entry.is_alive).map(|entry| entry.version);
+        out.set_version(versions.fold(out.version(), Ord::min));
         self.silent.remove(&from);
         let answer = match beat.attachment {
             Attachment::None => {
@@ -246,6 +249,7 @@ impl Overlay {
         if self.beats.is_multiple_of(WHOLE_ROSTER_EVERY) {
             self.roster.forget_the_gone(out);
         }
+        out.set_version(self.roster.common_version(out));
         self.choose(digests, out);
         let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY);
         self.beat_links(whole, digests, out);

@@ -9,7 +9,7 @@ use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     CLOCK_OFFSET, FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS, ROSTER_NEWS_REPEATS,
 };
-use crate::{Identity, Incarnation, MemberView, Mib, PeerId, Process, Site, Time};
+use crate::{Identity, Incarnation, MemberView, Mib, PREVIOUS_VERSION, PeerId, Process, Site, Time, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ pub struct Member {
     busy: u16,
     is_unfit: bool,
     memory: Mib,
+    version: Version,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
     /// What this peer last told its own children, and how often it will yet repeat that.
@@ -75,6 +76,7 @@ impl Roster {
             busy: 0,
             is_unfit: false,
             memory: 0,
+            version: PREVIOUS_VERSION,
         };
         let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config().sites);
         self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
@@ -123,6 +125,7 @@ impl Roster {
             busy,
             is_unfit: self.is_unfit,
             memory: out.config().memory,
+            version: out.config().version,
         };
         self.update([Member::new(entry, out.now())].into_iter(), Sender::Other, out);
     }
@@ -254,6 +257,13 @@ impl Roster {
         move |member| is_vouched_for(member) || member.is_alive_by_age(out)
     }
 
+    /// The newest version that this peer and every live member speak.
+    pub fn common_version(&self, out: &Outbox) -> Version {
+        let is_alive = self.judge(out);
+        let older = self.all().filter(|member| member.version < out.config().version && is_alive(member));
+        older.map(|member| member.version).fold(out.config().version, Version::min)
+    }
+
     fn holding(&self, holder: Holder) -> Option<&Member> {
         self.site(holder.site).find(|member| Holder::new(holder.site, member.incarnation) == holder)
     }
@@ -271,8 +281,8 @@ impl Roster {
         let is_alive = self.judge(out);
         let view = |member: &Member| {
             let alive = is_alive(member);
-            let Member { peer, identity, threads, busy, memory, .. } = *member;
-            MemberView { peer, identity, alive, threads, busy, memory }
+            let Member { peer, identity, threads, busy, memory, version, .. } = *member;
+            MemberView { peer, identity, alive, threads, busy, memory, version }
         };
         (0..out.config().sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
@@ -288,7 +298,9 @@ pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::
 
 impl Member {
     fn new(
-        RosterEntry { peer, identity, incarnation, is_alive, threads, busy, is_unfit, memory, .. }: RosterEntry,
+        RosterEntry {
+            peer, identity, incarnation, is_alive, threads, busy, is_unfit, memory, version, ..
+        }: RosterEntry,
         heard: Time,
     ) -> Self {
         let (rank, is_vouched_for, was_alive, repeats_left) = (peer.rank(), is_alive, false, 0);
@@ -302,6 +314,7 @@ impl Member {
             busy,
             is_unfit,
             memory,
+            version,
             is_vouched_for,
             was_alive,
             repeats_left,
@@ -329,7 +342,7 @@ impl Member {
         self.identity = told.identity;
         (self.incarnation, self.heard, self.threads, self.busy) =
             (told.incarnation, told.heard, told.threads, told.busy);
-        self.memory = told.memory;
+        (self.memory, self.version) = (told.memory, told.version);
         has_arrived
     }
 
@@ -359,9 +372,9 @@ impl Member {
     }
 
     pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
-        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, .. } = *self;
+        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, version, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
-        RosterEntry { peer, identity, incarnation, age, is_alive, threads, busy, is_unfit, memory }
+        RosterEntry { peer, identity, incarnation, age, is_alive, threads, busy, is_unfit, memory, version }
     }
 }
 
@@ -384,6 +397,7 @@ mod tests {
             busy: 0,
             is_unfit: false,
             memory: 1,
+            version: PREVIOUS_VERSION,
         };
         roster.merge(&[entry], sender, out);
     }

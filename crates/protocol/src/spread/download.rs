@@ -249,9 +249,9 @@ impl Download {
 mod tests {
     use super::*;
     use crate::Effect;
-    use crate::base::codec;
     use crate::base::message::Envelope;
     use crate::base::tuning::{CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS};
+    use crate::base::version::{self, VERSION};
 
     /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
     fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> Duration {
@@ -269,7 +269,7 @@ mod tests {
                 if let Effect::Send { to, message, .. } = effect
                     && to == live.address
                     && let Some(Envelope { body: Body::WantChunk { job, blob, index }, .. }) =
-                        codec::decode(&message)
+                        version::decode(VERSION, &message)
                 {
                     downloads.on_chunk(job, blob, index, vec![0; CHUNK_BYTES], &mut out);
                     wake = out.now();

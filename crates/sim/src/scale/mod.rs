@@ -160,6 +160,7 @@ impl Scenario {
         }
         Setup {
             physics: Physics {
+                mixes_versions: false,
                 sites: fleet.sites,
                 timing,
                 node_time,

@@ -23,14 +23,16 @@ impl World {
         if machine.process.is_some() {
             return;
         }
+        let incarnation = self.dice.number();
         let config = Config {
             me: machine.id,
-            incarnation: self.dice.number(),
+            incarnation,
             sites: self.physics.sites,
             threads: machine.threads,
             memory: machine.memory,
             join,
             timing: self.physics.timing,
+            version: self.physics.version_of(incarnation),
         };
         (machine.boot, machine.incarnation) = (config.boot(), config.incarnation);
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };

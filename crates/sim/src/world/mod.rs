@@ -45,6 +45,15 @@ pub(crate) struct Physics {
     pub erratic: bool,
     /// The longest that a synced write takes.
     pub disk_time: Duration,
+    /// Each boot is then of this version of the protocol or the previous one, by chance.
+    pub mixes_versions: bool,
+}
+
+impl Physics {
+    fn version_of(&self, incarnation: protocol::Incarnation) -> protocol::Version {
+        let is_held_back = self.mixes_versions && incarnation.is_multiple_of(3);
+        if is_held_back { protocol::PREVIOUS_VERSION } else { protocol::VERSION }
+    }
 }
 
 pub(crate) struct Machine {

@@ -1,7 +1,7 @@
 //! Beats: who is alive, and who is linked to whom.
 
 use super::Fingerprint;
-use crate::{Identity, Incarnation, Mib, PeerId};
+use crate::{Identity, Incarnation, Mib, PeerId, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,4 +52,6 @@ pub struct RosterEntry {
     pub busy: u16,
     pub is_unfit: bool,
     pub memory: Mib,
+    /// The newest that it speaks.
+    pub version: Version,
 }

@@ -1,0 +1,99 @@
+//! Fails when a plan, a solution or a code changes its meaning and [`FORMAT`] does not.
+//!
+//! Peers of neighbouring releases search one plan together. CONTRIBUTING.md says how to change a format.
+
+use crate::branch::Engine;
+use crate::plan::{Blueprint, FORMAT};
+use crate::{Instance, Settings, Technique};
+use search::{Context, Cost, Cursor, Decision, Expansion, Instance as _, Presolved, Solution};
+use serde_reflection::{Tracer, TracerConfig};
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Three terminals in a triangle of ties, and two stars between them: through 2 for 9, and through 5 for 6.
+const FILE: &str = "SECTION Graph\nNodes 5\nEdges 9\nE 3 4 5\nE 1 3 5\nE 1 4 5\nE 1 2 3\nE 2 3 3\nE 2 4 3\n\
+                    E 1 5 2\nE 3 5 2\nE 4 5 2\nEND\nSECTION Terminals\nTerminals 3\nT 1\nT 3\nT 4\nEND\nEOF\n";
+
+/// Keeps the cheapest that it is offered.
+#[derive(Default)]
+struct Cheapest(Option<Arc<Solution>>);
+
+impl Context for Cheapest {
+    fn cutoff(&self) -> Cost {
+        self.0.as_ref().map_or(Cost::MAX, |best| best.cost)
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.0.clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        if solution.cost < self.cutoff() {
+            self.0 = Some(Arc::new(solution));
+        }
+    }
+
+    fn raise_bound(&mut self, _: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+fn search(cursor: &mut dyn Cursor, code: &[Decision], found: &mut Cheapest) {
+    cursor.jump(code);
+    if let Expansion::Split(first) = cursor.expand(found).unwrap() {
+        for decision in [first, first.complement()] {
+            search(cursor, &[code, &[decision]].concat(), found);
+        }
+    }
+}
+
+fn types() -> Vec<String> {
+    let mut tracer = Tracer::new(TracerConfig::default());
+    tracer.trace_simple_type::<Engine>().unwrap();
+    tracer.trace_simple_type::<Blueprint>().unwrap();
+    let registry = tracer.registry().expect("trace these enums first");
+    let line =
+        |(name, format)| format!("{name} {}", serde_json::to_string(&format).unwrap().replace('"', ""));
+    registry.into_iter().map(line).collect()
+}
+
+/// Without any technique, the plan is the graph, and a search finds only what lies below its code.
+fn samples() -> Vec<String> {
+    let settings = Settings::default().without(Technique::ALL.iter().copied());
+    let instance = Instance::parse(FILE.as_bytes(), settings).unwrap();
+    let solution = |bytes: [u8; 1]| format!("the solution {bytes:?} is {:?}", instance.edges_of(&bytes));
+    let mut lines = Vec::from([[0b01101], [0b01111], [0b11111]].map(solution));
+
+    let Ok(Presolved::Plan(plan)) = instance.presolve(1, 0, &mut Cheapest::default()) else {
+        panic!("no plan")
+    };
+    let plan = instance.open(&plan).unwrap();
+    let mut cursor = plan.parts()[0].clone().cursor();
+    for (second, fifth) in [(false, false), (true, false), (false, true)] {
+        let mut found = Cheapest::default();
+        search(&mut *cursor, &[Decision::new(1, second), Decision::new(4, fifth)], &mut found);
+        let whole = found.0.map(|best| (plan.assemble(&[&best.bytes]), best.bytes.clone()));
+        lines.push(format!(
+            "below the code (1, {second}), (4, {fifth}) the whole and the part's best are {whole:?}"
+        ));
+    }
+    lines
+}
+
+#[test]
+fn plans_solutions_and_codes_change_only_with_the_format() {
+    let text = [types(), samples()].concat().join("\n") + "\n";
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("formats/plan-{FORMAT}.txt"));
+    if std::env::var_os("GRIDWISE_RECORD_FORMATS").is_some() {
+        fs::write(&file, &text).unwrap();
+    }
+    let recorded = fs::read_to_string(&file).unwrap_or_default();
+    assert!(
+        text == recorded,
+        "{} no longer holds: see \"A format\" in CONTRIBUTING.md. Now:\n{text}",
+        file.display()
+    );
+}
