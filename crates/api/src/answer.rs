@@ -27,6 +27,9 @@ pub struct Answer {
     pub acknowledged: Option<Acknowledged>,
     #[serde(default)]
     pub assurance: Assurance,
+    /// The address of the peer that ended the job, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_by: Option<String>,
     /// Why the job failed.
     pub failure: Option<String>,
     /// Only if some cost was rounded for the search. All that is above is still in the file's own numbers.

@@ -225,6 +225,7 @@ impl Job {
             priority: 0,
             acknowledged: None,
             assurance: self.assurance,
+            ended_by: None,
             failure: None,
             rounded: self.input.loaded.rounded_to().map(|decimals| Rounded { decimals, cost: None }),
             notes: self.notes.clone(),

@@ -14,3 +14,4 @@ mod resuming;
 mod saves;
 mod sick;
 mod solve;
+mod upgrades;

@@ -48,6 +48,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
             Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
         }),
         assurance: settings.assurance,
+        ended_by: view.ended_by.map(|peer| peer.address.to_string()),
         failure: view.failure.clone(),
         rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
         notes: settings.notes.clone(),

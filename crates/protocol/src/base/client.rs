@@ -120,6 +120,8 @@ pub struct JobView {
     pub share_done: f64,
     /// From submission until now, or until the search ended. It does not run during a blackout.
     pub elapsed: Duration,
+    /// Unknown if the end has been through a peer of version 8.
+    pub ended_by: Option<PeerId>,
     /// Why the job failed.
     pub failure: Option<String>,
 }

@@ -1,6 +1,7 @@
 //! What clients are told of a job: its best whole solution, and how it ended. It only grows.
 
-use crate::Status;
+use super::version::Since;
+use crate::{PeerId, Status};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -21,6 +22,8 @@ pub struct End {
     pub nodes: u64,
     pub elapsed: Duration,
     pub failure: Option<String>,
+    /// The peer that ended it, so that an operator knows whose log to read.
+    pub by: Since<9, PeerId>,
 }
 
 /// Later kinds beat earlier ones (rule 7).

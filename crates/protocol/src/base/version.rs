@@ -4,13 +4,13 @@
 //! speaks. That is a hint like any other: a message that is too new for its receiver is only a lost one.
 
 use super::codec;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::Cell;
 
 pub type Version = u8;
 
-pub const VERSION: Version = 8;
+pub const VERSION: Version = 9;
 /// The oldest that this build reads and writes.
 pub const PREVIOUS_VERSION: Version = 8;
 
@@ -34,4 +34,46 @@ pub(crate) fn encode(version: Version, value: &impl Serialize) -> Vec<u8> {
 pub(crate) fn decode<T: DeserializeOwned>(newest: Version, bytes: &[u8]) -> Option<T> {
     let (&version, value) = bytes.split_first()?;
     (PREVIOUS_VERSION..=newest).contains(&version).then(|| using(version, || codec::decode(value)))?
+}
+
+/// A field that came with version `FIRST`. It is lost on its way through an older peer or disk, so it must be
+/// something that the fleet can do without. Outside messages and records, as in a digest, `None` takes no bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Since<const FIRST: Version, T>(pub Option<T>);
+
+impl<const FIRST: Version, T: Serialize> Serialize for Since<FIRST, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match IN_USE.get().map_or(self.0.is_some(), |version| version >= FIRST) {
+            true => self.0.serialize(serializer),
+            false => serializer.serialize_unit(),
+        }
+    }
+}
+
+impl<'de, const FIRST: Version, T: Deserialize<'de>> Deserialize<'de> for Since<FIRST, T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match IN_USE.get().is_some_and(|version| version >= FIRST) {
+            true => Deserialize::deserialize(deserializer).map(Self),
+            false => Deserialize::deserialize(deserializer).map(|()| Self(None)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Old = (u8, u8);
+    type New = (u8, Since<VERSION, u8>, u8);
+
+    #[test]
+    fn a_new_field_is_absent_from_the_previous_version_and_from_digests() {
+        let (full, bare): (New, New) = ((1, Since(Some(2)), 3), (1, Since(None), 3));
+        assert_eq!(decode(VERSION, &encode(VERSION, &full)), Some(full.clone()));
+        assert_eq!(decode::<Old>(PREVIOUS_VERSION, &encode(PREVIOUS_VERSION, &full)), Some((1, 3)));
+        assert_eq!(decode(VERSION, &encode(PREVIOUS_VERSION, &(1u8, 3u8))), Some(bare.clone()));
+        assert_eq!(codec::encode(&bare), codec::encode(&(1u8, 3u8)));
+        assert_eq!(decode::<New>(PREVIOUS_VERSION, &encode(VERSION, &full)), None);
+        assert_eq!(decode::<Old>(VERSION, &encode(PREVIOUS_VERSION - 1, &full)), None);
+    }
 }

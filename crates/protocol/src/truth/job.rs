@@ -7,6 +7,7 @@ use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
+use crate::base::version::Since;
 use crate::overlay::Overlay;
 use crate::spread::{Downloads, catalog, gossip};
 use crate::{Acknowledged, Assignment, Digest, JobId, JobSample, JobView, Note, Spec, Status, Time};
@@ -215,7 +216,8 @@ impl Job {
 
     pub fn end(&mut self, kind: EndKind, failure: Option<String>, out: &mut Outbox) {
         let Standing { lower_bound, nodes, .. } = self.standing();
-        let end = End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure };
+        let end =
+            End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure, by: Since(Some(out.me())) };
         self.merge(&Verdict { end: Some(end), ..self.verdict.clone() }, out);
         self.write_through = true;
     }
@@ -315,6 +317,7 @@ impl Job {
             nodes: standing.nodes.max(proved.into()),
             share_done: if proved { 1.0 } else { standing.share_done },
             elapsed: self.elapsed(out),
+            ended_by: shown.end.as_ref().and_then(|end| end.by.0),
             failure: shown.end.as_ref().and_then(|end| end.failure.clone()),
         }
     }

@@ -110,6 +110,7 @@ fn running_job() -> JobView {
         nodes: 0,
         share_done: 0.0,
         elapsed: std::time::Duration::from_secs(3),
+        ended_by: None,
         failure: None,
     }
 }

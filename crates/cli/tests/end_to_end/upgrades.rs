@@ -1,0 +1,69 @@
+//! Neighbouring versions of the protocol in one fleet. Only the newer one says which peer ended a job.
+
+use crate::harness::{ENDLESS, Fleet, eventually};
+use crate::solve::PATH_OF_THREE;
+use peer::{PREVIOUS_VERSION, VERSION};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+
+const PEERS: std::ops::Range<usize> = 0..3;
+
+fn start(fleet: &mut Fleet, peer: usize, version: u8) {
+    let seeds = PEERS.map(|seed| fleet.address(seed)).collect::<Vec<_>>().join(",");
+    fleet.spawn(peer, &format!("{} --join {seeds} --protocol {version}", fleet.peer_command(peer)));
+}
+
+fn restart(fleet: &mut Fleet, peer: usize, version: u8) {
+    fleet.end(peer, Signal::TERM);
+    start(fleet, peer, version);
+    eventually("all are ready", || {
+        PEERS.into_iter().all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200)
+    });
+    assert_eq!(versions_on_disk(fleet, peer), [version].into());
+}
+
+fn versions_on_disk(fleet: &Fleet, peer: usize) -> BTreeSet<u8> {
+    let files =
+        fs::read_dir(fleet.desk.path(format!("data-{peer}"))).unwrap().map(|file| file.unwrap().path());
+    let is_record =
+        |name: &str| [".job", ".ledgers", "roster", "keepers"].iter().any(|end| name.ends_with(end));
+    let records = files.filter(|path| is_record(path.to_str().unwrap()));
+    records.filter_map(|path| fs::read(path).ok()?.first().copied()).collect()
+}
+
+/// What each peer says of a new job once it is proved.
+fn solve_anew(fleet: &Fleet) -> Vec<Value> {
+    let job = fleet.submit(PATH_OF_THREE);
+    PEERS
+        .map(|peer| fleet.ask_at(&fleet.api(peer), &format!("result {job} --wait")).exits(0).answer())
+        .collect()
+}
+
+#[test]
+fn jobs_and_disks_carry_over_an_upgrade_and_back() {
+    let mut fleet = Fleet::stopped("abc");
+    PEERS.for_each(|peer| start(&mut fleet, peer, PREVIOUS_VERSION));
+    let proved = solve_anew(&fleet).remove(0);
+    let endless = fleet.submit(ENDLESS);
+    fleet.await_job(&endless, "some nodes", |answer| answer["nodes"].as_u64() > Some(100));
+    let nodes = fleet.ask(&format!("cancel {endless}")).exits(0).answer()["nodes"].as_u64();
+
+    for peer in PEERS {
+        restart(&mut fleet, peer, VERSION);
+        assert!(solve_anew(&fleet).iter().all(|answer| answer["cost"] == proved["cost"]));
+    }
+    eventually("the fleet speaks the new version", || {
+        solve_anew(&fleet).iter().all(|answer| answer["ended_by"].is_string())
+    });
+
+    restart(&mut fleet, 0, PREVIOUS_VERSION);
+    assert_eq!(solve_anew(&fleet)[0]["cost"], proved["cost"]);
+    let old = fleet.ask(&format!("result {}", proved["job"].as_str().unwrap())).exits(0).answer();
+    assert_eq!(old["edges"], proved["edges"]);
+    let resumed = fleet.ask(&format!("resume {endless}")).exits(0).answer();
+    fleet.await_job(resumed["job"].as_str().unwrap(), "its progress", |answer| {
+        answer["nodes"].as_u64() > nodes
+    });
+}
