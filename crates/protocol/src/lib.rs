@@ -1,8 +1,19 @@
 //! A peer as a pure state machine: events and the time go in, ordered effects come out.
 //! It knows nothing of sockets, clocks, threads or Steiner trees.
 //!
-//! Truth and scheduling are kept apart. `truth` and `answers` hold what must be right. `overlay` and `schedule`
-//! hold hints about who is alive and who does what, and a wrong hint costs only time.
+//! The modules are layers, and each uses only those below it:
+//!
+//! | | |
+//! |---|---|
+//! | `peer`, `requests` | The wiring, and the order of its steps |
+//! | `schedule` | Who searches what: the queue, workers, stealing, rescue, failures |
+//! | `answers` | What clients are told: the register, and changes of its keepers |
+//! | `spread` | How jobs, files, ledgers and solutions reach other peers |
+//! | `truth` | A job's spec, file, plans, ledgers and verdict, and their records |
+//! | `overlay` | Who is alive, and who talks to whom |
+//! | `base` | Messages, the clock, effects, and one table of every constant |
+//!
+//! `truth` and `answers` must be right. `overlay` and `schedule` hold hints, and a wrong hint costs only time.
 
 mod answers;
 mod base;
@@ -10,6 +21,8 @@ mod conversion;
 #[cfg(test)]
 mod formats;
 pub mod inspect;
+#[cfg(test)]
+mod layering;
 mod overlay;
 mod peer;
 mod requests;

@@ -3,15 +3,15 @@
 use crate::answers::Answers;
 use crate::base::message::{Body, Digests, Envelope};
 use crate::base::outbox::Outbox;
-use crate::base::record::{seal, unseal};
+use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::version::{self, VERSION};
 use crate::overlay::Overlay;
 use crate::requests::Requests;
-use crate::schedule::{Pool, RollCall, Setbacks, Thief, Victim, place_by_memory, rescue, share_fleet};
-use crate::spread::Downloads;
+use crate::schedule::Schedule;
 use crate::spread::catch_up::{NotReady, Passes, Readiness};
-use crate::truth::{Job, Jobs};
+use crate::spread::{Spread, send_solution};
+use crate::truth::{Job, Jobs, Search, job_sample};
 use crate::{
     BlobId, Bytes, Config, Effect, Event, Identity, JobId, JobSample, KeepersView, Key, PeerId, Stats, Time,
     WriteId,
@@ -27,14 +27,10 @@ pub struct Peer {
     overlay: Overlay,
     jobs: Jobs,
     answers: Answers,
-    downloads: Downloads,
+    spread: Spread,
     passes: Passes,
     readiness: Readiness,
-    pool: Pool,
-    thief: Thief,
-    victim: Victim,
-    roll_call: RollCall,
-    setbacks: Setbacks,
+    schedule: Schedule,
     requests: Requests,
     next_beat: Time,
     has_left: bool,
@@ -56,7 +52,7 @@ impl Peer {
                 _ => jobs.restore(key, &bytes, &mut out),
             }
         }
-        let (downloads, pool, thief, victim, roll_call, requests) = Default::default();
+        let (spread, schedule, requests) = Default::default();
         let next_beat = out.now();
         let mut peer = Self {
             passes: Passes::default(),
@@ -65,12 +61,8 @@ impl Peer {
             overlay,
             jobs,
             answers,
-            downloads,
-            pool,
-            thief,
-            victim,
-            roll_call,
-            setbacks: Setbacks::default(),
+            spread,
+            schedule,
             requests,
             next_beat,
             has_left: false,
@@ -81,7 +73,7 @@ impl Peer {
 
     pub fn handle(&mut self, now: Time, event: Event) {
         self.set_time(now);
-        let Self { out, overlay, jobs, pool, .. } = self;
+        let Self { out, overlay, jobs, schedule, .. } = self;
         match event {
             Event::Received(bytes) => {
                 let envelope = version::decode(out.config().version, &bytes);
@@ -94,13 +86,8 @@ impl Peer {
                     job.on_read(key, bytes, out);
                 }
             }
-            Event::Report(worker, report) => {
-                if report.is_success() {
-                    self.setbacks.on_success();
-                }
-                pool.on_report(worker, report, jobs, overlay, out);
-            }
-            Event::Died(deaths) => self.setbacks.on_deaths(deaths, out),
+            Event::Report(worker, report) => schedule.on_report(worker, report, jobs, overlay, out),
+            Event::Died(deaths) => schedule.on_deaths(deaths, out),
             Event::Loaded(done) => {
                 if let Some(job) = jobs.wake(done.job) {
                     job.on_loaded(done.output, out);
@@ -110,9 +97,9 @@ impl Peer {
                 addresses.iter().for_each(|&address| out.add_seed(address));
                 self.readiness.on_resolved(name, addresses);
             }
-            Event::ShortOfMemory { requests } => pool.on_short_of_memory(requests, jobs, out),
+            Event::ShortOfMemory { requests } => schedule.on_short_of_memory(requests, jobs, out),
             Event::Leave => {
-                pool.leave(out);
+                schedule.leave(out);
                 self.answers.leave();
             }
         }
@@ -161,22 +148,23 @@ impl Peer {
         let mut stats = self.out.stats.clone();
         stats.busy_micros += self.busy_micros_until(now + CLOCK_OFFSET);
         stats.disk_error = self.out.disk_error().cloned();
-        stats.queued = self.pool.queue.len();
+        stats.queued = self.schedule.queued();
         stats.running_jobs = self.jobs.running().count();
-        stats.ledger_bytes = self.jobs.running().map(|job| job.ledger_bytes()).max().unwrap_or(0);
+        stats.ledger_bytes =
+            self.jobs.running().filter_map(Job::search).map(Search::encoded_bytes).max().unwrap_or(0);
         stats
     }
 
     /// How each running job stood at the last event or tick.
     pub fn samples(&self, except: &[JobId]) -> Vec<(JobId, JobSample)> {
         let wanted = self.jobs.running().filter(|job| !except.contains(&job.id));
-        wanted.map(|job| (job.id, job.sample(&self.out))).collect()
+        wanted.map(|job| (job.id, job_sample(job, &self.out))).collect()
     }
 
     /// The plan that this peer is searching for a job, and its parts' ledgers.
     pub fn ledgers(&self, job: JobId) -> Option<(BlobId, Vec<&Ledger>)> {
-        let search = self.jobs.get(job)?.search.as_ref()?;
-        Some((search.offer.id, search.ledgers().collect()))
+        let search = self.jobs.get(job)?.search()?;
+        Some((search.offer().id, search.ledgers().collect()))
     }
 
     pub fn identity(&self) -> Identity {
@@ -198,7 +186,7 @@ impl Peer {
         let live_sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty()).count();
         if let Some(error) = out.disk_error() {
             return Err(NotReady::Disk(error.clone()));
-        } else if self.pool.leaving {
+        } else if self.schedule.is_leaving() {
             return Err(NotReady::Leaving);
         } else if live_sites < out.sites_to_store() {
             return Err(NotReady::OneSite);
@@ -218,62 +206,60 @@ impl Peer {
         now.saturating_sub(self.out.now()).as_micros() as u64 * self.out.stats.busy as u64
     }
 
+    /// What is done once a beat, before the steps that follow every event.
     fn beat(&mut self) {
-        let Self { out, overlay, jobs, answers, pool, .. } = self;
-        overlay.beat(digests(jobs, answers), out);
-        pool.renew_claims(jobs, out);
-        rescue(pool, jobs, overlay, out);
-        pool.release_reserve_of_poor_jobs(jobs, overlay, out);
-        pool.even_out(jobs, out);
-        share_fleet(pool, jobs, overlay, out);
-        place_by_memory(pool, jobs, overlay, out);
+        let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
+        // The roles come first, since a gateway has duties.
+        overlay.beat(digests(spread, answers), out);
+        schedule.beat(jobs, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }
-        if !out.is_writing(Key::Roster) && std::mem::take(&mut overlay.roster.unsaved) {
-            out.write(Key::Roster, seal(&overlay.roster.addresses()));
+        overlay.roster.save(out);
+    }
+
+    /// Lets every layer do what is due. A handler only records what has happened, so what follows from it is decided
+    /// in one place, whichever event came first. Each step reads what the ones before it have settled.
+    fn advance(&mut self, on_beat: bool) {
+        // 1. Truth. A peer may be its own keeper, so a poll can take several rounds without touching the network.
+        self.advance_truth();
+        while let Some(body) = self.out.next_message_to_self() {
+            self.receive(self.out.me(), body);
+            self.advance_truth();
+        }
+        let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
+        // 2. Tell the neighbours what has changed, and ask for what is missing. Readiness is judged by the passes.
+        spread.catalog.announce(jobs, overlay, out);
+        self.passes.advance(&spread.catalog, jobs, overlay, out);
+        self.readiness.advance(on_beat, jobs, overlay, out);
+        spread.files.advance(jobs, overlay, out);
+        // 3. Work, now that it is known which jobs have ended and which plans stand.
+        schedule.advance(on_beat, jobs, overlay, out);
+        // 4. Gossip, so that it carries the claims that step 3 has made. A peer that leaves says so after its last.
+        let is_leaving_now = schedule.has_left() && !self.has_left;
+        spread.gossip.advance(on_beat, is_leaving_now, jobs, overlay, out);
+        if is_leaving_now {
+            self.has_left = true;
+            overlay.leave(digests(spread, answers), out);
+            jobs.for_each_running(|job| job.checkpoint_now(out));
         }
     }
 
-    fn advance(&mut self, on_beat: bool) {
-        loop {
-            let Self { out, overlay, jobs, answers, pool, downloads, .. } = self;
-            if !self.has_left {
-                overlay.greet_arrivals(digests(jobs, answers), out);
-            }
-            self.requests.advance(jobs, answers, pool, overlay, out);
-            answers.advance(jobs, overlay, out);
-            jobs.advance(overlay, downloads, out, |job, out| answers.advance_job(job, overlay, out));
-            let Some(body) = out.next_message_to_self() else { break };
-            self.receive(self.out.me(), body);
+    fn advance_truth(&mut self) {
+        let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
+        // Links first, since all that follows sends over them.
+        if !self.has_left {
+            overlay.greet_arrivals(digests(spread, answers), out);
         }
-        let Self { out, overlay, jobs, answers, pool, downloads, .. } = self;
-        pool.throttle(jobs, out);
-        jobs.announce(overlay, out);
-        self.passes.advance(jobs, overlay, out);
-        self.readiness.advance(on_beat, jobs, overlay, out);
-        downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
-        self.roll_call.advance(self.thief.idle_since(), pool, jobs, overlay, out);
-        pool.release_reserve_if_idle(self.thief.idle_since(), jobs, out);
-        self.setbacks.advance(on_beat, pool, jobs, overlay, out);
-        pool.review(jobs, out);
-        pool.schedule(jobs, out);
-        self.victim.serve(pool, jobs, out);
-        self.thief.advance(pool, jobs, overlay, out);
-        pool.improve_while_idle(jobs, out);
-        pool.back_up_presolve(jobs, overlay, out);
-        pool.admit_jobs(jobs, out);
-        out.stats.busy = pool.busy().min(out.threads());
-        let is_leaving_now = pool.leaving && pool.busy() == 0 && !self.has_left;
-        if pool.leaving {
-            Victim::hand_over(pool, jobs, overlay, out);
-        }
-        jobs.gossip(on_beat, is_leaving_now, overlay, out);
-        if is_leaving_now {
-            self.has_left = true;
-            overlay.leave(digests(jobs, answers), out);
-            jobs.for_each_running(|job| job.checkpoint_now(out));
-        }
+        // Requests and changes of keepers touch jobs, so they come before the jobs' turns.
+        self.requests.advance(jobs, answers, schedule, overlay, out);
+        answers.advance(jobs, overlay, out);
+        jobs.advance(overlay.is_leaf(), out, |job, out| {
+            // A job concludes and saves before its register votes, and the vote may settle it before it is announced.
+            let is_waiting = spread.advance_job(job, overlay, out) | answers.advance_job(job, overlay, out);
+            spread.catalog.notice(job, out);
+            is_waiting
+        });
     }
 
     fn receive_envelope(&mut self, envelope: Option<Envelope>) {
@@ -294,76 +280,70 @@ impl Peer {
     }
 
     fn receive(&mut self, from: PeerId, body: Body) {
-        let Self { out, overlay, jobs, answers, pool, downloads, .. } = self;
+        let Self { out, overlay, jobs, spread, answers, passes, readiness, .. } = self;
         match body {
             Body::Beat(_) if self.has_left => {}
             Body::Beat(beat) => {
-                overlay.on_beat(from, &beat, digests(jobs, answers), out);
+                overlay.on_beat(from, &beat, digests(spread, answers), out);
                 answers.on_digest(from, beat.digests.epochs, out);
                 // A stranger learns of the jobs from the parents that it is about to find.
-                let is_comparing = self.readiness.is_comparing();
-                if overlay.is_linked(from) && (is_comparing || beat.digests.catalog != jobs.catalog()) {
-                    self.passes.begin(from, is_comparing);
-                }
-            }
-            Body::Comparison(comparison) => {
-                let completeness = self.readiness.completeness(self.passes.is_refilling());
-                self.passes.on_comparison(from, *comparison, completeness, jobs, out);
-            }
-            Body::Differences(answer) => {
-                if let Some(outcome) =
-                    self.passes.on_differences(from, *answer, jobs, overlay, downloads, out)
+                let is_comparing = readiness.is_comparing();
+                if overlay.is_linked(from)
+                    && (is_comparing || beat.digests.catalog != spread.catalog.digest())
                 {
-                    self.readiness.on_outcome(from, outcome);
+                    passes.begin(from, is_comparing);
                 }
             }
-            Body::IsDiskEmpty(asked) => self.readiness.on_is_disk_empty(from, asked, out),
-            Body::DiskIsEmpty(asked) => self.readiness.on_disk_is_empty(asked),
             Body::Forward(parcel) => {
                 if let Some(Envelope { from, body }) = out.on_forward(from, parcel) {
                     self.receive(from, body);
                 }
             }
+            Body::Comparison(comparison) => {
+                let completeness = readiness.completeness(passes.is_refilling());
+                passes.on_comparison(from, *comparison, completeness, &spread.catalog, jobs, out);
+            }
+            Body::Differences(answer) => {
+                if let Some(outcome) = passes.on_differences(from, *answer, spread, jobs, overlay, out) {
+                    readiness.on_outcome(from, outcome);
+                }
+            }
+            Body::IsDiskEmpty(asked) => readiness.on_is_disk_empty(from, asked, out),
+            Body::DiskIsEmpty(asked) => readiness.on_disk_is_empty(asked),
             Body::Summaries(summaries) => {
                 summaries
                     .into_iter()
-                    .for_each(|summary| jobs.on_summary(from, summary, overlay, downloads, out));
+                    .for_each(|summary| spread.on_summary(from, summary, jobs, overlay, out));
             }
-            Body::Gossip(batch) => jobs.on_gossip(from, batch, overlay, out),
+            Body::Gossip(batch) => spread.gossip.on_gossip(from, batch, jobs, overlay, out),
             Body::Keep(keep) => {
                 if let Some(job) = jobs.learn(keep.spec.clone(), out) {
-                    answers.on_keep(from, &keep, job, downloads, out);
+                    answers.on_keep(from, &keep, job, &mut spread.files, out);
                 }
             }
             Body::Change(change) => answers.on_change(from, change, jobs, out),
-            Body::Steal(steal) => self.victim.on_steal(from, steal, pool, jobs, out),
-            Body::CancelSteal => self.victim.forget(from),
-            Body::Gift(gift) => self.thief.on_gift(from, gift, pool, jobs, out),
-            Body::RollCall(about) => self.roll_call.on_call(from, &about, pool, jobs, overlay, out),
-            Body::Setbacks(report) => self.setbacks.on_report(from, report, jobs, overlay, out),
-            Body::NothingToGive => self.thief.on_refusal(from, out),
+            Body::Solution(..)
+            | Body::Steal(_)
+            | Body::CancelSteal
+            | Body::Gift(_)
+            | Body::NothingToGive
+            | Body::RollCall(_)
+            | Body::Setbacks(_) => self.schedule.receive(from, body, jobs, overlay, out),
             body => self.receive_about_job(from, body),
         }
     }
 
     fn receive_about_job(&mut self, from: PeerId, body: Body) {
-        let Self { out, overlay, jobs, pool, downloads, .. } = self;
+        let Self { out, jobs, spread: Spread { files, stopped, .. }, .. } = self;
         let Some(job) = body.job().and_then(|job| jobs.wake(job)) else { return };
         match body {
-            Body::WantChunk { blob, index, .. } => job.serve_chunk(from, blob, index, out),
-            Body::Chunk { blob, index, bytes, .. } => {
-                if let Some(whole) = downloads.on_chunk(job.id, blob, index, bytes.into_vec(), out) {
-                    job.on_downloaded(blob, whole, out);
-                }
-            }
-            Body::Solution(id, solution) => {
-                pool.spread_solution(Some(from), id, &solution, job, overlay, out)
-            }
-            Body::WantSolution(id) => job.send_solution(from, id, out),
-            Body::Kept(id, ledgers) => job.kept.on_ledgers(id, from, ledgers, downloads, out),
-            Body::WantKept(_) => job.kept.on_asked(from, out),
+            Body::WantChunk { blob, index, .. } => files.serve_chunk(from, job, blob, index, out),
+            Body::Chunk { blob, index, bytes, .. } => files.on_chunk(job, blob, index, bytes.into_vec(), out),
+            Body::WantSolution(id) => send_solution(from, id, job, out),
+            Body::Kept(_, ledgers) => stopped.on_ledgers(from, ledgers, job, files, out),
+            Body::WantKept(_) => stopped.on_asked(from, job, out),
             Body::Verdict(_, verdict) => _ = job.merge(&verdict, out),
-            Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict.clone())),
+            Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict().clone())),
             Body::Vote(vote) => self.answers.on_vote(from, &vote, job, out),
             _ => {}
         }
@@ -378,11 +358,11 @@ impl Peer {
             }
             None if key == Key::Keepers => self.answers.on_written(result.is_ok(), out),
             None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
-            None => self.overlay.roster.unsaved |= result.is_err(),
+            None => self.overlay.roster.on_written(result.is_ok()),
         }
     }
 }
 
-fn digests(jobs: &Jobs, answers: &Answers) -> Digests {
-    Digests { catalog: jobs.catalog(), epochs: answers.digest() }
+fn digests(spread: &Spread, answers: &Answers) -> Digests {
+    Digests { catalog: spread.catalog.digest(), epochs: answers.digest() }
 }

@@ -1,12 +1,11 @@
 //! Clients' requests.
 
 use crate::answers::{Answers, Waiter};
-use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
-use crate::schedule::Pool;
+use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
 use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time};
 use std::time::Duration;
@@ -40,11 +39,11 @@ impl Requests {
         &mut self,
         jobs: &mut Jobs,
         answers: &mut Answers,
-        pool: &mut Pool,
+        schedule: &mut Schedule,
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        self.resumed.retain(|&job| !start(job, jobs, pool, overlay, out));
+        self.resumed.retain(|&job| !start(job, jobs, schedule, overlay, out));
         for (id, request, deadline) in std::mem::take(&mut self.waiting) {
             let handled = match request {
                 Request::Ticket => {
@@ -55,7 +54,7 @@ impl Requests {
                 }
                 Request::Submit { ticket, options, file } => {
                     let spec = Spec { ticket, options, file: BlobId::of(&file) };
-                    submit(id, spec, file, jobs, answers, pool, out)
+                    submit(id, spec, file, jobs, answers, schedule, out)
                 }
                 Request::Resume { job, time_limit, gap_ppm } => {
                     self.resume(id, job, (time_limit, gap_ppm), jobs, answers, out)
@@ -102,7 +101,7 @@ impl Requests {
             );
         };
         let lineage = stopped.spec.options.next_in_line(job);
-        if lineage.is_none() || stopped.verdict.mark().is_forgotten() {
+        if lineage.is_none() || stopped.verdict().mark().is_forgotten() {
             return Handled::Replied(Reply::Refused("the job is forgotten, or was resumed too often".into()));
         }
         if !stopped.file.is_held() || !stopped.kept.load(out) {
@@ -123,17 +122,17 @@ impl Requests {
 
 /// Queues the parts that nobody has claimed, which spares the wait for their rescue. A leaf cannot, since it does not
 /// know what is finished. Returns false while it is too early to say.
-fn start(job: JobId, jobs: &mut Jobs, pool: &mut Pool, overlay: &Overlay, out: &mut Outbox) -> bool {
+fn start(job: JobId, jobs: &mut Jobs, schedule: &mut Schedule, overlay: &Overlay, out: &mut Outbox) -> bool {
     let Some(job) = jobs.wake(job).filter(|job| job.is_running() && !overlay.is_leaf()) else { return true };
     if !job.is_up_to_date() {
         return false;
     }
     for part in job.parts() {
-        if job.claims(part).is_some_and(|claims| claims.live(out).next().is_none()) {
-            pool.queue.push(job, Subtree { part, ..Subtree::default() }, 0, out);
+        if job.hints.claims(part).is_some_and(|claims| claims.live(out).next().is_none()) {
+            schedule.start(job, part, out);
         }
     }
-    job.hurry();
+    job.hints.hurry();
     true
 }
 
@@ -147,17 +146,17 @@ fn submit(
     file: Bytes,
     jobs: &mut Jobs,
     answers: &mut Answers,
-    pool: &mut Pool,
+    schedule: &mut Schedule,
     out: &mut Outbox,
 ) -> Handled {
     let (job, is_new) = match admit(id, spec, jobs, answers, out) {
         Ok(admitted) => admitted,
         Err(reply) => return Handled::Replied(reply),
     };
-    job.file.bytes.get_or_insert(file);
+    job.file.receive(file);
     if is_new {
-        pool.queue.push(job, Subtree::default(), 0, out);
-        job.hurry();
+        schedule.start(job, None, out);
+        job.hints.hurry();
     }
     Handled::Passed
 }
@@ -189,8 +188,8 @@ fn admit<'a>(
 }
 
 fn list(jobs: &Jobs, out: &Outbox) -> Reply {
-    let mut listed: Vec<_> = jobs.all().filter(|job| !job.verdict.mark().is_forgotten()).collect();
-    listed.sort_by_key(|job| std::cmp::Reverse(out.since(job.submitted)));
+    let mut listed: Vec<_> = jobs.all().filter(|job| !job.verdict().mark().is_forgotten()).collect();
+    listed.sort_by_key(|job| std::cmp::Reverse(out.since(job.submitted())));
     Reply::List(listed.into_iter().map(|job| (job.id, job.spec.options.clone())).collect())
 }
 
@@ -207,7 +206,7 @@ fn about_job(
     let Some(job) = jobs.wake(job) else {
         return Handled::NotYet(request, Reply::Unavailable("this peer knows of no such job".into()));
     };
-    if answers.waiters(job.id) + job.file.requests.len() >= MOST_WAITING_REQUESTS {
+    if answers.waiters(job.id) + job.file.requests() >= MOST_WAITING_REQUESTS {
         return Handled::Replied(overloaded());
     }
     let mut waiter = Waiter::new(id, None, deadline);
@@ -220,8 +219,7 @@ fn about_job(
         }
         Request::Forget { .. } => job.end(EndKind::Forgotten, None, out),
         Request::File { .. } => {
-            job.file.need_bytes(out);
-            job.file.requests.push((id, deadline));
+            job.file.request(id, deadline, out);
             return Handled::Passed;
         }
         _ => {}

@@ -113,7 +113,7 @@ impl Surveys {
         for &(id, mark, holder) in &survey.fetch {
             let Some(job) = jobs.wake(id) else { continue };
             job.assemble_if_short_of(mark, out);
-            if job.file.is_held() && !job.verdict.mark().covers(mark) {
+            if job.file.is_held() && !job.verdict().mark().covers(mark) {
                 out.send(holder, Body::WantVerdict(id));
             }
         }

@@ -25,7 +25,7 @@ pub use register::Waiter;
 use crate::base::message::{Change, Keep, Vote};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
-use crate::spread::Downloads;
+use crate::spread::Files;
 use crate::truth::{Job, Jobs};
 use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
 use inventory::Surveys;
@@ -72,16 +72,11 @@ impl Answers {
         }
     }
 
-    pub fn on_keep(
-        &mut self,
-        from: PeerId,
-        keep: &Keep,
-        job: &mut Job,
-        downloads: &mut Downloads,
-        out: &mut Outbox,
-    ) {
+    pub fn on_keep(&mut self, from: PeerId, keep: &Keep, job: &mut Job, files: &mut Files, out: &mut Outbox) {
         self.keepers.learn_from(&job.spec.ticket, out);
-        job.on_file_offer(from, keep.has_file, downloads, out);
+        if keep.has_file {
+            files.on_file_offer(from, job, out);
+        }
         self.registers.entry(job.id).or_default().on_keep(from, keep, job, &self.keepers, out);
     }
 

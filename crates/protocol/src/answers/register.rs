@@ -8,7 +8,7 @@ use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
 use crate::overlay::Overlay;
-use crate::truth::Job;
+use crate::truth::{Job, job_view};
 use crate::{Acknowledged, Effect, PeerId, Reply, RequestId, Site, Time};
 use rand::Rng;
 use search::Cost;
@@ -70,7 +70,7 @@ struct Polling {
 impl Register {
     pub fn wait(&mut self, waiter: Waiter, job: &mut Job) {
         self.waiters.push(waiter);
-        job.is_awaited = true;
+        job.acknowledged.set_awaited(true);
     }
 
     pub fn waiters(&self) -> usize {
@@ -88,14 +88,14 @@ impl Register {
         vote(from, asker, job, keepers, out);
         if !can_vouch_for(mark, job, keepers, out) && self.askers.len() < MOST_ASKERS {
             self.askers.insert(from, asker);
-            job.is_awaited = true;
+            job.acknowledged.set_awaited(true);
         }
     }
 
     /// The job's verdict must already cover the vote's.
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &Job, out: &Outbox) {
         let Some(polling) = &mut self.polling else { return };
-        polling.poll.on_vote(from, vote, &job.verdict);
+        polling.poll.on_vote(from, vote, job.verdict());
         if vote.stored.is_some_and(Mark::is_proved) {
             polling.proof_stored.insert(from.site, out.now());
         }
@@ -110,13 +110,12 @@ impl Register {
         out: &mut Outbox,
     ) -> bool {
         self.answer_askers(job, keepers, out);
-        let mark = job.verdict.mark();
-        job.write_through &= !job.is_acknowledged(mark);
-        let is_duty =
-            job.write_through || (mark.end.is_some() && overlay.place() == 0 && !job.is_acknowledged(mark));
+        let mark = job.verdict().mark();
+        let is_duty = job.acknowledged.is_still_owed(mark)
+            || (mark.end.is_some() && overlay.place() == 0 && !job.acknowledged.covers(mark));
         if job.is_settled() {
             self.polling = None;
-            self.show(|_| true, &job.verdict, Acknowledged::ByQuorum, job, out);
+            self.show(|_| true, job.verdict(), Acknowledged::ByQuorum, job, out);
         } else if !self.waiters.is_empty()
             // With no client waiting, a peer does not call for ever on keepers that are gone.
             || (is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out))
@@ -126,8 +125,8 @@ impl Register {
         } else {
             self.polling = None;
         }
-        job.is_awaited = !self.waiters.is_empty() || !self.askers.is_empty();
-        job.is_awaited || is_duty
+        job.acknowledged.set_awaited(!self.waiters.is_empty() || !self.askers.is_empty());
+        job.acknowledged.is_awaited() || is_duty
     }
 
     fn answer_askers(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
@@ -143,7 +142,7 @@ impl Register {
 
     fn advance_poll(&mut self, job: &mut Job, keepers: &mut Keepers, overlay: &Overlay, out: &mut Outbox) {
         // The end of the job is what everyone waits for, so it does not queue behind an older poll.
-        let end = job.verdict.mark().end;
+        let end = job.verdict().mark().end;
         self.polling.take_if(|polling| polling.poll.value().mark().end != end);
         if self.polling.is_none() && end.is_none() && !out.is_due(self.next_poll) {
             return;
@@ -151,7 +150,7 @@ impl Register {
         let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
         if polling.poll.advance(&keepers.epochs().chain(job.spec.ticket.founding)) {
             keepers.confirm();
-            job.acknowledge(polling.poll.value().mark());
+            job.acknowledged.raise(polling.poll.value().mark());
             self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);
             out.timer(Duration::from_micros(1));
             return;
@@ -172,7 +171,7 @@ impl Register {
         self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
         self.next_poll = out.now() + out.timing.poll_gap();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
-        let poll = Poll::new(job.verdict.clone(), &chain, out.rng.random());
+        let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
         let (sent, sent_value, proof_stored) = Default::default();
         Polling { poll, started: out.now(), sent, next_send: out.now(), sent_value, proof_stored }
     }
@@ -190,7 +189,7 @@ impl Register {
             let reply = if seen.is_some_and(|seen| !shown.mark().covers(Mark::of_cost(seen))) {
                 Reply::Unavailable("this peer has yet to learn of the solution that you have seen".into())
             } else {
-                Reply::Job(view.get_or_insert_with(|| Box::new(job.view(shown, how, out))).clone())
+                Reply::Job(view.get_or_insert_with(|| Box::new(job_view(job, shown, how, out))).clone())
             };
             out.emit(Effect::Reply(request, reply));
         }
@@ -238,7 +237,7 @@ impl Polling {
         // And one that is slow is more likely waiting for its disk than for another copy.
         let must_send = (mark.end.is_some()
             || is_slow
-            || ((job.search.is_none() || mark.unrounded.is_some()) && !job.is_acknowledged(mark)))
+            || ((job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(mark)))
             && self.sent_value.is_none_or(|(sent, at)| sent != mark || out.since(at) >= out.timing.silence());
         if must_send {
             self.sent_value = Some((mark, out.now()));
@@ -264,7 +263,7 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
         round: asker.round,
         incarnation: keepers.signature(job.spec.ticket.founding, out),
         epochs: keepers.unless_known(asker.epochs),
-        verdict: (asker.read && !asker.mark.covers(job.verdict.mark())).then(|| job.verdict.clone()),
+        verdict: (asker.read && !asker.mark.covers(job.verdict().mark())).then(|| job.verdict().clone()),
         stored: job.stored(),
     };
     out.send(to, Body::Vote(vote));

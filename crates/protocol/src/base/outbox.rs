@@ -213,6 +213,7 @@ impl Outbox {
     }
 
     fn post(&mut self, to: PeerId, lane: Lane, message: &Bytes) {
+        debug_assert!(to != self.me(), "what a peer says to itself takes no network");
         if self.is_abroad(to) {
             self.stats.bytes_sent_across_sites += message.len() as u64;
         }

@@ -6,10 +6,13 @@
 use crate::base::claims::Holder;
 use crate::base::message::{Capacity, RosterEntry};
 use crate::base::outbox::Outbox;
+use crate::base::record::seal;
 use crate::base::tuning::{
     CLOCK_OFFSET, FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS, ROSTER_NEWS_REPEATS,
 };
-use crate::{Identity, Incarnation, MemberView, Mib, PREVIOUS_VERSION, PeerId, Process, Site, Time, Version};
+use crate::{
+    Identity, Incarnation, Key, MemberView, Mib, PREVIOUS_VERSION, PeerId, Process, Site, Time, Version,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -48,7 +51,7 @@ pub struct Roster {
     members: Vec<Member>,
     /// When a peer last joined, restarted or came back.
     pub last_arrival: Time,
-    pub unsaved: bool,
+    unsaved: bool,
     /// The members from the disk count as silent since then.
     booted: Time,
     /// Whether this peer has failed to load a running job, so that others should take its roles.
@@ -60,8 +63,16 @@ impl Roster {
         self.members.len()
     }
 
-    pub fn addresses(&self) -> Vec<(PeerId, Identity)> {
-        self.members.iter().map(|member| (member.peer, member.identity)).collect()
+    /// Writes the addresses, if they have changed.
+    pub fn save(&mut self, out: &mut Outbox) {
+        if !out.is_writing(Key::Roster) && std::mem::take(&mut self.unsaved) {
+            let addresses: Vec<_> = self.all().map(|member| (member.peer, member.identity)).collect();
+            out.write(Key::Roster, seal(&addresses));
+        }
+    }
+
+    pub fn on_written(&mut self, synced: bool) {
+        self.unsaved |= !synced;
     }
 
     /// Adds addresses from the disk, as long silent.

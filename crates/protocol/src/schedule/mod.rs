@@ -12,11 +12,129 @@ mod thief;
 mod victim;
 pub mod worker;
 
-pub use placement::place_by_memory;
-pub use pool::Pool;
-pub use rescue::rescue;
-pub use roll_call::RollCall;
-pub use setbacks::Setbacks;
-pub use sharing::share_fleet;
-pub use thief::Thief;
-pub use victim::Victim;
+use crate::base::message::{Body, Subtree};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::truth::{Job, Jobs};
+use crate::{Death, Mib, PeerId, Report, WorkerId};
+use pool::Pool;
+use roll_call::RollCall;
+use setbacks::Setbacks;
+use thief::Thief;
+use victim::Victim;
+
+#[derive(Default)]
+pub struct Schedule {
+    pool: Pool,
+    thief: Thief,
+    victim: Victim,
+    roll_call: RollCall,
+    setbacks: Setbacks,
+}
+
+impl Schedule {
+    /// Queues the root of a part, or with `None` the presolve.
+    pub fn start(&mut self, job: &mut Job, part: Option<u32>, out: &Outbox) {
+        self.pool.queue.push(job, Subtree { part, ..Subtree::default() }, 0, out);
+    }
+
+    pub fn queued(&self) -> usize {
+        self.pool.queue.len()
+    }
+
+    pub fn leave(&mut self, out: &mut Outbox) {
+        self.pool.leave(out);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.pool.leaving
+    }
+
+    /// Whether every worker has stopped since, and reported what it had done.
+    pub fn has_left(&self) -> bool {
+        self.pool.leaving && self.pool.busy() == 0
+    }
+
+    pub fn on_report(
+        &mut self,
+        worker: WorkerId,
+        report: Report,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        if report.is_success() {
+            self.setbacks.on_success();
+        }
+        self.pool.on_report(worker, report, jobs, overlay, out);
+    }
+
+    pub fn on_deaths(&mut self, deaths: Vec<Death>, out: &mut Outbox) {
+        self.setbacks.on_deaths(deaths, out);
+    }
+
+    pub fn on_short_of_memory(&mut self, requests: Mib, jobs: &mut Jobs, out: &mut Outbox) {
+        self.pool.on_short_of_memory(requests, jobs, out);
+    }
+
+    /// It ignores messages that are not about work.
+    pub fn receive(
+        &mut self,
+        from: PeerId,
+        body: Body,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        let Self { pool, thief, victim, roll_call, setbacks } = self;
+        match body {
+            Body::Solution(id, solution) => {
+                if let Some(job) = jobs.wake(id.job) {
+                    pool.spread_solution(Some(from), id, &solution, job, overlay, out);
+                }
+            }
+            Body::Steal(steal) => victim.on_steal(from, steal, pool, jobs, out),
+            Body::CancelSteal => victim.forget(from),
+            Body::Gift(gift) => thief.on_gift(from, gift, pool, jobs, out),
+            Body::NothingToGive => thief.on_refusal(from, out),
+            Body::RollCall(about) => roll_call.on_call(from, &about, pool, jobs, overlay, out),
+            Body::Setbacks(report) => setbacks.on_report(from, report, jobs, overlay, out),
+            _ => {}
+        }
+    }
+
+    pub fn beat(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let pool = &mut self.pool;
+        // First, or this peer would take its own work for orphans.
+        pool.renew_claims(jobs, out);
+        rescue::rescue(pool, jobs, overlay, out);
+        pool.release_reserve_of_poor_jobs(jobs, overlay, out);
+        // What it now holds is shared out: among its threads, among the jobs, and to peers with the memory for it.
+        pool.even_out(jobs, out);
+        sharing::share_fleet(pool, jobs, overlay, out);
+        placement::place_by_memory(pool, jobs, overlay, out);
+    }
+
+    pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+        let Self { pool, thief, victim, roll_call, setbacks } = self;
+        // What may run here: how many threads, which work, and which jobs.
+        pool.throttle(jobs, out);
+        roll_call.advance(thief.idle_since(), pool, jobs, overlay, out);
+        pool.release_reserve_if_idle(thief.idle_since(), jobs, out);
+        setbacks.advance(on_beat, pool, jobs, overlay, out);
+        pool.review(jobs, out);
+        // The queue goes to this peer's own threads first, and only then to thieves.
+        pool.schedule(jobs, out);
+        victim.serve(pool, jobs, out);
+        // Threads that are still free look for work elsewhere, and do spare work while they wait.
+        thief.advance(pool, jobs, overlay, out);
+        pool.improve_while_idle(jobs, out);
+        pool.back_up_presolve(jobs, overlay, out);
+        // All that has decided which jobs are worth their memory.
+        pool.admit_jobs(jobs, out);
+        out.stats.busy = pool.busy().min(out.threads());
+        if pool.leaving {
+            Victim::hand_over(pool, jobs, overlay, out);
+        }
+    }
+}

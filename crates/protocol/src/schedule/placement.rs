@@ -45,7 +45,7 @@ fn set_aside_if_it_fits_nowhere(job: &mut Job, overlay: &Overlay, out: &mut Outb
     let has_met_all = out.config().join.iter().copied().all(has_met)
         && (0..out.config().sites).all(|site| roster.site(site).len() > 0);
     // A job from before its time may have run on peers that its disk has forgotten.
-    let has_looked = (has_met_all && job.submitted > on_duty) || out.since(on_duty) > out.timing.meeting();
+    let has_looked = (has_met_all && job.submitted() > on_duty) || out.since(on_duty) > out.timing.meeting();
     if !may_fit && has_looked && out.since(roster.last_arrival) > out.timing.silence() {
         let largest = roster.all().filter(|member| !member.is_lost(out)).map(|member| member.capacity().0);
         let complaint = job.fit.complaint(largest.max().unwrap_or(out.config().memory));

@@ -42,8 +42,8 @@ impl Queue {
 
     pub fn push(&mut self, job: &mut Job, subtree: Subtree, generation: u32, out: &Outbox) {
         self.drop_if_stale(job);
-        if job.is_running() && job.claims(subtree.part).is_some() && self.len_of(job.id) < MOST_QUEUED {
-            job.claim(&subtree, generation, out);
+        if job.is_running() && job.hints.claims(subtree.part).is_some() && self.len_of(job.id) < MOST_QUEUED {
+            job.hints.claim(&subtree, generation, out);
             let backlog =
                 self.jobs.entry(job.id).or_insert_with(|| Backlog { plan: job.plan(), ..Backlog::default() });
             let known = backlog.subtrees.entry(subtree).or_default();
@@ -104,7 +104,7 @@ impl Queue {
 
 /// Whether the subtree is no longer wanted, or another peer is working in it.
 pub fn is_contested(job: &Job, Subtree { part, code }: &Subtree, out: &Outbox) -> bool {
-    let Some((trie, claims)) = job.trie(*part).zip(job.claims(*part)) else { return true };
+    let Some((trie, claims)) = job.trie(*part).zip(job.hints.claims(*part)) else { return true };
     trie.wanted(code).is_none() || claims.rivals(code, trie, out).next().is_some()
 }
 
@@ -112,7 +112,7 @@ pub fn is_contested(job: &Job, Subtree { part, code }: &Subtree, out: &Outbox) -
 ///
 /// Going down one level at a time keeps the queue short, however much of the tree was rescued.
 fn break_up(job: &Job, Subtree { part, code }: &Subtree, out: &Outbox) -> Option<Vec<Subtree>> {
-    let Some((trie, claims)) = job.trie(*part).zip(job.claims(*part)) else { return Some(Vec::new()) };
+    let Some((trie, claims)) = job.trie(*part).zip(job.hints.claims(*part)) else { return Some(Vec::new()) };
     let (node, rival) = (trie.wanted(code), claims.rivals(code, trie, out).next());
     match node.and_then(Trie::split) {
         None if node.is_some() && rival.is_none() => None,

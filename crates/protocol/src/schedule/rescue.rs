@@ -9,6 +9,7 @@ use crate::base::claims::{Claims, Lease};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
+use crate::spread::tell_all;
 use crate::truth::{Job, Jobs};
 use crate::{Note, Site};
 use search::{Code, Trie};
@@ -28,7 +29,7 @@ pub fn rescue(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
     let stands = |lease: &Lease| lease.expires + patience_with(lease).min(lease_time) > now + lease_time;
     jobs.for_each_running(|job| {
         if let Some(since) = on_duty {
-            let watched = out.since(since.max(job.watched_since));
+            let watched = out.since(since.max(job.hints.watched_since()));
             // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
             let unclaimed_too = watched >= patience[usize::from(job.id.0[1]) % patience.len()];
             if watched >= patience[usize::from(out.me().site)] {
@@ -41,7 +42,7 @@ pub fn rescue(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
                 rescue_job(job, &stands, is_due, pool, overlay, out);
             }
         }
-        job.drop_claims_expired_before(out.now() - longest);
+        job.hints.drop_claims_expired_before(out.now() - longest);
     });
 }
 
@@ -74,7 +75,7 @@ pub(super) fn rescue_job(
     }
     let (mut subtrees, mut holders) = (0, BTreeSet::new());
     for part in job.parts() {
-        let Some((trie, claims)) = job.trie(part).zip(job.claims(part)) else { continue };
+        let Some((trie, claims)) = job.trie(part).zip(job.hints.claims(part)) else { continue };
         let mut scan = Scan { claims, trie, stands, orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);
         for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease, out)) {
@@ -90,11 +91,11 @@ pub(super) fn rescue_job(
         }
     }
     if subtrees > 0 {
-        job.hurry();
+        job.hints.hurry();
         // News comes down slowly, and the site's other gateway is next in turn.
         let others: Vec<_> =
             overlay.gateways().filter(|&peer| !out.is_abroad(peer) && peer != out.me()).collect();
-        others.into_iter().for_each(|gateway| job.tell_all(gateway, overlay, out));
+        others.into_iter().for_each(|gateway| tell_all(gateway, job, overlay, out));
         out.stats.rescued += subtrees as u64;
         let boots = holders.iter().map(|holder| holder.boot()).collect();
         let holders = holders.into_iter().filter_map(|holder| overlay.roster.peer_of(holder)).collect();

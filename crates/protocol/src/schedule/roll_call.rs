@@ -11,6 +11,7 @@ use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_HOLDERS_CALLED;
 use crate::overlay::Overlay;
+use crate::spread::tell_all;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +46,7 @@ impl RollCall {
         pool.renew_claims(jobs, out);
         jobs.for_each_running(|job| {
             if about.contains(&job.id) {
-                job.tell_all(from, overlay, out);
+                tell_all(from, job, overlay, out);
             }
         });
         // Of the idle gateways, only the first rescues.
@@ -92,8 +93,9 @@ impl RollCall {
         self.rescued_at.retain(|&job, at| jobs.get(job).map(nodes) == Some(*at));
         let about = jobs.running().filter(|job| job.is_ready() && !self.rescued_at.contains_key(&job.id));
         let about: Vec<&Job> = about.collect();
-        let tasks =
-            about.iter().flat_map(|job| job.parts().filter_map(|part| job.claims(part).zip(job.trie(part))));
+        let tasks = about
+            .iter()
+            .flat_map(|job| job.parts().filter_map(|part| job.hints.claims(part).zip(job.trie(part))));
         let asked: BTreeSet<_> = tasks.flat_map(|(claims, trie)| claims.holders(trie)).collect();
         let holders: BTreeSet<Holder> = asked.iter().map(|&(holder, _)| holder).collect();
         if about.is_empty() || holders.len() > MOST_HOLDERS_CALLED {
@@ -128,10 +130,10 @@ impl RollCall {
             out.timing.first_claim() + out.timing.relay_delay() * overlay.has_relays(out).into();
         let mut any = false;
         jobs.for_each_running(|job| {
-            let unclaimed_too = out.since(job.watched_since) > first_claim;
+            let unclaimed_too = out.since(job.hints.watched_since()) > first_claim;
             // Answers about a plan that this peer did not have yet were dropped.
             if is_timely
-                && job.watched_since <= call.opened
+                && job.hints.watched_since() <= call.opened
                 && call.jobs.contains(&job.id)
                 && rescue_job(job, &stands, |last, _| last.is_some() || unclaimed_too, pool, overlay, out)
             {
@@ -145,5 +147,5 @@ impl RollCall {
 
 /// `None` during presolve.
 fn nodes(job: &Job) -> Option<u64> {
-    job.search.as_ref().map(|search| search.standing().nodes)
+    job.search().map(|search| search.standing().nodes)
 }

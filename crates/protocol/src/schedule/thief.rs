@@ -67,7 +67,7 @@ impl Thief {
             }
         }
         // Until its claims are known, a roll call would take the gift for an orphan.
-        job.hurry();
+        job.hints.hurry();
         out.stats.steals += 1;
         out.stats.steals_across_sites += u64::from(across_sites);
         out.note(Note::Stole { job: job.id.to_string(), from, across_sites, subtrees });
@@ -241,7 +241,7 @@ pub(super) fn claimant<'a>(
     let me = Holder::me(out);
     let mut there: Vec<Vec<(usize, Holder)>> = Vec::new();
     for job in jobs.filter(|job| job.is_ready()) {
-        let leases = job.all_claims().flat_map(|claims| claims.live(out));
+        let leases = job.hints.all_claims().flat_map(|claims| claims.live(out));
         let leases =
             leases.filter(|(_, lease)| lease.holder != me && (lease.holder.site != me.site) == abroad);
         there.push(leases.map(|(code, lease)| (code.len(), lease.holder)).collect());

@@ -24,7 +24,7 @@ struct Waiting {
 fn suits(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
     // A presolve that moved on while its file was being parsed would have every idle peer parse it in turn.
     let is_being_parsed =
-        |job: &Job| job.is_ready() && job.file.instance.is_none() && !job.file.lacks_memory();
+        |job: &Job| job.is_ready() && job.file.instance().is_none() && !job.file.lacks_memory();
     jobs.get(job).is_some_and(|job| steal.ready.contains(&(job.id, job.plan())) && !is_being_parsed(job))
 }
 

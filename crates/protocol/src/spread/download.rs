@@ -12,7 +12,7 @@ use crate::base::tuning::{
     MOST_ACTIVE_DOWNLOADS, MOST_SOURCES, PROMPT_CHUNKS, RELAYS_CHUNKS_PER_BEAT, STAGGER,
 };
 use crate::overlay::Overlay;
-use crate::truth::file::Need;
+use crate::truth::Need;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

@@ -4,47 +4,44 @@
 //! is known along those paths and under the leaf's claims: enough to collapse them, and to see a rival. Of the rest
 //! of the search a leaf gets the [`Totals`], for its clients and for choosing whom to steal from.
 
-use crate::base::claims::{Claims, Holder};
+use crate::base::claims::Claims;
 use crate::base::message::{PartGossip, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::SAMPLED_CLAIMS;
-use crate::truth::search::Part;
 use crate::truth::{Job, Search};
-use search::{Standing, Trie};
-use std::collections::BTreeSet;
+use search::{Ledger, Standing, Trie};
 
-impl Job {
-    /// How many peers are working on the job.
-    pub fn holders(&self, out: &Outbox) -> usize {
-        let leases = self.all_claims().flat_map(|claims| claims.live(out));
-        let seen = leases.map(|(_, lease)| lease.holder).collect::<BTreeSet<Holder>>().len();
-        seen.max(self.search.as_ref().map_or(0, |search| search.totals.holders as usize))
-    }
-
-    pub(crate) fn totals(&self, out: &Outbox) -> Totals {
-        let Standing { lower_bound, nodes, share_done, .. } = self.standing();
-        Totals { lower_bound, nodes, share_done: share_done as f32, holders: self.holders(out) as u32 }
-    }
+pub fn totals(job: &Job, out: &Outbox) -> Totals {
+    let Standing { lower_bound, nodes, share_done, .. } = job.standing();
+    Totals { lower_bound, nodes, share_done: share_done as f32, holders: job.holders(out) as u32 }
 }
 
-impl Search {
-    /// Each part's root, and a sample of the claims.
-    pub(crate) fn sample(&self, out: &mut Outbox) -> Vec<PartGossip> {
-        let claims: usize = self.parts.iter().map(|part| part.claims.live(out).count()).sum();
-        let share = SAMPLED_CLAIMS as f64 / claims.max(SAMPLED_CLAIMS) as f64;
-        let sample = |(index, part): (u32, &Part)| {
-            let root = part.ledger.trie().excerpt(Trie::default(), &[]);
-            part.gossip(index, &root, part.claims.sample_for_sending(share, out))
-        };
-        (0..).zip(&self.parts).map(sample).collect()
-    }
+/// Each part of the plan, with its ledger and its claims.
+pub fn parts(job: &Job) -> impl Iterator<Item = (u32, &Ledger, &Claims)> {
+    let ledgers = (0..).zip(job.search().into_iter().flat_map(Search::ledgers));
+    ledgers.zip(job.hints.all_claims()).map(|((part, ledger), claims)| (part, ledger, claims))
 }
 
-impl Part {
-    /// The answer to a leaf's report, of which `paths` is the trie.
-    pub(crate) fn excerpt(&self, report: &PartGossip, paths: Trie, out: &Outbox) -> PartGossip {
-        let claimed = Claims::outermost_codes(&report.claims);
-        let excerpt = self.ledger.trie().excerpt(paths, &claimed);
-        self.gossip(report.part, &excerpt, self.claims.under_for_sending(&claimed, out))
-    }
+/// Each part's root, and a sample of the claims.
+pub fn sample(job: &Job, out: &mut Outbox) -> Vec<PartGossip> {
+    let claims: usize = job.hints.all_claims().map(|claims| claims.live(out).count()).sum();
+    let share = SAMPLED_CLAIMS as f64 / claims.max(SAMPLED_CLAIMS) as f64;
+    let sample = |(part, ledger, claims): (u32, &Ledger, &Claims)| {
+        let root = ledger.trie().excerpt(Trie::default(), &[]);
+        PartGossip::new(part, ledger, &root, claims.sample_for_sending(share, out))
+    };
+    parts(job).map(sample).collect()
+}
+
+/// The answer to a leaf's report, of which `paths` is the trie.
+pub fn excerpt(
+    ledger: &Ledger,
+    claims: &Claims,
+    report: &PartGossip,
+    paths: Trie,
+    out: &Outbox,
+) -> PartGossip {
+    let claimed = Claims::outermost_codes(&report.claims);
+    let excerpt = ledger.trie().excerpt(paths, &claimed);
+    PartGossip::new(report.part, ledger, &excerpt, claims.under_for_sending(&claimed, out))
 }

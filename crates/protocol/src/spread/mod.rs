@@ -1,12 +1,104 @@
-//! How what one peer holds of a job reaches the others.
+//! How what one peer holds of a job reaches the others. A message that is lost here is made up for by a later one.
 
-pub mod catalog;
+use crate::PeerId;
+use crate::base::message::Summary;
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::truth::{Job, Jobs};
+use catalog::Catalog;
+use gossip::Gossip;
+use solutions::send_second_copies;
+use stopped::Stopped;
+
+mod catalog;
 pub mod catch_up;
 mod digests;
-pub mod download;
+mod download;
 mod excerpts;
-pub mod gossip;
+mod files;
+mod gossip;
 mod solutions;
+mod stopped;
 
 pub use digests::Difference;
-pub use download::Downloads;
+pub use files::Files;
+pub use gossip::tell_all;
+pub use solutions::{flood_solution, send_solution};
+
+#[derive(Default)]
+pub struct Spread {
+    pub catalog: Catalog,
+    pub files: Files,
+    pub gossip: Gossip,
+    pub stopped: Stopped,
+}
+
+impl Spread {
+    /// Asks for whatever the sender has more of.
+    pub fn on_summary(
+        &mut self,
+        from: PeerId,
+        summary: Summary,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        let state = summary.state();
+        let Summary { job, spec, elapsed, has_file, plan, kept, outgrown, ended, settled } = summary;
+        if let Some(spec) = spec {
+            jobs.learn(spec, out);
+        }
+        let Some(job) = jobs.wake(job) else { return };
+        if overlay.is_parent(from, out) {
+            self.catalog.on_parents_state(job.id, state);
+        }
+        job.was_submitted_ago(elapsed, out);
+        job.fit.merge(outgrown);
+        if has_file {
+            self.files.on_file_offer(from, job, out);
+        }
+        if let Some(offer) = plan.filter(|&offer| job.plans.on_offer(offer, &job.fit, out)) {
+            self.files.fetch_plan(from, job.id, offer.id, out);
+        }
+        if let Some(offer) = kept {
+            self.stopped.on_offer(from, offer, job, &mut self.files, out);
+        }
+        if let Some(mark) = ended {
+            if !job.verdict().mark().covers(mark) {
+                job.hints.ended_at = Some((from, mark));
+            }
+            if settled && mark.is_final() {
+                job.acknowledged.raise(mark);
+            }
+        }
+    }
+
+    /// A summary that this peer has asked for.
+    fn on_listing(
+        &mut self,
+        from: PeerId,
+        summary: Summary,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        let (id, state) = (summary.job, summary.state());
+        let is_old_news = summary.ended.is_some() && jobs.get(id).is_none();
+        self.on_summary(from, summary, jobs, overlay, out);
+        if is_old_news && jobs.get(id).is_some() {
+            self.catalog.on_old_news(id, state);
+        }
+    }
+
+    /// Gives a job its own turn, and asks for or sends what is due. Returns whether there is more to wait for.
+    pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
+        // What the job needs decides what it reads from the disk in its turn.
+        self.files.judge_need(job, self.catalog.is_settled_above(job.id), overlay, out);
+        self.stopped.judge_need(job, out);
+        let is_waiting = job.advance(overlay, out);
+        send_second_copies(job, overlay, out);
+        self.files.advance_job(job, out);
+        self.stopped.exchange(job, out);
+        is_waiting | self.catalog.fetch_verdict(job, out)
+    }
+}

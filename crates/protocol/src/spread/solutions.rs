@@ -11,60 +11,55 @@ use crate::{Note, PeerId};
 use search::Solution;
 use std::sync::Arc;
 
-impl Job {
-    /// A solution for one part, from a neighbour or from this peer's own worker. Returns whether it is better.
-    pub fn on_solution(
-        &mut self,
-        from: Option<PeerId>,
-        id: PartId,
-        solution: &Arc<Solution>,
-        overlay: &Overlay,
-        out: &mut Outbox,
-    ) -> bool {
-        let search = self.search.as_mut().filter(|search| search.offer.id.digest == id.plan);
-        let Some(search) = search else { return false };
-        if !search.offer(id.part, solution) {
-            return false;
-        }
-        // What came from above or from abroad has been sent to the other parent or the other sites too.
-        let from_above = from.is_some_and(|from| overlay.is_parent(from, out));
-        let from_abroad = from.is_some_and(|from| out.is_abroad(from));
-        let has_it = |peer| {
-            Some(peer) == from
-                || (from_above && overlay.is_parent(peer, out))
-                || (from_abroad && out.is_abroad(peer))
-        };
-        let (later, mut now): (Vec<_>, Vec<_>) =
-            overlay.links().filter(|&peer| !has_it(peer)).partition(|&peer| overlay.is_backup_of_leaf(peer));
-        now.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
-        out.multicast(now, Body::Solution(id, solution.clone()));
-        if !later.is_empty() {
-            search.second_copies.entry(id.part).or_insert_with(|| out.timer(out.timing.second_copy()));
-        }
-        let (job, part, cost) = (self.id.to_string(), id.part, solution.cost);
-        out.note(Note::Solution { job, part, cost, found: from.is_none() });
-        true
+/// A solution for one part, from a neighbour or from this peer's own worker. Returns whether it is better.
+pub fn flood_solution(
+    from: Option<PeerId>,
+    id: PartId,
+    solution: &Arc<Solution>,
+    job: &mut Job,
+    overlay: &Overlay,
+    out: &mut Outbox,
+) -> bool {
+    let search = job.plans.search_mut().filter(|search| search.offer().id.digest == id.plan);
+    let Some(search) = search else { return false };
+    if !search.improve(id.part, solution) {
+        return false;
     }
-
-    /// Of a burst of solutions only the last is copied.
-    pub(crate) fn send_second_copies(&mut self, overlay: &Overlay, out: &mut Outbox) {
-        let Some(search) = &mut self.search else { return };
-        let (job, plan) = (self.id, search.offer.id.digest);
-        search.second_copies.retain(|&part, &mut due| {
-            let is_due = out.is_due(due);
-            if is_due {
-                let best = search.parts[part as usize].ledger.best().clone();
-                let leaves = overlay.links().filter(|&peer| overlay.is_backup_of_leaf(peer));
-                out.multicast(leaves, Body::Solution(PartId { job, plan, part }, best));
-            }
-            !is_due
-        });
+    // What came from above or from abroad has been sent to the other parent or the other sites too.
+    let from_above = from.is_some_and(|from| overlay.is_parent(from, out));
+    let from_abroad = from.is_some_and(|from| out.is_abroad(from));
+    let has_it = |peer| {
+        Some(peer) == from
+            || (from_above && overlay.is_parent(peer, out))
+            || (from_abroad && out.is_abroad(peer))
+    };
+    let (later, mut now): (Vec<_>, Vec<_>) =
+        overlay.links().filter(|&peer| !has_it(peer)).partition(|&peer| overlay.is_backup_of_leaf(peer));
+    now.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
+    out.multicast(now, Body::Solution(id, solution.clone()));
+    if !later.is_empty() {
+        job.hints.second_copies.entry(id.part).or_insert_with(|| out.timer(out.timing.second_copy()));
     }
+    let (job, part, cost) = (job.id.to_string(), id.part, solution.cost);
+    out.note(Note::Solution { job, part, cost, found: from.is_none() });
+    true
+}
 
-    pub fn send_solution(&self, to: PeerId, id: PartId, out: &mut Outbox) {
-        let search = self.search.as_ref().filter(|_| self.plan() == Some(id.plan));
-        if let Some(part) = search.and_then(|search| search.parts.get(id.part as usize)) {
-            out.send(to, Body::Solution(id, part.ledger.best().clone()));
+/// Of a burst of solutions only the last is copied.
+pub fn send_second_copies(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
+    let Some(search) = job.plans.search() else { return };
+    for (part, _) in job.hints.second_copies.extract_if(.., |_, due| out.is_due(*due)).collect::<Vec<_>>() {
+        let id = PartId { job: job.id, plan: search.offer().id.digest, part };
+        let leaves = overlay.links().filter(|&peer| overlay.is_backup_of_leaf(peer));
+        if let Some(ledger) = search.ledger(part) {
+            out.multicast(leaves, Body::Solution(id, ledger.best().clone()));
         }
+    }
+}
+
+pub fn send_solution(to: PeerId, id: PartId, job: &Job, out: &mut Outbox) {
+    let search = job.search().filter(|_| job.plan() == Some(id.plan));
+    if let Some(ledger) = search.and_then(|search| search.ledger(id.part)) {
+        out.send(to, Body::Solution(id, ledger.best().clone()));
     }
 }

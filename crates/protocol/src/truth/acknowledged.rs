@@ -1,34 +1,45 @@
-//! How much of a job's verdict is known to be acknowledged.
+//! How much of a job's verdict is known to be acknowledged, and who is waiting for more.
 
-use super::Job;
-use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
 
-impl Job {
+#[derive(Default)]
+pub struct Acknowledgement {
+    greatest: Option<Mark>,
+    is_owed: bool,
+    is_awaited: bool,
+}
+
+impl Acknowledgement {
     /// A quorum of keepers has stored a verdict with this mark.
-    pub fn acknowledge(&mut self, mark: Mark) {
-        self.acknowledged = self.acknowledged.filter(|known| !mark.covers(*known)).or(Some(mark));
+    pub fn raise(&mut self, mark: Mark) {
+        self.greatest = self.greatest.filter(|known| !mark.covers(*known)).or(Some(mark));
     }
 
-    pub fn is_acknowledged(&self, mark: Mark) -> bool {
-        self.acknowledged.is_some_and(|known| known.covers(mark))
+    pub fn covers(&self, mark: Mark) -> bool {
+        self.greatest.is_some_and(|known| known.covers(mark))
     }
 
-    /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
-    pub fn is_settled(&self) -> bool {
-        let mark = self.verdict.mark();
-        mark.is_unbeatable() && self.acknowledged == Some(mark)
+    pub(super) fn is_exactly(&self, mark: Mark) -> bool {
+        self.greatest == Some(mark)
     }
 
-    /// Whether a client, or a peer that polls for one, is waiting for this copy of the job.
-    pub(crate) fn is_asked_for(&self) -> bool {
-        self.is_awaited || !self.file.requests.is_empty()
+    /// This peer has itself changed the verdict, so it must take it to the keepers though no client is waiting.
+    pub(super) fn owe(&mut self) {
+        self.is_owed = true;
     }
 
-    /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
-    pub fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
-        if mark.cost < self.verdict.mark().cost {
-            self.assemble_best(out);
-        }
+    /// Whether that is still to do, now that the verdict has this mark.
+    pub fn is_still_owed(&mut self, mark: Mark) -> bool {
+        self.is_owed &= !self.covers(mark);
+        self.is_owed
+    }
+
+    /// A client, or a peer that polls for one, waits for the verdict to be stored here.
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        self.is_awaited = is_awaited;
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 }

@@ -1,22 +1,26 @@
 //! A job's file: from the disk or from another peer, parsed when it is needed, and let go when it is not.
 
-use super::{Admission, Job};
 use crate::base::load::{Input, Load};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::MOST_CHUNKS_OWED;
 use crate::base::verdict::Verdict;
-use crate::overlay::Overlay;
-use crate::spread::Downloads;
-use crate::spread::download::is_large;
-use crate::{BlobId, Bytes, Effect, Key, PeerId, Reply, RequestId, Time};
+use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Key, Reply, RequestId, Time};
 use search::Instance;
 use std::sync::Arc;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OnDisk {
+    /// The job's record was there at boot, but the file has not been looked at.
+    Perhaps,
+    Reading,
+    No,
+    Yes,
+}
+
 pub struct File {
-    pub bytes: Option<Bytes>,
-    pub instance: Option<Arc<dyn Instance>>,
-    pub on_disk: OnDisk,
-    pub loading: bool,
+    bytes: Option<Bytes>,
+    instance: Option<Arc<dyn Instance>>,
+    on_disk: OnDisk,
+    loading: bool,
     /// The greatest verdict that came while the file was not parsed.
     unverified: Option<Verdict>,
     /// If the last try found no memory to parse it, when to try again.
@@ -25,36 +29,12 @@ pub struct File {
     looked_for: bool,
     bytes_needed_until: Time,
     instance_needed_until: Time,
-    awaited_until: Time,
-    pub need: Need,
-    pub requests: Vec<(RequestId, Time)>,
-    /// Asked for while the file was only on the disk. Unanswered, each would cost its asker a timeout.
-    chunks_owed: Vec<(PeerId, u32)>,
-}
-
-/// Why this peer wants a file that it lacks, which decides how soon it is fetched.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Need {
-    /// A client, or a peer that polls for one, is waiting for it.
-    Awaited,
-    Search,
-    /// The job is said to have ended, so the file only makes one more copy.
-    Copy,
-    /// Not even that: it is large, this peer is a leaf, and the relays keep it.
-    None,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum OnDisk {
-    /// The job's record was there at boot, but the file has not been looked at.
-    Perhaps,
-    Reading,
-    No,
-    Yes,
+    /// Clients that wait for it, each until a deadline.
+    requests: Vec<(RequestId, Time)>,
 }
 
 impl File {
-    pub fn new(was_on_disk: bool) -> Self {
+    pub(super) fn new(was_on_disk: bool) -> Self {
         Self {
             bytes: None,
             instance: None,
@@ -65,10 +45,8 @@ impl File {
             looked_for: was_on_disk,
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
-            awaited_until: Time::ZERO,
-            need: Need::Search,
+
             requests: Vec::new(),
-            chunks_owed: Vec::new(),
         }
     }
 
@@ -77,12 +55,70 @@ impl File {
         self.bytes.is_some() || self.on_disk != OnDisk::No
     }
 
-    pub fn on_loaded(&mut self, instance: Option<Arc<dyn Instance>>, out: &mut Outbox) {
+    pub fn bytes(&self) -> Option<&Bytes> {
+        self.bytes.as_ref()
+    }
+
+    pub fn instance(&self) -> Option<&Arc<dyn Instance>> {
+        self.instance.as_ref()
+    }
+
+    /// The bytes must match the job's spec.
+    pub fn receive(&mut self, bytes: Bytes) {
+        self.bytes.get_or_insert(bytes);
+    }
+
+    /// The client gets its reply by the deadline.
+    pub fn request(&mut self, id: RequestId, deadline: Time, out: &Outbox) {
+        self.need_bytes(out);
+        self.requests.push((id, deadline));
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// What the disk has yet to get.
+    pub(super) fn unsaved(&self) -> Option<&Bytes> {
+        self.bytes().filter(|_| self.on_disk == OnDisk::No)
+    }
+
+    /// Whether this boot has written it, or read it back intact.
+    pub(super) fn is_surely_on_disk(&self) -> bool {
+        self.on_disk == OnDisk::Yes
+    }
+
+    pub(super) fn may_be_on_disk(&self) -> bool {
+        self.on_disk != OnDisk::No
+    }
+
+    pub(super) fn on_synced(&mut self) {
+        if self.on_disk == OnDisk::No {
+            self.on_disk = OnDisk::Yes;
+        }
+    }
+
+    /// Returns whether the read has settled what the disk holds.
+    pub(super) fn on_read(&mut self, id: BlobId, bytes: Option<Bytes>) -> bool {
+        let intact = bytes.filter(|bytes| BlobId::of(bytes) == id);
+        let was_reading = self.on_disk == OnDisk::Reading;
+        if was_reading {
+            self.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };
+        }
+        self.bytes = self.bytes.take().or(intact);
+        was_reading
+    }
+
+    pub(super) fn on_load_failed(&mut self) {
+        self.loading = false;
+    }
+
+    pub(super) fn on_loaded(&mut self, instance: Option<Arc<dyn Instance>>, out: &mut Outbox) {
         self.no_memory_until = instance.is_none().then(|| out.timer(out.timing.back_off()));
         (self.instance, self.loading) = (instance, false);
     }
 
-    pub fn verify_later(&mut self, verdict: &Verdict, out: &Outbox) {
+    pub(super) fn verify_later(&mut self, verdict: &Verdict, out: &Outbox) {
         self.need_instance(out);
         if self.instance.is_none()
             && self.unverified.as_ref().is_none_or(|held| !held.mark().covers(verdict.mark()))
@@ -91,11 +127,17 @@ impl File {
         }
     }
 
+    /// That verdict, once it can be verified or never will be.
+    pub(super) fn take_unverified(&mut self) -> Option<Verdict> {
+        let may_merge = self.instance.is_some() || self.lacks_memory();
+        self.unverified.take_if(|_| may_merge)
+    }
+
     pub fn lacks_memory(&self) -> bool {
         self.no_memory_until.is_some()
     }
 
-    pub fn drop_instance(&mut self) {
+    pub(super) fn drop_instance(&mut self) {
         (self.instance, self.instance_needed_until) = (None, Time::ZERO);
     }
 
@@ -114,117 +156,51 @@ impl File {
         self.need_bytes(out);
         self.instance_needed_until = self.bytes_needed_until;
     }
-}
 
-impl Job {
-    pub fn serve_chunk(&mut self, to: PeerId, blob: BlobId, index: u32, out: &mut Outbox) {
-        let bytes = if blob == self.spec.file {
-            let file = &mut self.file;
-            file.need_bytes(out);
-            if file.bytes.is_none() && file.is_held() && file.chunks_owed.len() < MOST_CHUNKS_OWED {
-                file.chunks_owed.push((to, index));
-            }
-            file.bytes.as_ref()
-        } else {
-            let searched = self.search.as_ref().filter(|search| search.offer.id == blob);
-            searched.map(|search| &search.bytes).or(self.kept.plan(blob, out))
-        };
-        if let Some(bytes) = bytes {
-            Downloads::serve(to, self.id, blob, index, bytes, out);
-        }
-    }
-
-    pub fn on_downloaded(&mut self, blob: BlobId, bytes: Bytes, out: &Outbox) {
-        if blob == self.spec.file {
-            self.file.bytes = Some(bytes.clone());
-        }
-        self.kept.on_plan(blob, bytes.clone(), out);
-        self.on_plan_bytes(blob, bytes);
-    }
-
-    pub fn on_file_read(&mut self, bytes: Option<Bytes>) {
-        let intact = bytes.filter(|bytes| BlobId::of(bytes) == self.spec.file);
-        if self.file.on_disk == OnDisk::Reading {
-            self.file.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };
-            self.disk.file.forget();
-        }
-        self.file.bytes = self.file.bytes.take().or(intact);
-    }
-
-    pub(crate) fn merge_unverified(&mut self, out: &mut Outbox) {
-        let may_merge = self.file.instance.is_some() || self.file.lacks_memory();
-        if let Some(verdict) = self.file.unverified.take_if(|_| may_merge) {
-            self.merge(&verdict, out);
-        }
-    }
-
-    pub(crate) fn steer_download(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &Outbox) {
-        if self.is_asked_for() {
-            self.file.awaited_until = out.now() + out.timing.linger();
-        }
-        let is_kept_above = self.is_settled_above() && overlay.may_put_off();
-        self.file.need = if out.now() < self.file.awaited_until {
-            Need::Awaited
-        } else if self.file.is_held() || !self.is_said_to_have_ended() {
-            Need::Search
-        } else if is_kept_above && is_large(self.spec.file) {
-            Need::None
-        } else {
-            Need::Copy
-        };
-        match self.file.need {
-            Need::None => downloads.cancel(self.id, self.spec.file),
-            need => downloads.set_need(self.id, self.spec.file, need),
-        }
+    pub(super) fn forget(&mut self) {
+        *self = Self { requests: std::mem::take(&mut self.requests), looked_for: true, ..Self::new(false) };
     }
 
     /// Returns whether anything is still in memory or on its way.
-    pub(crate) fn advance_file(&mut self, downloads: &mut Downloads, out: &mut Outbox) -> bool {
-        if self.is_running() && self.fit.admission == Admission::Admitted {
-            self.file.need_instance(out);
-        } else if self.is_running() && self.file.on_disk == OnDisk::Perhaps {
-            self.file.need_bytes(out);
-        }
-        if self.verdict.mark().is_forgotten() {
-            let requests = std::mem::take(&mut self.file.requests);
-            self.file = File { requests, looked_for: true, ..File::new(false) };
-        }
-        let file = &mut self.file;
-        if file.is_held() || self.verdict.mark().is_forgotten() {
-            downloads.cancel(self.id, self.spec.file);
-        }
-        let needed = out.now() < file.bytes_needed_until;
-        match (&file.bytes, file.on_disk) {
+    pub(super) fn advance(
+        &mut self,
+        job: JobId,
+        options: &JobOptions,
+        may_parse: bool,
+        out: &mut Outbox,
+    ) -> bool {
+        let needed = out.now() < self.bytes_needed_until;
+        match (&self.bytes, self.on_disk) {
             (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
-                file.on_disk = OnDisk::Reading;
-                out.emit(Effect::Read(Key::File(self.id)));
+                self.on_disk = OnDisk::Reading;
+                out.emit(Effect::Read(Key::File(job)));
             }
-            (None, OnDisk::No) if !file.looked_for => {
-                file.looked_for = true;
-                out.emit(Effect::Read(Key::File(self.id)));
+            (None, OnDisk::No) if !self.looked_for => {
+                self.looked_for = true;
+                out.emit(Effect::Read(Key::File(job)));
             }
-            (Some(_), OnDisk::Yes) if !needed => file.bytes = None,
+            (Some(_), OnDisk::Yes) if !needed => self.bytes = None,
             _ => {}
         }
-        if let Some(bytes) = &file.bytes {
-            for (to, index) in std::mem::take(&mut file.chunks_owed) {
-                Downloads::serve(to, self.id, self.spec.file, index, bytes, out);
-            }
-        }
-        if out.now() >= file.instance_needed_until {
-            (file.instance, file.no_memory_until, file.unverified) = (None, None, None);
-        } else if !self.fit.can_be_read_here() || self.restrictions.unloaded {
-            file.no_memory_until = Some(out.now());
-        } else if let (Some(bytes), None, false) = (&file.bytes, &file.instance, file.loading)
-            && file.no_memory_until.is_none_or(|until| out.is_due(until))
+        if out.now() >= self.instance_needed_until {
+            (self.instance, self.no_memory_until, self.unverified) = (None, None, None);
+        } else if !may_parse {
+            self.no_memory_until = Some(out.now());
+        } else if let (Some(bytes), None, false) = (&self.bytes, &self.instance, self.loading)
+            && self.no_memory_until.is_none_or(|until| out.is_due(until))
         {
-            file.loading = true;
-            let input = Input::File { bytes: bytes.clone(), settings: self.spec.options.settings.clone() };
-            out.emit(Effect::Load(Load { job: self.id, input }));
+            self.loading = true;
+            let input = Input::File { bytes: bytes.clone(), settings: options.settings.clone() };
+            out.emit(Effect::Load(Load { job, input }));
         }
-        file.requests.retain(|&(request, deadline)| {
-            let reply = match &file.bytes {
-                Some(bytes) => Reply::File(self.spec.options.clone(), bytes.clone()),
+        self.answer_requests(options, out);
+        needed || self.bytes.is_some() || !self.requests.is_empty()
+    }
+
+    fn answer_requests(&mut self, options: &JobOptions, out: &mut Outbox) {
+        self.requests.retain(|&(request, deadline)| {
+            let reply = match &self.bytes {
+                Some(bytes) => Reply::File(options.clone(), bytes.clone()),
                 None if out.is_due(deadline) => {
                     Reply::Unavailable("this peer does not have the job's file".into())
                 }
@@ -233,6 +209,5 @@ impl Job {
             out.emit(Effect::Reply(request, reply));
             false
         });
-        needed || file.bytes.is_some() || !file.requests.is_empty()
     }
 }

@@ -22,14 +22,12 @@ pub struct Fit {
     me: Capacity,
     outgrown: Outgrown,
     pub admission: Admission,
-    /// The plan that others are searching, if this peer does without it.
-    pub declined_plan: Option<BlobId>,
 }
 
 impl Fit {
     pub fn new(needs: Needs, config: &Config) -> Self {
         let me = (config.memory, config.incarnation);
-        Self { needs, me, outgrown: Outgrown::default(), admission: Admission::Unwanted, declined_plan: None }
+        Self { needs, me, outgrown: Outgrown::default(), admission: Admission::Unwanted }
     }
 
     pub fn outgrown(&self) -> Outgrown {

@@ -1,88 +1,111 @@
-//! Everything that a peer holds of one job.
+//! One job at one peer.
+//!
+//! Its file, plans, kept progress and disk are each a type of their own, which knows nothing of the job. This joins
+//! them, and alone may change the verdict.
 
-use super::{Restrictions, Search, file, fit, kept, lineage, plan, save};
+use super::acknowledged::Acknowledgement;
+use super::disk::{Contents, Disk};
+use super::file::File;
+use super::fit::Fit;
+use super::hints::Hints;
+use super::kept::{Kept, Progress};
+use super::plans::Plans;
+use super::{Admission, Checkpoint, JobRecord, SavePoint, Search};
 use crate::base::activity::Activity;
-use crate::base::claims::Claims;
-use crate::base::message::Subtree;
+use crate::base::load::Output;
 use crate::base::outbox::Outbox;
+use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::base::version::Since;
 use crate::overlay::Overlay;
-use crate::spread::{Downloads, catalog, gossip};
-use crate::{Acknowledged, Assignment, Digest, JobId, JobSample, JobView, Note, Spec, Status, Time};
-use search::{Cost, Failure, Instance, Solution, Standing, Trie};
+use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, Key, Note, Spec, Time};
+use search::flaws::{Flaw, is_planted};
+use search::{Cost, Failure, Instance, Plan, Solution, Standing, Trie};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub struct Job {
     pub id: JobId,
     pub spec: Spec,
-    pub file: file::File,
-    pub fit: fit::Fit,
-    pub verdict: Verdict,
-    pub search: Option<Search>,
+    pub file: File,
+    pub fit: Fit,
+    pub plans: Plans,
     /// What is left of the search once the job has stopped unproved.
-    pub kept: kept::Kept,
-    pub presolve_claims: Claims,
-    pub presolve_bound: Cost,
-    /// When this peer first could have seen claims on the job's present stage.
-    pub watched_since: Time,
-    /// When a worker here last started on it. Zero if none has.
-    pub last_served: Time,
-    /// Whether other peers' ledgers or claims have come in since this peer's workers were last reviewed.
-    pub disturbed: bool,
-    pub submitted: Time,
-    pub restrictions: Restrictions,
-    pub failures: Vec<(Assignment, Failure)>,
-    /// The verdict should reach the keepers though no client is waiting.
-    pub write_through: bool,
-    /// A client, or a peer that polls for one, waits for the verdict to be stored here.
-    pub is_awaited: bool,
-    /// The greatest verdict known to be acknowledged.
-    pub(crate) acknowledged: Option<Mark>,
-    pub(crate) adoption: plan::Adoption,
-    pub(crate) handover: lineage::Handover,
-    pub(crate) cadence: gossip::Cadence,
-    pub(crate) disk: save::Disk,
-    pub(crate) announcements: catalog::Announcements,
+    pub kept: Kept,
+    pub acknowledged: Acknowledgement,
+    pub hints: Hints,
+    verdict: Verdict,
+    presolve_bound: Cost,
+    submitted: Time,
+    disk: Disk,
+    /// This peer's own, until they are taken.
+    failures: Vec<(Assignment, Failure)>,
 }
 
-/// How a peer came to know of a job.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Origin {
-    /// From a client or another peer.
-    Told,
-    Disk,
-}
-
+/// How it stands.
 impl Job {
-    pub(crate) fn new(spec: Spec, origin: Origin, out: &mut Outbox) -> Self {
+    pub(super) fn new(spec: Spec, out: &Outbox) -> Self {
         Self {
             id: spec.id(),
-            file: file::File::new(origin != Origin::Told),
-            fit: fit::Fit::new(spec.options.needs, out.config()),
+            file: File::new(false),
+            fit: Fit::new(spec.options.needs, out.config()),
+            plans: Plans::default(),
+            kept: Kept::default(),
+            acknowledged: Acknowledgement::default(),
+            hints: Hints::new(out),
             verdict: Verdict::default(),
-            search: None,
-            kept: Default::default(),
-            presolve_claims: Claims::default(),
             presolve_bound: 0,
-            watched_since: out.now(),
-            last_served: Time::ZERO,
-            disturbed: false,
             submitted: out.now(),
-            restrictions: Restrictions::default(),
-            write_through: false,
+            disk: Disk::default(),
             failures: Vec::new(),
-            is_awaited: false,
-            acknowledged: None,
-            adoption: Default::default(),
-            handover: Default::default(),
-            cadence: Default::default(),
-            disk: Default::default(),
-            announcements: Default::default(),
             spec,
         }
+    }
+
+    pub fn verdict(&self) -> &Verdict {
+        &self.verdict
+    }
+
+    /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
+    pub fn is_settled(&self) -> bool {
+        let mark = self.verdict.mark();
+        mark.is_unbeatable() && self.acknowledged.is_exactly(mark)
+    }
+
+    /// Whether a client, or a peer that polls for one, is waiting for this copy of the job.
+    pub fn is_asked_for(&self) -> bool {
+        self.acknowledged.is_awaited() || self.file.requests() > 0
+    }
+
+    pub fn search(&self) -> Option<&Search> {
+        self.plans.search()
+    }
+
+    /// The plan's parts, or `None` for the presolve while there is no plan.
+    pub fn parts(&self) -> impl Iterator<Item = Option<u32>> + use<> {
+        let count = self.search().map(Search::part_count);
+        (0..count.unwrap_or(0)).map(Some).chain(count.is_none().then_some(None))
+    }
+
+    /// How many peers are working on the job.
+    pub fn holders(&self, out: &Outbox) -> usize {
+        let leases = self.hints.all_claims().flat_map(|claims| claims.live(out));
+        let seen = leases.map(|(_, lease)| lease.holder).collect::<BTreeSet<_>>().len();
+        seen.max(self.search().map_or(0, |search| search.totals().holders as usize))
+    }
+
+    pub fn presolve_bound(&self) -> Cost {
+        self.presolve_bound
+    }
+
+    pub fn raise_presolve_bound(&mut self, bound: Cost) {
+        self.presolve_bound = self.presolve_bound.max(bound);
+    }
+
+    pub fn submitted(&self) -> Time {
+        self.submitted
     }
 
     pub fn is_running(&self) -> bool {
@@ -91,7 +114,7 @@ impl Job {
 
     /// Whether this peer would take work on it. The file is parsed once there is some.
     pub fn is_ready(&self) -> bool {
-        self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.restrictions.resting
+        self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.hints.restrictions.resting
     }
 
     /// Whether it is here and fits, and no plan or verdict is on its way that would make new work on it a waste.
@@ -99,13 +122,13 @@ impl Job {
         self.is_running()
             && self.file.is_held()
             && self.fit.takes_work()
-            && !self.restrictions.unloaded
-            && !self.awaits_plan()
-            && !self.is_said_to_have_ended()
+            && !self.hints.restrictions.unloaded
+            && !self.plans.is_awaited()
+            && self.hints.ended_at.is_none()
     }
 
     pub fn plan(&self) -> Option<Digest> {
-        self.search.as_ref().map(|search| search.offer.id.digest)
+        self.search().map(|search| search.offer().id.digest)
     }
 
     /// The job's share of the fleet, against other jobs'.
@@ -113,51 +136,12 @@ impl Job {
         2f64.powi(self.spec.options.priority.into())
     }
 
-    /// The plan's parts, or `None` for the presolve while there is no plan.
-    pub fn parts(&self) -> impl Iterator<Item = Option<u32>> + use<> {
-        let count = self.search.as_ref().map(|search| search.parts.len() as u32);
-        (0..count.unwrap_or(0)).map(Some).chain(count.is_none().then_some(None))
-    }
-
-    pub fn claims(&self, part: Option<u32>) -> Option<&Claims> {
-        match (&self.search, part) {
-            (None, None) => Some(&self.presolve_claims),
-            (Some(search), Some(part)) => search.parts.get(part as usize).map(|part| &part.claims),
-            _ => None,
-        }
-    }
-
     /// Presolve has a trie too, so that it can be claimed and rescued like any subtree. It is a bare root.
     pub fn trie(&self, part: Option<u32>) -> Option<&Trie> {
-        match (&self.search, part) {
+        match (self.search(), part) {
             (None, None) => Some(Trie::blank()),
             (Some(search), Some(part)) => search.trie(part),
             _ => None,
-        }
-    }
-
-    /// Adds what this peer's own worker proved. Its solutions came first, so the ledger holds one as good.
-    pub fn add_progress(&mut self, part: u32, trie: &Trie, cutoff: Cost) {
-        if let Some(search) = &mut self.search {
-            _ = search.merge(part, trie, cutoff, true);
-        }
-    }
-
-    pub fn drop_claims_expired_before(&mut self, moment: Time) {
-        let parts = self.search.iter_mut().flat_map(|search| &mut search.parts).map(|part| &mut part.claims);
-        parts.chain([&mut self.presolve_claims]).for_each(|claims| claims.drop_expired_before(moment));
-    }
-
-    pub fn all_claims(&self) -> impl Iterator<Item = &Claims> {
-        self.parts().filter_map(|part| self.claims(part))
-    }
-
-    /// Claims the subtree for this peer, or renews the claim.
-    pub fn claim(&mut self, subtree: &Subtree, generation: u32, out: &Outbox) {
-        match (&mut self.search, subtree.part) {
-            (None, None) => self.presolve_claims.claim(&[], generation, out),
-            (Some(search), Some(part)) => search.claim(part, &subtree.code, generation, out),
-            _ => {}
         }
     }
 
@@ -165,28 +149,44 @@ impl Job {
         self.verdict.end.as_ref().map_or(out.since(self.submitted), |end| end.elapsed)
     }
 
-    pub(crate) fn was_submitted_ago(&mut self, elapsed: Duration, out: &Outbox) {
-        self.submitted = self.submitted.min(out.now() - elapsed.min(CLOCK_OFFSET));
+    pub fn standing(&self) -> Standing {
+        let mut standing = self.search().map(Search::standing).unwrap_or_default();
+        standing.lower_bound = standing.lower_bound.max(self.presolve_bound);
+        standing
     }
 
-    /// Does whatever is due. Returns whether there is more to wait for.
-    pub fn advance(&mut self, overlay: &Overlay, downloads: &mut Downloads, out: &mut Outbox) -> bool {
-        self.conclude_if_proved(out);
-        self.send_second_copies(overlay, out);
-        self.steer_download(overlay, downloads, out);
-        let loading = self.advance_file(downloads, out);
-        self.merge_unverified(out);
-        self.advance_plan(downloads, out);
-        let saving = self.save(overlay, out);
-        let keeping = !self.is_running() && self.kept.advance(self.id, out);
-        let fetching = self.fetch_verdict(out);
-        self.is_running() || loading || saving || keeping || fetching
+    pub fn nodes(&self) -> u64 {
+        self.standing().nodes
+    }
+
+    pub fn was_submitted_ago(&mut self, elapsed: Duration, out: &Outbox) {
+        self.submitted = self.submitted.min(out.now() - elapsed.min(CLOCK_OFFSET));
+    }
+}
+
+/// Its plan and its verdict.
+impl Job {
+    /// Switches to the plan unless a greater one is held. Returns whether it did.
+    pub fn adopt(&mut self, id: BlobId, bytes: Bytes, plan: Arc<dyn Plan>, out: &mut Outbox) -> bool {
+        let Some(offer) = self.plans.weigh(id) else { return false };
+        self.assemble_best(out);
+        let search = Search::new(offer, bytes, plan);
+        self.hints.on_plan(search.part_count(), out);
+        self.plans.adopt(search);
+        true
+    }
+
+    /// Adds what this peer's own worker proved. Its solutions came first, so the ledger holds one as good.
+    pub fn add_progress(&mut self, part: u32, trie: &Trie, cutoff: Cost) {
+        if let Some(search) = self.plans.search_mut() {
+            _ = search.merge(part, trie, cutoff, true);
+        }
     }
 
     /// A whole solution from this peer's own presolve.
     pub fn found_whole(&mut self, best: Arc<Solution>, out: &mut Outbox) {
         self.merge(&Verdict::of(best), out);
-        self.write_through = true;
+        self.acknowledged.owe();
     }
 
     /// Merges a verdict, and returns whether all of it could be verified.
@@ -195,16 +195,18 @@ impl Job {
             self.assemble_best(out);
         }
         let before = self.verdict.mark();
-        match self.file.instance.as_deref() {
+        match self.file.instance().map(|instance| &**instance) {
             None if self.file.lacks_memory() => self.verdict.merge_unread(other),
             instance => self.verdict.merge(other, instance),
         }
         let after = self.verdict.mark();
+        debug_assert!(after.covers(before), "a verdict only grows (rule 9)");
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
-            if let Some(search) = self.search.take().filter(|_| !matches!(end, EndKind::Optimal)) {
-                self.kept.keep(kept::Progress { ledgers: search.snapshot(), plan: search.bytes }, out);
+            if let Some(search) = self.plans.end().filter(|_| !matches!(end, EndKind::Optimal)) {
+                self.kept
+                    .keep(Progress { ledgers: search.snapshot(), plan: search.plan_bytes().clone() }, out);
             }
-            self.presolve_claims = Claims::default();
+            self.hints.on_end();
             out.note(Note::Ended { job: self.id.to_string(), status: end.status() });
         }
         let complete = after.covers(other.mark());
@@ -219,13 +221,13 @@ impl Job {
         let end =
             End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure, by: Since(Some(out.me())) };
         self.merge(&Verdict { end: Some(end), ..self.verdict.clone() }, out);
-        self.write_through = true;
+        self.acknowledged.owe();
     }
 
     /// Reports a failure of this peer's own.
     pub fn set_back(&mut self, activity: Activity, failure: Failure) {
-        self.restrictions.resting = true;
-        self.restrictions.unloaded |= activity == Activity::Load;
+        self.hints.restrictions.resting = true;
+        self.hints.restrictions.unloaded |= activity == Activity::Load;
         self.failures.push((Assignment { job: self.id, activity, nodes: self.nodes() }, failure));
     }
 
@@ -237,8 +239,8 @@ impl Job {
 
     /// The only way to `optimal`: every part's root is finished (rule 5).
     fn conclude_if_proved(&mut self, out: &mut Outbox) {
-        let (Some(search), Some(instance)) = (&self.search, self.file.instance.clone()) else { return };
-        if !search.is_finished() || self.restrictions.resting {
+        let (Some(search), Some(instance)) = (self.search(), self.file.instance().cloned()) else { return };
+        if !search.is_finished() || self.hints.restrictions.resting {
             return;
         }
         match search.assemble(&*instance) {
@@ -254,10 +256,33 @@ impl Job {
         }
     }
 
+    /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
+    pub fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
+        if mark.cost < self.verdict.mark().cost {
+            self.assemble_best(out);
+        }
+    }
+
+    /// Both have the same file, so what this peer has verified for one holds for the other.
+    pub(super) fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
+        let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
+        if mine.is_unbeatable() || theirs.is_forgotten() {
+            return;
+        }
+        if theirs.is_cheaper_than(mine) {
+            self.verdict.merge_unread(&Verdict { end: None, ..predecessor.verdict.clone() });
+        }
+        let bound = predecessor.verdict.end.as_ref().map_or(0, |end| end.lower_bound);
+        self.presolve_bound = self.presolve_bound.max(bound);
+        if theirs.is_final() {
+            self.merge(&predecessor.verdict, out);
+        }
+    }
+
     pub fn stop_at_limits(&mut self, out: &mut Outbox) {
         let options = &self.spec.options;
         let out_of_time = options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
-        let close_enough = options.gap_ppm.filter(|_| self.search.is_some()).is_some_and(|gap| {
+        let close_enough = options.gap_ppm.filter(|_| self.search().is_some()).is_some_and(|gap| {
             let Standing { lower_bound, upper_bound, .. } = self.standing();
             u128::from(upper_bound.saturating_sub(lower_bound)) * 1_000_000
                 <= u128::from(upper_bound) * u128::from(gap)
@@ -269,8 +294,8 @@ impl Job {
 
     /// Brings the verdict up to date with the parts' best solutions. It is done only when someone will look.
     pub fn assemble_best(&mut self, out: &mut Outbox) {
-        let (Some(search), Some(instance)) = (&mut self.search, &self.file.instance) else { return };
-        if std::mem::take(&mut search.improved) {
+        let (Some(search), Some(instance)) = (self.plans.search_mut(), self.file.instance()) else { return };
+        if search.take_improved() {
             let instance: &dyn Instance = &**instance;
             match search.assemble(instance) {
                 Ok(best) => self.verdict.merge(&Verdict::of(Arc::new(best)), Some(instance)),
@@ -278,47 +303,155 @@ impl Job {
             }
         }
     }
+}
 
-    pub(crate) fn standing(&self) -> Standing {
-        let mut standing = self.search.as_ref().map(Search::standing).unwrap_or_default();
-        standing.lower_bound = standing.lower_bound.max(self.presolve_bound);
-        standing
-    }
-
-    pub fn nodes(&self) -> u64 {
-        self.standing().nodes
-    }
-
-    pub fn sample(&self, out: &Outbox) -> JobSample {
-        let Standing { upper_bound, lower_bound, share_done, .. } = self.standing();
-        let costs = self.search.as_ref().map(|_| upper_bound).into_iter();
-        let cost = costs.chain(self.verdict.best.as_ref().map(|best| best.cost)).min();
-        JobSample { elapsed: self.elapsed(out), cost, lower_bound, share_done }
-    }
-
-    pub fn view(&self, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {
-        let Mark { cost, end, .. } = shown.mark();
-        let figures = shown.end.as_ref().or(self.verdict.end.as_ref());
-        let standing = match figures {
-            Some(&End { lower_bound, nodes, .. }) => Standing { lower_bound, nodes, ..Standing::default() },
-            None => self.standing(),
-        };
-        let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
-        // Presolve offers a solution at once. Unlike a claim or a plan, one that was shown never goes back (rule 9).
-        let unended = if shown.best.is_some() { Status::Running } else { Status::Queued };
-        JobView {
-            job: self.id,
-            options: self.spec.options.clone(),
-            status: end.map_or(unended, EndKind::status),
-            best: shown.best.clone(),
-            cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),
-            acknowledged,
-            lower_bound: standing.lower_bound.min(cost),
-            nodes: standing.nodes.max(proved.into()),
-            share_done: if proved { 1.0 } else { standing.share_done },
-            elapsed: self.elapsed(out),
-            ended_by: shown.end.as_ref().and_then(|end| end.by.0),
-            failure: shown.end.as_ref().and_then(|end| end.failure.clone()),
+/// Its disk, and what else the host does for it.
+impl Job {
+    /// `None` if the record is damaged.
+    pub(super) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
+        let is_sound =
+            |JobRecord { spec, .. }: &_| Key::Job(spec.id()) == key && spec.is_valid(out.config().sites);
+        let record = unseal(bytes).filter(is_sound)?;
+        let (disk, JobRecord { spec, verdict, settled }) = (Disk::with_record(&record), record);
+        let mut job = Self { file: File::new(true), verdict, disk, ..Self::new(spec, out) };
+        if settled {
+            job.acknowledged.raise(job.verdict.mark());
         }
+        if job.is_running() {
+            job.plans.read_disk(job.id, out);
+        } else {
+            job.plans.end();
+            job.hints.on_end();
+        }
+        Some(job)
+    }
+
+    /// Concludes, loads and saves what is due. Returns whether there is more to wait for.
+    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) -> bool {
+        self.conclude_if_proved(out);
+        let (is_admitted, may_load) =
+            (self.fit.admission == Admission::Admitted, !self.hints.restrictions.unloaded);
+        if self.verdict.mark().is_forgotten() {
+            self.file.forget();
+        } else if self.is_running() && is_admitted {
+            self.file.need_instance(out);
+        } else if self.is_running() {
+            self.file.verify_on_disk(out);
+        }
+        let loading =
+            self.file.advance(self.id, &self.spec.options, may_load && self.fit.can_be_read_here(), out);
+        if let Some(verdict) = self.file.take_unverified() {
+            self.merge(&verdict, out);
+        }
+        self.plans.advance(self.id, self.file.instance().filter(|_| is_admitted && may_load), &self.fit, out);
+        let contents = Contents {
+            job: self.id,
+            settled: self.is_settled(),
+            elapsed: self.elapsed(out),
+            is_asked_for: self.is_asked_for(),
+            spec: &self.spec,
+            verdict: &self.verdict,
+            file: &self.file,
+            search: self.plans.search_mut(),
+            kept: &mut self.kept,
+        };
+        let saving = self.disk.save(contents, overlay, out);
+        let keeping = !self.is_running() && self.kept.advance(self.id, out);
+        debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
+        self.is_running() || loading || saving || keeping
+    }
+
+    /// The verdict that is synced to this peer's disk, along with the file.
+    pub fn stored(&self) -> Option<Mark> {
+        if is_planted(Flaw::AcknowledgesUnsynced) {
+            return Some(self.verdict.mark());
+        }
+        self.disk.mark().filter(|mark| self.file.is_surely_on_disk() || mark.is_forgotten())
+    }
+
+    /// The same, but it takes a file that has not been read since the boot to be intact.
+    pub fn on_disk(&self) -> Option<Mark> {
+        self.disk.mark().filter(|mark| self.file.may_be_on_disk() || mark.is_forgotten())
+    }
+
+    /// What is in memory now. Nobody relies on a leaf's ledgers.
+    pub(super) fn save_point(&self, is_leaf: bool) -> SavePoint {
+        self.disk.point(self.verdict.mark(), self.search().filter(|_| !is_leaf))
+    }
+
+    pub fn has_saved(&self, point: SavePoint) -> bool {
+        self.disk.has_reached(point, self.search().is_some())
+            && self.file.unsaved().is_none()
+            && self.kept.unsaved().is_none()
+    }
+
+    pub(super) fn save_soon(&mut self) {
+        self.disk.hurry();
+    }
+
+    pub fn checkpoint_now(&mut self, out: &mut Outbox) {
+        let elapsed = self.elapsed(out);
+        if let Some(search) = self.plans.search_mut() {
+            self.disk.checkpoint_now(self.id, elapsed, search, out);
+        }
+    }
+
+    /// Of this job and all that it resumed.
+    pub(super) fn discard_proofs(&mut self, out: &mut Outbox) {
+        if self.disk.discard_proof_once() {
+            self.spec
+                .options
+                .predecessors()
+                .chain([self.id])
+                .for_each(|job| out.emit(Effect::DiscardProof(job)));
+        }
+    }
+
+    pub fn on_read(&mut self, key: Key, bytes: Option<Bytes>, out: &mut Outbox) {
+        match key {
+            Key::File(_) => {
+                if self.file.on_read(self.spec.file, bytes) {
+                    self.disk.on_file_read();
+                }
+            }
+            Key::Ledgers(_) => {
+                let saved =
+                    bytes.and_then(|bytes| unseal::<Checkpoint>(&bytes)).filter(|saved| saved.job == self.id);
+                if !self.is_running() {
+                    return self.kept.on_ledgers_read(self.id, saved, out);
+                }
+                self.was_submitted_ago(saved.as_ref().map_or(Duration::ZERO, |saved| saved.elapsed), out);
+                self.plans.on_ledgers_read(self.id, saved.map(|saved| saved.ledgers), &self.fit, out);
+            }
+            Key::Plan(_) if self.is_running() => self.plans.on_plan_read(bytes),
+            Key::Plan(_) => self.kept.on_plan_read(bytes, out),
+            Key::Job(_) | Key::Roster | Key::Filled | Key::Keepers => {}
+        }
+    }
+
+    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
+        self.disk.on_written(key, synced, out);
+        if synced && matches!(key, Key::File(_)) {
+            self.file.on_synced();
+        }
+    }
+
+    pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
+        match output {
+            Ok(Output::Instance(instance)) => self.file.on_loaded(instance, out),
+            Ok(Output::Plan(id, bytes, plan)) => {
+                self.plans.on_opened(Some(id));
+                self.adopt(id, bytes, plan, out);
+            }
+            Err(failure) => {
+                self.file.on_load_failed();
+                self.plans.on_opened(None);
+                self.set_back(Activity::Load, failure);
+            }
+        }
+    }
+
+    pub(super) fn take_failures(&mut self) -> Vec<(Assignment, Failure)> {
+        std::mem::take(&mut self.failures)
     }
 }

@@ -1,26 +1,23 @@
 //! The jobs that a peer knows.
 
-use super::file::Need;
-use super::{Admission, Job, Origin};
+use super::lineage::{Inheritances, release_if_useless};
+use super::{Admission, Job, Need, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
-use crate::overlay::Overlay;
-use crate::spread::Downloads;
-use crate::spread::catalog::Herald;
-use crate::{Assignment, JobId, Key, Mib, Note, Spec};
+use crate::{Assignment, JobId, Key, Lineage, Mib, Note, Spec};
 use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Jobs {
-    pub(crate) all: BTreeMap<JobId, Job>,
+    all: BTreeMap<JobId, Job>,
     running: BTreeSet<JobId>,
     forgotten: BTreeSet<JobId>,
     /// Those that wait for a timer, and so are advanced at every tick. Old jobs cost nothing between requests.
     awake: BTreeSet<JobId>,
     /// Those that an event has touched since they were last advanced.
     touched: BTreeSet<JobId>,
-    pub(crate) herald: Herald,
+    inheritances: Inheritances,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
 }
@@ -57,9 +54,14 @@ impl Jobs {
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
         if !self.all.contains_key(&id) && spec.is_valid(out.config().sites) {
-            let mut job = Job::new(spec, Origin::Told, out);
-            self.follow_predecessor(&mut job, out);
-            self.touched.extend(job.predecessor());
+            let mut job = Job::new(spec, out);
+            // It must have its predecessor's tree before it can vote. Then no quorum can show it worse than one has
+            // shown the predecessor.
+            let predecessor = job.spec.options.predecessors().next_back();
+            if let Some(predecessor) = predecessor.and_then(|id| self.all.get(&id)) {
+                job.take_verdict(predecessor, out);
+            }
+            self.touched.extend(predecessor);
             self.all.insert(id, job);
             self.running.insert(id);
         }
@@ -82,7 +84,7 @@ impl Jobs {
     /// Frees the files that were parsed only to verify a solution. Returns what they took to read.
     pub fn drop_idle_instances(&mut self) -> Mib {
         let mut freed: Mib = 0;
-        for job in self.all.values_mut().filter(|job| job.file.instance.is_some()) {
+        for job in self.all.values_mut().filter(|job| job.file.instance().is_some()) {
             if !job.is_running() || job.fit.admission != Admission::Admitted {
                 job.file.drop_instance();
                 freed = freed.saturating_add(job.spec.options.needs.to_read);
@@ -95,38 +97,64 @@ impl Jobs {
         std::mem::take(&mut self.failures)
     }
 
-    pub fn wake_for_timers(&mut self) {
-        self.touched.append(&mut self.awake);
+    /// Has all that is in memory now written without delay, and returns the jobs for which that is still to happen.
+    pub fn save_now(&mut self, is_leaf: bool, out: &mut Outbox) -> Vec<(JobId, SavePoint)> {
+        let mut unsaved = Vec::new();
+        for job in self.all.values_mut() {
+            let point = job.save_point(is_leaf);
+            if !job.has_saved(point) {
+                job.save_soon();
+                out.timer(out.timing.moment());
+                self.touched.insert(job.id);
+                unsaved.push((job.id, point));
+            }
+        }
+        unsaved
     }
 
-    /// `answer` takes its turn at each job, and says whether it has more to wait for.
+    /// Gives each job that has been touched its `turn`, which says whether the job has more to wait for.
     pub fn advance(
         &mut self,
-        overlay: &Overlay,
-        downloads: &mut Downloads,
+        is_leaf: bool,
         out: &mut Outbox,
-        mut answer: impl FnMut(&mut Job, &mut Outbox) -> bool,
+        mut turn: impl FnMut(&mut Job, &mut Outbox) -> bool,
     ) {
         while let Some(id) = self.touched.pop_first() {
-            let successor = self.hand_over(id, overlay.is_leaf(), out);
+            let successor = self.hand_on(id, is_leaf, out);
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
-            if job.advance(overlay, downloads, out) | answer(job, out) {
+            if turn(job, out) {
                 self.awake.insert(id);
             }
-            self.herald.notice(job, out);
-            self.failures.append(&mut job.failures);
-            self.forgotten.extend(job.verdict.mark().is_forgotten().then_some(id));
+            self.failures.extend(job.take_failures());
+            self.forgotten.extend(job.verdict().mark().is_forgotten().then_some(id));
             if !job.is_running() {
-                self.touched.extend(job.predecessor());
+                self.touched.extend(job.spec.options.predecessors().next_back());
             }
             // A peer with an empty disk hears of every old job at once, and each event would walk them all.
-            if job.is_running() && matches!(job.file.need, Need::Awaited | Need::Search) {
+            if job.is_running() && matches!(job.hints.need, Need::Awaited | Need::Search) {
                 self.running.insert(id);
             } else {
                 self.running.remove(&id);
             }
         }
+    }
+
+    /// For a job that has stopped. Returns its successor if that got anything.
+    fn hand_on(&mut self, id: JobId, is_leaf: bool, out: &mut Outbox) -> Option<JobId> {
+        let stopped = self.all.get(&id).filter(|job| !job.is_running())?;
+        let next = stopped.spec.options.next_in_line(id).map(Lineage::id);
+        let mut successor = next.and_then(|next| self.all.remove(&next));
+        let job = self.all.get_mut(&id)?;
+        let got_any =
+            successor.as_mut().is_some_and(|next| self.inheritances.hand_on(job, next, is_leaf, out));
+        release_if_useless(job, successor.as_ref(), out);
+        self.all.extend(successor.map(|successor| (successor.id, successor)));
+        next.filter(|_| got_any)
+    }
+
+    pub fn wake_for_timers(&mut self) {
+        self.touched.append(&mut self.awake);
     }
 }
 
@@ -148,7 +176,7 @@ mod tests {
         (0..MOST_JOBS as u128).for_each(|nonce| _ = jobs.learn(spec(nonce), &mut out).unwrap());
         assert!(jobs.is_full());
         jobs.wake(spec(0).id()).unwrap().end(EndKind::Forgotten, None, &mut out);
-        jobs.advance(&Overlay::default(), &mut Downloads::default(), &mut out, |_, _| false);
+        jobs.advance(false, &mut out, |_, _| false);
         assert!(!jobs.is_full());
     }
 }

@@ -1,17 +1,14 @@
 //! The progress of a job that stopped unproved: its plan and its ledgers (rule 11).
 //!
-//! It lies on every peer's disk, and only its fingerprint is in memory and in the job's summary. A peer whose
-//! neighbour shows another fingerprint reads its own copy, merges the neighbour's, and writes the result. So the
-//! last seconds of work, both sides of a partition and a wiped disk all end in one copy, and then nothing is sent.
+//! It lies on every peer's disk, and only its fingerprint is in memory and in the job's summary. It is read when
+//! somebody needs it, written back if it has grown, and let go again.
 
-use super::save::Checkpoint;
-use crate::base::message::{Body, KeptOffer};
+use super::Checkpoint;
+use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use crate::spread::Downloads;
-use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, MAX_BLOB_BYTES, PeerId, Time};
+use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, MAX_BLOB_BYTES, Time};
 use search::{Cost, Trie};
-use std::collections::{BTreeMap, BTreeSet};
 
 /// Ledgers with their plan, without which they mean nothing.
 #[derive(Clone)]
@@ -43,10 +40,6 @@ pub struct Kept {
     /// Ledgers that wait for their plan.
     planless: Option<Snapshot>,
     needed_until: Time,
-    /// Neighbours that keep something else.
-    sources: BTreeMap<PeerId, KeptOffer>,
-    next_ask: Time,
-    askers: BTreeSet<PeerId>,
 }
 
 impl Kept {
@@ -69,7 +62,7 @@ impl Kept {
         self.stage == Stage::OnDisk
     }
 
-    pub fn release(&mut self) {
+    pub(super) fn release(&mut self) {
         *self = Self { stage: Stage::Released, ..Self::default() };
     }
 
@@ -77,7 +70,7 @@ impl Kept {
         self.stage == Stage::Released
     }
 
-    pub fn keep(&mut self, Progress { ledgers, plan }: Progress, out: &Outbox) {
+    pub(super) fn keep(&mut self, Progress { ledgers, plan }: Progress, out: &Outbox) {
         if self.is_released() {
             return;
         }
@@ -103,45 +96,18 @@ impl Kept {
         }
     }
 
-    pub fn on_offer(
-        &mut self,
-        job: JobId,
-        from: PeerId,
-        offer: KeptOffer,
-        downloads: &mut Downloads,
-        out: &Outbox,
-    ) {
-        if self.wanted_plan() == Some(offer.plan.id) {
-            downloads.offer(job, offer.plan.id, from, out);
-            self.load(out);
-        } else if self.could_gain_from(offer) {
-            self.sources.insert(from, offer);
-        }
+    /// Whether it is in memory, and will stay there for now.
+    pub fn is_in_use(&self, out: &Outbox) -> bool {
+        self.stage == Stage::InMemory && out.now() < self.needed_until
     }
 
-    pub fn on_asked(&mut self, by: PeerId, out: &Outbox) {
-        if self.offer.is_some() {
-            self.askers.insert(by);
-            self.load(out);
-        }
-    }
-
-    /// A neighbour's answer. One that comes very late is asked for again.
-    pub fn on_ledgers(
-        &mut self,
-        job: JobId,
-        from: PeerId,
-        ledgers: Snapshot,
-        downloads: &mut Downloads,
-        out: &Outbox,
-    ) {
-        if self.stage == Stage::InMemory && ledgers.plan.id.length as usize <= MAX_BLOB_BYTES {
-            let offer = KeptOffer::of(&ledgers);
+    /// A neighbour's ledgers. Returns whether they were taken: any that come very late are asked for again.
+    pub fn on_ledgers(&mut self, ledgers: Snapshot) -> bool {
+        let is_taken = self.stage == Stage::InMemory && ledgers.plan.id.length as usize <= MAX_BLOB_BYTES;
+        if is_taken {
             self.merge(ledgers);
-            if self.wanted_plan() == Some(offer.plan.id) {
-                self.on_offer(job, from, offer, downloads, out);
-            }
         }
+        is_taken
     }
 
     pub fn wanted_plan(&self) -> Option<BlobId> {
@@ -161,7 +127,7 @@ impl Kept {
         self.progress().filter(|held| held.ledgers.plan.id == id).map(|held| &held.plan)
     }
 
-    pub fn on_ledgers_read(&mut self, job: JobId, checkpoint: Option<Checkpoint>, out: &mut Outbox) {
+    pub(super) fn on_ledgers_read(&mut self, job: JobId, checkpoint: Option<Checkpoint>, out: &mut Outbox) {
         match checkpoint {
             _ if self.stage != Stage::ReadingLedgers => {}
             Some(Checkpoint { ledgers, .. }) => {
@@ -173,7 +139,7 @@ impl Kept {
         }
     }
 
-    pub fn on_plan_read(&mut self, bytes: Option<Bytes>, out: &Outbox) {
+    pub(super) fn on_plan_read(&mut self, bytes: Option<Bytes>, out: &Outbox) {
         let Stage::ReadingPlan(found) = self.stage else { return };
         let intact = bytes.filter(|bytes| BlobId::of(bytes) == found.plan.id);
         let (stored, needed_until) = (intact.is_some().then_some(found), self.needed_until);
@@ -184,30 +150,25 @@ impl Kept {
     }
 
     /// What the disk has yet to get.
-    pub fn unsaved(&self) -> Option<(KeptOffer, &Progress)> {
+    pub(super) fn unsaved(&self) -> Option<(KeptOffer, &Progress)> {
         self.offer.filter(|_| self.offer != self.stored).zip(self.progress())
     }
 
-    pub fn saved(&mut self) {
+    pub(super) fn saved(&mut self) {
         self.stored = self.offer;
     }
 
     /// For a job that has ended. Returns whether anything is still in memory or on its way.
-    pub fn advance(&mut self, job: JobId, out: &mut Outbox) -> bool {
-        let mut sources = std::mem::take(&mut self.sources);
-        sources.retain(|_, &mut offer| self.could_gain_from(offer));
-        self.sources = sources;
-        if !self.sources.is_empty() {
-            self.load(out);
-        }
+    pub(super) fn advance(&mut self, job: JobId, out: &mut Outbox) -> bool {
         let is_needed = out.now() < self.needed_until;
         match self.stage {
             Stage::OnDisk if !is_needed => {}
+            Stage::InMemory if is_needed => {}
             Stage::Unknown | Stage::OnDisk => {
                 self.stage = Stage::ReadingLedgers;
                 out.emit(Effect::Read(Key::Ledgers(job)));
             }
-            Stage::InMemory if is_needed => self.exchange(job, out),
+
             Stage::InMemory if self.unsaved().is_none() => {
                 *self =
                     Self { stage: Stage::OnDisk, offer: self.offer, stored: self.stored, ..Self::default() };
@@ -217,21 +178,6 @@ impl Kept {
             _ => {}
         }
         !matches!(self.stage, Stage::OnDisk | Stage::Released)
-    }
-
-    /// Asks once a beat at most, and for each fingerprint once, at home if it can.
-    fn exchange(&mut self, job: JobId, out: &mut Outbox) {
-        let askers = std::mem::take(&mut self.askers);
-        if let Some(held) = self.progress().filter(|_| !askers.is_empty()) {
-            out.multicast(askers, Body::Kept(job, held.ledgers.clone()));
-        }
-        if !self.sources.is_empty() && out.is_due(self.next_ask) {
-            self.next_ask = out.now() + out.timing.stopped_ledgers_gap();
-            let mut sources = Vec::from_iter(std::mem::take(&mut self.sources));
-            sources.sort_by_key(|&(peer, offer)| (offer, out.is_abroad(peer)));
-            sources.dedup_by_key(|&mut (_, offer)| offer);
-            out.multicast(sources.into_iter().map(|(peer, _)| peer), Body::WantKept(job));
-        }
     }
 
     pub fn could_gain_from(&self, theirs: KeptOffer) -> bool {

@@ -4,116 +4,65 @@
 //! Each peer that knows both hands its own copy of the tree, the file and the progress from one to the other.
 //! Nothing of that is sent, and what reaches the stopped job late still reaches its successor.
 
+use super::Job;
 use super::kept::Progress;
-use super::{Job, Jobs};
+use crate::JobId;
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
-use crate::base::verdict::Verdict;
-use crate::{Effect, JobId};
+use std::collections::BTreeMap;
 
-/// What a stopped job's successor has been given.
+/// What each stopped job's successor has been given, with whether it was running then. One that stops may not have
+/// opened the plan yet.
 #[derive(Default)]
-pub struct Handover {
-    /// With whether the successor was running, since one that stops may not have opened the plan yet.
-    last: Option<(KeptOffer, bool)>,
-}
+pub struct Inheritances(BTreeMap<JobId, (KeptOffer, bool)>);
 
-impl Jobs {
-    /// For a job that has just been heard of. It must have its predecessor's tree before it can vote: both have the
-    /// same keepers, so then no quorum can show it worse than one has shown the predecessor.
-    pub(crate) fn follow_predecessor(&self, job: &mut Job, out: &mut Outbox) {
-        if let Some(predecessor) = job.predecessor().and_then(|id| self.all.get(&id)) {
-            job.take_verdict(predecessor, out);
-        }
-    }
-
-    /// Hands on what the job's successor lacks, and releases what nobody can use any more.
-    /// Returns the successor if it got anything.
-    pub(crate) fn hand_over(&mut self, id: JobId, is_leaf: bool, out: &mut Outbox) -> Option<JobId> {
-        let next = self.all.get(&id).filter(|job| !job.is_running())?.successor();
-        let mut successor = next.and_then(|next| self.all.remove(&next));
-        let job = self.all.get_mut(&id)?;
-        let got_any = successor.as_mut().is_some_and(|successor| job.give_to(successor, is_leaf, out));
-        job.release_if_useless(successor.as_ref(), out);
-        self.all.extend(successor.map(|successor| (successor.id, successor)));
-        next.filter(|_| got_any)
-    }
-}
-
-impl Job {
-    pub fn predecessor(&self) -> Option<JobId> {
-        self.spec.options.predecessors().next_back()
-    }
-
-    fn successor(&self) -> Option<JobId> {
-        self.spec.options.next_in_line(self.id).map(|lineage| lineage.id())
-    }
-
-    /// Both have the same file, so what this peer has verified for one holds for the other.
-    fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
-        let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
-        if mine.is_unbeatable() || theirs.is_forgotten() {
-            return;
-        }
-        if theirs.is_cheaper_than(mine) {
-            self.verdict.merge_unread(&Verdict { end: None, ..predecessor.verdict.clone() });
-        }
-        let bound = predecessor.verdict.end.as_ref().map_or(0, |end| end.lower_bound);
-        self.presolve_bound = self.presolve_bound.max(bound);
-        if theirs.is_final() {
-            self.merge(&predecessor.verdict, out);
-        }
-    }
-
-    /// Returns whether there was anything to give.
-    fn give_to(&mut self, successor: &mut Self, is_leaf: bool, out: &mut Outbox) -> bool {
-        let before = successor.verdict.mark();
-        successor.take_verdict(self, out);
-        let mut gave = successor.verdict.mark() != before;
-        if !successor.file.is_held() && self.file.is_held() && !successor.verdict.mark().is_forgotten() {
-            self.file.need_bytes(out);
-            successor.file.bytes.clone_from(&self.file.bytes);
+impl Inheritances {
+    /// Hands on what the successor lacks. Returns whether there was anything.
+    pub fn hand_on(&mut self, job: &mut Job, successor: &mut Job, is_leaf: bool, out: &mut Outbox) -> bool {
+        debug_assert!(!job.is_running(), "only a stopped job is resumed");
+        let before = successor.verdict().mark();
+        successor.take_verdict(job, out);
+        let mut gave = successor.verdict().mark() != before;
+        if !successor.file.is_held() && job.file.is_held() && !successor.verdict().mark().is_forgotten() {
+            job.file.need_bytes(out);
+            job.file.bytes().into_iter().for_each(|bytes| successor.file.receive(bytes.clone()));
             gave |= successor.file.is_held();
         }
-        let due = self.kept.offer().map(|offer| (offer, successor.is_running()));
-        if due.is_some() && due != self.handover.last && !successor.kept.is_released() && self.kept.load(out)
+        if let Some(due) = job.kept.offer().map(|offer| (offer, successor.is_running()))
+            && self.0.get(&job.id) != Some(&due)
+            && !successor.kept.is_released()
+            && job.kept.load(out)
         {
-            self.handover.last = due;
-            self.kept
+            self.0.insert(job.id, due);
+            job.kept
                 .progress()
                 .into_iter()
-                .for_each(|progress| successor.inherit(progress.clone(), is_leaf, out));
+                .for_each(|progress| inherit(successor, progress.clone(), is_leaf, out));
             gave = true;
         }
         gave
     }
+}
 
-    fn inherit(&mut self, Progress { ledgers, plan }: Progress, is_leaf: bool, out: &Outbox) {
-        if !self.is_running() {
-            self.kept.keep(Progress { ledgers, plan }, out);
-        } else if is_leaf {
-            // A leaf reports all that it holds with every beat, so it holds only its own paths.
-            self.take_up(ledgers.without_codes(), plan, out);
-        } else {
-            self.take_up(ledgers, plan, out);
-        }
+fn inherit(job: &mut Job, Progress { ledgers, plan }: Progress, is_leaf: bool, out: &Outbox) {
+    if job.is_running() {
+        // A leaf reports all that it holds with every beat, so it holds only its own paths.
+        let ledgers = if is_leaf { ledgers.without_codes() } else { ledgers };
+        job.plans.take_up(ledgers, plan, &job.fit, out);
+    } else {
+        job.kept.keep(Progress { ledgers, plan }, out);
     }
+}
 
-    /// A forgotten job's progress stays until its successor has had time to store it, and its proof fragments
-    /// until the last of the line is forgotten too.
-    fn release_if_useless(&mut self, successor: Option<&Self>, out: &mut Outbox) {
-        let mark = self.verdict.mark();
-        let is_awaited = mark.is_forgotten() && successor.is_some() && !self.kept.is_at_rest();
-        if successor.is_some_and(|successor| successor.kept.is_released()) || (mark.is_final() && !is_awaited)
-        {
-            self.kept.release();
-        }
-        if mark.is_forgotten() && successor.is_none() && self.disk.discard_proof_once() {
-            self.spec
-                .options
-                .predecessors()
-                .chain([self.id])
-                .for_each(|job| out.emit(Effect::DiscardProof(job)));
-        }
+/// A forgotten job's progress stays until its successor has had time to store it, and its proof fragments
+/// until the last of the line is forgotten too.
+pub fn release_if_useless(job: &mut Job, successor: Option<&Job>, out: &mut Outbox) {
+    let mark = job.verdict().mark();
+    let is_awaited = mark.is_forgotten() && successor.is_some() && !job.kept.is_at_rest();
+    if successor.is_some_and(|successor| successor.kept.is_released()) || (mark.is_final() && !is_awaited) {
+        job.kept.release();
+    }
+    if mark.is_forgotten() && successor.is_none() {
+        job.discard_proofs(out);
     }
 }

@@ -1,21 +1,24 @@
-//! What must be right about a job, and its records.
+//! What must be right about a job: its spec, file, plans, ledgers and verdict, and their records on the disk.
+//!
+//! All of it only grows, and merges in any order. Nothing here sends a message.
 
 mod acknowledged;
-pub mod file;
+mod disk;
+mod file;
 mod fit;
+mod hints;
 mod job;
 mod jobs;
 mod kept;
 mod lineage;
-mod plan;
-mod restrictions;
-mod save;
-pub mod search;
+mod plans;
+mod search;
+mod view;
 
 pub use self::search::Search;
+pub use disk::{Checkpoint, JobRecord, SavePoint};
 pub use fit::Admission;
+pub use hints::{Need, Restrictions};
 pub use job::Job;
-use job::Origin;
 pub use jobs::Jobs;
-pub use restrictions::Restrictions;
-pub use save::{Checkpoint, JobRecord, SavePoint};
+pub use view::{job_sample, job_view};

@@ -1,64 +1,78 @@
-//! The search of one plan: a ledger and a table of claims for each part.
+//! The search of one plan: a ledger for each part.
 
-use crate::base::claims::Claims;
-use crate::base::message::{PlanOffer, Totals};
+use crate::Bytes;
+use crate::base::message::{PlanOffer, Reach, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use crate::{Bytes, Time};
-use search::{Cost, Decision, Failure, Instance, Ledger, NeedsSolution, Plan, Solution, Standing, Trie};
-use std::collections::BTreeMap;
+use search::{Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Solution, Standing, Trie};
 use std::sync::Arc;
 
 pub struct Search {
-    pub offer: PlanOffer,
-    pub bytes: Bytes,
-    pub parts: Vec<Part>,
-    /// Whether a part's best has improved since the whole solution was last assembled.
-    pub improved: bool,
-    /// Whether anything has changed since the last checkpoint.
-    pub unsaved: bool,
-    /// Until the parents have heard its cutoffs, which makes them send the solutions that came before the plan.
-    pub is_new: bool,
-    /// For each part, when its best solution is due at the leaves whose second parent this peer is.
-    pub second_copies: BTreeMap<u32, Time>,
-    /// Rounds of heuristics that idle threads have run.
-    pub heuristic_rounds: usize,
-    /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
-    pub totals: Totals,
+    offer: PlanOffer,
+    bytes: Bytes,
     plan: Arc<dyn Plan>,
+    parts: Vec<PartLedger>,
+    /// Whether a part's best has improved since the whole solution was last assembled.
+    improved: bool,
+    /// Whether anything has changed since the last checkpoint.
+    unsaved: bool,
+    /// Until the parents have heard its cutoffs, which makes them send the solutions that came before the plan.
+    is_new: bool,
+    /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
+    totals: Totals,
+    encoded_bytes: usize,
 }
 
-pub struct Part {
-    pub ledger: Ledger,
-    pub claims: Claims,
+struct PartLedger {
+    ledger: Ledger,
     /// What this peer's parents have yet to be told.
-    pub news: Trie,
-    pub early: Option<Early>,
+    news: Trie,
+    early: Option<Early>,
 }
 
 /// Codes that overtook the solution that they rest on. They are not used or passed on until it comes (rule 2).
-pub struct Early {
-    pub trie: Trie,
-    pub cutoff: Cost,
-    pub from_below: bool,
+struct Early {
+    trie: Trie,
+    cutoff: Cost,
+    from_below: bool,
 }
 
 impl Search {
-    pub fn new(offer: PlanOffer, bytes: Bytes, plan: Arc<dyn Plan>) -> Self {
-        let part = |ledger| Part { ledger, claims: Claims::default(), news: Trie::default(), early: None };
+    pub(super) fn new(offer: PlanOffer, bytes: Bytes, plan: Arc<dyn Plan>) -> Self {
+        let part = |ledger| PartLedger { ledger, news: Trie::default(), early: None };
         let parts = plan.parts().iter().cloned().map(Ledger::new).map(part).collect();
+        let totals = Totals::default();
         Self {
             offer,
             bytes,
+            plan,
             parts,
             improved: true,
             unsaved: true,
             is_new: true,
-            second_copies: BTreeMap::new(),
-            heuristic_rounds: 0,
-            totals: Totals::default(),
-            plan,
+            totals,
+            encoded_bytes: 0,
         }
+    }
+
+    pub fn offer(&self) -> PlanOffer {
+        self.offer
+    }
+
+    pub(super) fn raise_offer(&mut self, offer: PlanOffer) {
+        self.offer = self.offer.max(offer);
+    }
+
+    pub fn plan_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn part_count(&self) -> u32 {
+        self.parts.len() as u32
+    }
+
+    pub fn ledger(&self, part: u32) -> Option<&Ledger> {
+        self.parts.get(part as usize).map(|part| &part.ledger)
     }
 
     pub fn ledgers(&self) -> impl Iterator<Item = &Ledger> {
@@ -66,7 +80,7 @@ impl Search {
     }
 
     pub fn trie(&self, part: u32) -> Option<&Trie> {
-        self.parts.get(part as usize).map(|part| part.ledger.trie())
+        self.ledger(part).map(Ledger::trie)
     }
 
     pub fn is_finished(&self) -> bool {
@@ -77,34 +91,27 @@ impl Search {
         self.totals.complete(Standing::of(self.plan.fixed_cost(), self.ledgers()))
     }
 
-    pub fn assemble(&self, instance: &dyn Instance) -> Result<Solution, Failure> {
-        search::assemble(instance, &*self.plan, self.ledgers())
+    pub fn reach(&self) -> Reach {
+        Reach { plan: self.offer, nodes: self.standing().nodes }
     }
 
-    /// The plan, with all the work that is behind it now.
-    pub fn offer_now(&self) -> PlanOffer {
-        self.offer.after(self.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes())))
+    pub fn totals(&self) -> Totals {
+        self.totals
     }
 
-    pub fn snapshot(&self) -> Snapshot {
-        Snapshot::of(self.offer_now(), self.ledgers())
-    }
-
-    pub fn restore(&mut self, snapshot: Snapshot) {
-        for (index, (best, trie)) in (0..).zip(snapshot.into_parts()) {
-            self.offer(index, &best);
-            _ = self.merge(index, &trie, best.cost, false);
-        }
+    pub fn set_totals(&mut self, totals: Totals) {
+        self.totals = totals;
     }
 
     /// Returns whether the solution was verified and better.
-    pub fn offer(&mut self, index: u32, solution: &Arc<Solution>) -> bool {
+    pub fn improve(&mut self, index: u32, solution: &Arc<Solution>) -> bool {
         let Some(part) = self.parts.get_mut(index as usize) else { return false };
         if !part.ledger.offer(solution) {
             return false;
         }
         if let Some(early) = part.early.take_if(|early| solution.cost <= early.cutoff) {
-            _ = self.merge(index, &early.trie, early.cutoff, early.from_below);
+            let merged = self.merge(index, &early.trie, early.cutoff, early.from_below);
+            debug_assert!(merged.is_ok(), "the solution that the codes rest on has come");
         }
         (self.improved, self.unsaved) = (true, true);
         true
@@ -117,19 +124,81 @@ impl Search {
         trie: &Trie,
         cutoff: Cost,
         from_below: bool,
-    ) -> Result<bool, NeedsSolution> {
-        let Some(part) = self.parts.get_mut(index as usize) else { return Ok(false) };
-        let news = part.ledger.merge(trie, cutoff)?;
-        if news && from_below {
+    ) -> Result<(), NeedsSolution> {
+        let Some(part) = self.parts.get_mut(index as usize) else { return Ok(()) };
+        let was_finished = part.ledger.trie().is_finished();
+        let is_news = part.ledger.merge(trie, cutoff)?;
+        debug_assert!(part.ledger.trie().is_finished() || !was_finished, "a ledger only grows");
+        if is_news && from_below {
             part.news.merge(trie);
         }
-        self.unsaved |= news;
-        Ok(news)
+        self.unsaved |= is_news;
+        Ok(())
     }
 
-    pub fn claim(&mut self, index: u32, code: &[Decision], generation: u32, out: &Outbox) {
+    /// For codes that could not be merged: they are, once their solution comes.
+    pub fn hold_back(&mut self, index: u32, trie: Trie, cutoff: Cost, from_below: bool) {
         if let Some(part) = self.parts.get_mut(index as usize) {
-            part.claims.claim(code, generation, out);
+            part.early = Some(Early { trie, cutoff, from_below });
         }
+    }
+
+    /// For each part, what the parents have yet to be told.
+    pub fn take_news(&mut self) -> Vec<Trie> {
+        self.parts.iter_mut().map(|part| std::mem::take(&mut part.news)).collect()
+    }
+
+    /// True the first time.
+    pub fn take_is_new(&mut self) -> bool {
+        std::mem::take(&mut self.is_new)
+    }
+
+    /// Whatever a parent's ledger does not show may have been lost on the way up, so it is news again.
+    pub fn compare_with_parent(&mut self, index: u32, theirs: &Trie) {
+        if let Some(part) = self.parts.get_mut(index as usize) {
+            part.news = part.ledger.trie().beyond(theirs);
+        }
+    }
+
+    /// Of the ledgers, when they were last sent or saved whole.
+    pub fn encoded_bytes(&self) -> usize {
+        self.encoded_bytes
+    }
+
+    pub fn set_encoded_bytes(&mut self, bytes: usize, out: &mut Outbox) {
+        self.encoded_bytes = bytes;
+        out.stats.ledger_bytes_max = out.stats.ledger_bytes_max.max(bytes);
+    }
+
+    pub(super) fn assemble(&self, instance: &dyn Instance) -> Result<Solution, Failure> {
+        search::assemble(instance, &*self.plan, self.ledgers())
+    }
+
+    pub(super) fn take_improved(&mut self) -> bool {
+        std::mem::take(&mut self.improved)
+    }
+
+    pub(super) fn is_unsaved(&self) -> bool {
+        self.unsaved
+    }
+
+    pub(super) fn on_checkpoint(&mut self) {
+        (self.offer, self.unsaved) = (self.offer_now(), false);
+    }
+
+    pub(super) fn snapshot(&self) -> Snapshot {
+        Snapshot::of(self.offer_now(), self.ledgers())
+    }
+
+    pub(super) fn restore(&mut self, snapshot: Snapshot) {
+        for (index, (best, trie)) in (0..).zip(snapshot.into_parts()) {
+            self.improve(index, &best);
+            _ = self.merge(index, &trie, best.cost, false);
+        }
+    }
+
+    /// The plan, with all the work that is behind it now.
+    fn offer_now(&self) -> PlanOffer {
+        self.offer.after(self.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes())))
     }
 }

@@ -3,7 +3,7 @@
 use crate::base::claims::WireLease;
 use crate::base::tuning::CLAIM_BYTES;
 use crate::{Digest, JobId};
-use search::{Cost, Standing};
+use search::{Cost, Ledger, Standing, Trie};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -63,6 +63,13 @@ pub struct PartGossip {
     pub cutoff: Cost,
     pub trie: ByteBuf,
     pub claims: Vec<WireLease>,
+}
+
+impl PartGossip {
+    /// `trie` is some of the ledger's.
+    pub fn new(part: u32, ledger: &Ledger, trie: &Trie, claims: Vec<WireLease>) -> Self {
+        Self { part, cutoff: ledger.best().cost, trie: trie.to_bytes().into(), claims }
+    }
 }
 
 /// How a job stands, as a peer with the whole ledger sees it.

@@ -104,8 +104,8 @@ impl Pool {
 
     fn has_use_for(&self, job: &Job, out: &Outbox) -> bool {
         let backs_it_up = self.backup_due.is_some_and(|(id, due)| id == job.id && due <= out.now());
-        job.search.is_some()
-            || (job.fit.suits_peers_like_this() && job.awaits_plan())
+        job.search().is_some()
+            || (job.fit.suits_peers_like_this() && job.plans.is_awaited())
             || (job.fit.suits_this_peer() && (backs_it_up || self.queue.len_of(job.id) > 0))
             || self.slots.values().any(|slot| slot.job == job.id)
     }
@@ -115,7 +115,7 @@ impl Pool {
         let presolving = self.slots.values().filter(|slot| slot.plan.is_none());
         let needs =
             presolving.filter_map(|slot| jobs.get(slot.job)).map(|job| job.spec.options.needs.to_work);
-        job.search.is_some()
+        job.search().is_some()
             || needs.fold(job.spec.options.needs.to_work, Mib::saturating_add) <= out.config().memory
     }
 

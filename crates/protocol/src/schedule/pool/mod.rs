@@ -138,7 +138,7 @@ impl Pool {
                 slot.stop(worker, Order::Yield, State::Dismissed, out);
                 self.queue.push(job, slot.subtree.clone(), slot.generation, out);
             } else if slot.state != State::Dismissed {
-                job.claim(&slot.subtree, slot.generation, out);
+                job.hints.claim(&slot.subtree, slot.generation, out);
             }
         }
         jobs.for_each_running(|job| self.queue.renew(job, out));
@@ -157,7 +157,7 @@ impl Pool {
             };
             if !is_current(slot.job, slot.plan) {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
-            } else if slot.is_working() && job.disturbed && is_overtaken(slot, job, out) {
+            } else if slot.is_working() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
                 // A presolve that was taken for dead is ahead of its rival, so it goes on as a backup. One that
                 // has only just begun would end together with it, and start a second root.
                 if slot.is_presolving() && out.since(slot.since) > out.timing.silence() {
@@ -168,7 +168,7 @@ impl Pool {
                 out.note(Note::Yielded { job: job.id.to_string() });
             }
         }
-        jobs.for_each_running(|job| job.disturbed = false);
+        jobs.for_each_running(|job| job.hints.set_disturbed(false));
     }
 }
 

@@ -6,6 +6,7 @@ use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
+use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
 use crate::{Effect, Ending, Order, PeerId, Progress, Report, WorkerId};
 use search::{Code, Solution, Trie};
@@ -22,7 +23,7 @@ impl Pool {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        if !job.on_solution(from, id, solution, overlay, out) {
+        if !flood_solution(from, id, solution, job, overlay, out) {
             return;
         }
         for (&worker, slot) in &self.slots {
@@ -65,7 +66,7 @@ impl Pool {
             (Report::Found(solution), Some(part)) => {
                 self.spread_solution(None, part, &solution, job, overlay, out)
             }
-            (Report::Bound(bound), None) => job.presolve_bound = job.presolve_bound.max(bound),
+            (Report::Bound(bound), None) => job.raise_presolve_bound(bound),
             // A bound that is capped by its cutoff holds whatever solution a peer has.
             (Report::Bound(bound), Some(id)) => {
                 job.add_progress(id.part, &Trie::bounded(bound), search::Cost::MAX)
@@ -76,16 +77,16 @@ impl Pool {
                     self.queue.push(job, slot.subtree.clone(), slot.generation, out);
                 }
                 self.last_task_time = Some(out.since(slot.since));
-                job.hurry();
+                job.hints.hurry();
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
                 let parts = plan.parts().len() as u32;
-                let is_too_late = slot.is_spare && job.awaits_plan() && parts > 0;
+                let is_too_late = slot.is_spare && job.plans.is_awaited() && parts > 0;
                 if !is_too_late && job.adopt(id, bytes, plan, out) {
                     (0..parts).for_each(|part| {
                         self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
                     });
-                    job.hurry();
+                    job.hints.hurry();
                 }
             }
             (Report::Ended(Ok(Ending::Infeasible)), _) => job.end(EndKind::Infeasible, None, out),

@@ -13,7 +13,7 @@ use search::Code;
 impl Pool {
     /// Spare work is not worth a risk, or a second suspect.
     fn may_start_spare(&self, job: &Job) -> bool {
-        job.is_ready() && !job.restrictions.alone && self.slots.values().all(|slot| !slot.is_alone)
+        job.is_ready() && !job.hints.restrictions.alone && self.slots.values().all(|slot| !slot.is_alone)
     }
 
     /// Runs heuristics on free threads, while a plan's search is too young to have nodes for them.
@@ -22,13 +22,13 @@ impl Pool {
             while !self.leaving
                 && self.may_start_spare(job)
                 && self.slots.len() < out.threads()
-                && out.since(job.watched_since) < out.timing.lease()
-                && let Some(search) = &mut job.search
-                && search.heuristic_rounds < HEURISTIC_ROUNDS * out.threads()
-                && !search.parts.is_empty()
+                && out.since(job.hints.watched_since()) < out.timing.lease()
+                && let Some(search) = job.plans.search()
+                && job.hints.heuristic_rounds < HEURISTIC_ROUNDS * out.threads()
+                && search.part_count() > 0
             {
-                search.heuristic_rounds += 1;
-                let part = out.rng.random_range(0..search.parts.len() as u32);
+                job.hints.heuristic_rounds += 1;
+                let part = out.rng.random_range(0..search.part_count());
                 if search.trie(part).is_some_and(|trie| !trie.is_finished()) {
                     self.start(job, Subtree { part: Some(part), code: Code::new() }, 0, true, out);
                 }
@@ -47,7 +47,7 @@ impl Pool {
         let home = overlay.usable(me.site);
         let is_mine = |job: &&Job| {
             let draw = usize::from(u16::from_le_bytes([job.id.0[2], job.id.0[3]]));
-            job.search.is_none()
+            job.search().is_none()
                 && job.is_up_to_date()
                 && self.may_start_spare(job)
                 && draw.checked_rem(home.len()).is_some_and(|place| home[place] == me)
@@ -63,7 +63,7 @@ impl Pool {
                 out.timing.backup_turn()
             };
         let due = waiting.filter(|&(job, _)| job == id).map_or(out.now() + wait, |(_, due)| due);
-        if !out.is_due(due) || jobs.get(id).is_some_and(|job| job.file.instance.is_none()) {
+        if !out.is_due(due) || jobs.get(id).is_some_and(|job| job.file.instance().is_none()) {
             self.backup_due = Some((id, due));
         } else if let Some(job) = jobs.wake(id) {
             self.start(job, Subtree::default(), 0, true, out);
@@ -76,11 +76,11 @@ impl Pool {
             if slot.is_spare
                 && slot.state == State::Active
                 && self.queue.len_of(slot.job) > 0
-                && let Some(job) = jobs.wake(slot.job).filter(|job| job.search.is_none())
+                && let Some(job) = jobs.wake(slot.job).filter(|job| job.search().is_none())
                 && let Some((_, generation)) = self.queue.pop(job, End::Deepest, out)
             {
                 (slot.is_spare, slot.generation, slot.heard) = (false, generation, out.now());
-                job.claim(&slot.subtree, generation, out);
+                job.hints.claim(&slot.subtree, generation, out);
             }
         }
     }

@@ -17,7 +17,7 @@ impl Slot {
     fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
         let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
         let weight = job.weight() / waiting.weight();
-        let slices = if waiting.last_served != Time::ZERO {
+        let slices = if waiting.hints.last_served != Time::ZERO {
             weight.clamp(1.0, MOST_SLICES)
         } else if self.is_presolving() {
             // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
@@ -66,7 +66,8 @@ impl Pool {
 
     /// A job that must run alone takes turns for the whole peer. Returns whether no worker is in `job`'s way.
     fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
-        let is_in_the_way = |slot: &Slot| slot.job != job.id && (slot.is_alone || job.restrictions.alone);
+        let is_in_the_way =
+            |slot: &Slot| slot.job != job.id && (slot.is_alone || job.hints.restrictions.alone);
         for (&worker, slot) in &mut self.slots {
             if !is_in_the_way(slot) || slot.state != State::Active || slot.is_presolving() {
                 continue;
@@ -103,8 +104,8 @@ impl Pool {
     fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
         let mut ready: Vec<&Job> =
             self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
-        ready.retain(|job| job.file.instance.is_some());
-        let wait = |job: &Job| (job.last_served, Reverse(job.spec.file.length));
+        ready.retain(|job| job.file.instance().is_some());
+        let wait = |job: &Job| (job.hints.last_served, Reverse(job.spec.file.length));
         ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
         ready.into_iter().map(|job| job.id).collect()
     }
@@ -121,7 +122,7 @@ impl Pool {
         let presolving = self.slots.values().filter(|slot| slot.is_presolving());
         let sizes: Vec<u32> =
             presolving.filter_map(|slot| Some(jobs.get(slot.job)?.spec.file.length)).collect();
-        job.search.is_none()
+        job.search().is_none()
             && sizes.len() + 1 >= out.most_workers()
             && sizes.iter().any(|size| size / MUCH_SMALLER < job.spec.file.length)
     }
@@ -167,22 +168,22 @@ impl Pool {
         out: &mut Outbox,
     ) {
         let seed = out.rng.random();
-        let part = job.search.as_ref().zip(subtree.part);
-        let part = part.and_then(|(search, index)| Some((search, index, search.parts.get(index as usize)?)));
-        let (work, best) = match (part, job.file.instance.clone()) {
-            (Some((search, index, part)), _) => {
-                let (problem, code) = (part.ledger.problem().clone(), subtree.code.clone());
+        let part = job.search().zip(subtree.part);
+        let part = part.and_then(|(search, index)| Some((search, index, search.ledger(index)?)));
+        let (work, best) = match (part, job.file.instance().cloned()) {
+            (Some((search, index, ledger)), _) => {
+                let (problem, code) = (ledger.problem().clone(), subtree.code.clone());
                 let work = if is_spare {
                     Work::Improve { problem, seed }
                 } else {
                     Work::Search {
                         problem,
                         code,
-                        plan: (search.offer.id.digest, search.bytes.clone()),
+                        plan: (search.offer().id.digest, search.plan_bytes().clone()),
                         part: index,
                     }
                 };
-                (work, Some(part.ledger.best().clone()))
+                (work, Some(ledger.best().clone()))
             }
             (None, Some(instance)) => {
                 let threads = (self.free_threads(out) / (1 + self.queue.len())).max(1);
@@ -191,7 +192,7 @@ impl Pool {
             (None, None) => return,
         };
         if !is_spare {
-            job.last_served = out.now();
+            job.hints.last_served = out.now();
         }
         self.last_worker += 1;
         let (since, heard, state, plan) = (out.now(), out.now(), State::Active, job.plan());
@@ -203,13 +204,17 @@ impl Pool {
             own_nodes: 0,
             state,
             is_spare,
-            is_alone: job.restrictions.alone,
+            is_alone: job.hints.restrictions.alone,
             since,
             heard,
             asked: None,
             aborted: false,
         };
         self.slots.insert(self.last_worker, slot);
+        debug_assert!(
+            self.slots.len() <= out.config().most_workers(),
+            "the host has a thread for each worker"
+        );
         out.emit(Effect::Start(
             self.last_worker,
             Task { job: job.id, work, best, nodes: job.nodes(), report_every: out.timing.beat },

@@ -112,7 +112,7 @@ impl Setbacks {
             self.record(vec![assignment], &message, false, out);
         }
         let is_unfit = self.cases.iter().any(|(&id, case)| {
-            case.failed_to_load && jobs.get(id).is_some_and(|job| job.is_running() && job.search.is_none())
+            case.failed_to_load && jobs.get(id).is_some_and(|job| job.is_running() && job.search().is_none())
         });
         overlay.roster.set_unfit(is_unfit);
         if self.cases.is_empty() {
@@ -129,7 +129,7 @@ impl Setbacks {
             self.cases.retain(|&id, case| {
                 case.evidence.forget_before(out.now() - out.timing.setback_memory());
                 let is_open = !case.evidence.is_empty() && jobs.get(id).is_none_or(Job::is_running);
-                is_open || jobs.get(id).is_some_and(|job| job.restrictions != Restrictions::default())
+                is_open || jobs.get(id).is_some_and(|job| job.hints.restrictions != Restrictions::default())
             });
         }
     }
@@ -188,10 +188,10 @@ impl Setbacks {
                 (restrictions.unloaded, restrictions.alone) =
                     (resting && case.failed_to_load, case.runs_alone);
             }
-            if jobs.get(id).is_some_and(|job| job.restrictions != restrictions)
+            if jobs.get(id).is_some_and(|job| job.hints.restrictions != restrictions)
                 && let Some(job) = jobs.wake(id)
             {
-                job.restrictions = restrictions;
+                job.hints.restrictions = restrictions;
             }
         }
     }
@@ -199,7 +199,7 @@ impl Setbacks {
     /// Idle peers would steal it, but sick peers are the idlest of all.
     fn hand_on(&self, pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         jobs.for_each_running(|job| {
-            while job.restrictions.resting
+            while job.hints.restrictions.resting
                 && pool.queue.len_of(job.id) > 0
                 && let Some(receiver) = self.receiver(job, overlay, out)
                 && give(receiver, job, SMALL_GIFT, pool, out)

@@ -7,7 +7,8 @@ use crate::base::message::{Body, Comparison, Completeness, Differences, JobState
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
 use crate::overlay::Overlay;
-use crate::spread::{Difference, Downloads};
+use crate::spread::catalog::{Catalog, lacks};
+use crate::spread::{Difference, Spread};
 use crate::truth::Jobs;
 use crate::{JobId, PeerId, Time};
 use rand::Rng;
@@ -64,20 +65,21 @@ impl Passes {
         from: PeerId,
         Comparison { round, span, sketch, wants_reach }: Comparison,
         completeness: Completeness,
+        catalog: &Catalog,
         jobs: &Jobs,
         out: &mut Outbox,
     ) {
         let (mut parts, mut summaries, mut more) = (0, Vec::new(), None);
-        match jobs.digests().compare(span, sketch) {
+        match catalog.digests().compare(span, sketch) {
             Difference::Parts(bits) => parts = bits,
             Difference::Jobs(differing) => {
-                let mut listed = differing.filter_map(|job| jobs.get(job)?.listing(out));
+                let mut listed = differing.filter_map(|job| catalog.listing(jobs.get(job)?, out));
                 summaries.extend(listed.by_ref().take(PASS_PAGE));
                 more = listed.next().map(|summary| summary.job);
             }
         }
         let running = jobs.running().filter(|_| wants_reach);
-        let reach = running.filter_map(|job| Some((job.id, job.reach()?))).collect();
+        let reach = running.filter_map(|job| Some((job.id, job.search()?.reach()))).collect();
         let source = Source { incarnation: out.config().incarnation, completeness };
         let is_refilling = self.is_refilling();
         let differences = Differences { round, source, is_refilling, parts, summaries, more, reach };
@@ -89,9 +91,9 @@ impl Passes {
         &mut self,
         from: PeerId,
         answer: Differences,
+        spread: &mut Spread,
         jobs: &mut Jobs,
         overlay: &Overlay,
-        downloads: &mut Downloads,
         out: &mut Outbox,
     ) -> Option<Outcome> {
         let Differences { round, source, is_refilling, parts, summaries, more, reach } = answer;
@@ -102,8 +104,8 @@ impl Passes {
         let mut lacking = Vec::new();
         for summary in summaries.into_iter().take(PASS_PAGE) {
             let (job, state) = (summary.job, summary.state());
-            jobs.on_listing(from, summary, overlay, downloads, out);
-            if jobs.lacks(job, state) {
+            spread.on_listing(from, summary, jobs, overlay, out);
+            if jobs.get(job).is_none_or(|job| lacks(job, state)) {
                 lacking.push(job);
                 self.fetching.push_back((job, state, out.now() + out.timing.silence()));
             }
@@ -126,10 +128,12 @@ impl Passes {
     }
 
     /// A pass that is given up begins again at the next beat, and skips what it had already brought.
-    pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, catalog: &Catalog, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         while self
             .fetching
-            .pop_front_if(|(job, state, until)| out.now() > *until || !jobs.lacks(*job, *state))
+            .pop_front_if(|(job, state, until)| {
+                out.now() > *until || jobs.get(*job).is_some_and(|job| !lacks(job, *state))
+            })
             .is_some()
         {}
         self.under_way.retain(|&peer, pass| {
@@ -142,7 +146,7 @@ impl Passes {
             {
                 let (round, wants_reach) = (out.rng.random(), pass.is_catching_up && pass.so_far.is_none());
                 pass.asked = Some((round, out.now() + out.timing.silence()));
-                let sketch = jobs.digests().sketch(span);
+                let sketch = catalog.digests().sketch(span);
                 out.send(peer, Body::Comparison(Box::new(Comparison { round, span, sketch, wants_reach })));
             }
         }

@@ -9,11 +9,11 @@
 
 use super::passes::Outcome;
 use super::seeds::Seeds;
-use crate::base::message::{Body, Completeness};
+use crate::base::message::{Body, Completeness, Reach};
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
 use crate::overlay::Overlay;
-use crate::truth::{Jobs, SavePoint};
+use crate::truth::{Admission, Job, Jobs, SavePoint, Search};
 use crate::{JobId, Key, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -211,10 +211,18 @@ fn holds_what_all_had(
 
 fn holds_what_it_had(outcome: &Outcome, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
     let is_short = |&(job, reach): &(&JobId, _)| {
-        !overlay.is_leaf() && !jobs.get(*job).is_some_and(|job| job.has_reached(reach))
+        !overlay.is_leaf() && !jobs.get(*job).is_some_and(|job| has_reached(job, reach))
     };
     match outcome.lacking.first().or_else(|| outcome.reach.iter().find(is_short).map(|(job, _)| job)) {
         Some(&first) => Err(NotReady::Lacking { first, others: outcome.lacking.len().saturating_sub(1) }),
         None => Ok(()),
     }
+}
+
+fn has_reached(job: &Job, theirs: &Reach) -> bool {
+    let is_as_far = |Reach { plan, nodes }| {
+        if plan.id == theirs.plan.id { nodes >= theirs.nodes } else { plan > theirs.plan }
+    };
+    let has_no_room = !job.fit.suits_peers_like_this() || job.fit.admission == Admission::Waiting;
+    !job.is_running() || has_no_room || job.search().map(Search::reach).is_some_and(is_as_far)
 }

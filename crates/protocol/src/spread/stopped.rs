@@ -1,0 +1,94 @@
+//! How the progress of a stopped job becomes the same on every disk.
+//!
+//! A peer whose neighbour shows another fingerprint reads its own copy, merges the neighbour's, and writes the result.
+//! So the last seconds of work, both sides of a partition and a wiped disk all end in one copy, and then nothing is sent.
+
+use super::Files;
+use crate::base::message::{Body, KeptOffer};
+use crate::base::outbox::Outbox;
+use crate::base::snapshot::Snapshot;
+use crate::truth::Job;
+use crate::{JobId, PeerId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Only for jobs whose progress is in use.
+#[derive(Default)]
+pub struct Stopped(BTreeMap<JobId, Exchange>);
+
+#[derive(Default)]
+struct Exchange {
+    /// Neighbours that keep something else.
+    sources: BTreeMap<PeerId, KeptOffer>,
+    next_ask: Time,
+    askers: BTreeSet<PeerId>,
+}
+
+impl Stopped {
+    pub(super) fn on_offer(
+        &mut self,
+        from: PeerId,
+        offer: KeptOffer,
+        job: &mut Job,
+        files: &mut Files,
+        out: &Outbox,
+    ) {
+        if job.kept.wanted_plan() == Some(offer.plan.id) {
+            files.fetch_plan(from, job.id, offer.plan.id, out);
+            job.kept.load(out);
+        } else if job.kept.could_gain_from(offer) {
+            self.0.entry(job.id).or_default().sources.insert(from, offer);
+        }
+    }
+
+    pub fn on_asked(&mut self, by: PeerId, job: &mut Job, out: &Outbox) {
+        if job.kept.offer().is_some() {
+            self.0.entry(job.id).or_default().askers.insert(by);
+            job.kept.load(out);
+        }
+    }
+
+    pub fn on_ledgers(
+        &mut self,
+        from: PeerId,
+        ledgers: Snapshot,
+        job: &mut Job,
+        files: &mut Files,
+        out: &Outbox,
+    ) {
+        let offer = KeptOffer::of(&ledgers);
+        if job.kept.on_ledgers(ledgers) && job.kept.wanted_plan() == Some(offer.plan.id) {
+            self.on_offer(from, offer, job, files, out);
+        }
+    }
+
+    /// Keeps the job's progress in memory while a neighbour has something to add.
+    pub(super) fn judge_need(&mut self, job: &mut Job, out: &Outbox) {
+        let Some(Exchange { sources, .. }) = self.0.get_mut(&job.id) else { return };
+        sources.retain(|_, &mut offer| job.kept.could_gain_from(offer));
+        if !sources.is_empty() {
+            job.kept.load(out);
+        }
+    }
+
+    /// Asks for each fingerprint once, at home if it can.
+    pub(super) fn exchange(&mut self, job: &Job, out: &mut Outbox) {
+        let Some(Exchange { sources, next_ask, askers }) = self.0.get_mut(&job.id) else { return };
+        if !job.kept.is_in_use(out) {
+            if job.kept.is_at_rest() || job.kept.is_released() {
+                self.0.remove(&job.id);
+            }
+            return;
+        }
+        let askers = std::mem::take(askers);
+        if let Some(held) = job.kept.progress().filter(|_| !askers.is_empty()) {
+            out.multicast(askers, Body::Kept(job.id, held.ledgers.clone()));
+        }
+        if !sources.is_empty() && out.is_due(*next_ask) {
+            *next_ask = out.now() + out.timing.stopped_ledgers_gap();
+            let mut sources = Vec::from_iter(std::mem::take(sources));
+            sources.sort_by_key(|&(peer, offer)| (offer, out.is_abroad(peer)));
+            sources.dedup_by_key(|&mut (_, offer)| offer);
+            out.multicast(sources.into_iter().map(|(peer, _)| peer), Body::WantKept(job.id));
+        }
+    }
+}

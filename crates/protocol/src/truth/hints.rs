@@ -1,0 +1,125 @@
+//! What the layers above note about a job. It is kept with the job because it lasts as long as the job or its plan,
+//! and no verdict, ledger or record rests on any of it.
+
+use crate::base::claims::Claims;
+use crate::base::message::Subtree;
+use crate::base::outbox::Outbox;
+use crate::base::verdict::Mark;
+use crate::{PeerId, Time};
+use std::collections::BTreeMap;
+
+pub struct Hints {
+    /// For each part of the plan, or for `None`, the presolve, while there is no plan.
+    claims: BTreeMap<Option<u32>, Claims>,
+    watched_since: Time,
+    is_urgent: bool,
+    is_disturbed: bool,
+    /// When a worker here last started on it. Zero if none has.
+    pub last_served: Time,
+    /// Rounds of heuristics that idle threads have run on this plan.
+    pub heuristic_rounds: usize,
+    /// For each part, when its best solution is due at the leaves whose second parent this peer is.
+    pub second_copies: BTreeMap<u32, Time>,
+    pub restrictions: Restrictions,
+    pub need: Need,
+    /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
+    pub ended_at: Option<(PeerId, Mark)>,
+}
+
+/// What this peer's setbacks forbid it to do with a job.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Restrictions {
+    /// It starts no work.
+    pub resting: bool,
+    /// It does not even load the file or the plan.
+    pub unloaded: bool,
+    /// The job may have killed a peer. It takes turns with the others, so that the next death has one suspect.
+    pub alone: bool,
+}
+
+/// Why this peer wants a file that it lacks, which decides how soon it is fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// A client, or a peer that polls for one, is waiting for it.
+    Awaited,
+    Search,
+    /// The job is said to have ended, so the file only makes one more copy.
+    Copy,
+    /// Not even that: it is large, this peer is a leaf, and the relays keep it.
+    None,
+}
+
+impl Hints {
+    pub(super) fn new(out: &Outbox) -> Self {
+        Self {
+            claims: [(None, Claims::default())].into(),
+            watched_since: out.now(),
+            is_urgent: false,
+            is_disturbed: false,
+            last_served: Time::ZERO,
+            heuristic_rounds: 0,
+            second_copies: BTreeMap::new(),
+            restrictions: Restrictions::default(),
+            need: Need::Search,
+            ended_at: None,
+        }
+    }
+
+    pub(super) fn on_plan(&mut self, parts: u32, out: &Outbox) {
+        self.claims = (0..parts).map(|part| (Some(part), Claims::default())).collect();
+        (self.watched_since, self.heuristic_rounds) = (out.now(), 0);
+        self.second_copies.clear();
+        self.hurry();
+    }
+
+    pub(super) fn on_end(&mut self) {
+        self.claims.clear();
+        self.second_copies.clear();
+    }
+
+    /// `None` if the job has no such part now.
+    pub fn claims(&self, part: Option<u32>) -> Option<&Claims> {
+        self.claims.get(&part)
+    }
+
+    pub fn claims_mut(&mut self, part: Option<u32>) -> Option<&mut Claims> {
+        self.claims.get_mut(&part)
+    }
+
+    pub fn all_claims(&self) -> impl Iterator<Item = &Claims> {
+        self.claims.values()
+    }
+
+    /// Claims the subtree for this peer, or renews the claim.
+    pub fn claim(&mut self, Subtree { part, code }: &Subtree, generation: u32, out: &Outbox) {
+        debug_assert!(part.is_some() || code.is_empty(), "a presolve has no subtrees");
+        self.claims_mut(*part).into_iter().for_each(|claims| claims.claim(code, generation, out));
+    }
+
+    pub fn drop_claims_expired_before(&mut self, moment: Time) {
+        self.claims.values_mut().for_each(|claims| claims.drop_expired_before(moment));
+    }
+
+    /// When this peer first could have seen claims on the present plan, or on the presolve.
+    pub fn watched_since(&self) -> Time {
+        self.watched_since
+    }
+
+    /// Has this peer's news sent on without waiting for the beat.
+    pub fn hurry(&mut self) {
+        self.is_urgent = true;
+    }
+
+    pub fn take_urgency(&mut self) -> bool {
+        std::mem::take(&mut self.is_urgent)
+    }
+
+    /// Whether other peers' ledgers or claims have come in since this peer's workers were last reviewed.
+    pub fn is_disturbed(&self) -> bool {
+        self.is_disturbed
+    }
+
+    pub fn set_disturbed(&mut self, is_disturbed: bool) {
+        self.is_disturbed = is_disturbed;
+    }
+}

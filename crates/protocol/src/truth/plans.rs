@@ -1,0 +1,189 @@
+//! Which plan to search.
+//!
+//! A job may be presolved twice, and the two ledgers never merge (rule 3). Every peer moves to the greatest
+//! [`PlanOffer`] that it can get hold of, so all converge on the plan with the most work behind it.
+
+use super::Search;
+use super::fit::Fit;
+use crate::base::load::Input;
+use crate::base::message::PlanOffer;
+use crate::base::outbox::Outbox;
+use crate::base::snapshot::Snapshot;
+use crate::{BlobId, Bytes, Effect, JobId, Key, Load, MAX_BLOB_BYTES, Time};
+use search::Instance;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Plans {
+    search: Option<Search>,
+    /// The best offer not yet adopted, and when it was last made.
+    wanted: Option<(PlanOffer, Time)>,
+    bytes: Option<(BlobId, Bytes)>,
+    opening: bool,
+    /// This peer's ledgers from before the boot, or from the job that this one resumes, until their plan is adopted.
+    checkpoint: Option<Snapshot>,
+    reading_disk: bool,
+    /// The plan that others are searching, if this peer has no memory for it.
+    declined: Option<BlobId>,
+    has_ended: bool,
+}
+
+impl Plans {
+    pub fn search(&self) -> Option<&Search> {
+        self.search.as_ref()
+    }
+
+    pub fn search_mut(&mut self) -> Option<&mut Search> {
+        self.search.as_mut()
+    }
+
+    /// Whether a plan is on its way, so that presolving again would be a waste.
+    pub fn is_awaited(&self) -> bool {
+        self.wanted.is_some() || self.is_in_hand() || self.reading_disk
+    }
+
+    pub fn declined(&self) -> Option<BlobId> {
+        self.declined
+    }
+
+    /// The plan to fetch from other peers.
+    pub fn missing(&self) -> Option<BlobId> {
+        self.wanted.filter(|_| !self.is_in_hand()).map(|(wanted, _)| wanted.id)
+    }
+
+    /// Returns whether it should be fetched.
+    pub fn on_offer(&mut self, offer: PlanOffer, fit: &Fit, out: &Outbox) -> bool {
+        self.want(offer, fit, out) && !self.is_in_hand()
+    }
+
+    /// A plan from the disk or from a download.
+    pub fn on_bytes(&mut self, id: BlobId, bytes: Bytes) {
+        if self.wanted.is_some_and(|(wanted, _)| wanted.id == id) {
+            self.bytes = Some((id, bytes));
+        }
+    }
+
+    /// After a boot: first the ledgers, and then the plan that they name.
+    pub(super) fn read_disk(&mut self, job: JobId, out: &mut Outbox) {
+        self.reading_disk = true;
+        out.emit(Effect::Read(Key::Ledgers(job)));
+    }
+
+    pub(super) fn on_ledgers_read(
+        &mut self,
+        job: JobId,
+        ledgers: Option<Snapshot>,
+        fit: &Fit,
+        out: &mut Outbox,
+    ) {
+        self.reading_disk = ledgers.as_ref().is_some_and(|saved| self.want(saved.plan, fit, out));
+        if self.reading_disk {
+            out.emit(Effect::Read(Key::Plan(job)));
+        }
+        ledgers.into_iter().for_each(|saved| self.add_checkpoint(saved));
+    }
+
+    pub(super) fn on_plan_read(&mut self, bytes: Option<Bytes>) {
+        self.reading_disk = false;
+        bytes.into_iter().for_each(|bytes| self.on_bytes(BlobId::of(&bytes), bytes));
+    }
+
+    /// Carries on from a stopped job's ledgers, unless a greater plan is known.
+    pub(super) fn take_up(&mut self, ledgers: Snapshot, plan: Bytes, fit: &Fit, out: &Outbox) {
+        if self.want(ledgers.plan, fit, out) {
+            self.on_bytes(ledgers.plan.id, plan);
+        }
+        self.add_checkpoint(ledgers);
+    }
+
+    /// `None` if it failed to open.
+    pub(super) fn on_opened(&mut self, id: Option<BlobId>) {
+        self.opening = false;
+        self.bytes.take_if(|(held, _)| Some(*held) == id);
+    }
+
+    /// A plan that is open now is no longer wanted. Returns its offer if it should replace the one that is searched.
+    pub(super) fn weigh(&mut self, id: BlobId) -> Option<PlanOffer> {
+        let wanted = self.wanted.take_if(|(wanted, _)| wanted.id == id);
+        let offer = wanted.map_or(PlanOffer { work: 0, id }, |(wanted, _)| wanted);
+        let is_better = self.held().is_none_or(|held| held.id != id && held < offer);
+        (is_better && !self.has_ended).then_some(offer)
+    }
+
+    pub(super) fn adopt(&mut self, mut search: Search) {
+        debug_assert!(
+            !self.has_ended && self.held() < Some(search.offer()),
+            "plans only grow, so peers converge"
+        );
+        if let Some(checkpoint) = self.checkpoint.take_if(|saved| saved.plan.id == search.offer().id) {
+            search.restore(checkpoint);
+        }
+        self.search = Some(search);
+    }
+
+    /// Returns what was searched.
+    pub(super) fn end(&mut self) -> Option<Search> {
+        std::mem::replace(self, Self { has_ended: true, ..Self::default() }).search
+    }
+
+    /// A plan is opened with the `instance`, if the peer may do that now.
+    pub(super) fn advance(
+        &mut self,
+        job: JobId,
+        instance: Option<&Arc<dyn Instance>>,
+        fit: &Fit,
+        out: &mut Outbox,
+    ) {
+        if self.search.is_none() && !fit.suits_peers_like_this() {
+            *self = Self { declined: self.declined, has_ended: self.has_ended, ..Self::default() };
+        }
+        // An offer that nobody repeats came from peers that are gone.
+        let (in_hand, held) = (self.is_in_hand(), self.held());
+        self.wanted.take_if(|(wanted, offered)| {
+            held >= Some(*wanted) || (!in_hand && out.since(*offered) > out.timing.lease())
+        });
+        if let (Some(instance), Some((id, bytes)), false) = (instance, self.bytes.clone(), self.opening) {
+            self.opening = true;
+            out.emit(Effect::Load(Load {
+                job,
+                input: Input::Plan { id, bytes, instance: instance.clone() },
+            }));
+        }
+    }
+
+    fn held(&self) -> Option<PlanOffer> {
+        self.search().map(Search::offer)
+    }
+
+    fn is_in_hand(&self) -> bool {
+        self.bytes.is_some() || self.opening
+    }
+
+    fn want(&mut self, offer: PlanOffer, fit: &Fit, out: &Outbox) -> bool {
+        if let Some(search) = &mut self.search
+            && (search.offer().id == offer.id || search.offer() > offer)
+        {
+            search.raise_offer(offer);
+            return false;
+        }
+        if self.search.is_none() && !fit.suits_peers_like_this() {
+            self.declined = Some(offer.id);
+            return false;
+        }
+        let wanted = self.wanted.map(|(wanted, _)| wanted);
+        let beaten = wanted.is_some_and(|wanted| wanted > offer && wanted.id != offer.id);
+        if beaten || self.has_ended || offer.id.length as usize > MAX_BLOB_BYTES {
+            return false;
+        }
+        self.wanted = Some((wanted.map_or(offer, |wanted| wanted.max(offer)), out.now()));
+        true
+    }
+
+    fn add_checkpoint(&mut self, ledgers: Snapshot) {
+        match (&mut self.search, &mut self.checkpoint) {
+            (Some(search), _) if search.offer().id == ledgers.plan.id => search.restore(ledgers),
+            (_, Some(held)) => held.merge(ledgers),
+            (_, held) => *held = Some(ledgers),
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! A job as clients see it.
+
+use super::Job;
+use crate::base::outbox::Outbox;
+use crate::base::verdict::{End, EndKind, Mark, Verdict};
+use crate::{Acknowledged, JobSample, JobView, Status};
+use search::Standing;
+
+pub fn job_sample(job: &Job, out: &Outbox) -> JobSample {
+    let Standing { upper_bound, lower_bound, share_done, .. } = job.standing();
+    let costs = job.search().map(|_| upper_bound).into_iter();
+    let cost = costs.chain(job.verdict().best.as_ref().map(|best| best.cost)).min();
+    JobSample { elapsed: job.elapsed(out), cost, lower_bound, share_done }
+}
+
+pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {
+    debug_assert!(job.verdict().mark().covers(shown.mark()), "a peer shows only what it holds");
+    let Mark { cost, end, .. } = shown.mark();
+    let figures = shown.end.as_ref().or(job.verdict().end.as_ref());
+    let standing = match figures {
+        Some(&End { lower_bound, nodes, .. }) => Standing { lower_bound, nodes, ..Standing::default() },
+        None => job.standing(),
+    };
+    let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
+    // Presolve offers a solution at once. Unlike a claim or a plan, one that was shown never goes back (rule 9).
+    let unended = if shown.best.is_some() { Status::Running } else { Status::Queued };
+    JobView {
+        job: job.id,
+        options: job.spec.options.clone(),
+        status: end.map_or(unended, EndKind::status),
+        best: shown.best.clone(),
+        cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),
+        acknowledged,
+        lower_bound: standing.lower_bound.min(cost),
+        nodes: standing.nodes.max(proved.into()),
+        share_done: if proved { 1.0 } else { standing.share_done },
+        elapsed: job.elapsed(out),
+        ended_by: shown.end.as_ref().and_then(|end| end.by.0),
+        failure: shown.end.as_ref().and_then(|end| end.failure.clone()),
+    }
+}
