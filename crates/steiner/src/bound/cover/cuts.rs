@@ -3,17 +3,21 @@
 //! The tree enters such a set through a non-terminal on its rim, or by a dear arc. Other rows may have counted on
 //! that arc's cost already, so the arc becomes a column of its own, in every row that it can meet.
 
-use super::model::{DearArc, HARD, Model, Row};
+use super::model::{DearArc, HARD, MOST_MEMBERS, Model, Row};
 use crate::bound::arc;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Graph, Neighbour, Vertex};
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
 
 /// A set is loose if the way out of it costs this part of a typical price more than the ways within.
-const LEAST_SURCHARGE: f32 = 0.125;
+const LEAST_SURCHARGE: f32 = 1.0 / 32.0;
 /// A cut is worth its row if the shares miss it by this much.
 const LEAST_VIOLATION: f32 = 0.15;
+/// Each of its arcs slows every sweep, so the cheapest must cost this part of a typical price for each.
+const PRICE_PER_ARC: f32 = 1.0 / 256.0;
 /// Each cut takes a pass over the graph.
-const MOST_AT_ONCE: usize = 16;
+const MOST_AT_ONCE: usize = 64;
 /// The cuts may name this many vertices and arcs for each edge of the graph.
 const MEMORY: usize = 16;
 
@@ -21,6 +25,8 @@ const MEMORY: usize = 16;
 struct Loose {
     holds: Vec<bool>,
     level: i64,
+    /// Of both.
+    hash: u64,
 }
 
 /// Where a search from the root stopped, short of a loose set.
@@ -49,11 +55,13 @@ impl Model {
     fn loose_sets(&self, graph: &Graph, is_chosen: impl Fn(Vertex) -> bool) -> Vec<Loose> {
         let vertices = 0..graph.vertex_count() as Vertex;
         let mut found = Vec::new();
-        let mut report = |sets: &mut DisjointSets, name: Vertex, level: i64| {
-            if found.len() < MOST_AT_ONCE && sets.find(self.root) != name {
+        let mut report = |sets: &mut DisjointSets, hashes: &[u64], name: Vertex, level: i64| {
+            let hash = hashes[name as usize] ^ level as u64;
+            if found.len() < MOST_AT_ONCE && sets.find(self.root) != name && !self.settled.contains(&hash) {
                 found.push(Loose {
                     holds: vertices.clone().map(|vertex| sets.find(vertex) == name).collect(),
                     level,
+                    hash,
                 });
             }
         };
@@ -61,7 +69,10 @@ impl Model {
         let mut edges: Vec<_> = edges.filter(|(_, ends)| ends.iter().all(|&end| is_chosen(end))).collect();
         edges.sort_unstable();
         let mut sets = DisjointSets::new(vertices.len());
-        // The level at which each set was formed. Single vertices and sets of terminals have their rows already.
+        let mut random = Pcg64Mcg::new(1);
+        let mut hashes: Vec<u64> = vertices.clone().map(|_| random.random()).collect();
+        // The level at which each set was formed. Single vertices and small sets of terminals have their rows already.
+        let mut sizes = vec![1; vertices.len()];
         let mut formed: Vec<Option<i64>> = vec![None; vertices.len()];
         for (level, ends) in edges {
             let names = ends.map(|end| sets.find(end));
@@ -70,17 +81,20 @@ impl Model {
             }
             let is_far = |since: &i64| (level - since) as f32 > LEAST_SURCHARGE * self.typical_price;
             for name in names {
-                if let Some(since) = formed[name as usize].filter(is_far) {
-                    report(&mut sets, name, since.midpoint(level));
+                if formed[name as usize].as_ref().is_some_and(is_far) {
+                    report(&mut sets, &hashes, name, level - 1);
                 }
             }
             sets.join(names);
+            hashes[names[0] as usize] ^= hashes[names[1] as usize];
+            sizes[names[0] as usize] += sizes[names[1] as usize];
             let is_mixed = |&name: &Vertex| formed[name as usize].is_some() || !graph.is_terminal(name);
-            formed[names[0] as usize] = names.iter().any(is_mixed).then_some(level);
+            formed[names[0] as usize] =
+                (names.iter().any(is_mixed) || sizes[names[0] as usize] > MOST_MEMBERS).then_some(level);
         }
         for name in vertices.clone() {
             if let Some(since) = formed[name as usize].filter(|_| sets.find(name) == name) {
-                report(&mut sets, name, since + self.typical_price as i64 / 2);
+                report(&mut sets, &hashes, name, since + self.typical_price as i64);
             }
         }
         found
@@ -110,11 +124,13 @@ impl Model {
         }
         border.rim.sort_unstable();
         border.rim.dedup();
-        // A vertex that has only dear ways in is harder to pass than to buy, so its arcs make the stronger row.
+        // A vertex that has only dear ways in, from terminals, is harder to pass than to buy, so its arcs make the stronger row.
         border.rim.retain(|&head| {
             let ways_in =
                 || graph.neighbours(head).iter().filter(|from| border.is_outside[from.vertex as usize]);
-            let is_easy = ways_in().any(|from| (self.spare(head, from) as f32) < self.typical_price / 2.0);
+            let is_easy = ways_in().any(|from| {
+                !graph.is_terminal(from.vertex) || (self.spare(head, from) as f32) < self.typical_price / 2.0
+            });
             border.crossing.extend(ways_in().filter(|_| !is_easy).map(|&from| (head, from)));
             is_easy
         });
@@ -136,19 +152,23 @@ impl Model {
         members.swap(0, first);
         let violation = share(members[0]) - rim.iter().copied().map(share).sum::<f32>();
         let is_known = |row: &Row| row.members == members && row.choices == rim;
-        let is_cheap = |&(head, from): &(Vertex, Neighbour)| {
-            (self.spare(head, &from) as f32) < LEAST_SURCHARGE / 4.0 * self.typical_price
-        };
-        if violation < LEAST_VIOLATION
-            || crossing.iter().any(is_cheap)
-            || self.rows[self.first_cut..].iter().any(is_known)
-        {
+        let mut ways_in: Vec<_> =
+            crossing.into_iter().map(|(head, from)| self.dear_arc(graph, head, from)).collect();
+        ways_in.sort_unstable_by_key(|arc| arc.ends);
+        ways_in.dedup_by_key(|arc| arc.ends);
+        let least_price = self.typical_price * PRICE_PER_ARC * ways_in.len() as f32;
+        let is_useless = ways_in.iter().any(|arc| (arc.price as f32) < least_price)
+            || self.rows[self.first_cut..].iter().any(is_known);
+        if violation < LEAST_VIOLATION {
+            return;
+        } else if self.settled.len() > MEMORY * graph.edges().len() {
+            self.settled.clear();
+        }
+        self.settled.insert(set.hash);
+        if is_useless {
             return;
         }
-        let mut arcs: Vec<u32> =
-            crossing.into_iter().map(|(head, from)| self.column_of(graph, head, from)).collect();
-        arcs.sort_unstable();
-        arcs.dedup();
+        let arcs = ways_in.into_iter().map(|arc| self.column_of(arc)).collect();
         self.rows.push(Row { members, choices: rim, arcs, penalty: HARD });
     }
 
@@ -156,7 +176,7 @@ impl Model {
         self.spare[arc(from.edge, from.vertex, head)]
     }
 
-    fn column_of(&mut self, graph: &Graph, head: Vertex, mut from: Neighbour) -> u32 {
+    fn dear_arc(&self, graph: &Graph, head: Vertex, mut from: Neighbour) -> DearArc {
         // A non-terminal's arcs from terminals cross the same rows, so the cheapest of like ones stands for them all.
         if !graph.is_terminal(head) && graph.is_terminal(from.vertex) {
             let size = |from: &Neighbour| self.spare(head, from).checked_ilog2();
@@ -166,13 +186,17 @@ impl Model {
                 .filter(|other| graph.is_terminal(other.vertex) && size(other) == size(&from));
             from = alike.copied().min_by_key(|other| self.spare(head, other)).unwrap_or(from);
         }
-        let tail = from.vertex;
+        DearArc { ends: [from.vertex, head], price: self.spare(head, &from) }
+    }
+
+    fn column_of(&mut self, arc: DearArc) -> u32 {
+        let [tail, head] = arc.ends;
         self.work += self.dear_arcs.len() as u64;
         if let Some(known) = self.dear_arcs.iter().position(|known| known.ends == [tail, head]) {
             return known as u32;
         }
         let column = self.dear_arcs.len() as u32;
-        self.dear_arcs.push(DearArc { ends: [tail, head], price: self.spare(head, &from) });
+        self.dear_arcs.push(arc);
         for row in self.rows[..self.first_cut].iter_mut().filter(|row| !row.choices.is_empty()) {
             if row.members.contains(&head) && !row.members.contains(&tail) && !row.choices.contains(&tail) {
                 row.arcs.push(column);

@@ -17,15 +17,17 @@ use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::Tree;
 use proof::format::{Layer, Move};
 use search::Cost;
+use std::collections::HashSet;
 
 /// The bits of the dearest edge, once it is scaled.
 const COST_BITS: u32 = 36;
 /// The penalty of a row that no tree can fail. No multiplier is larger.
 pub(super) const HARD: i64 = 2 << COST_BITS;
 /// Larger sets are left to dual ascent, so that the rows take little more memory than the graph.
-const MOST_MEMBERS: usize = 8;
-/// How many typical prices of a tree the plainest model may miss, and still be worth a search.
-const MOST_UNSEEN: f32 = 8.0;
+pub(super) const MOST_MEMBERS: usize = 8;
+/// The typical prices that a model without floors and cuts may miss in a tree: in all, and for each non-terminal.
+const UNSEEN: f32 = 8.0;
+const UNSEEN_EACH: f32 = 0.25;
 /// The floors that are tried are this many quantiles of the edges' costs.
 const FLOORS: usize = 16;
 
@@ -55,6 +57,8 @@ pub struct Model {
     /// From `first_cut` on they were found in the search.
     pub(super) rows: Vec<Row>,
     pub(super) first_cut: usize,
+    /// The hashes of the sets that have their cut, or can have none.
+    pub(super) settled: HashSet<u64>,
     pub(super) dear_arcs: Vec<DearArc>,
     /// The raised cost of each edge, and the price that each arc would have as a dear one.
     pub(super) costs: Vec<i64>,
@@ -83,7 +87,10 @@ impl Model {
     /// Whether it prices `tree` nearly in full. If not, a search would have to list the many trees that it underrates.
     pub fn is_close(graph: &Graph, tree: &Tree) -> bool {
         let model = Self::new(graph, 0, &Notes::default(), &|| false);
-        let value = model.value(graph, &tree.vertices(graph)) + (MOST_UNSEEN * model.typical_price) as i64;
+        let vertices = tree.vertices(graph);
+        let used = graph.non_terminals().filter(|&vertex| vertices[vertex as usize]).count();
+        let allowed = (UNSEEN + UNSEEN_EACH * used as f32) * model.typical_price;
+        let value = model.value(graph, &vertices) + allowed as i64;
         model.scale.undo(value) >= tree.cost
     }
 
@@ -119,6 +126,7 @@ impl Model {
             typical_price: 1.0,
             rows: Vec::new(),
             first_cut: 0,
+            settled: HashSet::new(),
             dear_arcs: Vec::new(),
             costs: Vec::new(),
             spare: Vec::new(),
@@ -170,6 +178,10 @@ impl Model {
             // The root is never served, so a floor above its edge would only lose.
             let from_root = around().find(|next| next.vertex == self.root).map_or(floor, |next| next.cost);
             let floor = self.scale.apply(floor.min(from_root));
+            // A raised edge that the tree has no use for is lost for good, so large steps are left to cuts.
+            if around().any(|next| 3 * costs[next.edge as usize] < 2 * floor) {
+                continue;
+            }
             for next in around() {
                 let cost = &mut costs[next.edge as usize];
                 if *cost < floor {

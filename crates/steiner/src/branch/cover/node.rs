@@ -204,7 +204,7 @@ impl Node {
         if is_whole {
             self.offer(context);
         }
-        if (is_whole || depth == 0 || self.work() >= self.next_separation) && self.separate() {
+        if (is_whole || depth == 0 || self.work() >= self.next_separation) && self.separate(is_whole) {
             return Some(Progress::NewRows);
         } else if !is_whole {
             return None;
@@ -215,10 +215,12 @@ impl Node {
     }
 
     /// Gives the model cuts that the LP violates, and says whether there were any.
-    fn separate(&mut self) -> bool {
+    fn separate(&mut self, is_whole: bool) -> bool {
         let (shares, before) = (self.shares(), self.work());
+        let supports = if is_whole { &[0.5] } else { &SUPPORTS[..] };
         let has_grown =
-            SUPPORTS.map(|least| self.model.separate(&self.part.graph, &shares, least)).contains(&true);
+            supports.iter().filter(|&&least| self.model.separate(&self.part.graph, &shares, least)).count()
+                > 0;
         self.next_separation = self.work() + (PATIENCE * (self.work() - before)).max(self.work() / ROUNDS);
         if has_grown {
             self.ancestors = Hints::default();
@@ -251,7 +253,7 @@ impl Node {
         if self.notes.are_wanted() {
             self.ascend(&|| false);
         }
-        self.separate();
+        self.separate(true);
         Progress::Closed
     }
 
