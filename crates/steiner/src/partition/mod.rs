@@ -9,6 +9,8 @@ use crate::bits::ones;
 pub const MOST_PLACES: usize = 15;
 /// Every place.
 const ONES: u64 = u64::MAX / 15;
+/// Every place in a block of its own.
+const ALONE: u64 = 0x0fed_cba9_8765_4321;
 
 /// Four bits for each place in the bag: zero if it is unused, or else one more than its block's first place.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,7 +47,7 @@ impl Partition {
 
     /// Each of the places that is not used yet becomes a block of its own.
     pub fn with(self, set: Places) -> Self {
-        Self(self.0 | ((set & !self.used()) * 15) & 0x0fed_cba9_8765_4321)
+        Self(self.0 | ((set & !self.used()) * 15) & ALONE)
     }
 
     /// Both places must be used.
@@ -57,7 +59,24 @@ impl Partition {
 
     /// Pairs of a block's first place and each of its others.
     pub fn links(self) -> impl Iterator<Item = [u8; 2]> {
-        members(self.used()).map(move |place| [self.leader(place), place]).filter(|[a, b]| a != b)
+        members(self.used() & !self.firsts()).map(move |place| [self.leader(place), place])
+    }
+
+    pub fn leaders(self) -> impl Iterator<Item = u8> {
+        members(self.firsts())
+    }
+
+    /// The edges that a forest on just these places would have.
+    pub fn link_count(self) -> u32 {
+        (self.used() & !self.firsts()).count_ones()
+    }
+
+    fn firsts(self) -> Places {
+        !nonzero(self.0 ^ ALONE) & ONES & self.used()
+    }
+
+    pub fn without_block(self, leader: u8) -> Self {
+        Self(self.0 & !(self.block(leader) * 15))
     }
 
     /// That of two forests together.

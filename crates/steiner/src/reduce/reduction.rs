@@ -63,7 +63,7 @@ impl Reduction {
             Self::Shallow => (5_000.0, 0.1),
             Self::Deep => (15_000.0, 0.1),
             Self::SmallSides => (15_500.0, 0.1),
-            Self::MediumSides | Self::LargeSides => (f64::INFINITY, 0.1),
+            Self::MediumSides | Self::LargeSides => (f64::INFINITY, LEAST_HOPE),
         }
     }
 
@@ -148,11 +148,11 @@ impl Yield {
         *self = Self { work_per_edge: work as f64 / edges as f64, rate, unchanged: 1.0, has_run: true };
     }
 
-    /// Until it has run, it is judged by a pass at the scale below.
+    /// Until it has run, it is judged by the passes at the scale below.
     pub fn expect_like(&mut self, smaller: Self) {
         if !self.has_run {
             self.work_per_edge = LARGER_WORK * smaller.work_per_edge;
-            self.rate = smaller.rate.max(LEAST_HOPE);
+            self.rate = self.rate.max(smaller.rate);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::share::share_out;
 use std::hash::BuildHasher;
 
 /// The waiting method's forecast may be this many times too low. A side gets that many times its share of it.
-const ALLOWANCE: f64 = 4.0;
+const ALLOWANCE: f64 = 8.0;
 
 pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
     let Some((graph, tree)) = piece.snapshot() else { return };
@@ -94,7 +94,7 @@ mod tests {
     /// The race's trees go by the numbers of the edges.
     #[test]
     fn a_race_that_goes_on_keeps_its_network() {
-        let (_, graph) = districts(2, 4, 0);
+        let (_, graph) = districts(2, 4, 1..=3, 0);
         let mut piece = start(&graph, 0);
         let (graph, tree) = piece.snapshot().unwrap();
         let race = Race::new(graph.clone(), tree, 0, Form::default(), Settings::default(), &Notes::default());
@@ -108,7 +108,7 @@ mod tests {
     fn it_keeps_the_optimum() {
         let (mut deleted, mut contracted) = (0, 0);
         for seed in 0..800 {
-            let (mut case, graph) = districts(3 + seed as u32 % 2, 8 - seed as u32 % 2, seed);
+            let (mut case, graph) = districts(3 + seed as u32 % 2, 8 - seed as u32 % 2, 1..=3, seed);
             let optimum = case.optimum().unwrap();
             let mut piece = start(&graph, seed);
             with_run(|run| reduce(&mut piece, SideSize { edges: 64, cases: 52, least_edges: 0 }, run));

@@ -8,6 +8,8 @@ use crate::graph::{Graph, Vertex};
 
 const NONE: u32 = u32::MAX;
 const SOURCE: u32 = u32::MAX - 1;
+/// A cut is also kept if the next of its size lies beyond one part in this many of the graph, as in a ring of districts.
+const LEAP: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) enum Seed {
@@ -53,7 +55,9 @@ impl<'a> Flow<'a> {
         for seed in seeds {
             let known = self.reached.len();
             let mut end = self.add(seed);
-            cuts.extend(end.map(|_| self.behind(known)));
+            if end.is_some() || (self.reached.len() - known) * LEAP > self.parent.len() {
+                cuts.push(self.behind(known));
+            }
             while let Some(exit) = end.filter(|_| value <= most) {
                 (end, value) = (self.augment(exit), value + 1);
             }

@@ -6,15 +6,16 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 /// Connected and simple. Each district also takes in some earlier vertices, and at times the very first.
-pub(crate) fn districts(count: u32, size: u32, seed: u64) -> (Case, Graph) {
+pub(crate) fn districts(count: u32, size: u32, shared: RangeInclusive<u32>, seed: u64) -> (Case, Graph) {
     let random = &mut Pcg64Mcg::seed_from_u64(seed);
     let costs = [1..=1, 1..=3, 4..=7, 1..=30, 100..=110, 1 << 44..=1 << 45].choose(random).unwrap().clone();
     let (has_exchange, served) = (random.random_ratio(1, 4), random.random_range(0.35..0.7));
     let mut pairs = BTreeSet::new();
     for first in (0..count).map(|district| district * size) {
-        let shared = if first == 0 { 0 } else { random.random_range(1..=3) };
+        let shared = if first == 0 { 0 } else { random.random_range(shared.clone()) };
         let mut members: Vec<u32> = (first..first + size).collect();
         members.extend((0..shared).map(|_| random.random_range(first.saturating_sub(2 * size)..first)));
         members.extend(has_exchange.then_some(0));

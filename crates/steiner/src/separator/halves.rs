@@ -1,16 +1,18 @@
 //! Finds ways to cut a region in two, and estimates what solving the halves would take.
 
-use super::crossings::{Crossings, MOST_CROSSINGS, MOST_WIDTH};
+use super::crossings::{self, MOST_CROSSINGS, MOST_WIDTH};
 use super::cuts::{Flow, Seed};
 use super::region::Region;
-use super::table::Table;
 use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::pass_work;
+use crate::partition::MOST_PLACES;
 use rand::Rng;
 
-/// The cases that need a search are about this power of all.
-const SEARCHED: f64 = 0.6;
+/// The share of a region's work that goes into looking for cuts.
+pub(super) const LOOKING: f64 = 0.02;
+/// For each crossing, the work of taking in a search's result.
+const CROSSING_WORK: f64 = 1_000.0;
 /// For each edge.
 const EASY_WORK: f64 = 30_000.0;
 
@@ -24,7 +26,7 @@ pub(super) struct Extent {
 impl Extent {
     /// About how many of its cases will need a search.
     pub fn searches(self) -> f64 {
-        (self.cases as f64).powf(SEARCHED)
+        (2.5 * (self.cases as f64).powf(0.25)).min(self.cases as f64)
     }
 
     /// The work of a search that need not branch.
@@ -32,10 +34,14 @@ impl Extent {
         EASY_WORK * self.edges as f64
     }
 
+    /// For each search.
+    pub fn table_work(self) -> f64 {
+        CROSSING_WORK * self.cases as f64
+    }
+
     /// `growth` is the logarithm of the factor by which each edge makes a search longer.
     pub fn work(self, growth: f64) -> f64 {
-        let search = self.easy_work() * (growth * self.edges as f64).exp();
-        self.searches() * search + Table::setup_work(self.cases) as f64
+        self.searches() * (self.easy_work() * (growth * self.edges as f64).exp() + self.table_work())
     }
 }
 
@@ -63,7 +69,8 @@ impl Halves {
         for next in behind.iter().flat_map(|&vertex| graph.neighbours(vertex)) {
             sides[next.edge as usize] = true;
         }
-        let extent = |side: bool| {
+        let mut on_boundary = vec![false; graph.vertex_count()];
+        let mut extent = |side: bool| {
             let (mut boundary, mut has_terminal) = ([0, 0], false);
             for vertex in 0..graph.vertex_count() as Vertex {
                 let around = graph.neighbours(vertex);
@@ -71,16 +78,30 @@ impl Halves {
                 if own == around.len() && vertex as usize >= region.width {
                     has_terminal |= graph.is_terminal(vertex);
                 } else if own > 0 {
+                    on_boundary[vertex as usize] = true;
                     boundary[usize::from(graph.is_terminal(vertex))] += 1;
                 }
             }
-            let cases = Crossings::count(boundary[1], boundary[0]);
+            let cases = crossings::count(boundary[1], boundary[0]);
             let edges = sides.iter().filter(|&&other| other == side).count();
             (has_terminal && cases <= MOST_CROSSINGS).then_some(Extent { edges, cases })
         };
         let extents = [extent(false)?, extent(true)?];
-        Some(Self { sides, extents })
+        (on_boundary.iter().filter(|&&is_on| is_on).count() <= MOST_PLACES).then_some(Self { sides, extents })
     }
+}
+
+/// The cheapest of `best` and of what one more try finds.
+pub(super) fn better(
+    best: Option<Halves>,
+    region: &Region,
+    growth: f64,
+    random: &mut impl Rng,
+    work: &mut u64,
+) -> Option<Halves> {
+    best.into_iter()
+        .chain(halves(region, random, work))
+        .min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)))
 }
 
 /// The cuts between a random vertex and one far from it.

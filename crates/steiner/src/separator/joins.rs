@@ -1,9 +1,8 @@
 //! Puts the regions' costs together, up the tree of cuts that made them: the cheapest choice of one crossing for
-//! each region, such that all are connected.
+//! each region, such that all make one tree.
 //!
 //! Each node keeps only a representative set of its crossings, so a join takes 4^k steps and not Bell(k) squared.
 
-use super::crossings::Crossing;
 use super::region::Region;
 use crate::graph::{TOO_DEAR, Vertex};
 use crate::partition::{Basis, Partition};
@@ -36,9 +35,18 @@ struct Node {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
     cost: Cost,
+    /// How many of the costs in it are mere bounds. Of two equal choices, the one with more forests wins.
+    unknowns: u32,
     crossing: Partition,
-    /// The entries of its halves, or in a leaf the number of its crossing.
-    sources: [usize; 2],
+    /// The entries of its halves.
+    sources: [u32; 2],
+}
+
+/// How a leaf and all the others cross its boundary.
+pub(super) struct Choice {
+    pub region: RegionId,
+    pub inside: Partition,
+    pub outside: Partition,
 }
 
 impl Joins {
@@ -61,10 +69,20 @@ impl Joins {
         ids
     }
 
-    /// Gives a leaf a cost for each of its crossings, and returns the work.
-    pub fn set(&mut self, mut id: RegionId, which: Costs, crossings: &[Partition], costs: Vec<Cost>) -> u64 {
-        let entry = |(number, cost)| Entry { cost, crossing: crossings[number], sources: [number; 2] };
-        let (mut entries, mut work): (Vec<_>, _) = (costs.into_iter().enumerate().map(entry).collect(), 0);
+    /// Gives a leaf's crossings their costs, each with whether a forest is known for it. Returns the work.
+    pub fn set(
+        &mut self,
+        mut id: RegionId,
+        which: Costs,
+        costs: impl Iterator<Item = (Partition, Cost, bool)>,
+    ) -> u64 {
+        let entry = |(crossing, cost, is_known): (_, _, bool)| Entry {
+            cost,
+            unknowns: (!is_known).into(),
+            crossing,
+            sources: [0; 2],
+        };
+        let (mut entries, mut work): (Vec<_>, _) = (costs.map(entry).collect(), 0);
         loop {
             work += keep_representatives(&mut entries);
             let node = &mut self.0[id];
@@ -77,42 +95,63 @@ impl Joins {
 
     fn join(&self, id: RegionId, which: Costs, work: &mut u64) -> Vec<Entry> {
         let [first, second] = self.0[id].halves.unwrap_or_default().map(|half| -> Vec<_> {
-            let Node { places_above, entries, .. } = &self.0[half];
-            let moved = |entry: &Entry| entry.crossing.moved(|place| places_above[usize::from(place)]);
-            entries[which as usize].iter().map(|entry| (moved(entry), entry.cost)).enumerate().collect()
+            (0..)
+                .zip(&self.0[half].entries[which as usize])
+                .map(|(index, &entry)| (index, self.raised(half, entry)))
+                .collect()
         });
-        *work += 60 * (first.len() * second.len()) as u64;
+        *work += 40 * (first.len() * second.len()) as u64;
         let mut cheapest = FxHashMap::<Partition, Entry>::default();
         for (&(a, left), &(b, right)) in first.iter().flat_map(|a| second.iter().map(move |b| (a, b))) {
-            let united = left.0.united(right.0);
+            let united = left.crossing.united(right.crossing);
             // Every region has terminals outside it, so no block may end within one.
             let crossing = match id {
+                _ if united.link_count() < left.crossing.link_count() + right.crossing.link_count() => None,
                 0 => united.is_one_block().then(Partition::default),
                 _ => united.narrowed(&self.0[id].places_below),
             };
             if let Some(crossing) = crossing {
-                let entry = Entry { cost: left.1 + right.1, crossing, sources: [a, b] };
+                let (cost, unknowns) = (left.cost + right.cost, left.unknowns + right.unknowns);
+                let entry = Entry { cost, unknowns, crossing, sources: [a, b] };
                 cheapest.entry(crossing).and_modify(|known| *known = entry.min(*known)).or_insert(entry);
             }
         }
         cheapest.into_values().collect()
     }
 
+    /// A half's entry, in the places that it shares with its sibling.
+    fn raised(&self, half: RegionId, entry: Entry) -> Entry {
+        Entry {
+            crossing: entry.crossing.moved(|place| self.0[half].places_above[usize::from(place)]),
+            ..entry
+        }
+    }
+
     pub fn total(&self, which: Costs) -> Cost {
         self.0[0].entries[which as usize].first().map_or(TOO_DEAR, |entry| entry.cost)
     }
 
-    /// Each leaf's crossing in the cheapest choice. There must be one.
-    pub fn cheapest(&self, which: Costs) -> Vec<(RegionId, Crossing)> {
-        let (mut open, mut choice) = (vec![(0, 0)], Vec::new());
-        while let Some((id, entry)) = open.pop() {
-            let sources = self.0[id].entries[which as usize][entry].sources;
-            match self.0[id].halves {
-                Some(halves) => open.extend(halves.into_iter().zip(sources)),
-                None => choice.push((id, sources[0] as Crossing)),
+    /// The cheapest choice for all the leaves. There must be one.
+    pub fn cheapest(&self, which: Costs) -> Vec<Choice> {
+        let entry = |id: RegionId, index: u32| self.0[id].entries[which as usize][index as usize];
+        let (mut open, mut choices) = (vec![(0, entry(0, 0), Partition::default())], Vec::new());
+        while let Some((region, Entry { crossing, sources, .. }, outside)) = open.pop() {
+            let Node { halves: Some(halves), places_below, .. } = &self.0[region] else {
+                choices.push(Choice { region, inside: crossing, outside });
+                continue;
+            };
+            let outside = outside.moved(|place| places_below[usize::from(place)]);
+            for (own, other) in [(0, 1), (1, 0)] {
+                let sibling = self.raised(halves[other], entry(halves[other], sources[other])).crossing;
+                let outside = outside.united(sibling).narrowed(&self.0[halves[own]].places_above);
+                open.push((
+                    halves[own],
+                    entry(halves[own], sources[own]),
+                    outside.expect("a choice is connected"),
+                ));
             }
         }
-        choice
+        choices
     }
 }
 
@@ -123,7 +162,10 @@ fn keep_representatives(entries: &mut Vec<Entry>) -> u64 {
     entries.sort_unstable();
     let mut bases = FxHashMap::default();
     entries.retain(|Entry { crossing, .. }| {
-        bases.entry(crossing.used()).or_insert_with(|| Basis::new(crossing.used())).admits(*crossing)
+        bases
+            .entry(crossing.used())
+            .or_insert_with(|| Basis::new(crossing.used()))
+            .admits_for_trees(*crossing)
     });
     sorting + bases.values().map(|basis| basis.work).sum::<u64>()
 }

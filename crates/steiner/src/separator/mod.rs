@@ -1,8 +1,9 @@
 //! Splitting at separators of a few vertices (Polzin and Vahdati Daneshmand 2006).
 //!
 //! What a tree does in a `region` depends only on how the rest of it crosses the region's boundary. Each of those
-//! `crossings` is a case, and a `table` has what is known of them. `cuts` and `halves` find the separators, and `joins`
-//! puts the tables together.
+//! `crossings` is a case, and a `table` has what is known of them. `cuts` finds separators, for two uses:
+//! `regions` proves an optimum by cutting the graph into `halves`, whose tables `joins` puts together, and
+//! a `side` is a small region of which presolve keeps only what an optimum `needs`.
 
 mod crossings;
 mod cuts;
@@ -10,6 +11,7 @@ mod cuts;
 pub(crate) mod districts;
 mod halves;
 mod joins;
+mod needs;
 mod region;
 mod regions;
 mod side;

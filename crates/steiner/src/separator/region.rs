@@ -1,8 +1,8 @@
 //! Some of a graph's edges, as a graph of their own. Its boundary is where they meet the others.
 
+use crate::bottlenecks::Bottlenecks;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex};
-use crate::heuristic::Tree;
 use crate::partition::{Partition, Places, members, places};
 use rustc_hash::FxHashMap;
 use search::Cost;
@@ -40,11 +40,6 @@ impl Region {
         &self.vertices[..self.width]
     }
 
-    /// A forest's edges, by their numbers in the whole graph.
-    pub fn whole_edges(&self, forest: &Tree) -> impl Iterator<Item = EdgeId> {
-        forest.edges.iter().map(|&edge| self.edges[edge as usize])
-    }
-
     pub fn boundary_terminals(&self) -> Places {
         places((0..self.width as u8).filter(|&place| self.graph.is_terminal(place.into())))
     }
@@ -74,29 +69,19 @@ impl Region {
         joined.fold(Partition::default().with(used), |crossing, (a, b)| crossing.joined(a, b))
     }
 
-    /// Edges between vertices of the boundary, cheapest first, that span it. The dearest on the way between two is
-    /// as cheap as the dearest edge of a path in the region can be.
-    pub fn bottlenecks(&self) -> Vec<Edge> {
+    /// Each pair of places, with the least that the dearest edge of a path between them can cost. Cheapest first.
+    pub fn bottlenecks(&self) -> Vec<([u8; 2], Cost)> {
         let mut edges = self.graph.edges().to_vec();
         edges.sort_unstable_by_key(|edge| edge.cost);
         edges.extend((1..self.width as Vertex).map(|place| Edge { ends: [0, place], cost: TOO_DEAR }));
         let mut sets = DisjointSets::new(self.graph.vertex_count());
-        // The least vertex stands for its set, so that is on the boundary if any is.
-        let joins = edges.into_iter().filter_map(|edge| {
-            let [a, b] = edge.ends.map(|end| sets.find(end));
-            let ends = [a.min(b), a.max(b)];
-            (sets.join(ends) && (ends[1] as usize) < self.width).then_some(Edge { ends, ..edge })
-        });
-        joins.collect()
+        edges.retain(|edge| sets.join(edge.ends));
+        let vertices = self.graph.vertex_count();
+        let bottlenecks = Bottlenecks::new(vertices, 0..vertices as Vertex, edges.into_iter());
+        let pairs = (0..self.width as u8).flat_map(|b| (0..b).map(move |a| [a, b]));
+        let mut pairs: Vec<_> =
+            pairs.map(|[a, b]| ([a, b], bottlenecks.between(a.into(), b.into()))).collect();
+        pairs.sort_by_key(|&(_, cost)| cost);
+        pairs
     }
-}
-
-/// What any tree of a case saves, at least, if two of its blocks are joined outside too.
-pub(super) fn saving(bottlenecks: &[Edge], outside: Partition, [a, b]: [u8; 2]) -> Cost {
-    let mut joined = outside.with(places(0..=bottlenecks.len() as u8));
-    let closes = bottlenecks.iter().find(|edge| {
-        joined = joined.joined(edge.ends[0] as u8, edge.ends[1] as u8);
-        joined.leader(a) == joined.leader(b)
-    });
-    closes.map_or(0, |edge| edge.cost)
 }

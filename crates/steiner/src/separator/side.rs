@@ -1,14 +1,14 @@
 //! Small sides behind a few vertices, and the forests that an optimum can need in one.
 
-use super::crossings::{Crossings, MOST_WIDTH};
+use super::crossings::{self, MOST_WIDTH};
 use super::cuts::{Flow, Seed};
+use super::needs::Needs;
 use super::region::Region;
 use super::table::Table;
+use crate::Settings;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
-use crate::heuristic::Tree;
 use crate::reduce::Solver;
-use crate::{Settings, bitmap};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use search::Cost;
@@ -32,7 +32,7 @@ pub(crate) struct Side(Region);
 
 /// Sides that share no edge. Each is cut off from the rim of a ball around some terminal.
 pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort: &mut Effort) -> Vec<Side> {
-    let width = (0..=MOST_WIDTH).rfind(|&width| Crossings::count(width, 0) <= size.cases).unwrap_or(0);
+    let width = (0..=MOST_WIDTH).rfind(|&width| crossings::count(width, 0) <= size.cases).unwrap_or(0);
     let (mut flow, mut is_met) = (Flow::new(graph), vec![false; graph.vertex_count()]);
     let (mut is_tried, mut is_taken) = (is_met.clone(), vec![false; graph.edges().len()]);
     let (mut centres, mut sides) = (graph.terminals().to_vec(), Vec::new());
@@ -86,7 +86,7 @@ impl Side {
         let region = Region::new(graph, edges);
         let terminals = region.graph.terminals();
         let shared = terminals.partition_point(|&terminal| (terminal as usize) < region.width);
-        let cases = Crossings::count(shared, region.width - shared);
+        let cases = crossings::count(shared, region.width - shared);
         let is_worth_it = cases <= size.cases && region.edges.len() >= size.least_edges;
         let fits = capped_sum(region.graph.edges().iter().map(|edge| edge.cost)) < TOO_DEAR;
         (is_worth_it && fits && (shared + 1..graph.terminals().len()).contains(&terminals.len()))
@@ -107,27 +107,22 @@ impl Side {
         effort: &mut Effort,
         stop: &AtomicBool,
     ) -> Option<Vec<Vec<EdgeId>>> {
-        let boundary = self.0.boundary();
-        let distances: Vec<Vec<_>> =
-            boundary.iter().map(|&a| boundary.iter().map(|&b| distance(a, b)).collect()).collect();
         let mut table = Table::new(self.0, tree, effort);
-        while effort.spend(20 * table.pass_work()) && !stop.load(Ordering::Relaxed) {
-            let mended = table.mended_costs(|a, b| distances[usize::from(a)][usize::from(b)]);
-            let Some((crossing, rise)) = table.open_crossing(&mended) else {
-                let edges = |forest| table.region.whole_edges(forest).collect();
-                return Some(table.needed_forests(&mended).into_iter().map(edges).collect());
+        let mut needs = Needs::new(&table, distance, effort);
+        while !stop.load(Ordering::Relaxed) && effort.remains() {
+            needs.update(&table, effort);
+            let Some((inside, outside, wanted)) = needs.open_crossing(&table) else {
+                return Some(
+                    needs.crossings().map(|crossing| table.whole_edges(crossing).collect()).collect(),
+                );
             };
-            if let Some(case) = table.deciding_case(crossing, rise, &[], effort) {
-                let (graph, cutoff) = (table.graph_of(case), table.upper(case));
-                let mut solver = Solver::new(&graph, cutoff, settings, case.into());
+            if let Some(case) = table.deciding_case(inside, outside, wanted, effort) {
+                let cutoff = table.upper(case);
+                let mut solver = Solver::new(&table.region.case(case), cutoff, settings, cutoff);
                 solver.run_in_pool(effort.left(), stop);
                 effort.spend(solver.work());
                 (solver.is_finished() && !stop.load(Ordering::Relaxed)).then_some(())?;
-                table.settle(
-                    case,
-                    cutoff,
-                    Tree::spanning(&graph, &bitmap::reached(&graph, &solver.best_edges())),
-                );
+                table.settle(case, cutoff, &solver.best_edges(), effort);
             }
         }
         None

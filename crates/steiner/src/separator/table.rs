@@ -1,208 +1,176 @@
-//! What is known of a region's cases: a bound on each, and the cheapest forest found for each way of crossing.
+//! What is known of a region: for each way of crossing, a bound on its forests and the cheapest one found.
 //!
-//! Few cases need a search. A bound on one holds for all that ask more, and a forest serves every case that it
-//! completes to a tree. A case is settled when the two meet.
+//! Few cases need a search, since the optimum of one bounds every forest that would complete it.
 
-use super::crossings::{Crossing, Crossings};
-use super::region::{Region, saving};
+use super::crossings::{self, are_partners};
+use super::region::Region;
+use crate::bitmap;
 use crate::effort::Effort;
-use crate::graph::{Graph, TOO_DEAR, capped_sum};
+use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
-use crate::partition::Partition;
+use crate::partition::{Partition, places};
+use rustc_hash::FxHashMap;
 use search::Cost;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// A case is tried on this many of the latest samples.
 const SAMPLES_TRIED: usize = 4;
+/// The work of [`Table::implied`].
+const IMPLYING: u64 = 120;
 
 pub(super) struct Table {
     pub region: Region,
-    crossings: Crossings,
-    partners: Vec<Vec<Crossing>>,
-    /// For each case, earlier ones, and by how much its optimum exceeds theirs at least.
-    easier: Vec<Vec<(Crossing, Cost)>>,
-    lower: Vec<Cost>,
-    /// The cheapest forest of each case's partners.
-    upper: Vec<Cost>,
-    /// By the way that they cross themselves.
-    forests: Vec<Option<Tree>>,
+    bottlenecks: Vec<([u8; 2], Cost)>,
+    /// Sorted, and for each a cost that no forest which crosses so is below.
+    crossings: Vec<Partition>,
+    least: Vec<Cost>,
+    forests: BTreeMap<Partition, Tree>,
     /// The vertices of good trees, and for each case how many of them it has seen.
     samples: Vec<Vec<bool>>,
-    seen: Vec<usize>,
+    seen: FxHashMap<Partition, usize>,
 }
 
 impl Table {
     /// The region must have a terminal that is not on its boundary. `sample` marks the whole graph's vertices.
     pub fn new(region: Region, sample: &[bool], effort: &mut Effort) -> Self {
-        let crossings = Crossings::new(region.width, region.boundary_terminals());
-        let (count, bottlenecks) = (crossings.list().len(), region.bottlenecks());
-        let easier = crossings.list().iter().map(|&case| {
-            let saved = |joined: Option<_>| joined.map_or(0, |blocks| saving(&bottlenecks, case, blocks));
-            crossings.easier(case).into_iter().map(|(other, joined)| (other, saved(joined))).collect()
-        });
-        effort.spend(Self::setup_work(count) + pass_work(&region.graph));
+        let crossings = crossings::all(region.width, region.boundary_terminals());
+        effort.spend(100 * crossings.len() as u64 + 2 * pass_work(&region.graph));
         let mut table = Self {
-            easier: easier.collect(),
-            partners: crossings.partners(),
-            lower: vec![0; count],
-            upper: vec![TOO_DEAR; count],
-            forests: vec![None; count],
+            bottlenecks: region.bottlenecks(),
+            least: vec![0; crossings.len()],
+            forests: BTreeMap::new(),
             samples: vec![region.vertices.iter().map(|&vertex| sample[vertex as usize]).collect()],
-            seen: vec![0; count],
+            seen: FxHashMap::default(),
             crossings,
             region,
         };
-        table.lower = table.hoped_for(&[]);
+        table.raise(crossings::easiest(table.region.width), 0, effort);
         table
     }
 
-    pub fn setup_work(cases: usize) -> u64 {
-        (cases * (1_000 + 5 * cases)) as u64
-    }
-
-    /// About the work of a look at all the bounds.
-    pub fn pass_work(&self) -> u64 {
-        let lengths = self.partners.iter().map(Vec::len).chain(self.easier.iter().map(Vec::len));
-        2 * lengths.sum::<usize>() as u64
-    }
-
-    pub fn case_count(&self) -> usize {
-        self.lower.len()
-    }
-
     pub fn crossings(&self) -> &[Partition] {
-        self.crossings.list()
+        &self.crossings
     }
 
-    pub fn graph_of(&self, case: Crossing) -> Graph {
-        self.region.case(self.crossings.list()[usize::from(case)])
+    pub fn forests(&self) -> impl Iterator<Item = (Partition, &Tree)> {
+        self.forests.iter().map(|(&crossing, forest)| (crossing, forest))
     }
 
-    pub fn upper(&self, case: Crossing) -> Cost {
-        self.upper[usize::from(case)]
+    /// The edges of a crossing's forest, by their numbers in the whole graph.
+    pub fn whole_edges(&self, crossing: Partition) -> impl Iterator<Item = EdgeId> {
+        self.forests[&crossing].edges.iter().map(|&edge| self.region.edges[edge as usize])
     }
 
-    pub fn forest(&self, crossing: Crossing) -> Option<&Tree> {
-        self.forests[usize::from(crossing)].as_ref()
+    /// The cheapest known forest that completes a case.
+    pub fn upper(&self, case: Partition) -> Cost {
+        let fitting = self.forests().filter(|&(crossing, _)| are_partners(crossing, case));
+        fitting.map(|(_, forest)| forest.cost).min().unwrap_or(TOO_DEAR)
     }
 
-    /// The cost of each crossing's forest.
-    pub fn forest_costs(&self) -> Vec<Cost> {
-        self.forests.iter().map(|forest| forest.as_ref().map_or(TOO_DEAR, |forest| forest.cost)).collect()
+    /// A bound on the forests that cross so. Cases that are `in_hand` are taken to end with no better forest.
+    pub fn least(&self, crossing: Partition, in_hand: &[Partition]) -> Cost {
+        let sure = self.crossings.binary_search(&crossing).map_or(0, |index| self.least[index]);
+        in_hand.iter().map(|&case| self.implied(case, self.upper(case), crossing)).fold(sure, Cost::max)
     }
 
-    /// For each crossing, a bound on the region's share of one fixed optimum, if that crosses so. The cases
-    /// that are `in_hand` are taken to end with no better forest; only without any is this sure.
-    ///
-    /// Fix an optimum that has as many of the known forests as any. Where it has none, its forest is cheaper than all
-    /// that are known for its own case, or one of those could take its place. And it is a tree of each partner's case.
-    pub fn least_costs(&self, in_hand: &[Crossing]) -> Vec<Cost> {
-        let lower = self.hoped_for(in_hand);
-        let least = |(crossing, known)| self.opening(crossing, &lower).map_or(known, |(least, _)| least);
-        (0..).zip(self.forest_costs()).map(least).collect()
-    }
-
-    /// The least that an unknown forest with this crossing could cost, and the cost at which it would be of no use.
-    fn opening(&self, crossing: Crossing, lower: &[Cost]) -> Option<(Cost, Cost)> {
-        let cases = self.partners[usize::from(crossing)].iter().map(|&case| usize::from(case));
-        let (least, most) =
-            cases.fold((0, 0), |(least, most), case| (lower[case].max(least), self.upper[case].max(most)));
-        (least < most).then_some((least, most))
-    }
-
-    /// For each crossing, what a known forest would cost with walks that make it join as much. `distance` bounds the
-    /// bottleneck Steiner distance between two places. No optimum has a forest that costs more.
-    pub fn mended_costs(&self, distance: impl Fn(u8, u8) -> Cost) -> Vec<Cost> {
-        let mut costs = self.forest_costs();
-        for (crossing, &way) in self.crossings.list().iter().enumerate().rev() {
-            for &(other, _) in &self.easier[crossing] {
-                let walk = Crossings::step(way, self.crossings.list()[usize::from(other)]);
-                let walk = walk.map(|[a, b]| distance(a, b)).min().unwrap_or(TOO_DEAR);
-                costs[usize::from(other)] =
-                    costs[usize::from(other)].min(capped_sum([costs[crossing], walk]));
+    /// The same for every crossing, each with whether a forest meets its bound.
+    pub fn least_costs(
+        &self,
+        in_hand: &[Partition],
+        effort: &mut Effort,
+    ) -> impl Iterator<Item = (Partition, Cost, bool)> + use<'_> {
+        effort.spend(IMPLYING * (in_hand.len() * self.crossings.len()) as u64);
+        let hopes: Vec<_> = in_hand.iter().map(|&case| (case, self.upper(case))).collect();
+        let mut forests = self.forests().peekable();
+        self.crossings.iter().zip(&self.least).map(move |(&crossing, &sure)| {
+            let least =
+                hopes.iter().map(|&(case, hope)| self.implied(case, hope, crossing)).fold(sure, Cost::max);
+            match forests.next_if(|&(known, _)| known == crossing) {
+                Some((_, forest)) if forest.cost <= least => (crossing, forest.cost, true),
+                _ => (crossing, least, false),
             }
-        }
-        costs
-    }
-
-    /// A crossing that an optimum could take with a forest unlike the known ones, and the rise that would end that.
-    pub fn open_crossing(&self, mended: &[Cost]) -> Option<(Crossing, Cost)> {
-        (0..self.case_count() as Crossing).rev().find_map(|crossing| {
-            let (least, _) = self.opening(crossing, &self.lower)?;
-            Some((crossing, mended[usize::from(crossing)].checked_sub(least)? + 1))
         })
     }
 
-    /// Once no crossing is open, any optimum can be given one of these without a change outside the region.
-    pub fn needed_forests(&self, mended: &[Cost]) -> Vec<&Tree> {
-        let (costs, mut needed) = (self.forest_costs(), Vec::new());
-        for (partners, &upper) in self.partners.iter().zip(&self.upper).filter(|case| *case.1 < TOO_DEAR) {
-            let mut best = partners.iter().filter(|&&crossing| costs[usize::from(crossing)] == upper);
-            // If one of its best forests is in no optimum, neither is the case.
-            if best
-                .clone()
-                .all(|crossing| mended[usize::from(*crossing)] == upper && !needed.contains(crossing))
-            {
-                needed.extend(best.next());
+    /// What a bound on a case shows of the forests that cross so: nothing, unless they connect its blocks.
+    ///
+    /// Then each cycle that the two close lets a forest drop an edge, and still be a tree of the case. Those edges cost at
+    /// least what Kruskal's algorithm would drop from a forest made of the bottlenecks.
+    fn implied(&self, case: Partition, bound: Cost, crossing: Partition) -> Cost {
+        let united = case.united(crossing);
+        if !united.is_one_block() {
+            return 0;
+        }
+        let (mut cycles, mut bound) =
+            (case.link_count() + crossing.link_count() - united.link_count(), bound);
+        let mut alone = Partition::default().with(crossing.used());
+        let mut together = case.with(crossing.used());
+        for &([a, b], cost) in &self.bottlenecks {
+            if cycles == 0 {
+                break;
+            }
+            let is_in_block =
+                places([a, b]) & !crossing.used() == 0 && crossing.leader(a) == crossing.leader(b);
+            if is_in_block && alone.leader(a) != alone.leader(b) {
+                if together.leader(a) == together.leader(b) {
+                    (cycles, bound) = (cycles - 1, capped_sum([bound, cost]));
+                }
+                (alone, together) = (alone.joined(a, b), together.joined(a, b));
             }
         }
-        needed.into_iter().filter_map(|crossing| self.forest(crossing)).collect()
+        bound
     }
 
-    /// By how much the cases that are not in hand could raise a crossing's least cost.
-    pub fn doubt(&self, crossing: Crossing, in_hand: &[Crossing]) -> Cost {
-        self.opening(crossing, &self.hoped_for(in_hand)).map_or(0, |(least, most)| most - least)
-    }
-
-    /// The case that asks least, of those whose best forest, if optimal, would raise a crossing's least cost by
-    /// `rise` or as far as it can go. `None` if better forests turned up first and changed the question.
+    /// A case whose best forest, if optimal, would raise a crossing's bound over all the `wanted` range, or as far as
+    /// its partner `outside` can. It asks as little as may be, so as to bound many other crossings too.
+    /// `None` if something turned up that changes the question.
     pub fn deciding_case(
         &mut self,
-        crossing: Crossing,
-        rise: Cost,
-        in_hand: &[Crossing],
+        inside: Partition,
+        outside: Partition,
+        wanted: Range<Cost>,
         effort: &mut Effort,
-    ) -> Option<Crossing> {
-        let (least, most) = self.opening(crossing, &self.hoped_for(in_hand))?;
-        let mut enough = vec![Cost::MAX; self.case_count()];
-        for &case in &self.partners[usize::from(crossing)] {
-            enough[usize::from(case)] = most.min(least + rise);
-        }
-        for (case, easier) in self.easier.iter().enumerate().rev() {
-            let bound = enough[case];
-            for &(other, saved) in easier.iter().filter(|_| bound != Cost::MAX) {
-                enough[usize::from(other)] = enough[usize::from(other)].min(bound.saturating_sub(saved));
+    ) -> Option<Partition> {
+        let enough = self.try_samples(outside, effort)?.min(wanted.end);
+        let mut case = (enough > wanted.start).then_some(outside)?;
+        'easing: while !effort.interrupted() {
+            for (easier, _) in crossings::easier(case, self.region.width, self.region.boundary_terminals()) {
+                effort.spend(IMPLYING + 10 * self.forests.len() as u64);
+                if self.implied(easier, self.upper(easier), inside) >= enough
+                    && let upper = self.try_samples(easier, effort)?
+                    && self.implied(easier, upper, inside) >= enough
+                {
+                    case = easier;
+                    continue 'easing;
+                }
             }
-        }
-        for (case, enough) in (0..).zip(enough) {
-            if self.upper(case) >= enough && (effort.interrupted() || !self.try_samples(case, effort)) {
-                return None;
-            } else if self.upper(case) >= enough {
-                return Some(case);
-            }
+            return (self.implied(case, self.upper(case), inside) > wanted.start).then_some(case);
         }
         None
     }
 
-    /// Mends the samples that are new to a case into trees of it. False if it has none.
-    fn try_samples(&mut self, case: Crossing, effort: &mut Effort) -> bool {
-        let seen = std::mem::replace(&mut self.seen[usize::from(case)], self.samples.len());
+    /// Mends the samples that are new to a case into trees of it. Returns its cheapest, unless it has none.
+    fn try_samples(&mut self, case: Partition, effort: &mut Effort) -> Option<Cost> {
+        let seen = self.seen.insert(case, self.samples.len()).unwrap_or(0);
         let unseen = seen.max(self.samples.len().saturating_sub(SAMPLES_TRIED))..self.samples.len();
         if !unseen.is_empty() {
-            let graph = self.graph_of(case);
+            let graph = self.region.case(case);
             effort.spend((1 + unseen.len() as u64) * pass_work(&graph));
             let trees = self.samples[unseen].iter().filter_map(|sample| mended(&graph, sample));
             match trees.min_by_key(|tree| tree.cost) {
                 Some(tree) => self.keep(tree),
-                None => self.raise(case, TOO_DEAR),
+                None => self.raise(case, TOO_DEAR, effort),
             }
         }
-        self.upper(case) < TOO_DEAR
+        Some(self.upper(case)).filter(|&upper| upper < TOO_DEAR)
     }
 
-    /// Takes the result of a search for the optimum of a case below `cutoff`: a tree of it, if there is one.
-    pub fn settle(&mut self, case: Crossing, cutoff: Cost, tree: Option<Tree>) {
-        let tree = tree.filter(|tree| tree.cost < cutoff);
-        self.raise(case, tree.as_ref().map_or(cutoff, |tree| tree.cost));
+    /// Takes the result of a search for the optimum of a case below `cutoff`: edges that hold it, if there is one.
+    pub fn settle(&mut self, case: Partition, cutoff: Cost, edges: &[EdgeId], effort: &mut Effort) {
+        let graph = self.region.case(case);
+        let tree = Tree::spanning(&graph, &bitmap::reached(&graph, edges)).filter(|tree| tree.cost < cutoff);
+        self.raise(case, tree.as_ref().map_or(cutoff, |tree| tree.cost), effort);
         if let Some(tree) = tree {
             self.samples.push(tree.vertices(&self.region.graph));
             self.keep(tree);
@@ -210,29 +178,16 @@ impl Table {
     }
 
     fn keep(&mut self, forest: Tree) {
-        let crossing = self.crossings.number(self.region.crossing(&forest.edges));
-        let crossing = usize::from(crossing.expect("a tree of a case reaches the boundary"));
-        if self.forests[crossing].as_ref().is_none_or(|known| forest.cost < known.cost) {
-            for &case in &self.partners[crossing] {
-                self.upper[usize::from(case)] = self.upper[usize::from(case)].min(forest.cost);
-            }
-            self.forests[crossing] = Some(forest);
+        let crossing = self.region.crossing(&forest.edges);
+        if self.forests.get(&crossing).is_none_or(|known| forest.cost < known.cost) {
+            self.forests.insert(crossing, forest);
         }
     }
 
-    fn raise(&mut self, case: Crossing, bound: Cost) {
-        self.lower[usize::from(case)] = self.lower[usize::from(case)].max(bound);
-        self.lower = self.hoped_for(&[]);
-    }
-
-    /// All the bounds that follow if no case in hand has a better tree than is known.
-    fn hoped_for(&self, in_hand: &[Crossing]) -> Vec<Cost> {
-        let mut lower = self.lower.clone();
-        in_hand.iter().for_each(|&case| lower[usize::from(case)] = self.upper(case));
-        for (case, easier) in self.easier.iter().enumerate() {
-            let implied = easier.iter().map(|&(other, saved)| capped_sum([lower[usize::from(other)], saved]));
-            lower[case] = implied.fold(lower[case], Cost::max);
+    fn raise(&mut self, case: Partition, bound: Cost, effort: &mut Effort) {
+        effort.spend(IMPLYING * self.crossings.len() as u64);
+        for index in 0..self.crossings.len() {
+            self.least[index] = self.least[index].max(self.implied(case, bound, self.crossings[index]));
         }
-        lower
     }
 }

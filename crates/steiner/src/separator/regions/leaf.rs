@@ -1,12 +1,12 @@
 //! A region that is not divided: how hard its cases have been, and whether to cut it after all.
 
 use crate::effort::Effort;
-use crate::separator::halves::{Extent, Halves, halves};
+use crate::separator::halves::{Extent, Halves, LOOKING, better};
 use crate::separator::table::Table;
 use rand::Rng;
 
-/// The share of a region's work that goes into looking for cuts.
-const LOOKING: f64 = 0.02;
+/// Halves must look this many times cheaper, since the region's table is lost.
+const MARGIN: f64 = 2.0;
 
 pub(super) struct Leaf {
     pub table: Table,
@@ -31,17 +31,15 @@ impl Leaf {
             && (self.look_work as f64) < LOOKING * self.search_work as f64
             && !effort.interrupted()
         {
-            let found = halves(&self.table.region, random, &mut self.look_work);
-            let all = self.halves.take().into_iter().chain(found);
-            self.halves = all.min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)));
+            self.halves = better(self.halves.take(), &self.table.region, growth, random, &mut self.look_work);
         }
         effort.spend(self.look_work - before);
         let left = self.work_left();
-        self.halves.take_if(|halves| halves.work(growth) < left)
+        self.halves.take_if(|halves| MARGIN * halves.work(growth) < left)
     }
 
     fn extent(&self) -> Extent {
-        Extent { edges: self.table.region.edges.len(), cases: self.table.case_count() }
+        Extent { edges: self.table.region.edges.len(), cases: self.table.crossings().len() }
     }
 
     /// The mean, or a guess.
@@ -62,6 +60,7 @@ impl Leaf {
     fn work_left(&self) -> f64 {
         let begun = self.searches as f64;
         let most = self.extent().cases as f64 - begun + 1.0;
-        (self.extent().searches() - begun).max(begun / 2.0).min(most) * self.work_of_search()
+        (self.extent().searches() - begun).max(begun / 2.0).min(most)
+            * (self.work_of_search() + self.extent().table_work())
     }
 }

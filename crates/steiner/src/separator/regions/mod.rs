@@ -7,16 +7,15 @@
 
 mod leaf;
 
-use super::crossings::Crossing;
-use super::halves::{Extent, Halves, halves};
-use super::joins::{Costs, Joins, RegionId};
+use super::halves::{Extent, Halves, LOOKING, better};
+use super::joins::{Choice, Costs, Joins, RegionId};
 use super::region::Region;
 use super::table::Table;
 use crate::branch::Part;
 use crate::effort::Effort;
 use crate::evidence::Notes;
-use crate::graph::{EdgeId, Graph, TOO_DEAR, capped_sum};
-use crate::heuristic::Tree;
+use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
+use crate::partition::Partition;
 use crate::race::{Gap, Method, Turn};
 use crate::reduce::Solver;
 use crate::{bitmap, share};
@@ -29,8 +28,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// How many pairs of vertices are tried for the first cut.
+/// How many pairs of vertices are tried for the first cut: at least, and at most while a better one would pay.
 const FIRST_TRIES: usize = 4;
+const MOST_TRIES: usize = 64;
 /// Before any case is measured, a cut is judged as if the whole graph's search branched into this many easy ones.
 const FIRST_GUESS: f64 = 1e10;
 /// But no more than doubles with every 20 edges, which is what random covers do.
@@ -57,8 +57,7 @@ pub(crate) struct Regions {
 
 struct Search {
     region: RegionId,
-    case: Crossing,
-    graph: Graph,
+    case: Partition,
     cutoff: Cost,
     solver: Solver,
 }
@@ -81,12 +80,18 @@ impl Regions {
     }
 
     /// `None` if no cut is worth having.
-    fn first_cut(&mut self) -> Option<(Region, Halves)> {
+    fn first_cut(&mut self, stop: &dyn Fn() -> bool) -> Option<(Region, Halves)> {
         let edges = self.part.graph().edges().len();
         let whole = Region::new(self.part.graph(), (0..edges as EdgeId).collect());
         let growth = (FIRST_GUESS.ln() / edges as f64).min(MOST_GROWTH);
-        let found = (0..FIRST_TRIES).flat_map(|_| halves(&whole, &mut self.random, &mut self.work));
-        let best = found.min_by(|a, b| a.work(growth).total_cmp(&b.work(growth)))?;
+        let mut best: Option<Halves> = None;
+        for tries in 0..MOST_TRIES {
+            let is_worth_it = best.as_ref().is_some_and(|best| (self.work as f64) < LOOKING * best.work(0.0));
+            if tries < FIRST_TRIES || is_worth_it && !stop() {
+                best = better(best, &whole, growth, &mut self.random, &mut self.work);
+            }
+        }
+        let best = best?;
         (LEAST_GAIN * best.work(growth) < Extent { edges, cases: 1 }.work(growth)).then_some((whole, best))
     }
 
@@ -101,29 +106,22 @@ impl Regions {
         }
     }
 
-    fn in_hand(&self, id: RegionId) -> Vec<Crossing> {
+    fn in_hand(&self, id: RegionId) -> Vec<Partition> {
         self.searches.iter().filter(|search| search.region == id).map(|search| search.case).collect()
     }
 
     /// Passes on a change in a region's table or in its searches.
     fn refresh(&mut self, id: RegionId, effort: &mut Effort) {
         let table = &self.leaves[&id].table;
-        effort.spend(3 * table.pass_work());
-        effort.spend(self.joins.set(
-            id,
-            Costs::Least,
-            table.crossings(),
-            table.least_costs(&self.in_hand(id)),
-        ));
-        effort.spend(self.joins.set(id, Costs::Known, table.crossings(), table.forest_costs()));
+        let costs = table.least_costs(&self.in_hand(id), effort);
+        effort.spend(self.joins.set(id, Costs::Least, costs));
+        let costs = table.forests().map(|(crossing, forest)| (crossing, forest.cost, true));
+        effort.spend(self.joins.set(id, Costs::Known, costs));
         if self.joins.total(Costs::Known) < self.cutoff {
             self.cutoff = self.joins.total(Costs::Known);
             let mut edges = Vec::new();
-            for (id, crossing) in self.joins.cheapest(Costs::Known) {
-                let table = &self.leaves[&id].table;
-                edges.extend(
-                    table.forest(crossing).into_iter().flat_map(|forest| table.region.whole_edges(forest)),
-                );
+            for Choice { region, inside, .. } in self.joins.cheapest(Costs::Known) {
+                edges.extend(self.leaves[&region].table.whole_edges(inside));
             }
             self.best = bitmap::reached(self.part.graph(), &edges);
         }
@@ -153,25 +151,30 @@ impl Regions {
 
     /// Takes up a case that could raise the cheapest choice by `gap`, or as near as may be.
     fn begin_search(&mut self, gap: Cost, effort: &mut Effort) {
-        let promise = |(id, crossing): (RegionId, Crossing)| {
-            let leaf = &self.leaves[&id];
-            let doubt = leaf.table.doubt(crossing, &self.in_hand(id)).min(gap);
-            (id, crossing, doubt as f64 / leaf.work_of_search())
+        let promise = |choice: Choice| {
+            let leaf = &self.leaves[&choice.region];
+            let least = leaf.table.least(choice.inside, &self.in_hand(choice.region));
+            let rise = leaf.table.upper(choice.outside).saturating_sub(least).min(gap);
+            (choice, least, rise as f64 / leaf.work_of_search())
         };
-        let choice = self.joins.cheapest(Costs::Least).into_iter().map(promise);
-        let (id, crossing, _) =
-            choice.max_by(|a, b| a.2.total_cmp(&b.2)).expect("a choice is below the cutoff");
-        let in_hand = self.in_hand(id);
-        let leaf = self.leaves.get_mut(&id).expect("a choice is among the leaves");
+        // Where a choice has no forest, none that is known fits as cheaply, or that would have been chosen.
+        let choices = self.joins.cheapest(Costs::Least).into_iter().map(promise);
+        let (Choice { region, inside, outside }, least, _) =
+            choices.max_by(|a, b| a.2.total_cmp(&b.2)).expect("a choice is below the cutoff");
+        let leaf = self.leaves.get_mut(&region).expect("a choice is among the leaves");
         // Any rise will do at first, for that leads to the case whose bound holds for all.
         let rise = if leaf.searches == 0 { 1 } else { gap };
-        if let Some(case) = leaf.table.deciding_case(crossing, rise, &in_hand, effort) {
-            let (graph, cutoff) = (leaf.table.graph_of(case), leaf.table.upper(case));
+        if let Some(case) = leaf.table.deciding_case(inside, outside, least..least + rise, effort) {
+            let (graph, cutoff) = (leaf.table.region.case(case), leaf.table.upper(case));
             let solver = Solver::new(&graph, cutoff, self.part.settings(), self.random.random());
             leaf.searches += 1;
-            self.searches.push(Search { region: id, case, graph, cutoff, solver });
+            self.searches.push(Search { region, case, cutoff, solver });
+            // With no other thread to find work for, its result comes first.
+            if rayon::current_num_threads() == 1 {
+                return;
+            }
         }
-        self.refresh(id, effort);
+        self.refresh(region, effort);
     }
 
     fn continue_searches(&mut self, effort: &mut Effort, stop: &AtomicBool) {
@@ -189,11 +192,9 @@ impl Regions {
         for mut search in
             self.searches.extract_if(.., |search| search.solver.is_finished()).collect::<Vec<_>>()
         {
-            let found = bitmap::reached(&search.graph, &search.solver.best_edges());
-            let tree = Tree::spanning(&search.graph, &found);
-            tracing::trace!(search.region, search.case, search.cutoff, work = search.solver.work(), "case");
+            tracing::trace!(search.region, search.cutoff, work = search.solver.work(), "case");
             if let Some(leaf) = self.leaves.get_mut(&search.region) {
-                leaf.table.settle(search.case, search.cutoff, tree);
+                leaf.table.settle(search.case, search.cutoff, &search.solver.best_edges(), effort);
                 self.refresh(search.region, effort);
             }
         }
@@ -216,11 +217,11 @@ impl Method for Regions {
             self.best = part.tree_of(&best.bytes).unwrap_or_default().vertices(part.graph());
             self.cutoff = context.cutoff();
         }
+        let stop = || context.interrupted();
         if self.leaves.is_empty() && self.first_cut.is_none() {
-            self.first_cut = self.first_cut();
+            self.first_cut = self.first_cut(&stop);
             return if self.first_cut.is_some() { Turn::Paused } else { Turn::GaveUp };
         }
-        let stop = || context.interrupted();
         let threads = rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads());
         if share::aside(threads, |stop| self.work += self.advance(budget, stop), &stop).is_err() {
             return Turn::GaveUp;

@@ -1,7 +1,11 @@
 use super::*;
+use crate::graph::Graph;
+use crate::heuristic::Tree;
 use crate::separator::districts::districts;
+use crate::separator::halves::halves;
 use crate::{Settings, Technique};
 use search::{Problem, Solution};
+use std::ops::RangeInclusive;
 
 struct Holder {
     best: Arc<Solution>,
@@ -45,10 +49,14 @@ fn finish(mut regions: Regions, mut holder: Holder, threads: usize) -> Cost {
     holder.best.cost
 }
 
+fn whole(graph: &Graph) -> Region {
+    Region::new(graph, (0..graph.edges().len() as EdgeId).collect())
+}
+
 /// Takes any cut that is found, whether it pays or not. Returns whether there was one.
-fn cut_anywhere(regions: &mut Regions, id: RegionId, region: &Region) -> bool {
+fn cut_anywhere(regions: &mut Regions, id: RegionId, region: &Region, cases: RangeInclusive<usize>) -> bool {
     let mut found = halves(region, &mut regions.random, &mut 0);
-    found.retain(|halves| halves.extents.iter().all(|extent| extent.cases <= 203));
+    found.retain(|halves| halves.extents.iter().all(|extent| cases.contains(&extent.cases)));
     let Some(halves) = rand::seq::IndexedRandom::choose(&found[..], &mut regions.random) else {
         return false;
     };
@@ -61,17 +69,16 @@ fn cut_anywhere(regions: &mut Regions, id: RegionId, region: &Region) -> bool {
 fn any_cuts_agree_with_brute_force() {
     let mut leaves = [0; 5];
     for seed in 0..600 {
-        let (case, graph) = districts(2 + seed as u32 % 3, 5 + seed as u32 % 2, seed);
+        let (case, graph) = districts(2 + seed as u32 % 3, 5 + seed as u32 % 2, 1..=3, seed);
         let (mut regions, holder) = start(graph.clone());
         regions.best = vec![true; graph.vertex_count()];
-        if !cut_anywhere(&mut regions, 0, &Region::new(&graph, (0..graph.edges().len() as EdgeId).collect()))
-        {
+        if !cut_anywhere(&mut regions, 0, &whole(&graph), 1..=203) {
             continue;
         }
         for turn in 0..seed as usize % 4 {
             let (&id, leaf) = regions.leaves.iter().cycle().nth(turn).unwrap();
             let region = Region::new(&graph, leaf.table.region.edges.clone());
-            cut_anywhere(&mut regions, id, &region);
+            cut_anywhere(&mut regions, id, &region, 1..=203);
         }
         leaves[regions.leaves.len().min(4)] += 1;
         let threads = if seed % 5 == 0 { 3 } else { 1 };
@@ -80,15 +87,34 @@ fn any_cuts_agree_with_brute_force() {
     assert!(leaves[2..].iter().all(|&count| count > 40), "{leaves:?}");
 }
 
+fn plain_optimum(graph: &Graph) -> Cost {
+    let settings = Settings::default().without([Technique::Regions, Technique::Sides]);
+    let mut plain = Solver::new(graph, TOO_DEAR, settings, 0);
+    plain.run(u64::MAX, &|| false);
+    Tree::spanning(graph, &bitmap::reached(graph, &plain.best_edges())).unwrap().cost
+}
+
+#[test]
+fn wide_cuts_agree_with_the_other_methods() {
+    let mut wide = 0;
+    for seed in 0..40 {
+        let (_, graph) = districts(2, 40, 7..=9, seed);
+        let (mut regions, holder) = start(graph.clone());
+        regions.best = vec![true; graph.vertex_count()];
+        if cut_anywhere(&mut regions, 0, &whole(&graph), 877..=21_147) {
+            wide += 1;
+            assert_eq!(finish(regions, holder, 1), plain_optimum(&graph), "seed {seed}");
+        }
+    }
+    assert!(wide >= 20, "{wide}");
+}
+
 #[test]
 fn it_finds_the_cuts_between_larger_districts() {
     let mut cut = 0;
     for seed in 0..30 {
-        let (_, graph) = districts(4, 50, seed);
-        let mut plain =
-            Solver::new(&graph, TOO_DEAR, Settings::default().without([Technique::Regions]), seed);
-        plain.run(u64::MAX, &|| false);
-        let optimum = Tree::spanning(&graph, &bitmap::reached(&graph, &plain.best_edges())).unwrap().cost;
+        let (_, graph) = districts(4, 50, 1..=3, seed);
+        let optimum = plain_optimum(&graph);
         let (mut regions, mut holder) = start(graph);
         if let Turn::Paused = regions.run(1, &mut holder) {
             cut += 1;
