@@ -12,7 +12,7 @@ mod recorder;
 mod recovery;
 
 pub use answer::{Acknowledged, Answer, Reason, Status};
-pub use check::{Verdict, Violation, check, check_with_control};
+pub use check::{Judgement, Violation, check, check_with_control};
 pub use clients::{Clients, Workload};
 pub use cost::Cost;
 pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};

@@ -1,7 +1,7 @@
 //! The clients against a pretend peer over real TLS. It loses the reply to every first submission.
 
 use gridwise_history::{
-    Clients, Event, History, Job, Moment, Optimum, Recorder, Request, Verdict, Workload, check,
+    Clients, Event, History, Job, Judgement, Moment, Optimum, Recorder, Request, Workload, check,
 };
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -91,7 +91,7 @@ fn start(peer: Peer) -> (String, String) {
 }
 
 /// Submits a job, watches it until clients have both sent and left out `seen`, and cancels it.
-fn run(peer: Peer, load_jobs_per_second: f64) -> Verdict {
+fn run(peer: Peer, load_jobs_per_second: f64) -> Judgement {
     let folder = tempfile::tempdir().unwrap();
     let (client_file, history_file) =
         (folder.path().join("client.toml"), folder.path().join("history.jsonl"));

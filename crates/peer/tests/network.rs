@@ -211,7 +211,7 @@ fn a_caller_without_the_secret_is_refused() {
 #[derive(Debug)]
 struct Gullible;
 
-type Verdict<T> = Result<T, rustls::Error>;
+type Verified<T> = Result<T, rustls::Error>;
 
 impl ServerCertVerifier for Gullible {
     fn verify_server_cert(
@@ -221,7 +221,7 @@ impl ServerCertVerifier for Gullible {
         _: &ServerName,
         _: &[u8],
         _: UnixTime,
-    ) -> Verdict<ServerCertVerified> {
+    ) -> Verified<ServerCertVerified> {
         Ok(ServerCertVerified::assertion())
     }
 
@@ -230,7 +230,7 @@ impl ServerCertVerifier for Gullible {
         _: &[u8],
         _: &CertificateDer,
         _: &DigitallySignedStruct,
-    ) -> Verdict<HandshakeSignatureValid> {
+    ) -> Verified<HandshakeSignatureValid> {
         Ok(HandshakeSignatureValid::assertion())
     }
 
@@ -239,7 +239,7 @@ impl ServerCertVerifier for Gullible {
         _: &[u8],
         _: &CertificateDer,
         _: &DigitallySignedStruct,
-    ) -> Verdict<HandshakeSignatureValid> {
+    ) -> Verified<HandshakeSignatureValid> {
         Ok(HandshakeSignatureValid::assertion())
     }
 

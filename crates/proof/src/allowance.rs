@@ -4,7 +4,7 @@
 //! A record must therefore be long enough for what it holds. The writer pads one that is not, so the limits
 //! can be tight and still never refuse an honest proof.
 
-use crate::Verdict;
+use crate::Checked;
 use crate::format::{Move, Record, Step};
 use crate::rejection::rejection;
 
@@ -18,7 +18,7 @@ const BYTES_PER_PASS: u64 = 16;
 const LEVELS_PER_BYTE: u64 = 8;
 
 /// What is left of so many stored bytes after the record's passes.
-pub fn spend(bytes: u64, record: &Record) -> Verdict<u64> {
+pub fn spend(bytes: u64, record: &Record) -> Checked<u64> {
     let left = bytes.checked_sub(for_passes(record));
     left.ok_or_else(|| rejection!("it holds more passes over the graph than {bytes} bytes may"))
 }

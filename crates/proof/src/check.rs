@@ -5,7 +5,7 @@ use crate::format::{Claim, Literal, Move, PieceId, Record, Step};
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem, Search};
-use crate::{Cost, Instance, Outline, Rejection, Verdict, allowance, frame};
+use crate::{Checked, Cost, Instance, Outline, Rejection, allowance, frame};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
@@ -17,16 +17,16 @@ pub enum Proved {
     Infeasible,
 }
 
-type Job = Box<dyn FnOnce() -> Verdict + Send>;
+type Job = Box<dyn FnOnce() -> Checked + Send>;
 
 /// A piece that is searched.
-struct Part {
+struct SearchedPiece {
     problem: Arc<Problem>,
     target: Cost,
     refuted: Mutex<Coverage>,
 }
 
-pub fn check(instance: &Instance, certificate: &mut dyn Read, threads: usize) -> Verdict<Proved> {
+pub fn check(instance: &Instance, certificate: &mut dyn Read, threads: usize) -> Checked<Proved> {
     frame::read_magic(certificate)?;
     let mut records = Records { input: certificate, count: 0, unspent: 0 };
     let Some(Record::Claim(claim)) = records.next_decoded()? else {
@@ -58,12 +58,12 @@ struct Records<'a> {
 }
 
 impl Records<'_> {
-    fn next_packed(&mut self) -> Verdict<Option<Vec<u8>>> {
+    fn next_packed(&mut self) -> Checked<Option<Vec<u8>>> {
         self.count += 1;
         frame::read(self.input).map_err(|why| why.at(self.place()))
     }
 
-    fn next_decoded(&mut self) -> Verdict<Option<Record>> {
+    fn next_decoded(&mut self) -> Checked<Option<Record>> {
         let Some(packed) = self.next_packed()? else { return Ok(None) };
         let record = frame::decode(&packed).map_err(|why| why.at(self.place()))?;
         let bytes = self.unspent + packed.len() as u64;
@@ -76,14 +76,14 @@ impl Records<'_> {
     }
 }
 
-type Parts = Arc<BTreeMap<PieceId, Part>>;
+type Parts = Arc<BTreeMap<PieceId, SearchedPiece>>;
 
 fn follow(
     instance: &Instance,
     claim: &Claim,
     records: &mut Records,
-    submit: &dyn Fn(Job) -> Verdict,
-) -> Verdict<(Outline, Parts)> {
+    submit: &dyn Fn(Job) -> Checked,
+) -> Checked<(Outline, Parts)> {
     let mut pieces = BTreeMap::from([(0, Piece::whole(instance))]);
     let first_other = loop {
         match records.next_decoded()? {
@@ -99,7 +99,7 @@ fn follow(
     let mut parts = BTreeMap::new();
     for &(id, target) in &claim.targets {
         let piece = pieces.get(&id).ok_or_else(|| rejection!("the claim: there is no piece {id}"))?;
-        let part = Part { problem: Arc::new(piece.problem()), target, refuted: Mutex::default() };
+        let part = SearchedPiece { problem: Arc::new(piece.problem()), target, refuted: Mutex::default() };
         ensure!(parts.insert(id, part).is_none(), "the claim: piece {id} has two targets");
     }
     let parts = Arc::new(parts);
@@ -124,8 +124,8 @@ fn reduce(
     id: PieceId,
     step: Step,
     place: &dyn Fn() -> String,
-    submit: &dyn Fn(Job) -> Verdict,
-) -> Verdict {
+    submit: &dyn Fn(Job) -> Checked,
+) -> Checked {
     let piece = pieces.get_mut(&id).ok_or_else(|| rejection!("{}: there is no such piece", place()))?;
     match piece.apply(step).map_err(|why| why.at(place()))? {
         Sequel::Nothing => {}
@@ -140,7 +140,7 @@ fn reduce(
     Ok(())
 }
 
-fn check_fragment(parts: &Parts, record: Record) -> Verdict {
+fn check_fragment(parts: &Parts, record: Record) -> Checked {
     let Record::Fragment { piece, moves } = record else { return Err(rejection!("it is out of order")) };
     let part = parts.get(&piece).ok_or_else(|| rejection!("piece {piece} has no target"))?;
     let codes = refuted_by(part, &moves).map_err(|why| why.at(format_args!("piece {piece}")))?;
@@ -150,7 +150,7 @@ fn check_fragment(parts: &Parts, record: Record) -> Verdict {
 }
 
 /// A fragment may leave a node that is only partly refuted, so what it has shown is noted before each return.
-fn refuted_by(part: &Part, moves: &[Move]) -> Verdict<Vec<Vec<Literal>>> {
+fn refuted_by(part: &SearchedPiece, moves: &[Move]) -> Checked<Vec<Vec<Literal>>> {
     let mut search = Search::new(part.problem.clone(), part.target);
     let mut codes = Vec::new();
     for (index, next) in moves.iter().enumerate() {
@@ -164,7 +164,7 @@ fn refuted_by(part: &Part, moves: &[Move]) -> Verdict<Vec<Vec<Literal>>> {
 }
 
 /// Runs `body`, and all the jobs that it submits. The first rejection stops everything.
-fn with_workers<T>(threads: usize, body: impl FnOnce(&dyn Fn(Job) -> Verdict) -> Verdict<T>) -> Verdict<T> {
+fn with_workers<T>(threads: usize, body: impl FnOnce(&dyn Fn(Job) -> Checked) -> Checked<T>) -> Checked<T> {
     if threads <= 1 {
         return body(&|job| job());
     }

@@ -1,6 +1,6 @@
 //! The container. Each record is compressed by itself, so joining the work of many machines is concatenation.
 
-use crate::Verdict;
+use crate::Checked;
 use crate::allowance::{self, ITEMS_PER_BYTE, PLAIN_PER_BYTE, items};
 use crate::format::Record;
 use crate::rejection::{ensure, rejection};
@@ -39,7 +39,7 @@ pub fn pad(packed: &mut Vec<u8>, least: usize) {
     }
 }
 
-pub fn read_magic(input: &mut dyn Read) -> Verdict {
+pub fn read_magic(input: &mut dyn Read) -> Checked {
     ensure!(
         read_up_to(input, MAGIC.len() as u64)? == MAGIC,
         "this is not a Gridwise certificate of this version"
@@ -48,7 +48,7 @@ pub fn read_magic(input: &mut dyn Read) -> Verdict {
 }
 
 /// The next record's compressed bytes, or `None` at the end.
-pub fn read(input: &mut dyn Read) -> Verdict<Option<Vec<u8>>> {
+pub fn read(input: &mut dyn Read) -> Checked<Option<Vec<u8>>> {
     let length = match read_up_to(input, 4)?[..] {
         [] => return Ok(None),
         [a, b, c, d] => u64::from(u32::from_le_bytes([a, b, c, d])),
@@ -61,7 +61,7 @@ pub fn read(input: &mut dyn Read) -> Verdict<Option<Vec<u8>>> {
 }
 
 /// Refuses a record that holds more than its length allows, before it has taken the memory.
-pub fn decode(packed: &[u8]) -> Verdict<Record> {
+pub fn decode(packed: &[u8]) -> Checked<Record> {
     let length = packed.len() as u64;
     let too_much = |what: &str| rejection!("it holds more {what} than a record of {length} bytes may");
     let mut decoder = zstd::Decoder::with_buffer(packed).map_err(|error| rejection!("{error}"))?;
@@ -79,7 +79,7 @@ pub fn decode(packed: &[u8]) -> Verdict<Record> {
     }
 }
 
-fn read_up_to(input: &mut dyn Read, limit: u64) -> Verdict<Vec<u8>> {
+fn read_up_to(input: &mut dyn Read, limit: u64) -> Checked<Vec<u8>> {
     let mut bytes = Vec::new();
     input.take(limit).read_to_end(&mut bytes).map_err(|error| rejection!("cannot read it: {error}"))?;
     Ok(bytes)

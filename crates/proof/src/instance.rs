@@ -3,7 +3,7 @@
 use crate::format::Ends;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
-use crate::{Cost, MAX_COST, Verdict, Vertex};
+use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::collections::BTreeSet;
 
 const MAX_VERTICES: usize = 5_000_000;
@@ -38,12 +38,12 @@ struct Listing<'a> {
 }
 
 impl Instance {
-    pub fn parse(file: &[u8]) -> Verdict<Self> {
+    pub fn parse(file: &[u8]) -> Checked<Self> {
         Self::parse_rounded(file, None)
     }
 
     /// With every cost rounded down to this many decimals. No tree of the file costs less than the optimum then.
-    pub fn parse_rounded(file: &[u8], decimals: Option<u32>) -> Verdict<Self> {
+    pub fn parse_rounded(file: &[u8], decimals: Option<u32>) -> Checked<Self> {
         let text = String::from_utf8_lossy(file).to_ascii_lowercase();
         let text = text.trim_start_matches('\u{feff}').trim_ascii_end();
         let mut listing = Listing::default();
@@ -72,7 +72,7 @@ impl Instance {
     }
 
     /// Reads a cost that is written in the file's units.
-    pub fn parse_cost(&self, text: &str) -> Verdict<Cost> {
+    pub fn parse_cost(&self, text: &str) -> Checked<Cost> {
         let text = text.to_ascii_lowercase();
         let number = number(&text)?;
         let cost = in_units(&number, self.places);
@@ -81,7 +81,7 @@ impl Instance {
     }
 
     /// The cost of edges that form one tree with all the terminals.
-    pub fn cost_of(&self, tree: &[Ends]) -> Verdict<Cost> {
+    pub fn cost_of(&self, tree: &[Ends]) -> Checked<Cost> {
         let mut sets = Sets::new(self.vertex_count);
         let mut members = self.terminals.clone();
         let mut total = 0;
@@ -108,7 +108,7 @@ impl Instance {
 }
 
 impl<'a> Listing<'a> {
-    fn read(&mut self, words: &[&'a str]) -> Verdict {
+    fn read(&mut self, words: &[&'a str]) -> Checked {
         match (self.section.as_deref(), words) {
             (_, []) | (None, ["33d32945", ..]) => {}
             (None, ["section", name, ..]) => self.section = Some((*name).to_owned()),
@@ -124,7 +124,7 @@ impl<'a> Listing<'a> {
         Ok(())
     }
 
-    fn finish(mut self, hash: [u8; 32], decimals: Option<u32>) -> Verdict<Instance> {
+    fn finish(mut self, hash: [u8; 32], decimals: Option<u32>) -> Checked<Instance> {
         let vertex_count = self.vertex_count.filter(|&count| count <= MAX_VERTICES);
         let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
         ensure!(self.section.is_none(), "a section does not end");
@@ -157,18 +157,18 @@ impl<'a> Listing<'a> {
     }
 }
 
-fn declare(slot: &mut Option<usize>, word: &str) -> Verdict {
+fn declare(slot: &mut Option<usize>, word: &str) -> Checked {
     let count = word.parse().map_err(|_| rejection!("a count is malformed"))?;
     ensure!(slot.replace(count).is_none(), "a count is given twice");
     Ok(())
 }
 
-fn vertex(word: &str) -> Verdict<Vertex> {
+fn vertex(word: &str) -> Checked<Vertex> {
     word.parse::<Vertex>().ok().and_then(|name| name.checked_sub(1)).ok_or_else(|| rejection!("bad vertex"))
 }
 
 /// Reads `12`, `0.50` or `1.5e3`, and leaves no trailing zero in the digits.
-fn number(word: &str) -> Verdict<Number<'_>> {
+fn number(word: &str) -> Checked<Number<'_>> {
     let malformed = || rejection!("a cost is malformed or negative");
     let (mantissa, exponent) = word.split_once('e').unwrap_or((word, "0"));
     let exponent: i32 = exponent.parse().map_err(|_| malformed())?;

@@ -19,7 +19,7 @@ mod sets;
 pub use check::{Proved, check};
 pub use instance::Instance;
 pub use outline::{Outline, Summary};
-pub use rejection::{Rejection, Verdict};
+pub use rejection::{Checked, Rejection};
 
 /// The file's vertex `n` is vertex `n - 1`, until a step numbers the vertices afresh.
 pub type Vertex = u32;

@@ -7,7 +7,7 @@ use std::fmt::Display;
 #[error("{0}")]
 pub struct Rejection(pub String);
 
-pub type Verdict<T = ()> = Result<T, Rejection>;
+pub type Checked<T = ()> = Result<T, Rejection>;
 
 impl Rejection {
     #[must_use]

@@ -1,7 +1,7 @@
 //! Small certificates that ask for much memory or time. Each is refused or stays cheap, and honest ones never suffer.
 
 use gridwise_proof::format::{Case, Claim, Dual, Literal, Move, Record, Step};
-use gridwise_proof::{Instance, Proved, Verdict, check, frame};
+use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
 use std::sync::{Arc, Mutex};
 
@@ -25,7 +25,7 @@ fn refusal(records: impl FnOnce() -> Vec<u8>) -> (String, usize) {
         [&frame::MAGIC[..], &frame::encode(&Record::Claim(claim)).unwrap(), &records()].concat();
     HEAP.reset_peak_usage();
     let before = HEAP.current_usage();
-    let verdict: Verdict<Proved> = check(&instance, &mut &certificate[..], 1);
+    let verdict: Checked<Proved> = check(&instance, &mut &certificate[..], 1);
     (verdict.unwrap_err().0, (HEAP.peak_usage() - before) >> 20)
 }
 

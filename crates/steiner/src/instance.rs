@@ -1,7 +1,7 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
 use crate::disjoint_sets::DisjointSets;
-use crate::evidence::Dossier;
+use crate::evidence::Derivation;
 use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, bitmap, plan, reduce};
@@ -163,10 +163,10 @@ impl Instance {
         first_stray(&mut sets, self.graph.terminals().iter().copied()).is_none()
     }
 
-    fn dossier(&self) -> Result<Option<Arc<Dossier>>, Failure> {
+    fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
         self.file
             .as_ref()
-            .map(|file| Dossier::open(file, self.rounded_to(), self.settings.assurance))
+            .map(|file| Derivation::open(file, self.rounded_to(), self.settings.assurance))
             .transpose()
     }
 
@@ -201,13 +201,13 @@ impl search::Instance for Instance {
     }
 
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        let dossier = self.dossier()?;
+        let derivation = self.derivation()?;
         if !self.is_feasible() {
-            dossier.map_or(Ok(()), |dossier| dossier.confirm_infeasible())?;
+            derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible())?;
             return Ok(Presolved::Infeasible);
         }
         let blueprint =
-            reduce::presolve(&self.graph, self.settings, dossier.as_ref(), threads, seed, context)?;
+            reduce::presolve(&self.graph, self.settings, derivation.as_ref(), threads, seed, context)?;
         Ok(Presolved::Plan(blueprint.encode()?))
     }
 
@@ -216,7 +216,7 @@ impl search::Instance for Instance {
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
-        let dossier = self.dossier()?.ok_or_else(plan::no_evidence)?;
-        dossier.conclude()?.preamble(None, Vec::new())
+        let derivation = self.derivation()?.ok_or_else(plan::no_evidence)?;
+        derivation.conclude()?.preamble(None, Vec::new())
     }
 }

@@ -35,7 +35,7 @@ pub struct Args {
 
 #[derive(serde::Serialize)]
 struct Finding {
-    verdict: Verdict,
+    verdict: Outcome,
     /// False unless nothing that the answer claims is left to its word.
     optimality_checked: bool,
     message: String,
@@ -44,7 +44,7 @@ struct Finding {
 /// What was shown, whatever the answer's status says.
 #[derive(Clone, Copy, PartialEq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Verdict {
+enum Outcome {
     Optimal,
     OptimalRounded,
     Infeasible,
@@ -80,32 +80,32 @@ pub fn run(args: Args) -> Result<Exit> {
         let Some(proof) = proof else {
             let unchecked = "Optimality was not checked, nor the lower bound: that takes a --certificate";
             return Ok(match tree {
-                Some(_) => (Verdict::Feasible, format!("{shown}. {unchecked}")),
-                None => (Verdict::Infeasible, shown),
+                Some(_) => (Outcome::Feasible, format!("{shown}. {unchecked}")),
+                None => (Outcome::Infeasible, shown),
             });
         };
         certificate::check(&bytes, decimals, tree, proof, args.threads.count())?;
         let (verdict, proved) = match tree {
-            Some(_) if bound == claim.cost.as_ref() => (Verdict::Optimal, "it optimal".into()),
-            Some((bound, _)) => (Verdict::OptimalRounded, format!("that no tree costs less than {bound}")),
-            None => (Verdict::Infeasible, "it".into()),
+            Some(_) if bound == claim.cost.as_ref() => (Outcome::Optimal, "it optimal".into()),
+            Some((bound, _)) => (Outcome::OptimalRounded, format!("that no tree costs less than {bound}")),
+            None => (Outcome::Infeasible, "it".into()),
         };
         Ok((verdict, format!("{shown}, and the certificate proves {proved}")))
     });
-    let (verdict, message) = checked.unwrap_or_else(|fault| (Verdict::Wrong, format!("{fault:#}")));
+    let (verdict, message) = checked.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
     match verdict {
-        Verdict::Wrong => eprintln!("wrong: {message}"),
+        Outcome::Wrong => eprintln!("wrong: {message}"),
         _ if args.json => {}
-        Verdict::Feasible => show::line(format!("valid tree: {message}"))?,
-        Verdict::Optimal | Verdict::OptimalRounded | Verdict::Infeasible => {
+        Outcome::Feasible => show::line(format!("valid tree: {message}"))?,
+        Outcome::Optimal | Outcome::OptimalRounded | Outcome::Infeasible => {
             show::line(format!("valid: {message}"))?
         }
     }
     if args.json {
-        let optimality_checked = !matches!(verdict, Verdict::Feasible | Verdict::Wrong);
+        let optimality_checked = !matches!(verdict, Outcome::Feasible | Outcome::Wrong);
         show::json(&Finding { verdict, optimality_checked, message })?;
     }
-    Ok(if verdict == Verdict::Wrong { Exit::CheckFailed } else { Exit::Done })
+    Ok(if verdict == Outcome::Wrong { Exit::CheckFailed } else { Exit::Done })
 }
 
 fn read_claim(path: &Path, name: &str) -> Result<Claim> {

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Verdict {
+pub struct Judgement {
     /// The first violation of each check by each job.
     pub broken: Vec<Violation>,
     /// How many cases each check judged. A check that judged none has shown nothing.
@@ -56,14 +56,14 @@ const CHECKS: [(&str, Check); 11] = [
     ("throughput", throughput::check),
 ];
 
-pub fn check(history: &History) -> Verdict {
+pub fn check(history: &History) -> Judgement {
     check_with_control(history, None)
 }
 
 /// A control is a run of the same jobs on the same fleet with no faults. `throughput` weighs graphs' nodes by it.
-pub fn check_with_control(history: &History, control: Option<&History>) -> Verdict {
+pub fn check_with_control(history: &History, control: Option<&History>) -> Judgement {
     let evidence = Evidence::gather(history, control);
-    let mut verdict = Verdict::default();
+    let mut verdict = Judgement::default();
     for (name, check) in CHECKS {
         verdict.checked.insert(name, 0);
         check(&evidence, &mut Findings { check: name, verdict: &mut verdict });
@@ -74,7 +74,7 @@ pub fn check_with_control(history: &History, control: Option<&History>) -> Verdi
 /// Where one check reports.
 struct Findings<'a> {
     check: &'static str,
-    verdict: &'a mut Verdict,
+    verdict: &'a mut Judgement,
 }
 
 impl Findings<'_> {

@@ -1,7 +1,7 @@
 //! Writes histories of one job on three sites of three peers: 0 to 2, 3 to 5 and 6 to 8.
 
 use gridwise_history::{
-    Call, Event, History, Job, Optimum, Record, Reply, Request, Verdict, check_with_control,
+    Call, Event, History, Job, Judgement, Optimum, Record, Reply, Request, check_with_control,
 };
 use serde_json::{Value, json};
 
@@ -202,7 +202,7 @@ impl Script {
         self.close(|script| script.read(0, answer))
     }
 
-    pub fn verdict(self) -> Verdict {
+    pub fn verdict(self) -> Judgement {
         check_with_control(&History { records: self.records }, self.control.as_ref())
     }
 

@@ -9,15 +9,15 @@ const REACHED_SHARE: f64 = 0.99;
 const LATEST_NAMED: usize = 3;
 
 /// A job and one of its parts.
-type Part<'a> = (&'a str, u32);
+type PartKey<'a> = (&'a str, u32);
 
 /// When one boot learned each solution, by cost.
-type Learned<'a> = HashMap<Part<'a>, Vec<(Seconds, u64)>>;
+type Learned<'a> = HashMap<PartKey<'a>, Vec<(Seconds, u64)>>;
 
 struct Discovery<'a> {
     at: Seconds,
     by: &'a Boot,
-    part: Part<'a>,
+    part: PartKey<'a>,
     cost: u64,
 }
 

@@ -7,7 +7,7 @@ use super::Piece;
 use crate::format::{Case, Ends};
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
-use crate::{Cost, Verdict, Vertex};
+use crate::{Checked, Cost, Vertex};
 
 const MAX_ASSUMPTIONS: usize = 1024;
 
@@ -31,7 +31,7 @@ pub struct Stretch {
 }
 
 impl Piece {
-    pub(super) fn check_cases(&self, goal: Goal, cases: &[Case]) -> Verdict {
+    pub(super) fn check_cases(&self, goal: Goal, cases: &[Case]) -> Checked {
         let mut assumed = match goal {
             Goal::Avoid(edge) => vec![(edge, true)],
             Goal::PassThrough(..) => Vec::new(),
@@ -54,7 +54,7 @@ impl Piece {
         Err(rejection!("a case is missing"))
     }
 
-    fn check_leaf(&self, goal: Goal, assumed: &Assumptions, case: &Case) -> Verdict {
+    fn check_leaf(&self, goal: Goal, assumed: &Assumptions, case: &Case) -> Checked {
         match (case, goal) {
             (Case::Exchange { remove, walks }, _) => self.check_exchange(goal, assumed, remove, walks),
             (Case::Passes, Goal::PassThrough(vertex, pairs)) => {
@@ -76,7 +76,7 @@ impl Piece {
         assumed: &Assumptions,
         remove: &[Ends],
         walks: &[Vec<Vertex>],
-    ) -> Verdict {
+    ) -> Checked {
         let is_removed = |edge: Ends| remove.iter().any(|&other| same(edge, other));
         let inside = || assumed.iter().filter(|&&(_, inside)| inside).map(|&(edge, _)| edge);
         let mut saved = 0;
@@ -112,7 +112,7 @@ impl Piece {
         edges.filter(|&edge| !assumed.iter().any(|&(known, inside)| !inside && same(known, edge)))
     }
 
-    fn longest_stretch(&self, goal: Goal, walk: &[Vertex]) -> Verdict<Stretch> {
+    fn longest_stretch(&self, goal: Goal, walk: &[Vertex]) -> Checked<Stretch> {
         let (mut longest, mut current) = (Stretch::default(), Stretch::default());
         for pair in walk.windows(2) {
             let ends = [pair[0], pair[1]];

@@ -2,7 +2,7 @@
 
 use crate::format::Ends;
 use crate::rejection::{ensure, rejection};
-use crate::{Cost, MAX_COST, Verdict, Vertex};
+use crate::{Checked, Cost, MAX_COST, Vertex};
 
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
@@ -57,7 +57,7 @@ impl Graph {
         self.links(from).iter().find(|&&(next, _)| next == to).map(|&(_, cost)| cost)
     }
 
-    pub(super) fn existing(&self, edge: Ends) -> Verdict<Cost> {
+    pub(super) fn existing(&self, edge: Ends) -> Checked<Cost> {
         self.cost(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))
     }
 
@@ -68,7 +68,7 @@ impl Graph {
         }
     }
 
-    pub(super) fn remove(&mut self, [a, b]: Ends) -> Verdict<Cost> {
+    pub(super) fn remove(&mut self, [a, b]: Ends) -> Checked<Cost> {
         let cost = self.existing([a, b])?;
         self.unlink(a, b);
         self.unlink(b, a);
@@ -83,7 +83,7 @@ impl Graph {
     }
 
     /// Adds an edge between two distinct vertices, unless they have one as cheap.
-    pub(super) fn offer(&mut self, ends: Ends, cost: Cost) -> Verdict {
+    pub(super) fn offer(&mut self, ends: Ends, cost: Cost) -> Checked {
         match self.cost(ends) {
             Some(rival) if rival <= cost => return Ok(()),
             Some(_) => drop(self.remove(ends)?),
@@ -94,7 +94,7 @@ impl Graph {
     }
 
     /// A copy of the listed vertices, numbered in their order. Only the gate may have other neighbours.
-    pub(super) fn extract(&self, vertices: &[Vertex], gate: Option<Vertex>) -> Verdict<Self> {
+    pub(super) fn extract(&self, vertices: &[Vertex], gate: Option<Vertex>) -> Checked<Self> {
         let mut numbers: Vec<(Vertex, Vertex)> = vertices.iter().copied().zip(0..).collect();
         numbers.sort_unstable();
         ensure!(numbers.windows(2).all(|pair| pair[0].0 != pair[1].0), "a vertex is listed twice");

@@ -10,7 +10,7 @@ pub use graph::Graph;
 use crate::format::{Case, Ends, Move, PieceId, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Problem, Search};
-use crate::{Cost, Instance, MAX_COST, Summary, Verdict, Vertex};
+use crate::{Checked, Cost, Instance, MAX_COST, Summary, Vertex};
 use std::collections::HashMap;
 use std::sync::Arc;
 use survey::Survey;
@@ -89,7 +89,7 @@ impl Piece {
     }
 
     /// After a rejection the piece must not be used again.
-    pub fn apply(&mut self, step: Step) -> Verdict<Sequel> {
+    pub fn apply(&mut self, step: Step) -> Checked<Sequel> {
         let allows_noise =
             matches!(step, Step::Delete { .. } | Step::Bypass { .. } | Step::Survey | Step::Perturb { .. });
         ensure!(allows_noise || self.shift == 0, "the costs have noise");
@@ -140,7 +140,7 @@ impl Piece {
     }
 
     /// All the noise together is less than one unit, so it cannot hide a cheaper tree.
-    fn perturb(&mut self, shift: u32, noise: &[(Ends, Cost)]) -> Verdict {
+    fn perturb(&mut self, shift: u32, noise: &[(Ends, Cost)]) -> Checked {
         let (before, most) = (self.shift, MAX_COST.checked_shr(shift).unwrap_or(0));
         ensure!(
             most > 0 && self.graph.edges().all(|(_, cost)| shift == 0 || cost >> before < most),
@@ -160,7 +160,7 @@ impl Piece {
         Ok(())
     }
 
-    fn delete(&mut self, edge: Ends, cases: &[Case]) -> Verdict {
+    fn delete(&mut self, edge: Ends, cases: &[Case]) -> Checked {
         self.check_cases(Goal::Avoid(edge), cases)?;
         self.graph.remove(edge)?;
         // A single exchange is a way round the edge, so it lengthens no bottleneck.
@@ -170,7 +170,7 @@ impl Piece {
         Ok(())
     }
 
-    fn bypass(&mut self, vertex: Vertex, pairs: &[Ends], cases: &[Case]) -> Verdict {
+    fn bypass(&mut self, vertex: Vertex, pairs: &[Ends], cases: &[Case]) -> Checked {
         ensure!(!self.graph.is_terminal(vertex), "it is a terminal");
         let mut sorted: Vec<Ends> = pairs.iter().map(|&[a, b]| [a.min(b), a.max(b)]).collect();
         sorted.sort_unstable();
@@ -188,7 +188,7 @@ impl Piece {
         Ok(())
     }
 
-    fn contract(&mut self, edge: Ends, side: &[Vertex], path: &[Vertex]) -> Verdict {
+    fn contract(&mut self, edge: Ends, side: &[Vertex], path: &[Vertex]) -> Checked {
         let [kept, gone] = edge;
         let cost = self.graph.existing(edge)?;
         if cost > 0 {
@@ -206,7 +206,7 @@ impl Piece {
 
     /// A tree without the edge leaves `side` by another on its way between the path's ends, and can trade
     /// that one for the path (the nearest special vertex test of Duin and Volgenant 1989).
-    fn check_crossing(&self, edge: Ends, side: &[Vertex], path: &[Vertex]) -> Verdict {
+    fn check_crossing(&self, edge: Ends, side: &[Vertex], path: &[Vertex]) -> Checked {
         let graph = &self.graph;
         ensure!(side.is_sorted_by(|a, b| a < b), "the side is not sorted");
         let is_inside = |vertex: Vertex| side.binary_search(&vertex).is_ok();
@@ -223,12 +223,12 @@ impl Piece {
         ensure!(is_inside(first) && !is_inside(last), "the path does not leave the side");
         ensure!(path.windows(2).any(|pair| is_edge(pair[0], pair[1])), "the path misses the edge");
         let costs = path.windows(2).map(|pair| graph.existing([pair[0], pair[1]]).map(u128::from));
-        let length = costs.sum::<Verdict<u128>>()?;
+        let length = costs.sum::<Checked<u128>>()?;
         ensure!(length <= rival.into(), "the path costs {length}, and another way out only {rival}");
         Ok(())
     }
 
-    fn detach(&mut self, id: PieceId, gate: Vertex, vertices: &[Vertex]) -> Verdict<Self> {
+    fn detach(&mut self, id: PieceId, gate: Vertex, vertices: &[Vertex]) -> Checked<Self> {
         ensure!(id > self.id, "the new piece's number is too low");
         let place = vertices.iter().position(|&vertex| vertex == gate);
         let place = place.ok_or_else(|| rejection!("the gate is not listed"))?;
@@ -260,7 +260,7 @@ impl Piece {
 }
 
 impl Lemma {
-    pub fn check(self) -> Verdict {
+    pub fn check(self) -> Checked {
         let mut search = Search::new(Arc::new(self.problem), self.cap);
         search.play(&self.moves)?;
         ensure!(search.depth() == 0, "an assumption is not retracted");

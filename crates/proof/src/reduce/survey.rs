@@ -4,7 +4,7 @@
 use super::Graph;
 use crate::rejection::ensure;
 use crate::sets::Sets;
-use crate::{Cost, Verdict, Vertex};
+use crate::{Checked, Cost, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -19,7 +19,7 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn new(graph: &Graph) -> Verdict<Self> {
+    pub fn new(graph: &Graph) -> Checked<Self> {
         ensure!(graph.edges().all(|(_, cost)| cost > 0), "an edge costs nothing");
         let nearest = nearest_terminals(graph);
         let crossing = |([a, b], cost): ([Vertex; 2], Cost)| {

@@ -9,7 +9,7 @@ use super::Problem;
 use super::node::{Entries, Node};
 use crate::format::{Dual, Layer, Table};
 use crate::rejection::ensure;
-use crate::{Cost, MAX_COST, Verdict, Vertex};
+use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -35,7 +35,7 @@ pub(super) fn apply(
     dual: &Dual,
     least: u64,
     target: Cost,
-) -> Verdict<Cost> {
+) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
     node.ensure_required(dual.root)?;
     ensure!(
@@ -60,7 +60,7 @@ pub(super) fn apply(
 }
 
 impl Prices {
-    fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual, least: u64) -> Verdict<Self> {
+    fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual, least: u64) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
         let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
@@ -113,7 +113,7 @@ impl Prices {
         root: Vertex,
         layer: &Layer,
         potential: &mut [u64],
-    ) -> Verdict {
+    ) -> Checked {
         let values =
             layer.levels.iter().flat_map(|&(value, count)| std::iter::repeat_n(value, count as usize));
         for (&vertex, value) in layer.vertices.iter().zip(values) {
@@ -138,7 +138,7 @@ impl Prices {
         Ok(())
     }
 
-    fn charge_table(&mut self, node: &Node, root: Vertex, table: &Table) -> Verdict {
+    fn charge_table(&mut self, node: &Node, root: Vertex, table: &Table) -> Checked {
         let width = table.sinks.len();
         ensure!(table.potentials.len() == width * table.vertices.len(), "the table has the wrong size");
         ensure!(table.unit <= MAX_UNIT, "the table's unit is too large");

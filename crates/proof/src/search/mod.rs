@@ -12,7 +12,7 @@ pub use coverage::Coverage;
 
 use crate::format::{Dual, Ends, Literal, Move};
 use crate::rejection::{ensure, rejection};
-use crate::{Cost, Verdict, Vertex};
+use crate::{Checked, Cost, Vertex};
 use node::{Node, Packed};
 use std::sync::Arc;
 
@@ -104,7 +104,7 @@ impl Search {
         self.above.iter().chain([&self.current]).position(|frame| frame.bound >= self.target)
     }
 
-    pub fn make(&mut self, next: &Move) -> Verdict {
+    pub fn make(&mut self, next: &Move) -> Checked {
         match next {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
@@ -112,7 +112,7 @@ impl Search {
         }
     }
 
-    pub fn play(&mut self, moves: &[Move]) -> Verdict {
+    pub fn play(&mut self, moves: &[Move]) -> Checked {
         let make = |(index, next)| self.make(next).map_err(|why| why.at(format_args!("move {index}")));
         moves.iter().enumerate().try_for_each(make)
     }
@@ -144,7 +144,7 @@ impl Search {
     }
 
     /// Checks that the tree, if it is in the current node, has none of the edges and all of the vertices.
-    pub(crate) fn confirm(&self, edges: &[Ends], vertices: &[Vertex]) -> Verdict {
+    pub(crate) fn confirm(&self, edges: &[Ends], vertices: &[Vertex]) -> Checked {
         let mut node = self.node();
         node.drop_dead_ends(&self.problem);
         if let Some(edge) = edges.iter().find(|&&edge| node.may_have(edge)) {
@@ -153,7 +153,7 @@ impl Search {
         vertices.iter().try_for_each(|&vertex| node.ensure_required(vertex))
     }
 
-    fn assume(&mut self, literal: Literal) -> Verdict {
+    fn assume(&mut self, literal: Literal) -> Checked {
         ensure!((literal.vertex as usize) < self.problem.is_terminal.len(), "no such vertex");
         ensure!(self.depth() < MAX_DEPTH, "the search is too deep");
         let child = Frame { first_fact: self.facts.len(), bound: self.current.bound, node: None };
@@ -162,7 +162,7 @@ impl Search {
         Ok(())
     }
 
-    fn retract(&mut self) -> Verdict {
+    fn retract(&mut self) -> Checked {
         let parent = self.above.pop().ok_or_else(|| rejection!("there is nothing to retract"))?;
         let child = std::mem::replace(&mut self.current, parent);
         let assumption = self.facts[child.first_fact];
@@ -176,7 +176,7 @@ impl Search {
         Ok(())
     }
 
-    fn apply(&mut self, dual: &Dual) -> Verdict {
+    fn apply(&mut self, dual: &Dual) -> Checked {
         if !self.is_refuted() {
             let mut node = self.node();
             if dual.count > 0 && self.least_non_terminals.is_none() {

@@ -3,7 +3,7 @@
 use super::Problem;
 use crate::format::{Ends, Literal};
 use crate::rejection::ensure;
-use crate::{Cost, Verdict, Vertex};
+use crate::{Checked, Cost, Vertex};
 
 pub(super) struct Node {
     /// In the problem's order. Arc `2 * e + d` runs along edge `e` from its end `d`.
@@ -109,7 +109,7 @@ impl Node {
         self.edges.iter().flat_map(|&([a, b], cost)| [(a, b, cost), (b, a, cost)])
     }
 
-    pub fn ensure_required(&self, vertex: Vertex) -> Verdict {
+    pub fn ensure_required(&self, vertex: Vertex) -> Checked {
         ensure!(
             self.is_required.get(vertex as usize) == Some(&true),
             "the tree need not have vertex {vertex}"

@@ -15,12 +15,12 @@ pub struct Checkpoint {
     /// Ledgers never travel without their plan (rule 3). Until presolve is done there are neither.
     #[serde(with = "serde_bytes")]
     plan: Option<Vec<u8>>,
-    parts: Vec<Part>,
+    parts: Vec<SavedPart>,
     proof_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Part {
+struct SavedPart {
     best: Solution,
     /// Two tries: the ledger's, and the archive's.
     finished: Vec<u8>,
@@ -55,7 +55,7 @@ impl Run<'_> {
         if bytes.is_none() {
             return checkpoint;
         }
-        let part = |(index, ledger): (usize, &Ledger)| Part {
+        let part = |(index, ledger): (usize, &Ledger)| SavedPart {
             best: Solution::clone(ledger.best()),
             finished: ledger.trie().to_bytes(),
             covered: covered.get(index).unwrap_or(Trie::blank()).to_bytes(),

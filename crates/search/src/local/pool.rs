@@ -16,12 +16,12 @@ const IDLE_POLL: Duration = Duration::from_millis(20);
 pub struct Pool<'a> {
     archive: Option<&'a Archive>,
     fixed_cost: Cost,
-    parts: Vec<Part>,
+    parts: Vec<SharedPart>,
     queue: Mutex<VecDeque<Task>>,
     /// The queue's length, for walks to read without the lock.
     queued: AtomicUsize,
     /// Threads without a node.
-    hungry: AtomicUsize,
+    idle: AtomicUsize,
     /// Tasks that are queued or running.
     unfinished: AtomicUsize,
     work_arrived: Condvar,
@@ -41,7 +41,7 @@ impl Task {
     }
 }
 
-struct Part {
+struct SharedPart {
     ledger: Mutex<Ledger>,
     cutoff: AtomicU64,
     /// Until the root splits there is nothing to share, so idle threads run heuristics.
@@ -64,7 +64,7 @@ impl<'a> Pool<'a> {
             ledger.trie().frontier(&[]).into_iter().map(move |code| Task::new(part, code))
         };
         let queue: VecDeque<_> = ledgers.iter().enumerate().flat_map(open).collect();
-        let part = |ledger: Ledger| Part {
+        let part = |ledger: Ledger| SharedPart {
             cutoff: ledger.best().cost.into(),
             at_root: ledger.trie().is_blank().into(),
             ledger: Mutex::new(ledger),
@@ -76,7 +76,7 @@ impl<'a> Pool<'a> {
             parts: ledgers.into_iter().map(part).collect(),
             queue: Mutex::new(queue),
             queued: count.into(),
-            hungry: 0.into(),
+            idle: 0.into(),
             unfinished: count.into(),
             work_arrived: Condvar::new(),
         }
@@ -125,7 +125,7 @@ impl<'a> Pool<'a> {
     }
 
     fn next_task(&self, seeds: &AtomicU64, stop: &AtomicBool) -> Option<Task> {
-        self.hungry.fetch_add(1, Relaxed);
+        self.idle.fetch_add(1, Relaxed);
         let task = loop {
             let mut queue = lock(&self.queue);
             if stop.load(Relaxed) || self.unfinished.load(Relaxed) == 0 {
@@ -138,12 +138,12 @@ impl<'a> Pool<'a> {
             drop(self.work_arrived.wait_timeout(queue, IDLE_POLL));
             self.improve(seeds.fetch_add(1, Relaxed), stop);
         };
-        self.hungry.fetch_sub(1, Relaxed);
+        self.idle.fetch_sub(1, Relaxed);
         task
     }
 
     fn improve(&self, seed: u64, stop: &AtomicBool) {
-        let waiting: Vec<&Part> = self.parts.iter().filter(|part| part.at_root.load(Relaxed)).collect();
+        let waiting: Vec<&SharedPart> = self.parts.iter().filter(|part| part.at_root.load(Relaxed)).collect();
         if !waiting.is_empty() && self.queued.load(Relaxed) == 0 {
             let part = waiting[seed as usize % waiting.len()];
             let problem = lock(&part.ledger).problem().clone();
@@ -191,7 +191,7 @@ impl<'a> Pool<'a> {
                 part.publish(&walk.progress());
                 return Ok(true);
             }
-            if self.hungry.load(Relaxed) > self.queued.load(Relaxed)
+            if self.idle.load(Relaxed) > self.queued.load(Relaxed)
                 && let Some(code) = walk.give_away()
             {
                 self.unfinished.fetch_add(1, Relaxed);
@@ -209,7 +209,7 @@ impl<'a> Pool<'a> {
     }
 }
 
-impl Part {
+impl SharedPart {
     fn publish(&self, trie: &Trie) {
         let mut ledger = lock(&self.ledger);
         // The cutoff comes from this very ledger, so the merge cannot be refused.
@@ -218,7 +218,7 @@ impl Part {
 }
 
 struct PartContext<'a, F> {
-    part: &'a Part,
+    part: &'a SharedPart,
     interrupted: F,
 }
 

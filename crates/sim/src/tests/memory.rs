@@ -19,7 +19,7 @@ fn resize(world: &mut World, machine: usize, memory: Mib) {
     world.boot(machine);
 }
 
-fn hungry(nodes: u64, worker_memory: Mib) -> Subject {
+fn growing(nodes: u64, worker_memory: Mib) -> Subject {
     let mut subject = job(nodes, 0);
     subject.worker_memory = worker_memory;
     subject
@@ -78,7 +78,7 @@ fn a_job_that_most_peers_cannot_even_read_is_shared_by_those_that_can() {
 
 #[test]
 fn a_job_that_outgrows_the_small_peers_moves_to_the_large_one() {
-    let mut fleet = small_but_for(&[11], vec![hungry(101, 2 * SMALL)]);
+    let mut fleet = small_but_for(&[11], vec![growing(101, 2 * SMALL)]);
     let job = fleet.submit_needing(0, Needs::default());
     fleet.wait(20.0);
     assert_eq!(fleet.status_of(job).status, Status::Optimal);
@@ -87,7 +87,7 @@ fn a_job_that_outgrows_the_small_peers_moves_to_the_large_one() {
 
 #[test]
 fn jobs_that_fit_nowhere_are_set_aside_and_others_go_on() {
-    let mut fleet = small_but_for(&[], vec![job(101, 0), hungry(101, 2 * SMALL), job(1001, 0)]);
+    let mut fleet = small_but_for(&[], vec![job(101, 0), growing(101, 2 * SMALL), job(1001, 0)]);
     let jobs = [(0, UNREADABLE), (1, Needs::default()), (2, Needs::default())];
     let [declared, measured, other] = jobs.map(|(subject, needs)| fleet.submit_needing(subject, needs));
     fleet.wait(20.0);
@@ -113,7 +113,7 @@ fn a_job_waits_for_the_only_large_peer_to_come_back() {
 
 #[test]
 fn jobs_that_fit_only_one_at_a_time_all_end() {
-    let mut fleet = Stage::new(1, 1, Duration::from_millis(50), (0..4).map(|_| hungry(101, 60)).collect());
+    let mut fleet = Stage::new(1, 1, Duration::from_millis(50), (0..4).map(|_| growing(101, 60)).collect());
     fleet.world.machines[0].threads = 4;
     resize(&mut fleet.world, 0, SMALL);
     let jobs = [0, 1, 2, 3].map(|subject| fleet.submit_needing(subject, Needs { to_read: 20, to_work: 40 }));

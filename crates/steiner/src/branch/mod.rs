@@ -1,7 +1,7 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 //!
 //! `engine` chooses a bound for the part. `relaxed_cursor` searches with an LP relaxation, which `relaxed` steers,
-//! while `scout` runs the heuristics that follow it. `cover` searches covering problems with lookahead, `cut_cursor`
+//! while `heuristic_budget` runs the heuristics that follow it. `cover` searches covering problems with lookahead, `cut_cursor`
 //! sparse parts with the cut LP, and `ascent_cursor` those that suit none of these.
 //!
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
@@ -14,6 +14,7 @@ mod depth_first;
 mod elite;
 mod engine;
 mod explorer;
+mod heuristic_budget;
 mod hints;
 mod improver;
 mod position;
@@ -21,7 +22,6 @@ mod relaxed;
 mod relaxed_cursor;
 mod restart;
 mod rounding;
-mod scout;
 mod trial;
 
 pub(crate) use depth_first::DepthFirst;

@@ -1,8 +1,8 @@
 //! Depth-first branch and bound on an LP relaxation. Each child starts from its parent's state.
 
+use super::heuristic_budget::HeuristicBudget;
 use super::hints::Hints;
 use super::relaxed::{Outcome, Relaxed, Warming};
-use super::scout::Scout;
 use super::{Part, Searcher};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
@@ -29,10 +29,10 @@ pub struct RelaxedCursor<R: Relaxation> {
     code_length: usize,
     /// `None` if the relaxation's state is that of the node's parent.
     warming: Option<Warming>,
-    /// What neither the relaxation nor the scout counts.
+    /// What neither the relaxation nor the heuristics count.
     other_work: u64,
     hints: Hints<R::State>,
-    scout: Scout<R>,
+    heuristics: HeuristicBudget<R>,
 }
 
 impl<R: Relaxation> RelaxedCursor<R> {
@@ -46,7 +46,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
             warming: None,
             other_work: 0,
             hints: Hints::default(),
-            scout: Scout::default(),
+            heuristics: HeuristicBudget::default(),
             part,
         }
     }
@@ -54,7 +54,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
     /// False if the work passed `until`, or there was an interruption, before the state was warm.
     fn warm_up(&mut self, context: &mut dyn Context, until: u64) -> bool {
         let Some(warming) = &mut self.warming else { return true };
-        let until = (until.saturating_sub(self.other_work) / R::UNIT).saturating_sub(self.scout.work);
+        let until = (until.saturating_sub(self.other_work) / R::UNIT).saturating_sub(self.heuristics.work);
         self.relaxed.warm_up(&self.part, warming, context.cutoff(), |bound, work| {
             context.raise_bound(bound.next_multiple_of(self.part.divisor));
             work < until && !context.interrupted()
@@ -139,7 +139,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         if let Some(state) = self.hints.saved_at(0) {
             self.relaxed.relaxation.restore(state);
         }
-        self.scout.jump(code);
+        self.heuristics.jump(code);
     }
 
     fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion> {
@@ -160,7 +160,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
             return Some(Expansion::Closed);
         }
         if self.part.settings.uses(Technique::Heuristics) {
-            self.scout.visit(&self.part, &self.relaxed.relaxation, context);
+            self.heuristics.visit(&self.part, &self.relaxed.relaxation, context);
         }
         Some(if self.eliminate(context) {
             self.split(outcome == Outcome::Stalled, context)
@@ -190,6 +190,6 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
     }
 
     fn work(&self) -> u64 {
-        R::UNIT * (self.relaxed.relaxation.work() + self.scout.work) + self.other_work
+        R::UNIT * (self.relaxed.relaxation.work() + self.heuristics.work) + self.other_work
     }
 }

@@ -7,7 +7,7 @@
 mod audit;
 mod cases;
 mod crossing;
-mod dossier;
+mod derivation;
 mod layers;
 mod notes;
 mod shortcuts;
@@ -18,7 +18,7 @@ mod trail;
 mod walks;
 
 pub(crate) use audit::Auditor;
-pub(crate) use dossier::{Dossier, Evidence};
+pub(crate) use derivation::{Derivation, Evidence};
 pub(crate) use layers::Raises;
 pub use notes::Notes;
 pub(crate) use trail::Trail;

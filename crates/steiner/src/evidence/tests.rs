@@ -1,6 +1,6 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
-use super::{Auditor, Dossier, Trail};
+use super::{Auditor, Derivation, Trail};
 use crate::branch::Part;
 use crate::{Assurance, Instance, Settings};
 use oracle::Case;
@@ -70,9 +70,9 @@ fn a_false_reduction_fails_presolve_and_is_named() {
     let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
     let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
     let after = |reduce: fn(&mut Trail)| {
-        let dossier = Dossier::open(case.stp().as_bytes(), None, Assurance::Verify).unwrap();
-        reduce(&mut dossier.first_trail());
-        dossier.conclude().err().map(|failure| failure.0).unwrap_or_default()
+        let derivation = Derivation::open(case.stp().as_bytes(), None, Assurance::Verify).unwrap();
+        reduce(&mut derivation.first_trail());
+        derivation.conclude().err().map(|failure| failure.0).unwrap_or_default()
     };
     assert_eq!(after(|trail| _ = trail.delete([0, 1])), "");
     assert!(after(|trail| _ = trail.delete([0, 3])).contains("edge [0, 3]"));

@@ -7,7 +7,7 @@ use super::audit::numbers;
 use super::cases::Inquiry;
 use super::shortcuts::Shortcuts;
 use super::walks::Walker;
-use super::{Dossier, Notes, crossing, problem_of};
+use super::{Derivation, Notes, crossing, problem_of};
 use crate::graph::{Graph, Vertex};
 use proof::Rejection;
 use proof::format::{Case, Ends, Move, PieceId, Step};
@@ -26,7 +26,7 @@ pub(crate) struct Trail(Option<Box<Log>>);
 
 struct Log {
     piece: Piece,
-    dossier: Arc<Dossier>,
+    derivation: Arc<Derivation>,
     walker: Walker,
     steps: Vec<Step>,
     numbers: usize,
@@ -45,10 +45,10 @@ impl Clone for Trail {
 }
 
 impl Trail {
-    pub(super) fn new(piece: Piece, dossier: Arc<Dossier>) -> Self {
+    pub(super) fn new(piece: Piece, derivation: Arc<Derivation>) -> Self {
         Self(Some(Box::new(Log {
             piece,
-            dossier,
+            derivation,
             walker: Walker::default(),
             steps: Vec::new(),
             numbers: 0,
@@ -134,11 +134,11 @@ impl Trail {
     pub fn detach(&mut self, gate: Vertex, edges: impl Iterator<Item = Ends>) -> Self {
         let mut trail = Self(None);
         self.with_log(|log| {
-            let step = Step::Detach { piece: log.dossier.next_piece(), gate, vertices: in_order(edges) };
+            let step = Step::Detach { piece: log.derivation.next_piece(), gate, vertices: in_order(edges) };
             if let Some(piece) = log.take(step)?.filter(|piece| piece.graph().terminal_count() > 1) {
                 // The step that makes a piece must be filed before the piece's own.
                 log.flush();
-                trail = Self::new(piece, log.dossier.clone());
+                trail = Self::new(piece, log.derivation.clone());
             }
             Ok(())
         });
@@ -187,7 +187,7 @@ impl Trail {
         if let Some(log) = &mut self.0
             && let Err(why) = act(log)
         {
-            log.dossier.reject(why.at(format_args!("presolve, piece {}", log.piece.id())));
+            log.derivation.reject(why.at(format_args!("presolve, piece {}", log.piece.id())));
             self.0 = None;
         }
     }
@@ -196,7 +196,7 @@ impl Trail {
 impl Log {
     /// Checks the step, and returns the piece that it detached, if any.
     fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
-        if self.dossier.keeps_steps {
+        if self.derivation.keeps_steps {
             self.numbers += NUMBERS_PER_STEP + moves_of(&step).iter().map(numbers).sum::<usize>();
             self.steps.push(step.clone());
             if self.numbers >= RECORD_NUMBERS {
@@ -216,7 +216,7 @@ impl Log {
     fn attempt(&mut self, seek: impl FnOnce(Inquiry, u32) -> Option<Vec<Case>>) -> Option<Vec<Case>> {
         let (shortcuts, depth) = self.attempts.as_mut()?;
         let cases = seek(Inquiry::new(&self.piece, shortcuts), *depth);
-        self.dossier.count_attempt(cases.is_some());
+        self.derivation.count_attempt(cases.is_some());
         cases
     }
 
@@ -243,7 +243,7 @@ impl Log {
     fn flush(&mut self) {
         self.numbers = 0;
         if !self.steps.is_empty() {
-            self.dossier.file_steps(self.piece.id(), std::mem::take(&mut self.steps));
+            self.derivation.file_steps(self.piece.id(), std::mem::take(&mut self.steps));
         }
     }
 }
@@ -251,7 +251,7 @@ impl Log {
 impl Drop for Log {
     fn drop(&mut self) {
         self.flush();
-        self.dossier.file_summary(self.piece.id(), self.piece.summary());
+        self.derivation.file_summary(self.piece.id(), self.piece.summary());
     }
 }
 

@@ -25,7 +25,7 @@ mod terminal_distances;
 
 pub(crate) use solver::Solver;
 
-use crate::evidence::Dossier;
+use crate::evidence::Derivation;
 use crate::graph::Graph;
 use crate::plan::Blueprint;
 use crate::share::{self, POLL_INTERVAL};
@@ -81,7 +81,7 @@ impl Run<'_> {
 pub(crate) fn presolve(
     graph: &Graph,
     settings: Settings,
-    dossier: Option<&Arc<Dossier>>,
+    derivation: Option<&Arc<Derivation>>,
     threads: usize,
     seed: u64,
     context: &mut dyn Context,
@@ -107,7 +107,7 @@ pub(crate) fn presolve(
             };
             rayon::scope_fifo(|scope| {
                 scope.spawn_fifo(|scope| {
-                    let trail = dossier.map(Dossier::first_trail).unwrap_or_default();
+                    let trail = derivation.map(Derivation::first_trail).unwrap_or_default();
                     work_on(Piece::new(Network::new(graph, history, trail), seed), run, &progress, scope);
                 });
                 if settings.uses(Technique::Presolve) {
@@ -123,14 +123,14 @@ pub(crate) fn presolve(
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
-            let has_failed = dossier.is_some_and(|dossier| dossier.has_failed());
+            let has_failed = derivation.is_some_and(|derivation| derivation.has_failed());
             stop.fetch_or(has_failed || context.interrupted(), Ordering::Relaxed);
         }
     });
     let fixed = pieces.iter().flat_map(|piece| piece.network.history.expand(piece.network.fixed.clone()));
     let fixed = fixed.collect();
     let parts = pieces.into_iter().filter_map(|mut piece| piece.blueprint()).collect();
-    Ok(Blueprint::new(graph, fixed, parts, dossier.map(|dossier| dossier.conclude()).transpose()?))
+    Ok(Blueprint::new(graph, fixed, parts, derivation.map(|derivation| derivation.conclude()).transpose()?))
 }
 
 /// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.

@@ -6,7 +6,7 @@ mod mutation;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
-use proof::{Proved, Verdict};
+use proof::{Checked, Proved};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
@@ -48,7 +48,7 @@ fn certify(case: &Case, settings: Settings, threads: usize) -> Vec<u8> {
 }
 
 /// Whether what the checker accepts is what brute force finds, or why it accepts nothing.
-fn proves(case: &Case, optimum: Option<u64>, mut certificate: &[u8], threads: usize) -> Verdict<bool> {
+fn proves(case: &Case, optimum: Option<u64>, mut certificate: &[u8], threads: usize) -> Checked<bool> {
     let file = proof::Instance::parse(case.stp().as_bytes())?;
     let truth = optimum.map(|cost| file.parse_cost(&case.format_cost(cost))).transpose()?;
     Ok(proof::check(&file, &mut certificate, threads)? == truth.map_or(Proved::Infeasible, Proved::Optimum))

@@ -88,11 +88,11 @@ pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<M
     let view = readings::require(&state, job)?;
     let units = settings(&view.options)?.units;
     let moments = timeline::up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
-    let moments = moments.map(|glance| Moment {
-        seconds: glance.elapsed.as_secs_f64(),
-        cost: glance.cost.map(|cost| units.format(cost)),
-        lower_bound: units.format(glance.lower_bound),
-        share_done: glance.share_done,
+    let moments = moments.map(|sample| Moment {
+        seconds: sample.elapsed.as_secs_f64(),
+        cost: sample.cost.map(|cost| units.format(cost)),
+        lower_bound: units.format(sample.lower_bound),
+        share_done: sample.share_done,
     });
     Ok(Json(moments.collect()))
 }

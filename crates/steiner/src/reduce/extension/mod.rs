@@ -39,13 +39,13 @@ pub(super) struct Reach {
     pub ways_on: usize,
 }
 
-enum Verdict {
+enum Edit {
     Delete(EdgeId),
     /// Replace the vertex by these pairs of its links. It holds for as long as the vertex gains no edge.
     Replace(Vertex, Vec<[Neighbour; 2]>),
 }
 
-type Test = fn(&mut Prober, &Facts, u32) -> Option<Verdict>;
+type Test = fn(&mut Prober, &Facts, u32) -> Option<Edit>;
 
 pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
@@ -82,9 +82,9 @@ impl Pass<'_> {
         }
         let (mut tester, mut next) = (Tester::new(), 0);
         while next < items.len() && self.still_pays(tester.prober.work) {
-            let verdict = test(&mut tester.prober, &self.facts(), items[next]);
-            next += tester.stride(verdict.as_ref());
-            self.apply(verdict);
+            let edit = test(&mut tester.prober, &self.facts(), items[next]);
+            next += tester.stride(edit.as_ref());
+            self.apply(edit);
         }
         self.work += tester.prober.work;
     }
@@ -94,8 +94,8 @@ impl Pass<'_> {
         let (stretches, mut outdated) = (Stretches::new(items.len()), Vec::new());
         while !stretches.is_done() && self.still_pays(stretches.work()) {
             let facts = self.facts();
-            let verdicts = stretches.round(workers, |prober, index| test(prober, &facts, items[index]));
-            outdated.extend(self.apply(verdicts));
+            let edits = stretches.round(workers, |prober, index| test(prober, &facts, items[index]));
+            outdated.extend(self.apply(edits));
         }
         self.work += stretches.work();
         outdated
@@ -115,13 +115,13 @@ impl Pass<'_> {
         }
     }
 
-    /// The verdicts are all on the present network. Returns the vertices whose own were overtaken by others.
-    fn apply(&mut self, verdicts: impl IntoIterator<Item = Verdict>) -> Vec<Vertex> {
+    /// The edits are all on the present network. Returns the vertices whose own were overtaken by others.
+    fn apply(&mut self, edits: impl IntoIterator<Item = Edit>) -> Vec<Vertex> {
         let (known_edges, mut outdated) = (self.network.edge_limit() as EdgeId, Vec::new());
-        for verdict in verdicts {
-            match verdict {
-                Verdict::Delete(edge) => self.network.delete_edge(edge),
-                Verdict::Replace(vertex, pairs) => {
+        for edit in edits {
+            match edit {
+                Edit::Delete(edge) => self.network.delete_edge(edge),
+                Edit::Replace(vertex, pairs) => {
                     if self.network.links(vertex).iter().all(|link| link.edge < known_edges) {
                         self.replace(vertex, pairs);
                     } else {
@@ -142,13 +142,13 @@ impl Pass<'_> {
     }
 }
 
-fn test_edge(prober: &mut Prober, facts: &Facts, edge: EdgeId) -> Option<Verdict> {
+fn test_edge(prober: &mut Prober, facts: &Facts, edge: EdgeId) -> Option<Edit> {
     let wire = facts.network.edge(edge)?;
     let link = Neighbour { vertex: wire.ends[1], edge, cost: wire.cost };
-    prober.rules_out(facts, wire.ends[0], &[link]).then_some(Verdict::Delete(edge))
+    prober.rules_out(facts, wire.ends[0], &[link]).then_some(Edit::Delete(edge))
 }
 
-fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Verdict> {
+fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Edit> {
     let links = facts.network.links(vertex);
     if facts.network.is_terminal(vertex) || !(1..=MAX_REPLACED_DEGREE).contains(&links.len()) {
         return None;
@@ -167,5 +167,5 @@ fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Ver
     let allowed = links.len();
     let pairs: Vec<_> =
         pairs.filter(|pair| !prober.rules_out(facts, vertex, pair)).take(allowed + 1).collect();
-    (pairs.len() <= allowed).then_some(Verdict::Replace(vertex, pairs))
+    (pairs.len() <= allowed).then_some(Edit::Replace(vertex, pairs))
 }

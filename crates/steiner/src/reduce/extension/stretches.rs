@@ -1,7 +1,7 @@
 //! Shares a sweep among threads. Each keeps to a stretch of its own, so its caches stay warm and it sees the
-//! verdicts on its earlier neighbours soon, much as a single thread would.
+//! edits to its earlier neighbours soon, much as a single thread would.
 
-use super::Verdict;
+use super::Edit;
 use super::prober::Prober;
 use crate::share::lock;
 use rayon::prelude::*;
@@ -27,8 +27,8 @@ impl Tester {
     }
 
     /// How far to move on after this outcome.
-    pub fn stride(&mut self, verdict: Option<&Verdict>) -> usize {
-        self.failures_in_a_row = if verdict.is_some() { 0 } else { self.failures_in_a_row + 1 };
+    pub fn stride(&mut self, edit: Option<&Edit>) -> usize {
+        self.failures_in_a_row = if edit.is_some() { 0 } else { self.failures_in_a_row + 1 };
         1 + (self.failures_in_a_row / PATIENCE).min(MOST_SKIPPED)
     }
 }
@@ -58,23 +58,23 @@ impl Stretches {
     pub fn round(
         &self,
         workers: usize,
-        test: impl Fn(&mut Prober, usize) -> Option<Verdict> + Sync,
-    ) -> Vec<Verdict> {
+        test: impl Fn(&mut Prober, usize) -> Option<Edit> + Sync,
+    ) -> Vec<Edit> {
         let is_over = AtomicBool::new(false);
         let work = |_| {
             let mut tester = lock(&self.testers[this_thread()]);
             let tester = tester.get_or_insert_with(Tester::new);
-            let (mut lease, mut verdicts) = (self.lease(), Vec::new());
+            let (mut lease, mut edits) = (self.lease(), Vec::new());
             while !lease.is_empty() && !is_over.load(Ordering::Relaxed) {
-                let verdict = test(&mut tester.prober, lease.start);
-                lease.start = lease.end.min(lease.start + tester.stride(verdict.as_ref()));
-                verdicts.extend(verdict);
+                let edit = test(&mut tester.prober, lease.start);
+                lease.start = lease.end.min(lease.start + tester.stride(edit.as_ref()));
+                edits.extend(edit);
                 if lease.is_empty() {
                     is_over.store(true, Ordering::Relaxed);
                 }
             }
             lock(&self.left)[this_thread()].start = lease.start;
-            verdicts
+            edits
         };
         (0..workers).into_par_iter().with_max_len(1).flat_map_iter(work).collect()
     }

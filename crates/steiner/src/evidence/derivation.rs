@@ -21,7 +21,7 @@ pub(crate) struct Evidence {
     reductions: Vec<u8>,
 }
 
-pub(crate) struct Dossier {
+pub(crate) struct Derivation {
     pub(super) keeps_steps: bool,
     file: proof::Instance,
     last_piece: AtomicU32,
@@ -32,7 +32,7 @@ pub(crate) struct Dossier {
     refusals: AtomicU32,
 }
 
-impl Dossier {
+impl Derivation {
     /// The chain starts from the checker's own reading of the file.
     pub fn open(file: &[u8], decimals: Option<u32>, assurance: Assurance) -> Result<Arc<Self>, Failure> {
         let file = proof::Instance::parse_rounded(file, decimals).map_err(failure)?;

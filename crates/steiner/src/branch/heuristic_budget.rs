@@ -17,7 +17,7 @@ const EXPLORING_SHARE: f64 = 0.25;
 const PATIENCE: f64 = 1e9;
 const LEAST_EAGERNESS: f64 = 0.15;
 
-pub struct Scout<R: Relaxation> {
+pub struct HeuristicBudget<R: Relaxation> {
     random: Pcg64Mcg,
     explorer: Option<Box<Explorer<R>>>,
     /// The bound's work at the last visit.
@@ -31,7 +31,7 @@ pub struct Scout<R: Relaxation> {
     pub work: u64,
 }
 
-impl<R: Relaxation> Default for Scout<R> {
+impl<R: Relaxation> Default for HeuristicBudget<R> {
     fn default() -> Self {
         Self {
             random: Pcg64Mcg::seed_from_u64(0),
@@ -45,7 +45,7 @@ impl<R: Relaxation> Default for Scout<R> {
     }
 }
 
-impl<R: Relaxation> Scout<R> {
+impl<R: Relaxation> HeuristicBudget<R> {
     pub fn jump(&mut self, code: &[Decision]) {
         let mut hasher = DefaultHasher::new();
         (self.random.random::<u64>(), code).hash(&mut hasher);
