@@ -64,6 +64,8 @@ techniques! {
     FeedRows = "feed-rows",
     /// Letting the LP and the heuristics treat terminals that must be leaves as groups of vertices.
     Leaves = "leaves",
+    /// The LP's rows that are half the sum of others, rounded up.
+    ZeroHalf = "zero-half",
     /// Trying a few vertices with the LP before branching on one.
     Probing = "probing",
     /// Looking for the best tree among the edges that the LP uses.

@@ -77,7 +77,7 @@ fn each_method_alone_finds_the_optimum_and_mostly_needs_no_search() {
 
 #[test]
 fn the_search_by_lp_finds_the_optimum_on_any_number_of_threads() {
-    let settings = only(&[Technique::CutLp, Technique::FeedRows, Technique::DualAscent]);
+    let settings = only(&[Technique::CutLp, Technique::FeedRows, Technique::ZeroHalf, Technique::DualAscent]);
     for seed in 1000..2000 {
         assert_eq!(
             Some(solve(&case(seed), settings, 1 + seed as usize % 3).0),
@@ -106,7 +106,7 @@ fn no_round_of_the_lp_cuts_off_the_optimum_and_most_runs_reach_it() {
         let optimum = case.optimum().unwrap();
         let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
         let graph = Graph::new(case.vertices, edges, case.terminals.clone());
-        let mut relaxation = CutLp::new(Digraph::new(&graph, case.terminals[0]), true, effort);
+        let mut relaxation = CutLp::new(Digraph::new(&graph, case.terminals[0]), Settings::default(), effort);
         let mut bound = 0;
         for _ in 0..12 {
             relaxation.improve(effort);
@@ -143,6 +143,11 @@ fn the_width_and_the_search_by_lp_agree_where_it_has_to_branch() {
     for seed in 0..40 {
         let case = strip(4 + seed as u32 % 4, 8, seed);
         let (by_lp, nodes) = solve(&case, only(&lp), 2);
+        assert_eq!(
+            solve(&case, only(&[&lp[..], &[Technique::ZeroHalf]].concat()), 2).0,
+            by_lp,
+            "seed {seed}"
+        );
         assert_eq!(
             solve(&case, only(&[Technique::Presolve, Technique::Treewidth]), 1),
             (by_lp, 1),

@@ -109,7 +109,7 @@ impl BranchAndCut {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
             effort.to_the_end(|effort| {
                 let digraph = self.orient(graph, effort);
-                let mut relaxation = CutLp::new(digraph, self.settings.uses(Technique::FeedRows), effort);
+                let mut relaxation = CutLp::new(digraph, self.settings, effort);
                 relaxation.start_from(graph, &held.tree());
                 relaxation
             })

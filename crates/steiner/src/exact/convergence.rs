@@ -4,12 +4,12 @@ use search::Cost;
 
 /// The LP has settled once so many rounds have moved its saddle value by less than such a share of the gap.
 const SETTLING_ROUNDS: usize = 2;
-const SETTLING_SHARE: f64 = 0.1;
+const SETTLING_SHARE: f64 = 0.03;
 /// Nor may the bound lag behind that value by more than this share of the gap.
 const MOST_LAG: f64 = 0.5;
 /// Whatever the saddle value promises, the bound must close such a share of its gap in so many rounds.
 const PATIENT_ROUNDS: usize = 10;
-const PATIENT_SHARE: f64 = 0.1;
+const PATIENT_SHARE: f64 = 0.03;
 
 /// One entry for each round.
 #[derive(Default)]

@@ -3,30 +3,38 @@
 use super::digraph::Digraph;
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
-use super::row::{Kind, Row, violated_at_vertices};
+use super::row::{Kind, Row, reduced_costs, violated_at_vertices};
 use super::witness::witness;
-use super::{ascent, separate, tour};
-use crate::bound::{Direction, arc};
+use super::{ascent, separate, tour, zero_half};
+use crate::bound::arc;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-const FEWEST_ITERATIONS: f64 = 60.0;
-const MOST_ITERATIONS: f64 = 1000.0;
-/// The gradient steps get about this much work for each unit spent on finding cuts.
-const BALANCE: f64 = 0.3;
+/// For the passes of a round that count no work themselves.
+const ROUND_WORK_PER_ARC: u64 = 60;
 /// A row goes after this many rounds in which it is slack.
 const MOST_IDLE: u8 = 3;
 /// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
-const CREEP_MARGIN: f64 = 7.0;
+const CREEP_MARGIN: f64 = 12.0;
 const FIRST_CREEP_PER_CUT: f64 = 0.3;
 const MOST_CREEP: f64 = 0.02;
+/// An arc without reduced cost gets this many times the creep, and one with this share of its cost gets none.
+const CREEP_PEAK: f64 = 1.5;
+const CREEP_REACH: f64 = 0.2;
+/// Zero-half cuts wait until the creep is below this.
+const ZERO_HALF_CREEP: f64 = 3e-3;
+/// One round adds at most this share of the other rows' size in such cuts.
+const ZERO_HALF_SHARE: f64 = 0.1;
+/// A row about one vertex is offered to them if its slack is below this.
+const TIGHT: f64 = 0.05;
 /// Below these, the values are close to obeying every cut.
 const SMALL_SHORTFALL: f64 = 0.03;
 const SMALL_CREEP: f64 = 1e-3;
@@ -46,13 +54,13 @@ pub struct CutLp {
     pub saddle_value: f64,
     steps: Steps,
     feeds: bool,
+    zero_half: bool,
     creep: f64,
     random: Pcg64Mcg,
 }
 
 impl CutLp {
-    /// `feeds` allows [`Kind::Feed`] rows.
-    pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
+    pub fn new(digraph: Digraph, settings: Settings, effort: &mut Effort) -> Self {
         let rows = ascent::first_cuts(&digraph, effort);
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
@@ -68,7 +76,8 @@ impl CutLp {
             shortfall: 1.0,
             saddle_value: 0.0,
             steps,
-            feeds,
+            feeds: settings.uses(Technique::FeedRows),
+            zero_half: settings.uses(Technique::ZeroHalf),
             creep,
             random,
         }
@@ -142,41 +151,66 @@ impl CutLp {
     pub fn improve(&mut self, effort: &mut Effort) {
         self.rounds += 1;
         let before = effort.spent();
-        let cuts = self.violated_cuts(effort);
-        self.shortfall =
-            cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / self.digraph.sinks.len() as f64;
+        self.add_cuts(effort);
+        self.rows.extend(violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0));
+        self.purge();
+        if self.zero_half && self.is_nearly_feasible() && self.creep < ZERO_HALF_CREEP && self.rounds > 1 {
+            self.add_zero_half_cuts(effort);
+        }
+        effort.spend(ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64);
+        let other_work = effort.spent() - before;
+        self.steps.run(&self.digraph, &mut self.rows, &mut self.values, self.creep, other_work, effort);
+        self.saddle_value = self.lagrangian();
+    }
+
+    fn add_cuts(&mut self, effort: &mut Effort) {
+        let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
+        let sinks = tour::order(&self.digraph, &self.values.iter().map(length).collect::<Vec<_>>());
+        let cuts = if 2 * self.digraph.leaf_count() > sinks.len() {
+            tour::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort)
+        } else {
+            separate::violated_cuts(
+                &self.digraph,
+                self.capacities(),
+                1.0 - self.creep.max(1e-5),
+                &sinks,
+                effort,
+            )
+        };
+        self.shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks.len() as f64;
         if self.rounds > 1 && self.shortfall < CREEP_MARGIN * self.creep {
             self.creep = (self.creep / 2.0).max(1e-6);
         }
         self.rows.extend(cuts);
-        self.rows.extend(violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0));
-        self.purge();
-        let iteration_work = self.size() + 3 * self.digraph.edge_count() + self.rows.len();
-        let balanced = BALANCE * (effort.spent() - before) as f64 / iteration_work as f64;
-        let count = balanced.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as u32;
-        self.steps.run(
-            &self.digraph.costs,
-            &self.digraph.alive,
-            &mut self.rows,
-            &mut self.values,
-            count,
-            effort,
-        );
-        self.saddle_value = self.lagrangian();
     }
 
-    /// Upstream sinks come first, so that each finds a source close by. Leaves are no sources.
-    fn violated_cuts(&mut self, effort: &mut Effort) -> Vec<Row> {
-        let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
-        let lengths: Vec<u64> = self.values.iter().map(length).collect();
-        if 2 * self.digraph.leaf_count() > self.digraph.sinks.len() {
-            let sinks = tour::order(&self.digraph, &lengths);
-            return tour::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort);
-        }
-        let depth = self.digraph.distances(&[self.digraph.root], Direction::Along, &lengths, u64::MAX);
-        let mut sinks = self.digraph.sinks.clone();
-        sinks.sort_by_key(|&sink| depth[sink as usize]);
-        separate::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort)
+    /// The LP gets around a cut by the arcs of little reduced cost. A little extra capacity on those, the creep,
+    /// favours the cuts that have few of them.
+    fn capacities(&self) -> impl Iterator<Item = f64> {
+        let costs = &self.digraph.costs;
+        self.values.iter().zip(reduced_costs(costs, &self.rows)).enumerate().map(
+            move |(arc, (value, reduced))| {
+                let dearness = reduced / (CREEP_REACH * costs[arc / 2].max(1) as f64);
+                value + CREEP_PEAK * self.creep * (1.0 - dearness).clamp(0.0, 1.0)
+            },
+        )
+    }
+
+    /// A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
+    fn add_zero_half_cuts(&mut self, effort: &mut Effort) {
+        let tight = violated_at_vertices(&self.digraph, &self.values, self.feeds, -TIGHT);
+        let others = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
+        effort.spend(60 * tight.len() as u64);
+        let is_plain = |row: &&Row| !matches!(row.kind, Kind::Rounded(_));
+        let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
+        let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
+        let cuts = zero_half::violated_cuts(
+            &others.chain(&tight).collect::<Vec<_>>(),
+            &self.values,
+            most_arcs,
+            effort,
+        );
+        self.rows.extend(cuts);
     }
 
     /// Drops idle rows and merges equal ones.

@@ -1,17 +1,27 @@
 //! The primal-dual hybrid gradient method (Chambolle and Pock 2011), with reflection, Halpern's anchor and
 //! restarts (Lu and Yang 2024), and a primal weight as in Applegate and others 2021.
 //!
-//! Two things are ours. The diagonal steps favour the arcs and rows that are in use, so a long cut of idle
-//! arcs does not slow its neighbours. And a run computes only the *change* from its anchor, so single
-//! precision loses nothing however large the costs are.
+//! Three things are ours. The diagonal steps favour the arcs and rows that are in use, so a long cut of idle
+//! arcs does not slow its neighbours. A run computes only the *change* from its anchor, so single
+//! precision loses nothing however large the costs are. And an arc is a little cheaper while its value is tiny,
+//! so the duals leave some reduced cost on the idle arcs. That rules more of them out, and keeps noise in the
+//! duals from making them negative, which would come off the bound.
 
+use super::differences::Differences;
+use super::digraph::Digraph;
 use super::matrix::{Block, LANES, Matrix, SignedVector};
 use super::row::Row;
 use crate::effort::Effort;
 use search::Cost;
 
+const FEWEST_ITERATIONS: f64 = 60.0;
+const MOST_ITERATIONS: f64 = 1000.0;
+/// The iterations get about this much work for each unit spent on the rest of a round.
+const BALANCE: f64 = 0.4;
+/// The first bit of an arc is cheaper by this share of its cost.
+const DISCOUNT: f64 = 0.1;
 /// The weight of an arc that is not in use, against one that is.
-const IDLE_ARC: f64 = 0.03;
+const IDLE_ARC: f64 = 0.015;
 /// A row's weight grows with its dual, up to this many typical duals.
 const HEAVIEST_ROW: f64 = 4.0;
 /// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
@@ -22,10 +32,9 @@ const LEAST_SHARE: f64 = 0.01;
 const LOOSE_SHARE: f64 = 0.3;
 const MOST_SHARE: f64 = 1e12;
 /// The share follows the ratio of the distances that the sides move, times this.
-const DUAL_BIAS: f64 = 0.7;
+const DUAL_BIAS: f64 = 0.6;
 /// The least typical dual, as a share of the first gap for each sink.
 const GAP_SHARE: f64 = 0.1;
-const SITS_OUT: u32 = u32::MAX;
 
 /// How the steps are shared between the primal and the dual side.
 #[derive(Clone, Copy)]
@@ -39,7 +48,6 @@ struct Column {
     reduced: f64,
     /// The weight of its rows.
     load: f64,
-    length: u32,
 }
 
 /// Eight arcs or eight rows. All are relative to the anchor.
@@ -50,6 +58,9 @@ struct Lanes {
     step: Block,
     lowest: Block,
     highest: Block,
+    /// With the discount, an arc moves to `lift` plus `damping` times its plain move, if that is more.
+    lift: Block,
+    damping: Block,
     current: Block,
     projected: Block,
 }
@@ -59,6 +70,8 @@ struct Side {
     order: Vec<u32>,
     lanes: Vec<Lanes>,
     matrix: Matrix,
+    /// A line, and the line whose product is added to its own.
+    links: Vec<(u32, u32)>,
 }
 
 impl Steps {
@@ -78,26 +91,36 @@ impl Steps {
         self.dual_share = self.dual_share.max(LOOSE_SHARE);
     }
 
-    /// Improves `values` and the rows' duals.
+    /// Improves `values` and the rows' duals. Values below `thin` get the discount.
     pub fn run(
         &mut self,
-        costs: &[Cost],
-        alive: &[bool],
+        digraph: &Digraph,
         rows: &mut [Row],
         values: &mut [f64],
-        count: u32,
+        thin: f64,
+        other_work: u64,
         effort: &mut Effort,
     ) {
-        let (mut primal, mut dual) = self.sides(costs, alive, rows, values);
+        let before = effort.spent();
+        let (mut primal, mut dual) = self.sides(digraph, rows, values, thin);
         let (mut arc_moves, mut row_moves) = (dual.matrix.operand(), primal.matrix.operand());
         let work = (primal.matrix.size() + dual.matrix.size() + 3 * (primal.order.len() + dual.order.len()))
             as u64
             / 2;
-        effort.spend(30 * work);
+        let work = work + 2 * dual.links.len() as u64;
+        effort.spend(30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>());
+        let count = ((other_work + effort.spent() - before) as f64 * BALANCE / work.max(1) as f64)
+            .clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as u32;
+        let arch = pulp::Arch::new();
         for iteration in 1..=count {
             let keep = iteration as f32 / (iteration + 1) as f32;
-            primal.advance::<true>(&row_moves, &mut arc_moves, keep);
-            dual.advance::<false>(&arc_moves, &mut row_moves, keep);
+            arch.dispatch(
+                #[inline(always)]
+                || {
+                    primal.advance::<true>(&row_moves, &mut arc_moves, keep);
+                    dual.advance::<false>(&arc_moves, &mut row_moves, keep);
+                },
+            );
             if !effort.spend(work) {
                 break;
             }
@@ -116,7 +139,7 @@ impl Steps {
     }
 
     fn columns(&self, costs: &[Cost], rows: &[Row]) -> Vec<Column> {
-        let column = |cost| Column { reduced: cost as f64, load: 1e-3 * self.typical_dual, length: 0 };
+        let column = |cost| Column { reduced: cost as f64, load: 1e-3 * self.typical_dual };
         let mut columns: Vec<Column> = costs.iter().flat_map(|&cost| [column(cost); 2]).collect();
         for row in rows {
             let weight = self.row_weight(row);
@@ -125,7 +148,6 @@ impl Steps {
                     let column = &mut columns[arc as usize];
                     column.reduced -= dual;
                     column.load += weight;
-                    column.length += 1;
                 }
             }
         }
@@ -133,44 +155,60 @@ impl Steps {
     }
 
     /// The steps satisfy the condition of Pock and Chambolle 2011 for any positive weights.
-    fn sides(&self, costs: &[Cost], alive: &[bool], rows: &[Row], values: &[f64]) -> (Side, Side) {
+    fn sides(&self, digraph: &Digraph, rows: &[Row], values: &[f64], thin: f64) -> (Side, Side) {
+        let Digraph { costs, alive, .. } = digraph;
         let arc_weight = |arc: u32| (values[arc as usize] + IDLE_ARC) / (1.0 + IDLE_ARC);
         let columns = self.columns(costs, rows);
         let hopeless =
             |arc: usize| values[arc] < 1e-6 && columns[arc].reduced > HOPELESS * costs[arc / 2] as f64;
         // An arc that costs nothing stays at 1.
-        let arcs = (0..values.len()).filter(|&arc| alive[arc] && costs[arc / 2] > 0 && !hopeless(arc));
-        let mut primal = Side::new(arcs.map(|arc| (columns[arc].length, arc as u32)).collect(), rows.len());
-        let mut places = vec![SITS_OUT; values.len()];
+        let plays: Vec<bool> =
+            (0..values.len()).map(|arc| alive[arc] && costs[arc / 2] > 0 && !hopeless(arc)).collect();
+        let differences = Differences::new(rows, &plays);
+        let mut lengths = vec![0; values.len()];
+        differences.entries().iter().for_each(|entry| lengths[entry.0 as usize] += 1);
+        let arcs = lengths.into_iter().zip(0..).filter(|&(_, arc)| plays[arc as usize]);
+        let mut primal = Side::new(arcs.collect(), rows.len());
+        let mut places = vec![0; values.len()];
         for place in 0..primal.order.len() {
             let arc = primal.order[place];
             let (column, value) = (columns[arc as usize], values[arc as usize]);
             places[arc as usize] = place as u32;
-            primal.set(
-                place,
-                column.reduced,
-                arc_weight(arc) / column.load / self.dual_share,
-                -value,
-                1.0 - value,
-            );
+            let step = arc_weight(arc) / column.load / self.dual_share;
+            primal.set(place, column.reduced, step, -value, 1.0 - value);
+            primal.set_discount(place, value, step * DISCOUNT * costs[arc as usize / 2] as f64, thin);
         }
-        let plays = |arc: &&u32| places[**arc as usize] != SITS_OUT;
-        let lengths = rows.iter().map(|row| row.arcs().iter().filter(plays).count() as u32);
+        let lengths = (0..rows.len()).map(|row| differences.of(row).len() as u32);
         let mut dual = Side::new(lengths.zip(0..).collect(), primal.order.len());
+        let weights: Vec<f32> =
+            (0..).zip(plays).map(|(arc, plays)| if plays { arc_weight(arc) as f32 } else { 0.0 }).collect();
+        let mut row_places = vec![0; rows.len()];
         for place in 0..rows.len() {
-            let (row, mut load) = (&rows[dual.order[place] as usize], 0.0);
-            for (arcs, negative) in [(row.plus(), false), (row.minus(), true)] {
-                for &arc in arcs.iter().filter(plays) {
-                    load += arc_weight(arc);
-                    dual.matrix.push(place as u32, places[arc as usize], negative);
-                    primal.matrix.push(places[arc as usize], place as u32, !negative);
-                }
+            let index = dual.order[place] as usize;
+            row_places[index] = place as u32;
+            for &(arc, negative) in differences.of(index) {
+                dual.matrix.push(place as u32, places[arc as usize], negative);
+                primal.matrix.push(places[arc as usize], place as u32, !negative);
             }
-            let step = self.dual_share * self.row_weight(row) / load.max(IDLE_ARC);
+            let row = &rows[index];
+            let load: f32 = row.arcs().iter().map(|&arc| weights[arc as usize]).sum();
+            let step = self.dual_share * self.row_weight(row) / f64::from(load).max(IDLE_ARC);
             dual.set(place, row.slack(values), step, -row.dual, f64::INFINITY);
         }
+        let mut depths = vec![0; rows.len()];
+        differences.links.iter().for_each(|&(row, base)| depths[row as usize] = depths[base as usize] + 1u32);
+        let mut links = differences.links;
+        // Neighbours in this order seldom wait for each other.
+        links.sort_by_key(|link| depths[link.0 as usize]);
+        dual.links =
+            links.iter().map(|&(row, base)| (row_places[row as usize], row_places[base as usize])).collect();
         (primal, dual)
     }
+}
+
+/// Denormal numbers are very slow, and mean nothing here.
+fn single(value: f64) -> f32 {
+    if value.abs() < 1e-14 { 0.0 } else { value as f32 }
 }
 
 impl Side {
@@ -179,33 +217,44 @@ impl Side {
         lines.sort_by_key(|line| line.0);
         let (lengths, order): (Vec<u32>, Vec<u32>) = lines.into_iter().unzip();
         let lanes = vec![Lanes::default(); order.len().div_ceil(LANES)];
-        Self { matrix: Matrix::new(&lengths, width), lanes, order }
+        Self { matrix: Matrix::new(&lengths, width), lanes, order, links: vec![] }
     }
 
     fn set(&mut self, place: usize, slope: f64, step: f64, lowest: f64, highest: f64) {
         let (lanes, lane) = (&mut self.lanes[place / LANES], place % LANES);
-        // Denormal numbers are very slow, and mean nothing here.
-        let single = |value: f64| if value.abs() < 1e-14 { 0.0 } else { value as f32 };
         (lanes.slope[lane], lanes.step[lane]) = (single(slope), step as f32);
         (lanes.lowest[lane], lanes.highest[lane]) = (single(lowest), single(highest));
     }
 
+    /// The discount would add `push` to a step that ends at 0, and nothing to one that ends at `thin`.
+    fn set_discount(&mut self, place: usize, value: f64, push: f64, thin: f64) {
+        let (lanes, lane, damping) = (&mut self.lanes[place / LANES], place % LANES, thin / (thin + push));
+        (lanes.lift[lane], lanes.damping[lane]) = (single(damping * (value + push) - value), single(damping));
+    }
+
     /// Steps against the slope. The primal side shows its reflected point to the dual side, and the dual
     /// side its next iterate.
-    #[inline(never)]
+    #[inline(always)]
     fn advance<const PRIMAL: bool>(&mut self, other: &SignedVector, shown: &mut SignedVector, keep: f32) {
-        for (block, lanes) in self.lanes.iter_mut().enumerate() {
-            let mut result = self.matrix.times(block, other);
-            for (lane, result) in result.iter_mut().enumerate() {
+        let results = shown.values();
+        self.matrix.multiply(other, results);
+        self.links.iter().for_each(|&(line, base)| results[line as usize] += results[base as usize]);
+        for (lanes, results) in self.lanes.iter_mut().zip(results.as_chunks_mut::<LANES>().0) {
+            let mut next = *results;
+            for (lane, result) in next.iter_mut().enumerate() {
                 let moved = lanes.current[lane] - lanes.step[lane] * (lanes.slope[lane] + *result);
+                let lifted = lanes.lift[lane] + lanes.damping[lane] * moved;
+                let moved = if PRIMAL && lifted > moved { lifted } else { moved };
                 let moved = if moved > lanes.lowest[lane] { moved } else { lanes.lowest[lane] };
                 let projected = if moved < lanes.highest[lane] { moved } else { lanes.highest[lane] };
                 let reflected = 2.0 * projected - lanes.current[lane];
                 (lanes.projected[lane], lanes.current[lane]) = (projected, keep * reflected);
                 *result = if PRIMAL { reflected } else { keep * reflected };
             }
-            shown.set(block, result);
+            *results = next;
         }
+        self.links.iter().rev().for_each(|&(line, base)| results[base as usize] += results[line as usize]);
+        shown.negate();
     }
 
     /// Reports each line's change, and returns the distance moved in the norm of the steps.

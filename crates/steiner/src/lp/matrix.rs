@@ -18,10 +18,16 @@ impl SignedVector {
         Self { values: vec![0.0; (2 * length + 1).next_power_of_two()], length }
     }
 
-    #[inline]
-    pub fn set(&mut self, block: usize, values: Block) {
-        self.values[block * LANES..][..LANES].copy_from_slice(&values);
-        self.values[self.length + block * LANES..][..LANES].copy_from_slice(&values.map(|value| -value));
+    /// Call [`SignedVector::negate`] after a change.
+    #[inline(always)]
+    pub fn values(&mut self) -> &mut [f32] {
+        &mut self.values[..self.length]
+    }
+
+    #[inline(always)]
+    pub fn negate(&mut self) {
+        let (values, negated) = self.values.split_at_mut(self.length);
+        negated.iter_mut().zip(values).for_each(|(negated, value)| *negated = -*value);
     }
 }
 
@@ -63,16 +69,17 @@ impl Matrix {
         LANES * self.entries.len()
     }
 
-    /// One block of the product.
-    #[inline]
-    pub fn times(&self, block: usize, vector: &SignedVector) -> Block {
-        let mut sums = [0.0; LANES];
-        let Some(mask) = vector.values.len().checked_sub(1) else { return sums };
-        for indices in &self.entries[self.starts[block] as usize..self.starts[block + 1] as usize] {
-            for lane in 0..LANES {
-                sums[lane] += vector.values[indices[lane] as usize & mask];
+    #[inline(never)]
+    pub fn multiply(&self, vector: &SignedVector, product: &mut [f32]) {
+        let Some(mask) = vector.values.len().checked_sub(1) else { return };
+        for (block, product) in self.starts.windows(2).zip(product.as_chunks_mut().0) {
+            let mut sums = [0.0; LANES];
+            for indices in &self.entries[block[0] as usize..block[1] as usize] {
+                for lane in 0..LANES {
+                    sums[lane] += vector.values[indices[lane] as usize & mask];
+                }
             }
+            *product = sums;
         }
-        sums
     }
 }

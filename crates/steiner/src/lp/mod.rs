@@ -5,14 +5,18 @@
 
 mod ascent;
 mod cut_lp;
+mod differences;
 pub mod digraph;
 mod exact_dual;
 mod gradient;
 mod matrix;
 pub(crate) mod row;
 mod separate;
+#[cfg(test)]
+mod tests;
 mod tour;
 mod witness;
+mod zero_half;
 
 pub(crate) use ascent::first_cuts;
 pub use cut_lp::CutLp;

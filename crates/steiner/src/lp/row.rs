@@ -3,7 +3,7 @@
 
 use super::digraph::{Arc, Digraph};
 use crate::graph::Vertex;
-use search::mix;
+use search::{Cost, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -15,6 +15,8 @@ pub enum Kind {
     Feed(Arc),
     /// At most one arc enters this vertex.
     Single(Vertex),
+    /// A rounded sum of other rows, with this right-hand side. An arc may be listed several times.
+    Rounded(i32),
 }
 
 /// The `plus` arcs, less the `minus` arcs, add up to at least `least`.
@@ -64,6 +66,7 @@ impl Row {
             Kind::Cut(_) => 1,
             Kind::Balance(_) | Kind::Feed(_) => 0,
             Kind::Single(_) => -1,
+            Kind::Rounded(least) => least,
         }
     }
 
@@ -82,7 +85,17 @@ impl Row {
     }
 }
 
-/// The rows about single vertices that `values` violates by more than `margin`.
+/// Each arc's cost, less what the rows' duals take from it.
+pub(super) fn reduced_costs(costs: &[Cost], rows: &[Row]) -> Vec<f64> {
+    let mut reduced: Vec<f64> = costs.iter().flat_map(|&cost| [cost as f64; 2]).collect();
+    for row in rows.iter().filter(|row| row.dual > 0.0) {
+        row.plus().iter().for_each(|&arc| reduced[arc as usize] -= row.dual);
+        row.minus().iter().for_each(|&arc| reduced[arc as usize] += row.dual);
+    }
+    reduced
+}
+
+/// The rows about single vertices in use that `values` violates by more than `margin`, which may be negative.
 ///
 /// None limits the arcs into a leaf: its free ones all stay at 1, which spares the LP the choice among them.
 pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: bool, margin: f64) -> Vec<Row> {
@@ -92,6 +105,9 @@ pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: boo
         let leaving = || digraph.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
         let (inflow, outflow): (f64, f64) = (entering().map(value).sum(), leaving().map(value).sum());
+        if inflow + outflow <= margin.abs() {
+            continue;
+        }
         if inflow > 1.0 + margin {
             rows.push(Row::new(Kind::Single(vertex), [], entering()));
         }

@@ -1,8 +1,8 @@
-//! Finds violated cuts by maximum flows, nested and next to the sink (Koch and Martin 1998).
+//! Finds violated cuts by maximum flows, several disjoint ones for each sink (after Koch and Martin 1998).
 //!
-//! A sink that has been served becomes a source (Hao and Orlin 1994), so the work stays near each sink.
-//! The LP's values are spread thin over many arcs, where augmenting paths crawl. So flow moves in waves:
-//! a search outwards from the sink orders the vertices, and one sweep pushes all excess back along that order.
+//! A sink that has been served becomes a source, and the flow stays for the next one (Hao and Orlin 1994), which
+//! need only divert it. The LP's values are spread thin over many arcs, where augmenting paths crawl. So flow moves
+//! in waves: a search outwards from the sink orders the vertices, and one sweep pushes excess back along that order.
 
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
@@ -12,54 +12,67 @@ use crate::share::{share_out, workers_for};
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
-/// The most cuts for one sink.
-const MOST_NESTED: usize = 8;
-/// Between two looks at the budget, when there are several workers.
-const SINKS_PER_WORKER: usize = 64;
+const MOST_CUTS_PER_SINK: usize = 32;
+/// A worker takes this many neighbouring sinks at a time, and this many times between two looks at the budget.
+const STRETCH: usize = 16;
+const STRETCHES_PER_WORKER: usize = 4;
+/// The place of a vertex that an earlier cut has put on the sink's side.
+const ENCLOSED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Default)]
 struct State {
-    /// Its place in the latest search that reached it. Places are never used twice.
+    /// Its place in the latest search that reached it. Later searches use higher places.
     place: u32,
     excess: i32,
+    /// How much it can pass on to the vertices before it in that search.
+    outlet: i32,
     is_source: bool,
-    touched: bool,
+}
+
+/// A set that counts as the sink. Only its border has arcs from outside.
+#[derive(Clone)]
+struct Target {
+    border: Vec<Vertex>,
+    inner_excess: i64,
 }
 
 #[repr(align(128))] // Threads that write to one cache line would slow each other.
 struct Flow<'a> {
     digraph: &'a Digraph,
-    capacity: &'a [i32],
     residual: Vec<i32>,
     states: Vec<State>,
+    /// A cut of less than this is violated.
+    enough: i32,
     /// How many sinks have become sources.
     sinks_passed: usize,
-    /// The vertices that can still send flow to the sink, nearest first.
+    /// The vertices that can still send flow to the target, nearest first.
     reached: Vec<Vertex>,
     first_place: u32,
-    touched: Vec<Vertex>,
     work: u64,
 }
 
-/// The cuts that are violated even with `creep` added to every arc, which favours cuts of few arcs.
+/// The cuts whose `capacities` add up to less than `enough`. Sinks that follow each other should lie close together.
 pub fn violated_cuts(
     digraph: &Digraph,
-    values: &[f64],
+    capacities: impl Iterator<Item = f64>,
+    enough: f64,
     sinks: &[Vertex],
-    creep: f64,
     effort: &mut Effort,
 ) -> Vec<Row> {
     let units = |share: f64| (share * f64::from(WHOLE)) as i32;
-    let capacity = |(value, &alive): (&f64, &bool)| if alive { units(value + creep) } else { 0 };
-    let capacity: Vec<i32> = values.iter().zip(&digraph.alive).map(capacity).collect();
+    let capacity = |(capacity, &alive): (f64, &bool)| if alive { units(capacity) } else { 0 };
+    let capacities: Vec<i32> = capacities.zip(&digraph.alive).map(capacity).collect();
     let workers = workers_for(digraph.vertex_count());
-    let mut flows: Vec<_> = (0..workers).map(|_| Flow::new(digraph, &capacity)).collect();
-    let enough = units(1.0 - creep.max(1e-5));
-    let batch = if workers == 1 { 1 } else { SINKS_PER_WORKER * workers };
+    let mut flows: Vec<_> = (0..workers).map(|_| Flow::new(digraph, &capacities, units(enough))).collect();
+    let stretch = if workers == 1 { 1 } else { STRETCH.min(sinks.len().div_ceil(2 * workers)).max(1) };
+    let batch = if workers == 1 { 1 } else { stretch * STRETCHES_PER_WORKER * workers };
     let mut rows = vec![];
     for first in (0..sinks.len()).step_by(batch) {
-        let turns = first..sinks.len().min(first + batch);
-        let found = share_out(&mut flows, turns, |flow, turn| flow.cuts(&sinks[..turn], sinks[turn], enough));
+        let starts = (first..sinks.len().min(first + batch)).step_by(stretch);
+        let found = share_out(&mut flows, starts, |flow, start| {
+            let turns = start..sinks.len().min(start + stretch);
+            turns.flat_map(|turn| flow.cuts(&sinks[..turn], sinks[turn])).collect::<Vec<_>>()
+        });
         rows.extend(found.into_iter().flatten());
         if !effort.spend(flows.iter_mut().map(|flow| std::mem::take(&mut flow.work)).sum()) {
             break;
@@ -69,100 +82,162 @@ pub fn violated_cuts(
 }
 
 impl<'a> Flow<'a> {
-    fn new(digraph: &'a Digraph, capacity: &'a [i32]) -> Self {
+    fn new(digraph: &'a Digraph, capacities: &[i32], enough: i32) -> Self {
         let mut states = vec![State::default(); digraph.vertex_count()];
         states[digraph.root as usize].is_source = true;
-        let (residual, reached, touched) = (capacity.to_vec(), vec![], vec![]);
-        Self {
-            digraph,
-            capacity,
-            residual,
-            states,
-            sinks_passed: 0,
-            reached,
-            first_place: 1,
-            touched,
-            work: 0,
-        }
+        let (residual, work) = (capacities.to_vec(), 5 * capacities.len() as u64);
+        Self { digraph, residual, states, enough, sinks_passed: 0, reached: vec![], first_place: 1, work }
     }
 
-    /// They depend only on which sinks come `earlier`, and not on who served those.
-    fn cuts(&mut self, earlier: &[Vertex], sink: Vertex, enough: i32) -> Vec<Row> {
-        for &source in &earlier[self.sinks_passed..] {
-            self.states[source as usize].is_source = true;
-        }
+    /// They depend only on which sinks come `earlier`, and not on the flow that those have left.
+    fn cuts(&mut self, earlier: &[Vertex], sink: Vertex) -> Vec<Row> {
+        self.set_sources(&earlier[self.sinks_passed..], true);
         self.sinks_passed = earlier.len();
-        let rows = self.serve(sink, enough);
-        self.reset();
+        let mut rows = vec![];
+        self.serve(sink, Target { border: vec![sink], inner_excess: 0 }, &mut rows);
         rows
     }
 
-    fn serve(&mut self, sink: Vertex, enough: i32) -> Vec<Row> {
-        let mut rows = vec![];
-        while self.states[sink as usize].excess < enough && rows.len() < MOST_NESTED {
-            let missing = WHOLE - self.states[sink as usize].excess;
-            if self.search(sink, i64::from(missing) / 2) {
-                self.sweep();
-                continue;
+    /// Finds the least cut nearest to the target, and then those on either side of it.
+    fn serve(&mut self, sink: Vertex, mut target: Target, rows: &mut Vec<Row>) {
+        let mut enclosed = vec![];
+        while rows.len() < MOST_CUTS_PER_SINK
+            && let Some(arrived) = self.fill(&target)
+        {
+            let (mut arcs, mut tails, mut heads) = (vec![], vec![], vec![]);
+            for &head in &self.reached {
+                let is_outside = |link: &(Vertex, Arc)| self.states[link.0 as usize].place < self.first_place;
+                for (tail, arc) in self.digraph.incoming(head).filter(is_outside) {
+                    arcs.push(arc);
+                    tails.push(tail);
+                    heads.push(head);
+                }
             }
-            let links = self.reached.iter().flat_map(|&vertex| self.digraph.incoming(vertex));
-            let outside = links.filter(|link| self.states[link.0 as usize].place < self.first_place);
-            let cut = Row::new(Kind::Cut(sink), outside.map(|link| link.1), []);
-            cut.arcs().iter().for_each(|&arc| self.residual[arc as usize] += WHOLE);
-            rows.push(cut);
+            self.work += 20 * (self.reached.len() + arcs.len()) as u64;
+            rows.push(Row::new(Kind::Cut(sink), arcs, []));
+            let inside = self.reached.clone();
+            // The border comes first in a search. If the cut enters it, there is no room for another before it.
+            let is_on_border = |&head: &Vertex| {
+                self.states[head as usize].place - self.first_place < target.border.len() as u32
+            };
+            if !heads.first().is_none_or(is_on_border) {
+                self.serve_from(&heads, &inside, sink, target, rows);
+            }
+            tails.sort_unstable();
+            tails.dedup();
+            if tails.is_empty() || tails.iter().any(|&tail| self.states[tail as usize].is_source) {
+                break;
+            }
+            inside.iter().for_each(|&vertex| self.states[vertex as usize].place = ENCLOSED);
+            enclosed.extend(inside);
+            target = Target { border: tails, inner_excess: arrived };
         }
-        rows
+        enclosed.iter().for_each(|&vertex| self.states[vertex as usize].place = 0);
+    }
+
+    /// Looks for cuts `inside` another, whose `heads` act as sources. Their flow is not real, so it is taken back.
+    fn serve_from(
+        &mut self,
+        heads: &[Vertex],
+        inside: &[Vertex],
+        sink: Vertex,
+        target: Target,
+        rows: &mut Vec<Row>,
+    ) {
+        let arcs =
+            || inside.iter().flat_map(|&vertex| self.digraph.links(vertex)).map(|link| link.1 as usize);
+        let residuals: Vec<(usize, i32)> = arcs().map(|arc| (arc, self.residual[arc])).collect();
+        let excesses: Vec<i32> = inside.iter().map(|&vertex| self.states[vertex as usize].excess).collect();
+        self.work += 8 * residuals.len() as u64;
+        self.set_sources(heads, true);
+        self.serve(sink, target, rows);
+        self.set_sources(heads, false);
+        residuals.into_iter().for_each(|(arc, residual)| self.residual[arc] = residual);
+        inside
+            .iter()
+            .zip(excesses)
+            .for_each(|(&vertex, excess)| self.states[vertex as usize].excess = excess);
+    }
+
+    fn set_sources(&mut self, vertices: &[Vertex], is_source: bool) {
+        vertices.iter().for_each(|&vertex| self.states[vertex as usize].is_source = is_source);
+    }
+
+    /// Returns the most that can arrive, if that is not enough. The last search has then stopped at a cut.
+    fn fill(&mut self, target: &Target) -> Option<i64> {
+        loop {
+            let excess = |&vertex: &Vertex| i64::from(self.states[vertex as usize].excess);
+            let arrived = target.inner_excess + target.border.iter().map(excess).sum::<i64>();
+            if arrived >= self.enough.into() {
+                return None;
+            }
+            if !self.search(&target.border, (i64::from(WHOLE) - arrived) / 2 + 1) {
+                return Some(arrived);
+            }
+            self.sweep(target.border.len());
+        }
     }
 
     /// Searches against the residual arcs until `wanted` excess is in reach. False if none is.
-    fn search(&mut self, sink: Vertex, wanted: i64) -> bool {
+    fn search(&mut self, border: &[Vertex], wanted: i64) -> bool {
         self.first_place += self.reached.len() as u32;
+        if self.first_place > u32::MAX / 2 {
+            self.states.iter_mut().filter(|state| state.place != ENCLOSED).for_each(|state| state.place = 0);
+            self.first_place = 1;
+        }
         self.reached.clear();
-        self.reach(sink);
+        border.iter().for_each(|&vertex| self.reach(vertex, WHOLE));
         let (mut scanned, mut found) = (0, 0);
         while scanned < self.reached.len() && found < wanted {
             let head = self.reached[scanned];
+            let State { place, excess, outlet, .. } = self.states[head as usize];
+            let mut excess = if scanned < border.len() { 0 } else { i64::from(excess) };
             scanned += 1;
             let links = self.digraph.links(head);
             self.work += 10 + 5 * links.len() as u64;
             for &(tail, arc) in links {
-                let (state, residual) = (self.states[tail as usize], self.residual[arc as usize]);
-                if residual == 0 || state.place >= self.first_place {
+                let (state, residual) = (&mut self.states[tail as usize], self.residual[arc as usize]);
+                if residual == 0 {
                     continue;
                 }
-                if state.is_source {
-                    self.push(arc, head, residual.min(WHOLE));
-                    found += i64::from(residual);
+                if state.place >= self.first_place {
+                    state.outlet = WHOLE.min(state.outlet + if state.place > place { residual } else { 0 });
+                } else if state.is_source {
+                    self.push(arc, head, residual);
+                    excess += i64::from(residual);
                 } else {
-                    self.reach(tail);
-                    found += i64::from(state.excess.min(residual));
+                    self.reach(tail, residual);
                 }
             }
+            found += excess.min(outlet.into());
         }
         found > 0
     }
 
-    fn reach(&mut self, vertex: Vertex) {
+    fn reach(&mut self, vertex: Vertex, outlet: i32) {
         let state = &mut self.states[vertex as usize];
-        state.place = self.first_place + self.reached.len() as u32;
+        (state.place, state.outlet) = (self.first_place + self.reached.len() as u32, outlet);
         self.reached.push(vertex);
-        if !std::mem::replace(&mut state.touched, true) {
-            self.touched.push(vertex);
-        }
     }
 
-    fn sweep(&mut self) {
-        for index in (1..self.reached.len()).rev() {
+    /// Excess goes first where it can go on from, and then wherever there is room.
+    fn sweep(&mut self, border: usize) {
+        for index in (border..self.reached.len()).rev() {
             let tail = self.reached[index];
             let State { place, mut excess, .. } = self.states[tail as usize];
-            if excess == 0 {
-                continue;
-            }
-            for &(head, reverse) in self.digraph.links(tail) {
-                if (self.first_place..place).contains(&self.states[head as usize].place) {
-                    let amount = excess.min(self.residual[reverse as usize ^ 1]);
-                    self.push(reverse ^ 1, head, amount);
-                    excess -= amount;
+            for is_choosy in [true, false] {
+                if excess == 0 {
+                    break;
+                }
+                for &(head, reverse) in self.digraph.links(tail) {
+                    let state = self.states[head as usize];
+                    if (self.first_place..place).contains(&state.place) {
+                        let offered =
+                            if is_choosy { excess.min(state.outlet - state.excess).max(0) } else { excess };
+                        let amount = offered.min(self.residual[reverse as usize ^ 1]);
+                        self.push(reverse ^ 1, head, amount);
+                        excess -= amount;
+                    }
                 }
             }
             self.states[tail as usize].excess = excess;
@@ -174,18 +249,5 @@ impl<'a> Flow<'a> {
         self.residual[arc as usize ^ 1] += amount;
         let excess = &mut self.states[head as usize].excess;
         *excess = excess.saturating_add(amount);
-    }
-
-    fn reset(&mut self) {
-        self.reached.clear();
-        self.first_place = 1;
-        for vertex in self.touched.drain(..) {
-            self.states[vertex as usize] = State::default();
-            for &(_, arc) in self.digraph.links(vertex) {
-                for arc in [arc as usize, arc as usize ^ 1] {
-                    self.residual[arc] = self.capacity[arc];
-                }
-            }
-        }
     }
 }

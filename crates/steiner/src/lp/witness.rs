@@ -19,7 +19,7 @@ pub(super) fn witness(graph: &Graph, digraph: &Digraph, rows: &[Row], exact: &Ex
             Kind::Cut(sink) => cuts.push((sink, price, row.plus())),
             Kind::Balance(vertex) => dual.balances.push((vertex, price)),
             Kind::Feed(arc) => dual.feeds.push((ends_of(graph, arc), price)),
-            Kind::Single(_) => {}
+            Kind::Single(_) | Kind::Rounded(_) => {}
         }
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);

@@ -1,0 +1,140 @@
+use super::CutLp;
+use super::differences::Differences;
+use super::digraph::Digraph;
+use super::row::{Kind, Row};
+use super::separate::violated_cuts;
+use super::zero_half::halve;
+use crate::bound::arc;
+use crate::effort::Effort;
+use crate::graph::{Edge, Graph, Vertex};
+use crate::heuristic::shortest_paths;
+use crate::{Settings, Technique};
+use oracle::Case;
+use rand::seq::{IndexedRandom, index::sample};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+/// Each terminal hangs on a few of the other vertices, at nearly equal costs, so the LP often has a gap.
+fn covering(others: u32, terminals: u32, random: &mut Pcg64Mcg) -> (Case, Graph) {
+    let mut ends = std::collections::BTreeSet::new();
+    for terminal in 0..terminals {
+        let further = random.random_range(0..others);
+        ends.extend(
+            [terminal % others, (terminal + 1) % others, further].map(|other| [other, others + terminal]),
+        );
+    }
+    for _ in 0..random.random_range(0..3) {
+        let pair = sample(random, others as usize, 2).into_vec();
+        ends.insert([pair[0].min(pair[1]) as u32, pair[0].max(pair[1]) as u32]);
+    }
+    let edges: Vec<_> =
+        ends.into_iter().map(|ends| Edge { ends, cost: random.random_range(100..104) }).collect();
+    let (vertices, terminals) = ((others + terminals) as usize, Vec::from_iter(others..others + terminals));
+    let triples = edges.iter().map(|edge| (edge.ends[0], edge.ends[1], edge.cost)).collect();
+    (
+        Case { vertices, edges: triples, terminals: terminals.clone(), decimals: 0 },
+        Graph::new(vertices, edges, terminals),
+    )
+}
+
+/// The values of a random tree that has no needless leaf.
+fn random_tree(graph: &Graph, root: Vertex, random: &mut Pcg64Mcg) -> Vec<f64> {
+    let lengths: Vec<u64> = graph.edges().iter().map(|_| 1 << random.random_range(0..12)).collect();
+    let tree = shortest_paths::construct(graph, root, |_, next| lengths[next.edge as usize]).unwrap();
+    let (mut values, mut stack) = (vec![0.0; 2 * lengths.len()], vec![(root, root)]);
+    while let Some((parent, tail)) = stack.pop() {
+        for next in graph
+            .neighbours(tail)
+            .iter()
+            .filter(|next| next.vertex != parent && tree.edges.contains(&next.edge))
+        {
+            values[arc(next.edge, tail, next.vertex)] = 1.0;
+            stack.push((tail, next.vertex));
+        }
+    }
+    values
+}
+
+#[test]
+fn every_row_holds_for_every_tree_and_zero_half_cuts_halve_the_gap() {
+    let (mut rounded, mut open) = (0, [0, 0]);
+    for seed in 0..60 {
+        let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(seed), &mut Effort::new(u64::MAX, &|| false));
+        let (case, graph) = covering(11, 14 + seed as u32 % 9, random);
+        let (root, optimum) = (graph.terminals()[0], case.optimum().unwrap());
+        let trees: Vec<_> = (0..30).map(|_| random_tree(&graph, root, random)).collect();
+        let all = Settings::default();
+        for (settings, open) in [all, all.without([Technique::ZeroHalf])].into_iter().zip(&mut open) {
+            let (mut relaxation, mut bound) = (CutLp::new(Digraph::new(&graph, root), settings, effort), 0);
+            for _ in 0..25 {
+                relaxation.improve(effort);
+                for row in &relaxation.rows {
+                    assert!(trees.iter().all(|tree| row.slack(tree) >= 0.0), "seed {seed}: {row:?}");
+                    rounded += u32::from(matches!(row.kind, Kind::Rounded(_)));
+                }
+                let dual = relaxation.clone().evaluate(&graph, optimum, &Default::default(), effort);
+                bound = bound.max(dual.unwrap_or_else(|| panic!("seed {seed}")).bound());
+            }
+            *open += optimum - bound;
+            for _ in 0..50 {
+                let values: Vec<f64> =
+                    relaxation.values.iter().map(|_| random.random::<f64>().powi(3)).collect();
+                let cut = halve(relaxation.rows.choose_multiple(random, 3), &values);
+                assert!(trees.iter().all(|tree| cut.slack(tree) >= 0.0), "seed {seed}: {cut:?}");
+            }
+        }
+    }
+    assert!(rounded > 1000 && 2 * open[0] < open[1], "{rounded} rows, gaps of {open:?}");
+}
+
+#[test]
+fn a_sink_gets_cuts_just_if_one_is_violated_whatever_flow_is_left() {
+    let (mut served, mut cut_off) = (0, 0);
+    for seed in 0..300 {
+        let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(seed), &mut Effort::new(u64::MAX, &|| false));
+        let graph = covering(5, 6, random).1;
+        let digraph = Digraph::new(&graph, graph.terminals()[0]);
+        let values: Vec<f64> =
+            digraph.alive.iter().map(|_| f64::from(random.random_range(0..8)) / 8.0).collect();
+        let cuts = violated_cuts(&digraph, values.iter().copied(), 0.99, &digraph.sinks, effort);
+        assert!(cuts.iter().all(|cut| cut.slack(&values) < 0.0), "seed {seed}");
+        let mut sources = 1 << digraph.root;
+        for &sink in &digraph.sinks {
+            let into = |set: u32| -> f64 {
+                let links = digraph
+                    .vertices()
+                    .filter(|head| set >> head & 1 == 1)
+                    .flat_map(|head| digraph.incoming(head));
+                links.filter(|link| set >> link.0 & 1 == 0).map(|link| values[link.1 as usize]).sum()
+            };
+            let sets = (0..1 << 11).filter(|set| set >> sink & 1 == 1 && set & sources == 0);
+            let least = sets.map(into).fold(1.0, f64::min);
+            let first = cuts.iter().find(|cut| cut.kind == Kind::Cut(sink));
+            assert_eq!(first.map_or(1.0, |cut| 1.0 + cut.slack(&values)), least, "seed {seed}, sink {sink}");
+            *if least < 1.0 { &mut cut_off } else { &mut served } += 1;
+            sources |= 1 << sink;
+        }
+    }
+    assert!(served > 200 && cut_off > 200, "{served} and {cut_off}");
+}
+
+#[test]
+fn differences_add_up_to_the_rows_and_are_short_for_nested_cuts() {
+    let rows: Vec<Row> = (0..50)
+        .map(|first| Row::new(Kind::Cut(first % 2), (first..first + 40).map(|arc| 2 * arc + first % 2), []))
+        .collect();
+    let wanted: Vec<bool> = (0..200).map(|arc| arc % 7 != 0).collect();
+    let differences = Differences::new(&rows, &wanted);
+    let value = |arc: u32| i64::from(arc).pow(3);
+    let signed = |&(arc, is_negative): &(u32, bool)| if is_negative { -value(arc) } else { value(arc) };
+    let mut sums: Vec<i64> =
+        (0..rows.len()).map(|row| differences.of(row).iter().map(signed).sum()).collect();
+    differences.links.iter().for_each(|&(row, base)| sums[row as usize] += sums[base as usize]);
+    for (row, sum) in rows.iter().zip(sums) {
+        assert_eq!(
+            sum,
+            row.arcs().iter().filter(|&&arc| wanted[arc as usize]).map(|&arc| value(arc)).sum::<i64>()
+        );
+    }
+    assert!(differences.entries().len() < 300);
+}
