@@ -39,7 +39,7 @@ techniques! {
     Bottleneck = "bottleneck",
     /// Contracting an edge when every other way across a cut is longer.
     ShortLinks = "short-links",
-    /// Merging terminals that are leaves and can hang from one vertex, and deleting their needless edges.
+    /// Merging leaves that can hang from one vertex, and deleting vertices and edges that others can stand in for.
     Dominance = "dominance",
     /// The tests by distances around each vertex, which the next five strengthen.
     Distances = "distances",
@@ -62,7 +62,7 @@ techniques! {
     CutLp = "cut-lp",
     /// The LP's rows that keep an edge from feeding itself.
     FeedRows = "feed-rows",
-    /// Letting the LP and the heuristics treat terminals that must be leaves as groups of vertices.
+    /// Letting the LP treat terminals that must be leaves as groups of vertices.
     Leaves = "leaves",
     /// The LP's rows that are half the sum of others, rounded up.
     ZeroHalf = "zero-half",

@@ -54,12 +54,34 @@ fn optimum(case: &Case, settings: Settings, seed: u64) -> Cost {
     common::bounds(&case.stp(), settings, &options).unwrap()[0]
 }
 
+/// Towns on a line, and hubs that each reach a stretch of them. No town is a leaf, since the hubs are not joined.
+fn hubs_on_a_line(seed: u64) -> Case {
+    let random = &mut Pcg64Mcg::seed_from_u64(seed);
+    let (towns, hubs, spread) = (random.random_range(3..8), random.random_range(4..10), seed % 6);
+    let mut edges: Vec<_> = (1..towns).map(|town| (town - 1, town, 40)).collect();
+    for hub in towns..towns + hubs {
+        let first = random.random_range(0..towns - 1);
+        let stretch = first..=random.random_range(first + 1..towns);
+        edges.extend(stretch.map(|town| (hub, town, 10 + random.random_range(0..=spread))));
+    }
+    Case { vertices: (towns + hubs) as usize, edges, terminals: (0..towns).collect(), decimals: 0 }
+}
+
 #[test]
-fn dominance_alone_keeps_the_optimum_and_mostly_shrinks_the_plan() {
+fn dominance_among_leaves_keeps_the_optimum() {
+    dominance_alone_keeps_the_optimum_and_often_shrinks_the_plan(small_city);
+}
+
+#[test]
+fn dominance_among_hubs_keeps_the_optimum() {
+    dominance_alone_keeps_the_optimum_and_often_shrinks_the_plan(hubs_on_a_line);
+}
+
+fn dominance_alone_keeps_the_optimum_and_often_shrinks_the_plan(make: fn(u64) -> Case) {
     let with = only(&[Technique::Presolve, Technique::Dominance, Technique::DualAscent]);
     let mut shrunk = 0;
     for seed in 0..1500 {
-        let case = small_city(seed);
+        let case = make(seed);
         assert_eq!(Some(optimum(&case, with, seed)), case.optimum(), "seed {seed}");
         let plan_size = |settings: Settings| {
             let instance =

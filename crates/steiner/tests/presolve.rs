@@ -14,6 +14,7 @@ const REDUCTIONS: &[Technique] = &[
     Technique::Degree,
     Technique::Bottleneck,
     Technique::ShortLinks,
+    Technique::Dominance,
     Technique::Distances,
     Technique::RootBounds,
     Technique::Sides,

@@ -6,17 +6,15 @@
 
 use super::Incumbent;
 use crate::effort::Effort;
-use crate::graph::{Graph, TOO_DEAR};
+use crate::graph::{Graph, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
 use crate::reduce::Solver;
 use crate::{Settings, Technique, bitmap};
 use search::Cost;
 
-/// The least value of an edge in the LP's support.
+/// The least value of an edge in the LP's support, and the least difference from the tree that counts.
 const IN_SUPPORT: f64 = 0.1;
-/// A vertex of the best tree that the LP uses this much is taken for a terminal there.
-const SURE: f64 = 0.9;
 /// The support is searched after this much other work for each terminal. Each failure doubles the pause.
 const FIRST_PAUSE: u64 = 300_000;
 /// These count no work themselves, so they are charged for each edge.
@@ -58,39 +56,73 @@ impl Rounding {
         let may_gain =
             relaxation.is_nearly_feasible() && relaxation.saddle_value + 0.5 < held.cutoff() as f64;
         if uses_heuristics && self.settings.uses(Technique::LpSupport) && is_due && may_gain {
-            let best = held.tree();
-            let better =
-                self.search_support(graph, relaxation, &best, effort).filter(|tree| tree.cost < best.cost);
-            self.pause = if better.is_some() { FIRST_PAUSE } else { 2 * self.pause };
-            self.work_since_search = 0;
-            better.into_iter().for_each(|tree| held.offer(tree));
+            let (cutoff, budget) = (held.cutoff(), std::mem::take(&mut self.work_since_search));
+            self.search_support(graph, relaxation, budget, held, effort);
+            self.pause = if held.cutoff() < cutoff { FIRST_PAUSE } else { 2 * self.pause };
         }
     }
 
-    /// The best tree's edges are kept too, so the terminals stay connected.
+    /// Solves ever wider neighbourhoods, for as long as that gains and the budget lasts.
     fn search_support(
         &self,
         graph: &Graph,
         relaxation: &CutLp,
-        best: &Tree,
+        budget: u64,
+        held: &mut dyn Incumbent,
         effort: &mut Effort,
-    ) -> Option<Tree> {
-        // Presolve needs a graph whose optimum fits.
-        (best.cost < TOO_DEAR).then_some(())?;
-        let mut kept: Vec<bool> =
-            relaxation.values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
-        best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
-        let edges = graph.edges().iter().zip(kept).filter_map(|(&edge, kept)| kept.then_some(edge));
-        let agreed = (0..).zip(best.vertices(graph)).filter_map(|(vertex, inside)| {
-            (graph.is_terminal(vertex) || inside && relaxation.inflow(vertex) > SURE).then_some(vertex)
-        });
-        let support = Graph::new(graph.vertex_count(), edges.collect(), agreed.collect());
-        let settings = self.settings.without([Technique::LpSupport]);
-        let mut solver = Solver::new(&support, Cost::MAX, settings, self.calls as u64);
-        solver.run(self.work_since_search, &|| effort.interrupted());
-        effort.spend(solver.work());
-        Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()))
+    ) {
+        let (settings, mut left) = (self.settings.without([Technique::LpSupport]), budget);
+        for radius in 0.. {
+            let best = held.tree();
+            // Presolve needs a graph whose optimum fits.
+            if best.cost == TOO_DEAR {
+                return;
+            }
+            let support = neighbourhood(graph, relaxation, &best, radius);
+            let mut solver = Solver::new(&support, Cost::MAX, settings, self.calls as u64);
+            solver.start_from(&best.vertices(graph));
+            solver.run(left, &|| effort.interrupted());
+            let work = solver.work() + PATHS_WORK * graph.edges().len() as u64;
+            effort.spend(work);
+            let tree = Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()));
+            tree.into_iter().for_each(|tree| held.offer(tree));
+            left = left.saturating_sub(work);
+            let has_gained = held.tree().cost < best.cost;
+            if left <= 2 * work || radius > 0 && !has_gained || effort.interrupted() {
+                return;
+            }
+        }
     }
+}
+
+/// The edges of the LP and the tree, and all within `radius` edges of where the two disagree. Further off than
+/// that, the vertices that they agree on are terminals.
+fn neighbourhood(graph: &Graph, relaxation: &CutLp, best: &Tree, radius: u32) -> Graph {
+    let CutLp { digraph, values, .. } = relaxation;
+    let inside = best.vertices(graph);
+    let is_disputed = |&vertex: &Vertex| {
+        !graph.is_terminal(vertex)
+            && (relaxation.inflow(vertex) - f64::from(inside[vertex as usize])).abs() > IN_SUPPORT
+    };
+    let mut frontier: Vec<Vertex> = digraph.vertices().filter(is_disputed).collect();
+    let mut is_free = vec![false; graph.vertex_count()];
+    frontier.iter().for_each(|&vertex| is_free[vertex as usize] = true);
+    let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
+    best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
+    for _ in 0..radius {
+        for vertex in std::mem::take(&mut frontier) {
+            for &(next, arc) in digraph.links(vertex) {
+                kept[arc as usize / 2] = true;
+                if !digraph.is_leaf(next) && !std::mem::replace(&mut is_free[next as usize], true) {
+                    frontier.push(next);
+                }
+            }
+        }
+    }
+    let edges = graph.edges().iter().zip(kept).filter_map(|(&edge, kept)| kept.then_some(edge));
+    let is_agreed =
+        |&vertex: &Vertex| graph.is_terminal(vertex) || inside[vertex as usize] && !is_free[vertex as usize];
+    Graph::new(graph.vertex_count(), edges.collect(), digraph.vertices().filter(is_agreed).collect())
 }
 
 /// A shortest-path tree in which an edge is the cheaper the more the LP uses it.

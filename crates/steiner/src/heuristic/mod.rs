@@ -72,17 +72,24 @@ pub fn quick_tree(graph: &Graph) -> Option<Tree> {
 pub(crate) fn mended(graph: &Graph, chosen: &[bool]) -> Option<Tree> {
     let mut inside = chosen.to_vec();
     graph.terminals().iter().for_each(|&terminal| inside[terminal as usize] = true);
-    Tree::spanning(graph, &inside).or_else(|| {
-        shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
-            if inside[tail as usize] && inside[next.vertex as usize] { next.cost / 16 } else { next.cost }
-        })
+    Tree::spanning(graph, &inside).or_else(|| follow_vertices(graph, &inside))
+}
+
+/// A shortest-path tree that prefers the edges between these vertices.
+pub(crate) fn follow_vertices(graph: &Graph, inside: &[bool]) -> Option<Tree> {
+    let tolls = shortest_paths::tolls(graph);
+    shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
+        let length = next.cost - tolls[next.vertex as usize];
+        if inside[tail as usize] && inside[next.vertex as usize] { length / 16 } else { length }
     })
 }
 
 /// A shortest-path tree that prefers the arcs which `dual` has paid for.
 pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
+    let tolls = shortest_paths::tolls(graph);
     shortest_paths::construct(graph, dual.root, |tail, next| {
-        next.cost.saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(16))
+        (next.cost - tolls[next.vertex as usize])
+            .saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(16))
     })
 }
 

@@ -6,6 +6,16 @@ use crate::frontier::Frontier;
 use crate::graph::{Graph, Neighbour, Vertex};
 use search::Cost;
 
+/// For each terminal the cost of its cheapest edge, and 0 for other vertices. Every tree pays that much, so it is no
+/// reason to put the terminal off. Left in, a large one would drown the differences between paths.
+pub fn tolls(graph: &Graph) -> Vec<Cost> {
+    let mut tolls = vec![0; graph.vertex_count()];
+    for &terminal in graph.terminals() {
+        tolls[terminal as usize] = graph.neighbours(terminal).iter().map(|next| next.cost).min().unwrap_or(0);
+    }
+    tolls
+}
+
 /// Grows a tree from `start` by joining the nearest terminal again and again, then spans and prunes it.
 /// `length` gives the length of the arc from a vertex to its neighbour, and need not be its cost.
 /// Returns `None` if a terminal is out of reach.

@@ -1,7 +1,7 @@
-//! Dominance among the terminals that must be leaves, and among the edges of one such terminal.
+//! The dominance rules of set covering (Garfinkel and Nemhauser 1972), for graphs and for unequal costs.
 //!
-//! Both tests move a leaf to another vertex of the tree at no extra cost. They make no optimum that was not one
-//! before, so the leaves stay leaves while they run.
+//! The terminals that must be leaves are the elements, and the other vertices the sets. Each test moves some edges of
+//! a tree to another vertex at no extra cost. None makes an optimum that was not one before, so leaves stay leaves.
 
 use super::Run;
 use super::network::Network;
@@ -17,9 +17,14 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
     let has_inner_terminal = order.len() < network.terminal_count();
     let mut tests =
         Tests { costs: vec![Cost::MAX; network.vertex_limit()], network, leaves: &leaves, work: 0 };
-    // Merging comes first, since it needs the very edges that the other test deletes.
+    // The last test deletes the very edges that show the first one's dominance.
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| tests.merge_others_into(leaf));
+    }
+    for vertex in tests.network.vertices().take_while(|_| !run.stopped()) {
+        if !tests.network.is_terminal(vertex) {
+            tests.with_costs_of(vertex, |tests| tests.delete_if_dominated(vertex));
+        }
     }
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| {
@@ -34,14 +39,15 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
 struct Tests<'a> {
     network: &'a mut Network,
     leaves: &'a Leaves,
-    /// Of each vertex's edge to the present leaf.
+    /// Of each vertex's edge to the one that is being tested.
     costs: Vec<Cost>,
     work: u64,
 }
 
 impl Tests<'_> {
-    fn with_costs_of(&mut self, leaf: Vertex, test: impl FnOnce(&mut Self)) {
-        let links = self.network.links(leaf).to_vec();
+    fn with_costs_of(&mut self, vertex: Vertex, test: impl FnOnce(&mut Self)) {
+        let links = self.network.links(vertex).to_vec();
+        self.work += 40 + 4 * links.len() as u64;
         links.iter().for_each(|link| self.costs[link.vertex as usize] = link.cost);
         test(self);
         links.iter().for_each(|link| self.costs[link.vertex as usize] = Cost::MAX);
@@ -71,6 +77,48 @@ impl Tests<'_> {
                 self.network.merge_leaves(leaf, other);
             }
         }
+    }
+
+    /// A non-terminal is needless if another vertex can take over any two or more of its edges for no more.
+    fn delete_if_dominated(&mut self, vertex: Vertex) {
+        let links = self.network.links(vertex);
+        let Some(rarest) =
+            links.iter().map(|link| link.vertex).min_by_key(|&next| self.network.links(next).len())
+        else {
+            return;
+        };
+        let mut work = 0;
+        let mut candidates = self.network.links(rarest).iter().map(|link| link.vertex).chain([rarest]);
+        let is_dominated =
+            candidates.any(|other| other != vertex && self.takes_over(other, links.len(), &mut work));
+        self.work += work;
+        while let Some(link) = self.network.links(vertex).last().filter(|_| is_dominated) {
+            self.network.delete_edge(link.edge);
+        }
+    }
+
+    /// `degree` is that of the present vertex. Their own edge, if they have one, is simply saved.
+    fn takes_over(&self, other: Vertex, degree: usize, work: &mut u64) -> bool {
+        let links = self.network.links(other);
+        *work += 10;
+        if links.len() < degree {
+            return false;
+        }
+        // The most that it adds to take over one or more of the edges so far, and two or more.
+        let (mut matched, mut some, mut several) = (0, None, None::<i128>);
+        for (next, cost) in links.iter().map(|link| (link.vertex, link.cost)).chain([(other, 0)]) {
+            *work += 3;
+            if self.costs[next as usize] < Cost::MAX {
+                let extra = i128::from(cost) - i128::from(self.costs[next as usize]);
+                several = several.max(some.map(|some| some + extra));
+                some = some.max(several).max(Some(extra));
+                matched += 1;
+                if several > Some(0) {
+                    return false;
+                }
+            }
+        }
+        matched == degree
     }
 
     /// Whether `other` shows that the tree has a vertex which is no neighbour of the present leaf.

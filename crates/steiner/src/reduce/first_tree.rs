@@ -36,13 +36,7 @@ fn rounds(graph: &Graph) -> usize {
     if rayon::current_num_threads() > 1 { MOST_ROUNDS } else { affordable.min(MOST_ROUNDS) }
 }
 
-/// Every tree pays for one edge at each terminal, so that much is no reason to put a terminal off.
 fn construct(graph: &Graph) -> Option<Tree> {
-    let mut unavoidable = vec![0; graph.vertex_count()];
-    for &terminal in graph.terminals() {
-        unavoidable[terminal as usize] =
-            graph.neighbours(terminal).iter().map(|next| next.cost).min().unwrap_or(0);
-    }
-    let start = *graph.terminals().first()?;
-    shortest_paths::construct(graph, start, |_, next| next.cost - unavoidable[next.vertex as usize])
+    let (start, tolls) = (*graph.terminals().first()?, shortest_paths::tolls(graph));
+    shortest_paths::construct(graph, start, |_, next| next.cost - tolls[next.vertex as usize])
 }

@@ -97,7 +97,7 @@ impl Piece {
             return None;
         }
         let graph = self.network.snapshot();
-        let tree = self.network.recall_tree(&graph);
+        let tree = self.network.recall_tree(&graph, if self.best.is_some() { self.upper_bound() } else { 0 });
         self.adopt(&graph, &tree);
         Some((graph, tree))
     }

@@ -11,7 +11,7 @@ use crate::{Settings, Technique};
 pub(super) enum Reduction {
     /// Tests that take about one pass over the edges.
     Cheap,
-    /// Tests on the terminals that must be leaves.
+    /// Comparing the neighbourhoods of vertices.
     Dominance,
     /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
     Light,

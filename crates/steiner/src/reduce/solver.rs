@@ -39,6 +39,11 @@ impl Solver {
         }
     }
 
+    /// Tells it of a good tree of its graph, by the vertices.
+    pub fn start_from(&mut self, inside: &[bool]) {
+        self.open.iter_mut().for_each(|piece| piece.network.remember_first_tree(inside));
+    }
+
     /// Whether [`Solver::best_edges`] are optimal, or else nothing beats the cutoff.
     pub fn is_finished(&self) -> bool {
         self.open.is_empty() || self.bound >= self.cutoff

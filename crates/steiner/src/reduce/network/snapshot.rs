@@ -2,7 +2,8 @@
 
 use super::Network;
 use crate::graph::{Edge, Graph};
-use crate::heuristic::{Tree, mended};
+use crate::heuristic::{Tree, follow_vertices};
+use search::Cost;
 
 impl Network {
     /// Compacts the network, and returns a graph with the same numbers.
@@ -28,9 +29,16 @@ impl Network {
         }
     }
 
-    /// The remembered tree, mended where reductions have cut it.
-    pub fn recall_tree(&self, graph: &Graph) -> Tree {
-        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree).collect();
-        mended(graph, &inside).expect("reductions keep the terminals connected")
+    /// The remembered tree, mended where reductions have cut it. Dear edges may hold it together even so, which shows
+    /// in a cost above the `expected` one.
+    pub fn recall_tree(&self, graph: &Graph, expected: Cost) -> Tree {
+        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();
+        let kept = Tree::spanning(graph, &inside);
+        let is_cut = kept.as_ref().is_none_or(|kept| kept.cost > expected);
+        let mended = is_cut.then(|| follow_vertices(graph, &inside)).flatten();
+        kept.into_iter()
+            .chain(mended)
+            .min_by_key(|tree| tree.cost)
+            .expect("reductions keep the terminals connected")
     }
 }
