@@ -17,6 +17,8 @@ use std::sync::Arc;
 const GROWTH: u64 = 4;
 /// A round's subtree takes one part in this many of the leader's work so far.
 const SAMPLE: u64 = 16;
+/// A challenger must be this many times faster there, since one subtree is a noisy measure.
+const MARGIN: u64 = 2;
 /// While a round lasts, it gets this many times the leader's work.
 const PACE: u64 = 8;
 
@@ -67,19 +69,22 @@ impl PartCursor {
         if self.trial.is_running() {
             let (work, winner) = self.trial.run(&self.part, self.credit as u64, context);
             self.credit -= work as i64;
-            if let Some(engine) = winner {
+            if let Some((engine, searcher)) = winner {
                 self.part.set_leader(engine);
                 (self.leader, self.jumped_at) =
                     (engine.searcher(self.part.clone(), self.notes.clone()), None);
+                let (position, depth) = (&self.position, self.position.code().len());
+                let climb = || Restart::by_search(searcher, position, depth, position.work() / 2);
+                self.restart = self.part.settings.uses(Technique::Restarts).then(climb);
             }
-        } else if let Some(restart) = &mut self.restart {
+        } else if let Some(mut restart) = self.restart.take() {
             let (work, is_closed) = restart.run(&self.part, self.credit as u64, context);
             self.credit -= work as i64;
             if is_closed {
                 self.closed_at = Some(restart.depth());
-                self.restart = restart.higher(&self.part, &self.position, context.cutoff());
-            } else if restart.has_lost() {
-                self.restart = None;
+                self.restart = restart.higher(&self.part, &self.position);
+            } else if !restart.has_lost() {
+                self.restart = Some(restart);
             }
         }
     }
@@ -92,12 +97,14 @@ impl PartCursor {
         self.due = work * GROWTH;
         let finished = self.position.take_finished(self.due / SAMPLE);
         // A larger sample gets no more work, so it takes a wider margin to win.
-        let capped = |sample: Sample| Sample { work: sample.work.min(work / SAMPLE), ..sample };
+        let allowance = |sample: &Sample| sample.work.min(work / SAMPLE) / MARGIN;
         let uses = |technique| self.part.settings.uses(technique);
         if uses(Technique::Restarts) && uses(Technique::Presolve) {
-            self.restart = Restart::new(&self.part, capped(open.clone()), self.position.cutoff());
+            self.restart =
+                Restart::by_presolve(&self.part, &self.position, open.code.len(), allowance(&open));
         }
-        self.trial.start(&self.part, capped(finished.unwrap_or(open)));
+        let sample = finished.unwrap_or(open);
+        self.trial.start(&self.part, allowance(&sample), sample.code);
     }
 }
 

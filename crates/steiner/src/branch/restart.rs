@@ -1,69 +1,100 @@
-//! Presolves again below the root: an open subtree goes to a fresh solver, as a graph of its own.
+//! Solves an open ancestor afresh, by presolve or by a bound that has just won a trial.
 //!
 //! The decisions or a better tree may have let reductions loose, opened a separator or narrowed the graph for a
-//! dynamic program. If the solver is faster than the leader was, it gets a higher node, and so on until it loses.
-//! It breaks ties as it likes, but only a finished one counts, and that has found the node's optimum (rule 3).
+//! dynamic program. And a bound that has lost leaves a long path behind, each of whose siblings would cost its
+//! successor a cold start. So a restart that ends in time goes one level up, then two, then four, until one does not.
+//! Presolve breaks ties as it likes, but only a finished one counts, and that has found the node's optimum (rule 3).
 
-use super::Part;
 use super::ascent_cursor::decide;
-use super::position::{Position, Sample};
+use super::position::Position;
+use super::{DepthFirst, Part, Searcher};
+use crate::aside::Aside;
+use crate::evidence::Notes;
 use crate::graph::{Graph, TOO_DEAR};
 use crate::reduce::Solver;
 use crate::{bitmap, heuristic};
-use search::{Context, Cost};
+use search::Context;
 
-/// It must be this many times faster than the leader, since it cannot share its work.
-const MARGIN: u64 = 2;
+/// After a win, the next restart may take this many times the work.
+const GROWTH: u64 = 4;
 
 pub(super) struct Restart {
-    sample: Sample,
-    graph: Graph,
-    solver: Solver,
-    was_interrupted: bool,
+    means: Means,
+    depth: usize,
+    /// How much higher the next one will be.
+    levels: usize,
+    work: u64,
+    allowance: u64,
+}
+
+enum Means {
+    Presolve(Box<(Graph, Solver)>),
+    Search(Box<dyn Searcher>, DepthFirst),
 }
 
 impl Restart {
     /// `None` if the node holds no tree that is worth a look, which any bound sees at once.
-    pub fn new(part: &Part, sample: Sample, cutoff: Cost) -> Option<Self> {
-        let graph = decide(part.graph(), &sample.code);
+    pub fn by_presolve(part: &Part, position: &Position, depth: usize, allowance: u64) -> Option<Self> {
+        let graph = decide(part.graph(), &position.code()[..depth]);
         heuristic::quick_tree(&graph).filter(|tree| tree.cost < TOO_DEAR)?;
-        let solver = Solver::new(&graph, cutoff, part.settings, sample.code.len() as u64);
-        Some(Self { sample, graph, solver, was_interrupted: false })
+        let solver = Solver::new(&graph, position.cutoff(), part.settings, depth as u64);
+        Some(Self { means: Means::Presolve(Box::new((graph, solver))), depth, levels: 1, work: 0, allowance })
+    }
+
+    pub fn by_search(
+        mut searcher: Box<dyn Searcher>,
+        position: &Position,
+        depth: usize,
+        allowance: u64,
+    ) -> Self {
+        searcher.jump(&position.code()[..depth]);
+        Self { means: Means::Search(searcher, DepthFirst::default()), depth, levels: 1, work: 0, allowance }
     }
 
     pub fn depth(&self) -> usize {
-        self.sample.code.len()
+        self.depth
     }
 
     pub fn has_lost(&self) -> bool {
-        self.was_interrupted || self.solver.work() >= self.sample.work / MARGIN
+        self.work >= self.allowance
     }
 
     /// Works for about `budget`. Returns the work, and whether nothing in the node beats the cutoff now.
     pub fn run(&mut self, part: &Part, budget: u64, context: &mut dyn Context) -> (u64, bool) {
-        let before = self.solver.work();
-        self.solver
-            .run(budget.min((self.sample.work / MARGIN).saturating_sub(before)), &|| context.interrupted());
-        self.was_interrupted = context.interrupted();
-        if self.solver.is_finished() || self.has_lost() {
-            tracing::trace!(
-                restart = self.depth(),
-                is_finished = self.solver.is_finished(),
-                work = self.solver.work(),
-                allowance = self.sample.work / MARGIN
-            );
-            part.offer(&bitmap::reached(&self.graph, &self.solver.best_edges()), context);
+        let budget = budget.min(self.allowance.saturating_sub(self.work));
+        let (work, is_finished) = match &mut self.means {
+            Means::Presolve(both) => {
+                let ((graph, solver), before) = (&mut **both, self.work);
+                solver.run(budget, &|| context.interrupted());
+                if solver.is_finished() || solver.work() >= self.allowance {
+                    part.offer(&bitmap::reached(graph, &solver.best_edges()), context);
+                }
+                (solver.work() - before, solver.is_finished())
+            }
+            Means::Search(searcher, search) => {
+                let (before, context) = (searcher.work(), &mut Aside(context, drop));
+                let is_finished = search.run(&mut **searcher, &Notes::default(), context, before + budget);
+                (searcher.work() - before, is_finished)
+            }
+        };
+        self.work += work;
+        // Neither can go on after an interruption.
+        self.allowance = if context.interrupted() { 0 } else { self.allowance };
+        if is_finished || self.has_lost() {
+            tracing::trace!(restart = self.depth, is_finished, work = self.work, allowance = self.allowance);
         }
-        (self.solver.work() - before, self.solver.is_finished())
+        (work, is_finished)
     }
 
-    /// After a win. Each level up is taken to double the leader's work, and the wider the win, the higher it goes.
-    pub fn higher(&self, part: &Part, position: &Position, cutoff: Cost) -> Option<Self> {
-        let levels =
-            (self.sample.work / self.solver.work().max(1)).checked_ilog2().filter(|&levels| levels > 0)?;
-        let depth = self.depth().saturating_sub(levels as usize).max(position.top());
-        let work = self.sample.work.saturating_mul(1 << levels.min(32)).min(MARGIN * position.work());
-        let sample = Sample { code: position.code()[..depth].to_vec(), work };
-        (depth < self.depth()).then(|| Self::new(part, sample, cutoff))?
+    /// After a win. It cannot share its work, so it gets no more than the leader has had.
+    pub fn higher(self, part: &Part, position: &Position) -> Option<Self> {
+        let depth = self.depth.saturating_sub(self.levels).max(position.top());
+        let allowance = self.allowance.max((GROWTH * self.work).min(position.work()));
+        let next = match self.means {
+            _ if depth == self.depth || self.work > self.allowance => None,
+            Means::Presolve(_) => Self::by_presolve(part, position, depth, allowance),
+            Means::Search(searcher, _) => Some(Self::by_search(searcher, position, depth, allowance)),
+        };
+        next.map(|next| Self { levels: 2 * self.levels, ..next })
     }
 }

@@ -3,20 +3,21 @@
 //! No estimate comes into it. A bound's gap at the root says little, since a few branches may close most of it.
 //! The trial proves nothing, so it needs no evidence.
 
-use super::position::Sample;
 use super::{DepthFirst, Engine, Part, Searcher};
 use crate::aside::Aside;
 use crate::evidence::Notes;
 use crate::race::Size;
-use search::Context;
+use search::{Code, Context};
 use std::sync::Arc;
 
-/// A challenger must be this many times faster, since one subtree is a noisy measure.
-const MARGIN: u64 = 2;
+/// With the searcher that won, which is warm.
+type Winner = (Engine, Box<dyn Searcher>);
 
 pub(super) struct Trial {
     leader: Engine,
-    sample: Option<Sample>,
+    /// The subtree, and the work in which a challenger must finish it.
+    code: Code,
+    allowance: u64,
     /// Those that have yet to try, last first.
     waiting: Vec<Engine>,
     attempt: Option<Attempt>,
@@ -34,32 +35,38 @@ struct Attempt {
 
 impl Trial {
     pub fn new(leader: Engine) -> Self {
-        Self { leader, sample: None, waiting: Vec::new(), attempt: None, warming: Vec::new() }
+        Self {
+            leader,
+            code: Code::new(),
+            allowance: 0,
+            waiting: Vec::new(),
+            attempt: None,
+            warming: Vec::new(),
+        }
     }
 
     pub fn is_running(&self) -> bool {
         self.attempt.is_some() || !self.waiting.is_empty()
     }
 
-    pub fn start(&mut self, part: &Part, sample: Sample) {
+    pub fn start(&mut self, part: &Part, allowance: u64, code: Code) {
         let size = Size::of(part.graph());
-        let can_afford = |engine: &Engine| engine.guess(size) <= sample.work as f64;
+        let can_afford = |engine: &Engine| engine.guess(size) <= 2.0 * allowance as f64;
         let challengers =
             Engine::ALL.into_iter().rev().filter(|&engine| engine != self.leader && part.allows(engine));
         self.waiting = challengers.filter(can_afford).collect();
-        self.sample = Some(sample);
+        (self.code, self.allowance) = (code, allowance);
     }
 
     /// Works for about `budget`. Returns the work, and the new leader if there is one.
-    pub fn run(&mut self, part: &Arc<Part>, budget: u64, context: &mut dyn Context) -> (u64, Option<Engine>) {
-        let Some(sample) = &self.sample else { return (0, None) };
-        let allowance = sample.work / MARGIN;
+    pub fn run(&mut self, part: &Arc<Part>, budget: u64, context: &mut dyn Context) -> (u64, Option<Winner>) {
+        let allowance = self.allowance;
         let next = || {
             let engine = self.waiting.pop()?;
             let kept =
                 self.warming.extract_if(.., |(kept, _)| *kept == engine).next().map(|(_, searcher)| searcher);
             let mut searcher = kept.unwrap_or_else(|| engine.searcher(part.clone(), Notes::default()));
-            searcher.jump(&sample.code);
+            searcher.jump(&self.code);
             let limit = searcher.work() + allowance;
             Some(Attempt { engine, searcher, search: DepthFirst::default(), limit })
         };
@@ -83,7 +90,7 @@ impl Trial {
         if is_finished && is_in_time {
             self.leader = attempt.engine;
             self.waiting.clear();
-            return (work - before, Some(attempt.engine));
+            return (work - before, Some((attempt.engine, attempt.searcher)));
         }
         if is_in_time {
             self.attempt = Some(attempt);

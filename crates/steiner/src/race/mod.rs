@@ -11,6 +11,7 @@ mod search;
 pub(crate) use entrant::Size;
 
 use crate::Settings;
+use crate::bound::dual_ascent::dual_ascent;
 use crate::branch::{Engine, Improver, Part};
 use crate::evidence::Notes;
 use crate::graph::Graph;
@@ -28,6 +29,8 @@ const TRAILING: f64 = 32.0;
 const TRAILING_BELOW: f64 = 2.0;
 /// A dynamic program has taken up to 100 MB by the time that it has done this much work.
 const HEAVY: u64 = 400_000_000;
+/// For each edge, about the least work in which a node can have the bound of a dual ascent.
+const ASCENT_WORK: f64 = 2_000.0;
 /// A method that gave up is remembered as needing this many times the work that it did.
 const GAVE_UP: f64 = 1000.0;
 
@@ -119,6 +122,7 @@ pub(crate) struct Race {
     improver: Improver,
     form: Form,
     wants_notes: bool,
+    has_ascended: bool,
 }
 
 pub(crate) enum Outcome {
@@ -143,6 +147,7 @@ impl Race {
             part,
             form,
             wants_notes: notes.are_wanted(),
+            has_ascended: bound > 0,
         }
     }
 
@@ -184,7 +189,9 @@ impl Race {
 
     /// The bound to search with, if the race must end now.
     pub fn leader(&self) -> Option<Engine> {
-        prospect::best(&self.methods().filter_map(|method| method.prospect(self.gap())).collect::<Vec<_>>())
+        let (gap, edges) = (self.gap(), self.graph().edges().len());
+        let prospects: Vec<_> = self.methods().filter_map(|method| method.prospect(gap)).collect();
+        prospect::best(&prospects, (gap.cutoff - gap.bound).max(1) as f64, ASCENT_WORK * edges as f64)
     }
 
     pub fn form(&self) -> Form {
@@ -229,6 +236,11 @@ impl Race {
         }
         let forecast = self.forecast_of(lane);
         if let Lane::Waiting { .. } = self.lanes[lane] {
+            if matches!(Entrant::ALL[lane], Entrant::Search(_))
+                && !std::mem::replace(&mut self.has_ascended, true)
+            {
+                return (self.ascend(stop), Outcome::Undecided);
+            }
             let method = Entrant::ALL[lane].start(&self.part, Notes::new(self.wants_notes));
             self.lanes[lane] = method.map_or(Lane::Out { work: 0 }, Lane::Running);
         }
@@ -255,6 +267,14 @@ impl Race {
         let work = self.improver.keep_up(&self.part, proving, u64::MAX, &mut self.held.context(stop));
         tracing::trace!(work, cutoff = self.held.gap().cutoff, "weighting");
         work
+    }
+
+    /// A search is judged against the best bound, and this one shows up a bound that does not suit the graph.
+    fn ascend(&mut self, stop: &dyn Fn() -> bool) -> u64 {
+        let graph = self.part.graph();
+        let dual = dual_ascent(graph, graph.terminals()[0], stop).expect("a piece is connected");
+        self.held.context(stop).raise_bound(dual.bound);
+        dual.work
     }
 
     fn methods(&self) -> impl Iterator<Item = &dyn Method> {

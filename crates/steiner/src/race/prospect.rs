@@ -22,14 +22,21 @@ pub(crate) struct Prospect {
     pub is_long: bool,
 }
 
-pub(super) fn best(prospects: &[Prospect]) -> Option<Engine> {
-    let most_informed = prospects.iter().max_by_key(|prospect| prospect.nodes)?;
-    if most_informed.nodes == 0 {
-        return prospects.iter().min_by(|a, b| a.gap.total_cmp(&b.gap)).map(|prospect| prospect.engine);
+/// `None` if a bound that is not racing, with a gap of `least_gap` and nodes of `least_work`, would beat them all.
+pub(super) fn best(prospects: &[Prospect], least_gap: f64, least_work: f64) -> Option<Engine> {
+    let growth = prospects.iter().map(Prospect::growth).fold(0.0, f64::max);
+    let log_work = |gap: f64, node_work: f64| if growth > 0.0 { node_work.ln() + growth * gap } else { gap };
+    let of = |prospect: &Prospect| log_work(prospect.gap, prospect.node_work);
+    let best = prospects.iter().min_by(|a, b| of(a).total_cmp(&of(b)))?;
+    // At its root a bound may still rise.
+    let is_outdone =
+        prospects.iter().all(|other| other.gap > least_gap) && log_work(least_gap, least_work) < of(best);
+    (best.nodes == 0 || !is_outdone).then_some(best.engine)
+}
+
+impl Prospect {
+    /// Of the logarithm of its tree, for each unit of its gap. A dive that has not ended is taken to be half way.
+    fn growth(&self) -> f64 {
+        self.tree_size.ln() / self.gap * if self.has_dived { 1.0 } else { 2.0 }
     }
-    // A dive that has not ended is taken to be half way.
-    let depths = if most_informed.has_dived { 1.0 } else { 2.0 };
-    let growth = depths * most_informed.tree_size.ln() / most_informed.gap;
-    let log_work = |prospect: &Prospect| prospect.node_work.ln() + growth * prospect.gap;
-    prospects.iter().min_by(|a, b| log_work(a).total_cmp(&log_work(b))).map(|prospect| prospect.engine)
 }
