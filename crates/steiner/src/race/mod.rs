@@ -191,7 +191,14 @@ impl Race {
     pub fn leader(&self) -> Option<Engine> {
         let (gap, edges) = (self.gap(), self.graph().edges().len());
         let prospects: Vec<_> = self.methods().filter_map(|method| method.prospect(gap)).collect();
-        prospect::best(&prospects, (gap.cutoff - gap.bound).max(1) as f64, ASCENT_WORK * edges as f64)
+        let may_start = |(entrant, lane): (&Entrant, &Lane)| matches!((entrant, lane), (Entrant::Search(_), Lane::Waiting { forecast }) if forecast.is_finite());
+        // A search that has yet to start can be expected to reach the best bound that is known.
+        let known_gap = if Entrant::ALL.iter().zip(&self.lanes).any(may_start) {
+            gap.cutoff - gap.bound
+        } else {
+            Cost::MAX
+        };
+        prospect::best(&prospects, known_gap.max(1) as f64, ASCENT_WORK * edges as f64)
     }
 
     pub fn form(&self) -> Form {
@@ -219,10 +226,13 @@ impl Race {
         if let Some(search) =
             self.prospect(lane).filter(|search| search.is_long && Some(search.engine) == self.leader())
         {
-            // The shared search goes on doubting its bound, but it cannot take up the other methods' work on the root.
-            let others =
-                (0..self.lanes.len()).filter(|&lane| !matches!(Entrant::ALL[lane], Entrant::Search(_)));
-            match least(others.map(|lane| (lane, self.forecast_of(lane)))) {
+            // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
+            let others = (0..self.lanes.len()).filter(|&other| other != lane && self.is_at_root(other));
+            let doubted = |other| match Entrant::ALL[other] {
+                Entrant::Search(_) => (other, TRAILING * self.forecast_of(other)),
+                _ => (other, self.forecast_of(other)),
+            };
+            match least(others.map(doubted)) {
                 (other, forecast) if forecast < (search.work * self.forecast_of(lane)).sqrt() => lane = other,
                 (_, forecast) if forecast.is_finite() && !search.has_dived => {}
                 _ if may_share => return (0, Outcome::Share(search.engine)),
@@ -287,6 +297,12 @@ impl Race {
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
         least((0..self.lanes.len()).map(|lane| (lane, self.handicap(lane, leader) * self.forecast_of(lane))))
+    }
+
+    /// Dual ascent is not counted, since the race has its bound from the start.
+    fn is_at_root(&self, lane: usize) -> bool {
+        !matches!(Entrant::ALL[lane], Entrant::Search(Engine::Ascent))
+            && self.prospect(lane).is_none_or(|own| own.nodes == 0)
     }
 
     fn prospect(&self, lane: usize) -> Option<Prospect> {
