@@ -9,7 +9,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
 | [claims](claims.md) | A claim is one code |
 | [resuming](resuming.md) | A stopped job's ledgers converge on disk, and a new job with a derived id takes them over |
-| [keepers](keepers.md) | Reads that never go back, without consensus |
+| [keepers](keepers.md) | Keepers that move, and reads that never go back, without consensus |
 | [membership](membership.md) | What the roster costs when hundreds boot or restart, and what an idle peer costs |
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
 | [excerpts](excerpts.md) | Leaves hold only their own paths |

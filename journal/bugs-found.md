@@ -55,3 +55,9 @@
 | A peer never became ready if every copy of an ended job's file was lost, if only leaves' disks had been filled, or if the record of that was torn | sim: seeds 1147, 770 and 684, on the first run of the `readiness` check | A verdict that nobody can verify is not owed, relays pass a filled disk's word up, and the record counts by its name |
 | A wrong bound, and a wrong optimum that the last check of the parts' sum caught: the tests that follow a reduction contracted an edge while a race went on with the old graph. It was never released | `differential`, grids, seed 19; `pace/track2-191` | They wait for the race's end, and each turn asserts that the graph is the race's |
 | After `--round`, a job's `cost` could rise from one read to the next | Reading the code. One seed in eight now has rounded jobs | [The verdict holds two trees](large-costs.md#rounding) |
+| One partition through the sites showed a client `optimal` and then a worse `running`, and `awaiting_second_site` could follow `optimal`. The tests expected both, and the checkers excused them | Real peers | [No timeout stands in for a quorum](keepers.md). `lone-survivor`, `one-leaf-survives`, `keepers-gone` and their like now expect a refusal, and then `recover` or the keepers' return |
+| A healthy fleet refused a running job for good, once its first keepers had moved or died | Real peers | [The keepers follow the fleet](keepers.md) |
+| A lone keeper polled the dead for ever, and the roster forgot no address | Reading the code | No poll without a client unless a quorum looks alive. An address goes when its peer has moved, or after 10 minutes, but for 8 a site |
+| A submission that reached two peers at once was presolved at both, and searched from two roots | sim: `a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root` | A dispute over the presolve is passed on at once, and the loser stops if it has only just begun |
+| Pings to the keepers kept alive a link that one end had dropped, so a peer never became ready | sim: seed 1441 | They are no sign of a link's life |
+| A sick peer that moved counted twice towards setting a job aside, and once for the healthy peer that took its address | sim: seed 1681, on the first run with moves | Reports of setbacks go by identity |

@@ -9,8 +9,7 @@ clients never see them. What remains is that a read must be no worse than every 
 is a prefix minimum and a binary search, with none of the exponential cases of a search like Knossos or Porcupine.
 
 **Limits are recognised narrowly, and counted.** The easy rule, to excuse anything near a fault, was rejected. An answer
-may go back only if every better one was marked `without_quorum` and its peer may not have heard of it, or if most
-keepers may have lost their disks together. A client that sent `seen` is never excused. The verdict counts what it
+that goes back is never excused. It once was, in two stated gaps, until [the keepers changed](keepers.md). The verdict counts what it
 excused, so a run that passes on excuses shows it.
 
 **Two sites, without seeing a disk.** Counting the live sites at the moment of an acknowledgement is wrong both ways: it

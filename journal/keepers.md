@@ -1,26 +1,90 @@
-# Reads that never go back, without consensus
+# Keepers that move, and reads that never go back
 
-**Problem.** Rule 9: no client may see the best solution get worse, at any peer, while disks are lost. The starting
-design gives one way. We kept its shape, a minimum register at a few keepers a job, and changed four things.
+**Problem.** Rule 9: no client may see the best solution get worse, at any peer, while machines and disks come and go.
+The first design named up to five keepers a site in each job's ticket, by address, for good. It had two faults.
 
-**1. Weighted quorums, not a majority of majorities.** Killing four peers of a 3×3 fleet as two and two leaves no
-"majority of keepers in a majority of sites". That is 27 of the 126 ways to choose four, and each costs the 30 s last
-resort. Instead every site has equal weight, shared by up to five keepers, and a quorum is over half of all weight.
-It still spans two sites and survives the loss of one, and any four of nine, or seven of fifteen, may die.
-The price: with a site lost, 3×3 survives one more death where the old rule survived one in each site.
+- A healthy fleet could refuse every read of a running job for the rest of a 30-hour run. It was enough to submit with two peers
+  up, or with a site cut off, to restart at new addresses, or to replace machines one by one.
+- So that dead keepers could not bury an answer, two sites sufficed after 30 s. One partition through the sites, with no death,
+  then showed a client `optimal` and afterwards a worse `running`. In 100,000 simulated runs 167 pairs of answers went back
+  that way and 40,296 after lost disks, and the checkers excused them all.
 
-**2. No clock.** The danger is a keeper that acknowledges a write, loses its disk, and catches up from the others
-before the write reaches them. The design has it wait out the write timeout, which is wrong if a clock jumps. We
-add a round instead: the writer confirms that its quorum has not booted since. There was then one moment when all
-of it held the value. It costs one round trip, 60 ms, for a new value and nothing for a known one.
+## Options
 
-**3. Empty disks do not count.** The design lets a booting keeper merge any quorum of disks, "caught up or not".
-Take a value on A1, A2, B1 and B2, and wipe site A. A1 and A2 catch up from each other, A3, C1 and C2, and a read
-from A and C goes back, with only a third of the disks lost. So a keeper that booted without the job counts for
-nothing until it has caught up itself. Disks that hold the job but may be old count only after 5 s without enough
-voting keepers, or else a blackout would deadlock. Once every keeper has answered there is nothing more to learn.
+| Option | Verdict |
+|---|---|
+| Keepers for each job, and a timeout | What we had. A timeout cannot tell a partition from a death |
+| Keepers for each job, that move | Each death changes 5,000 sets of keepers, for jobs that nobody reads. Not built |
+| One set, changed by Raft or Paxos | A leader and a log, for a value that only improves. Not built |
+| One set, whose rival changes merge | Reconfigurable lattice agreement as published (Kuznetsov, Rieutord and Tucci-Piergiovanni 2019). A read must ask every join of the rivals, and the set remembers every removal. Not built |
+| **One set, in totally ordered epochs** | The same protocol, but the join of two rivals is the greater, and an epoch's size is bounded |
 
-**4. Tickets.** A retry at another peer must be the same job with the same keepers, or there would be two registers.
-So a client first fetches a ticket, a nonce and the keepers, and the job's id is the hash of that and the file.
+## The choice
 
-Nothing is written for a running job until a client looks, so a fleet that nobody watches pays nothing.
+A poll reads and writes a quorum of the installed epoch and of every pending one. A **handover** has a quorum of each earlier
+epoch sync the proposal and list its verdicts, and waits until a quorum of the new keepers has those. The catalog copies jobs to every
+peer anyway, so a handover only compares 64 digests, and fetches the trees of running jobs. Often it is over in one round trip.
+
+**A keeper is one boot.** Before, a keeper that restarted caught up on each job, and a writer confirmed in a second round that no
+keeper had restarted meanwhile. Now a restart is a change of keepers like any other, and both mechanisms are gone.
+
+**A lost disk is a lost keeper**, since the identity goes with it. If most are lost at once, the fleet refuses until an operator
+runs `recover`, where it used to answer from what was left. One case needs no operator: exactly half remain, which is enough to
+know every answer, and other peers sit at all of the other half's addresses. That is one wiped site of two.
+
+**After a blackout** no boot is left, so a quorum of disks must do, and an old disk looks like any other. The handover waits for all
+keepers, or else for 5 s. Waiting for ever would be safe against old disks, but one dead keeper would then hide every running job
+after each blackout. This is the limit that rule 9 states.
+
+**Sites weigh the same**, so any four of nine keepers may die, or any site. A site that falls silent keeps a tenth of its weight. At full weight
+it leaves two sites of two keepers unable to lose one. With none, it could not help if it came back just as another site was lost.
+
+**Founding.** A peer that knows of no keepers founds a fleet at its first ticket, with no round trip, and tickets name that founding. Wiped peers
+that are cut off may well found a rival. It takes new jobs, but cannot answer for the old ones. When the two meet, one epoch takes over both.
+
+**Who.** The first gateway of each site pings the keepers, since the roster takes 7 s to doubt a peer and a replacement should be done in 3.
+In a large site the keepers are leaves: they were the gateways and relays, which one fault can take together.
+
+**Without a quorum** a client may ask for an answer, but only for a proved one, which cannot be worse than any before it.
+
+## Figures
+
+Real peers on shaped links, under load, with paced trees (`scenarios/promises/keepers-*`). Seconds from the last fault until new clients have read the job at up to
+four peers of each site:
+
+| After | Keepers in the ticket | In epochs |
+|---|---|---|
+| Two peers take the job, ten join, one of the two is lost | OLD1 | 0.16 |
+| A site is cut off at submission and returns, another is lost | OLD2 | 0.13 |
+| Every peer restarts at a new address | OLD3 | 0.64 |
+| Six machines are replaced in turn, 4 s apart | OLD4 | 0.16 |
+| Eight of fifteen keepers are lost, 4 s apart | OLD5 | 0.07 |
+
+`submit --wait` on nine real peers, 60 ms apart, in seconds. Medians of 21:
+
+| Job | With the confirming round | Without |
+|---|---|---|
+| One node | 0.278 | 0.145 |
+| 101 paced nodes | 0.447 | 0.377 |
+
+SEEDS
+
+`answers/model` runs the real polls, handovers and epochs under stateright, with two clients one after the other:
+
+| Machines | What happens | States | Reads go back |
+|---|---|---|---|
+MODEL
+
+The model finds each of seven planted flaws. The simulator's first 2,000 seeds find a change without a quorum (seed 24) and a vote from a later boot (seed 21).
+In 1,400 seeds it found neither an epoch that is installed empty nor a poll that ignores a pending one: solutions are flooded so fast that they hide both.
+
+## Wrong guesses
+
+- **That a handover could wait for every verdict that it finds.** A job that only one keeper has the memory to store would stop all changes for good.
+  After 7.5 s it now passes over a verdict that every old quorum has a keeper without, since that one was never acknowledged.
+- **That pings were harmless.** Any message counted as a sign of life, so they kept up links that one end had dropped, and a peer waited for ever
+  to hear from such a neighbour (seed 1441).
+- **That every new keeper should list what it lacks.** A site that restarted short of 20 jobs in 2,000 cost the slow links 112 KB in lists and pings, where
+  the jobs cost 88. Now restarted keepers are asked only if the others are no quorum.
+- **That keepers among the leaves would get files late.** Simulated, a 5 MB submission to sites of 20 takes 1.21 s, against 1.16 s in sites of 3. Having
+  the gateways tell the keepers directly saved 0.04 s, and was dropped.

@@ -28,39 +28,10 @@ Rules 3 and 4 bind the solver, which keeps changing. Their flaws therefore sit i
 a wrapper around any cursor. Rule 3 showed in 1 schedule of 7,000 in the design's model, and here in about 1 of 50, because
 the table problem breaks ties at every eighth node and the check does not wait for a wrong answer.
 
-## Rule 9's second gap is wider than designed
-
-The design said that reads go back only if *most* keepers lose their disks together. Seed 16118 did it with two of four.
-Let a quorum hold a value. Two of its members come back with old disks, and the rest of it is out of reach. The keepers that
-can talk are a quorum, all booted, and none has the value. That is exactly what they would see after a blackout in which
-the unreachable ones died, so they must either vote or leave such a job unreadable until it ends.
-
-| Option | Costs |
-|---|---|
-| Vote only after hearing from every keeper | After a blackout, one dead keeper of 15 hides the best-so-far for the rest of a 30-hour run |
-| Trust no old-looking disk in one's own site | One site's rollback is harmless, but a blackout that also loses a site hides it likewise |
-| **Vote, and state the gap** | It takes a disk restored from a backup, a second loss at the same time, and a partition. `seen` still protects each client |
-
 ## The model
 
-`register/model` runs the real `Poll`, `Keeper`, `Verdict` and quorums under stateright, with two clients one after the
-other. The first version had 150,000 states with no crash at all, and did not finish with one. Stopping the second poll
-after its read, starting the first with its value, and crashing like keepers in order brought one crash down to 32,000.
-
-| Keepers | Faults | States | Reads go back |
-|---|---|---|---|
-| 3 in 3 sites | 1 crash: plain, wiped or rolled back | 31,701 | never |
-| 3 | The same, and a vote may be overtaken | 301,375 | never |
-| 3 | The same, with `cancelled` racing `optimal` | 1,038,976 | never |
-| 3 | 3 plain crashes, so a blackout | 1,494,948 | never, and clients are answered again |
-| 3 | 2 crashes of any kind | 3,560,657 | only if two of the three disks are lost |
-| 3, and 2 stand-ins | The 30 s last resort | 23,344 | only after an answer without a quorum |
-| 4 in 2 sites | 1 crash of any kind | 621,187 | never |
-| 4 | 2 old disks | until found | yes: the wider gap |
-
-Rule 8 holds in every state. Without the sync, the write-back, the catching up or the confirming round, the model finds the
-bug within a second. Four keepers with two crashes of any kind did not finish in 40 minutes of CPU, so the *exact* edge of
-the wider gap rests on the simulator, whose checker excuses nothing beyond it.
+The keepers are also checked in every interleaving: see [their page](keepers.md). A first model had 150,000 states with no crash at all, and did
+not finish with one. What made it small was to stop the second poll after its read, and to start the first with its value.
 
 ## Fuzzing
 
