@@ -98,10 +98,7 @@ impl Peer {
                 self.readiness.on_resolved(name, addresses);
             }
             Event::ShortOfMemory { requests } => schedule.on_short_of_memory(requests, jobs, out),
-            Event::Leave => {
-                schedule.leave(out);
-                self.answers.leave();
-            }
+            Event::Leave => schedule.leave(out),
         }
         self.advance(false);
     }

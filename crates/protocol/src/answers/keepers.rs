@@ -30,7 +30,6 @@ pub struct Keepers {
     is_news: bool,
     /// The first epoch, if this peer founded it and no quorum is yet known to have heard of it.
     unconfirmed: Option<Epoch>,
-    is_leaving: bool,
     last_awake: Time,
     abstains_until: Time,
 }
@@ -109,13 +108,9 @@ impl Keepers {
         }
     }
 
-    pub fn leave(&mut self) {
-        self.is_leaving = true;
-    }
-
     /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity.
     pub fn is_able(&self, out: &Outbox) -> Option<bool> {
-        let is_unable = self.is_leaving || out.disk_error().is_some();
+        let is_unable = out.disk_error().is_some();
         (is_unable || self.stored.is_some()).then_some(!is_unable)
     }
 

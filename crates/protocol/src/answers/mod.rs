@@ -111,11 +111,6 @@ impl Answers {
         self.upkeep.recover(request, out);
     }
 
-    /// The peer is about to stop, so it should be replaced.
-    pub fn leave(&mut self) {
-        self.keepers.leave();
-    }
-
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.upkeep.advance(&mut self.keepers, jobs, overlay, out);

@@ -236,7 +236,7 @@ fn next_epoch(
     if is_pending && *newest.foundings() == foundings && newest.is_quorum(|keeper| present.contains(keeper)) {
         return Some(newest.clone());
     }
-    Some(newest.next(foundings, choose(present, newest, overlay)))
+    Some(newest.next_sparing_the_absent(foundings, &choose(present, newest, overlay)))
         .filter(|next| is_pending || !next.is_like(newest))
 }
 

@@ -44,7 +44,39 @@ impl Epoch {
         Self { recoveries, number, foundings, keepers: chosen, silent_sites }
     }
 
-    /// The same, as an operator's recovery. The keepers of silent sites are gone, and get no say if they return.
+    /// The same, but absent keepers lose their places and their weight only if the fleet could then survive more.
+    /// Otherwise they are worth more where they are, since most absences are short.
+    pub fn next_sparing_the_absent(&self, foundings: BTreeSet<Founding>, chosen: &[Process]) -> Self {
+        let lean = self.next(foundings, chosen.to_vec());
+        let unfaded = Self { silent_sites: [].into(), ..lean.clone() };
+        let mut whole = unfaded.clone();
+        for old in &self.keepers {
+            let is_gone =
+                whole.keepers.iter().any(|new| new.identity == old.identity || new.peer == old.peer);
+            if !is_gone && whole.count_at(old.peer.site) < self.count_at(old.peer.site) {
+                whole.keepers.push(*old);
+            }
+        }
+        whole.keepers.sort();
+        let better =
+            |one: Self, other: Self| if other.margin(chosen) > one.margin(chosen) { other } else { one };
+        better(better(whole, unfaded), lean)
+    }
+
+    /// Whether those `present` are a quorum, how many of them could each be lost, and how many of their sites.
+    fn margin(&self, present: &[Process]) -> (bool, usize, usize) {
+        let survives =
+            |is_lost: &dyn Fn(&Process) -> bool| self.is_quorum(|one| present.contains(one) && !is_lost(one));
+        let sites: BTreeSet<Site> = present.iter().map(|one| one.peer.site).collect();
+        let keepers = present.iter().filter(|&lost| survives(&|one| one == lost)).count();
+        (
+            survives(&|_| false),
+            keepers,
+            sites.iter().filter(|&&lost| survives(&|one| one.peer.site == lost)).count(),
+        )
+    }
+
+    /// This epoch, as an operator's recovery. The keepers of silent sites are gone, and get no say if they return.
     pub fn recovered(mut self) -> Self {
         let silent = std::mem::take(&mut self.silent_sites);
         self.keepers.retain(|keeper| !silent.contains(&keeper.peer.site));
@@ -160,6 +192,19 @@ mod tests {
     fn any_site_or_any_four_of_nine_may_die() {
         assert!((0..3).all(|lost| first([5, 1, 1]).is_quorum(|keeper| keeper.peer.site != lost)));
         assert_eq!(quorums(&first([3, 3, 3])).iter().filter(|set| set.count_ones() == 5).count(), 126);
+    }
+
+    #[test]
+    fn absent_keepers_stay_until_they_cost_the_fleet_its_margin() {
+        let next = |present| {
+            let epoch = first([3, 3, 3])
+                .next_sparing_the_absent([Founding(0)].into(), &Epoch::keepers_for_test(present));
+            ([0, 1, 2].map(|site| epoch.count_at(site)), epoch.is_silent(2))
+        };
+        assert_eq!(next([2, 3, 3]), ([3, 3, 3], false));
+        assert_eq!(next([3, 3, 0]), ([3, 3, 3], false));
+        assert_eq!(next([1, 3, 3]), ([1, 3, 3], false));
+        assert_eq!(next([2, 3, 0]), ([2, 3, 3], true));
     }
 
     #[test]

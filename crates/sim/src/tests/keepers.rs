@@ -137,6 +137,18 @@ fn keepers_may_be_lost_one_by_one_until_two_sites_have_one_each() {
 }
 
 #[test]
+fn a_short_absence_does_not_cost_the_fleet_its_bare_quorum() {
+    for absent in [&[2][..], &[3, 4, 5]] {
+        let mut trial = Trial::begin(fleet(3));
+        trial.fleet.cut_off(absent);
+        trial.fleet.wait(CALM);
+        trial.lose(&[0, 6, 7, 8]);
+        trial.fleet.world.network.heal();
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
 fn one_site_of_two_may_come_back_empty() {
     let mut trial = Trial::begin(Stage::new(2, 2, Duration::from_millis(200), vec![job(1 << 20, 0)]));
     assert!(trial.is_readable_at(0));

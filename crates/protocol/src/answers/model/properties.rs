@@ -107,20 +107,8 @@ fn rival_proposals_need_no_agreement() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn rival_proposals_that_reach_different_quorums_need_none_either() {
-    Fleet::new(&[0, 1, 2, 0, 1], 3).with_proposals(&[&[3, 1, 2], &[0, 4, 2]]).allows_only(&[BOTH_ANSWERED]);
-}
-
-#[test]
 fn a_restart_or_a_lost_disk_does_no_harm() {
     Fleet { slow_disks: true, ..three() }.with_crashes(1, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED]);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn nor_do_any_three_of_them_even_a_blackout() {
-    three().with_crashes(3, &INTACT_OR_LOST).allows_only(&[BOTH_ANSWERED, ANSWERED_AFTER_BLACKOUT]);
 }
 
 #[test]

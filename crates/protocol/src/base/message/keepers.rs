@@ -59,7 +59,7 @@ pub struct Ping {
 pub struct Pong {
     pub identity: Identity,
     pub incarnation: Incarnation,
-    /// Its disk works, and it is not about to stop.
+    /// Its disk works.
     pub is_able: bool,
     /// The first peer that has lately pinged it with a quorum. The others leave changes to that one.
     pub leader: Option<PeerId>,
