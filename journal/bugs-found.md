@@ -61,3 +61,4 @@
 | A submission that reached two peers at once was presolved at both, and searched from two roots | sim: `a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root` | A dispute over the presolve is passed on at once, and the loser stops if it has only just begun |
 | Pings to the keepers kept alive a link that one end had dropped, so a peer never became ready | sim: seed 1441 | They are no sign of a link's life |
 | A sick peer that moved counted twice towards setting a job aside, and once for the healthy peer that took its address | sim: seed 1681, on the first run with moves | Reports of setbacks go by identity |
+| A keeper was dropped during a short restart, and a site and one more machine died before it was back in. Five of nine peers ran, and refused for good | lab: `flapping`, seed 1791342438 | An absent keeper is dropped only if the fleet can then survive more |

@@ -36,8 +36,9 @@ know every answer, and other peers sit at all of the other half's addresses. Tha
 keepers, or else for 5 s. Waiting for ever would be safe against old disks, but one dead keeper would then hide every running job
 after each blackout. This is the limit that rule 9 states.
 
-**Sites weigh the same**, so any four of nine keepers may die, or any site. A site that falls silent keeps a tenth of its weight. At full weight
-it leaves two sites of two keepers unable to lose one. With none, it could not help if it came back just as another site was lost.
+**Sites weigh the same**, so any four of nine keepers may die, or any site. An absent keeper that nobody can replace keeps its place
+for as long as dropping it would not let the fleet survive one more loss. A silent site likewise, and it then keeps a tenth of its weight, which
+tips the balance if it returns just as another is lost.
 
 **Founding.** A peer that knows of no keepers founds a fleet at its first ticket, with no round trip, and tickets name that founding. Wiped peers
 that are cut off may well found a rival. It takes new jobs, but cannot answer for the old ones. When the two meet, one epoch takes over both.
@@ -54,11 +55,11 @@ four peers of each site:
 
 | After | Keepers in the ticket | In epochs |
 |---|---|---|
-| Two peers take the job, ten join, one of the two is lost | OLD1 | 0.16 |
-| A site is cut off at submission and returns, another is lost | OLD2 | 0.13 |
-| Every peer restarts at a new address | OLD3 | 0.64 |
-| Six machines are replaced in turn, 4 s apart | OLD4 | 0.16 |
-| Eight of fifteen keepers are lost, 4 s apart | OLD5 | 0.07 |
+| Two peers take the job, ten join, one of the two is lost | over 15 | 0.16 |
+| A site is cut off at submission and returns, another is lost | over 15 | 0.08 |
+| Every peer restarts at a new address | over 15 | 0.66 |
+| Six machines are replaced in turn, 4 s apart | over 15 | 0.16 |
+| Eight of fifteen keepers are lost, 4 s apart | over 15 | 0.15 |
 
 `submit --wait` on nine real peers, 60 ms apart, in seconds. Medians of 21:
 
@@ -67,19 +68,31 @@ four peers of each site:
 | One node | 0.278 | 0.145 |
 | 101 paced nodes | 0.447 | 0.377 |
 
-SEEDS
+900 simulated peers on a tree of 17 million nodes, with 20 deaths, took 95.4 s before and 95.6 s after. The busiest slow link carried 0.448 and
+0.475 Mbit/s, mostly because the roster now has identities.
+
+In 10,000 simulated runs, a quarter of them with moves and replacements, the keepers changed 19,815 times and no promise broke. 2,342 runs lost a quorum
+for good and were recovered: the schedules destroy whole sites, and many fleets have only one or two. 2,822 pairs of answers went back within the limit.
 
 `answers/model` runs the real polls, handovers and epochs under stateright, with two clients one after the other:
 
 | Machines | What happens | States | Reads go back |
 |---|---|---|---|
-MODEL
+| 5 | Two of three keepers are replaced at once | 126,992 | never |
+| 4 | Two rival proposals, with no keeper in common | 1,092,846 | never |
+| 3 | A change, and a restart or a wipe | 390,627 | never |
+| 2 | A change, and two restarts or wipes, so a blackout or one site of two | 44,487 | never |
+| 3 | A change, and an old disk | 50,346 | only if the keeper that knows better is given up on |
 
-The model finds each of seven planted flaws. The simulator's first 2,000 seeds find a change without a quorum (seed 24) and a vote from a later boot (seed 21).
+Three crashes among three keepers, and rivals that reach different quorums of five machines, did not finish in two minutes.
+
+The model finds each of seven planted flaws. The simulator finds a change without a quorum and a vote from a later boot, each within 30 seeds.
 In 1,400 seeds it found neither an epoch that is installed empty nor a poll that ignores a pending one: solutions are flooded so fast that they hide both.
 
 ## Wrong guesses
 
+- **That the sooner an absent keeper is dropped, the better.** In `flapping` a keeper restarted and was dropped, and before it was back in, a site and one of
+  its two neighbours died. Five machines of nine were up, and no quorum. Most absences are short, so a keeper is now dropped only when that helps.
 - **That a handover could wait for every verdict that it finds.** A job that only one keeper has the memory to store would stop all changes for good.
   After 7.5 s it now passes over a verdict that every old quorum has a keeper without, since that one was never acknowledged.
 - **That pings were harmless.** Any message counted as a sign of life, so they kept up links that one end had dropped, and a peer waited for ever
