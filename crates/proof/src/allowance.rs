@@ -5,7 +5,7 @@
 //! can be tight and still never refuse an honest proof.
 
 use crate::Checked;
-use crate::format::{Move, Record, Step};
+use crate::format::{Leaf, Move, Record, Step};
 use crate::rejection::rejection;
 
 /// Unpacked bytes for each stored byte. Real records have up to 4.
@@ -28,10 +28,14 @@ pub fn for_passes(record: &Record) -> u64 {
     let of_step = |step: &Step| match step {
         Step::Survey | Step::Perturb { .. } => BYTES_PER_PASS,
         Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
+        Step::Leaves(leaves) => for_leaves(leaves),
         // These visit only the vertices that they list, and their edges.
         Step::Delete { .. }
         | Step::Bypass { .. }
         | Step::Contract { .. }
+        | Step::Merge { .. }
+        | Step::Trim { .. }
+        | Step::Dominate { .. }
         | Step::Renumber { .. }
         | Step::Detach { .. } => 0,
     };
@@ -49,9 +53,14 @@ fn for_moves(moves: &[Move]) -> u64 {
             Move::Assume(_) => depth += 1,
             Move::Retract => depth = depth.saturating_sub(1),
             Move::Bound(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
+            Move::Leaves(leaves) => bytes += for_leaves(leaves),
         }
     }
     bytes
+}
+
+fn for_leaves(leaves: &[Leaf]) -> u64 {
+    BYTES_PER_PASS * (1 + leaves.iter().map(|leaf| leaf.centres.len().max(1) as u64).sum::<u64>())
 }
 
 /// For `#[serde(with)]`: counts a list's items as it is written or read, so that reading can stop in time.

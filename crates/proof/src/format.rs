@@ -82,6 +82,21 @@ pub enum Step {
     },
     /// Drops any earlier noise, and then breaks ties: each cost gains `shift` low bits, which hold its noise.
     Perturb { shift: u32, noise: Vec<(Ends, Cost)> },
+    /// Marks terminals as leaves, for as long as only the next three kinds of step follow.
+    Leaves(#[serde(with = "items")] Vec<Leaf>),
+    /// Removes a leaf that has a cheapest edge to each neighbour of another, whose edges take on that cost.
+    Merge { kept: Vertex, gone: Vertex },
+    /// Deletes a leaf's edges to vertices that can be reached from `anchor` only through neighbours as cheap.
+    Trim { leaf: Vertex, anchor: Vertex, inner: Vec<Vertex> },
+    /// Deletes the edges of a non-terminal, which another vertex can take over.
+    Dominate { vertex: Vertex, by: Vertex },
+}
+
+/// A terminal with at most one edge in any optimal tree. The distances from these of its neighbours show that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaf {
+    pub terminal: Vertex,
+    pub centres: Vec<Vertex>,
 }
 
 /// A node of a tree of cases about one optimal tree, written in prefix order.
@@ -122,6 +137,8 @@ pub enum Move {
     Retract,
     /// Bounds the current node, and drops all that the bound rules out.
     Bound(Arc<Dual>),
+    /// Marks terminals as leaves, in every node from now on.
+    Leaves(#[serde(with = "items")] Vec<Leaf>),
 }
 
 /// Multipliers for the flow relaxation of trees that grow from `root`, in units of cost over `scale`.

@@ -10,6 +10,7 @@ mod check;
 pub mod format;
 pub mod frame;
 mod instance;
+mod leaves;
 mod outline;
 pub mod reduce;
 mod rejection;

@@ -1,7 +1,7 @@
 //! Each rule by itself, against brute force. Steps are drawn blindly on tiny graphs with many ties, and
 //! whatever the checker lets through must never raise the optimum.
 
-use gridwise_proof::format::{Case, Dual, Ends, Layer, Literal, Move, Step, Table};
+use gridwise_proof::format::{Case, Dual, Ends, Layer, Leaf, Literal, Move, Step, Table};
 use gridwise_proof::reduce::{Graph, Piece, Sequel};
 use gridwise_proof::search::{Coverage, Search};
 use gridwise_proof::{Cost, Instance, Outline, Vertex};
@@ -26,17 +26,20 @@ fn tiny_piece(random: &mut Pcg64Mcg) -> Piece {
     Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap())
 }
 
-fn optimum(piece: &Piece) -> Cost {
-    let mut piece = piece.clone();
-    assert!(piece.apply(Step::Perturb { shift: 0, noise: Vec::new() }).is_ok());
-    let graph = piece.graph();
+fn case_of(graph: &Graph) -> oracle::Case {
     let edges = graph.edges().map(|([a, b], cost)| (a, b, cost)).collect();
-    let case = oracle::Case {
+    oracle::Case {
         vertices: graph.vertex_count(),
         edges,
         terminals: graph.terminals().collect(),
         decimals: 0,
-    };
+    }
+}
+
+fn optimum(piece: &Piece) -> Cost {
+    let mut piece = piece.clone();
+    assert!(piece.apply(Step::Perturb { shift: 0, noise: Vec::new() }).is_ok());
+    let case = case_of(piece.graph());
     if case.terminals.is_empty() { 0 } else { case.optimum().unwrap_or(Cost::MAX) }
 }
 
@@ -138,8 +141,28 @@ impl Dice<'_> {
         }
     }
 
+    fn leaves(&mut self) -> Vec<Leaf> {
+        let terminal = self.likely_terminal();
+        vec![Leaf { terminal, centres: self.some(2, |dice| dice.next_to(terminal)) }]
+    }
+
+    fn dominance(&mut self) -> Step {
+        let [a, b] = [self.likely_terminal(), self.likely_terminal()];
+        match self.0.random_range(0..12) {
+            0..4 => Step::Leaves(self.leaves()),
+            4 => Step::Merge { kept: a, gone: b },
+            5 => Step::Dominate { vertex: self.vertex(), by: self.vertex() },
+            _ => Step::Trim {
+                leaf: a,
+                anchor: b,
+                inner: [vec![self.next_to(a)], self.some(1, |dice| dice.next_to(a))].concat(),
+            },
+        }
+    }
+
     fn next_move(&mut self) -> Move {
-        match self.0.random_range(0..6) {
+        match self.0.random_range(0..7) {
+            6 => Move::Leaves(self.leaves()),
             0 => Move::Assume(Literal { vertex: self.vertex(), inside: self.0.random() }),
             1 => Move::Retract,
             _ => Move::Bound(Arc::new(self.dual())),
@@ -218,6 +241,35 @@ fn no_step_that_passes_raises_the_optimum() {
         }
     }
     assert!(passed.len() == 9 && passed.values().all(|&count| count > 1000), "{passed:?}");
+}
+
+#[test]
+fn no_dominance_that_passes_changes_the_optimum() {
+    let mut passed = HashMap::new();
+    for seed in 0..20_000 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let mut case = case_of(tiny_piece(random).graph());
+        // Dear edges make leaves.
+        let toll = random.random_range(0..12);
+        for (a, b, cost) in &mut case.edges {
+            *cost =
+                *cost / 2 + toll * case.terminals.iter().filter(|&end| end == a || end == b).count() as u64;
+        }
+        let mut piece = Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap());
+        let truth = optimum(&piece);
+        for _ in 0..100 {
+            let (step, mut after) = (Dice(random, piece.graph()).dominance(), piece.clone());
+            if after.apply(step.clone()).is_err() {
+                continue;
+            }
+            if after.graph().edges().count() < piece.graph().edges().count() {
+                assert_eq!(optimum(&after), truth, "seed {seed}: {step:?} on {:?}", piece.graph());
+                *passed.entry(std::mem::discriminant(&step)).or_insert(0) += 1;
+            }
+            piece = after;
+        }
+    }
+    assert!(passed.len() == 3 && passed.values().all(|&count| count > 300), "{passed:?}");
 }
 
 #[test]

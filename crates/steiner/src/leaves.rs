@@ -5,6 +5,7 @@
 //! its neighbours, as a group does in the group Steiner problem (Reich and Widmayer 1989).
 
 use crate::graph::{Graph, Neighbour, Vertex};
+use proof::format::Leaf;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -13,13 +14,13 @@ use std::collections::BinaryHeap;
 pub struct Leaves {
     /// For each leaf the cost of its cheapest edge, which every tree pays, and 0 for all other vertices.
     tolls: Vec<Cost>,
-    count: usize,
+    witnesses: Vec<Leaf>,
     pub work: u64,
 }
 
 impl Leaves {
     pub fn none(graph: &Graph) -> Self {
-        Self { tolls: vec![0; graph.vertex_count()], count: 0, work: 0 }
+        Self { tolls: vec![0; graph.vertex_count()], witnesses: Vec::new(), work: 0 }
     }
 
     /// Costs must be positive. If `stop` cuts it short, some leaves are missed.
@@ -30,7 +31,7 @@ impl Leaves {
             let links = graph.neighbours(terminal);
             if links.len() > 1 && search.has_detours(links) {
                 leaves.tolls[terminal as usize] = links.iter().map(|link| link.cost).min().unwrap_or(0);
-                leaves.count += 1;
+                leaves.witnesses.push(Leaf { terminal, centres: search.centres.clone() });
             }
         }
         leaves.work = search.work;
@@ -38,7 +39,11 @@ impl Leaves {
     }
 
     pub fn count(&self) -> usize {
-        self.count
+        self.witnesses.len()
+    }
+
+    pub fn witnesses(&self) -> &[Leaf] {
+        &self.witnesses
     }
 
     pub fn has(&self, vertex: Vertex) -> bool {
@@ -52,7 +57,8 @@ impl Leaves {
     /// The same, without this one.
     #[must_use]
     pub fn without(mut self, vertex: Vertex) -> Self {
-        self.count -= usize::from(std::mem::take(&mut self.tolls[vertex as usize]) > 0);
+        self.tolls[vertex as usize] = 0;
+        self.witnesses.retain(|leaf| leaf.terminal != vertex);
         self
     }
 }
@@ -62,6 +68,8 @@ struct Search<'a> {
     distances: Vec<Cost>,
     reached: Vec<Vertex>,
     is_sought: Vec<bool>,
+    /// The neighbours of the present terminal that were searched from.
+    centres: Vec<Vertex>,
     queue: BinaryHeap<Reverse<(Cost, Vertex)>>,
     work: u64,
 }
@@ -70,14 +78,26 @@ impl<'a> Search<'a> {
     fn new(graph: &'a Graph) -> Self {
         let (distances, is_sought) =
             (vec![Cost::MAX; graph.vertex_count()], vec![false; graph.vertex_count()]);
-        Self { graph, distances, reached: Vec::new(), is_sought, queue: BinaryHeap::new(), work: 0 }
+        Self {
+            graph,
+            distances,
+            reached: Vec::new(),
+            is_sought,
+            centres: Vec::new(),
+            queue: BinaryHeap::new(),
+            work: 0,
+        }
     }
 
     /// Whether every two of a terminal's links have a cheaper way round.
     fn has_detours(&mut self, links: &[Neighbour]) -> bool {
         let mut open = links.to_vec();
         open.sort_unstable_by_key(|link| Reverse(link.cost));
-        while let Some(from) = open.pop() {
+        self.centres.clear();
+        while open.len() > 1
+            && let Some(from) = open.pop()
+        {
+            self.centres.push(from.vertex);
             if !self.reaches(from.vertex, &open) {
                 return false;
             }

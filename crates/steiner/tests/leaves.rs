@@ -4,7 +4,7 @@ mod common;
 
 use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::leaves::Leaves;
-use gridwise_steiner::{Instance, Settings, Technique};
+use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -54,6 +54,12 @@ fn optimum(case: &Case, settings: Settings, seed: u64) -> Cost {
     common::bounds(&case.stp(), settings, &options).unwrap()[0]
 }
 
+fn agrees_with_brute_force(case: &Case, settings: Settings, seed: u64) {
+    for settings in [settings, settings.with_assurance(Assurance::Verify)] {
+        assert_eq!(Some(optimum(case, settings, seed)), case.optimum(), "seed {seed}, {settings:?}");
+    }
+}
+
 /// Towns on a line, and hubs that each reach a stretch of them. No town is a leaf, since the hubs are not joined.
 fn hubs_on_a_line(seed: u64) -> Case {
     let random = &mut Pcg64Mcg::seed_from_u64(seed);
@@ -82,7 +88,7 @@ fn dominance_alone_keeps_the_optimum_and_often_shrinks_the_plan(make: fn(u64) ->
     let mut shrunk = 0;
     for seed in 0..1500 {
         let case = make(seed);
-        assert_eq!(Some(optimum(&case, with, seed)), case.optimum(), "seed {seed}");
+        agrees_with_brute_force(&case, with, seed);
         let plan_size = |settings: Settings| {
             let instance =
                 Instance::parse(case.stp().as_bytes(), settings.without([Technique::DualAscent])).unwrap();
@@ -102,7 +108,7 @@ fn the_lp_with_groups_finds_the_optimum() {
     let mut with_leaves = 0;
     for seed in 0..1500 {
         let case = small_city(seed);
-        assert_eq!(Some(optimum(&case, settings, seed)), case.optimum(), "seed {seed}");
+        agrees_with_brute_force(&case, settings, seed);
         let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
         let graph = Graph::new(case.vertices, edges, case.terminals.clone());
         with_leaves += u32::from(Leaves::find(&graph, &|| false).count() > 0);
@@ -121,7 +127,8 @@ fn larger_cities_have_one_optimum_under_any_mix() {
             .iter()
             .copied()
             .filter(|&off| ![Technique::CutLp, Technique::Leaves].contains(&off) && random.random_bool(0.3));
-        for settings in [Settings::default(), Settings::default().without(off)] {
+        let mix = Settings::default().without(off);
+        for settings in [Settings::default(), mix, mix.with_assurance(Assurance::Verify)] {
             assert_eq!(optimum(&case, settings, seed), expected, "seed {seed}, {settings:?}");
         }
     }

@@ -33,6 +33,10 @@ impl Graph {
         self.links.get(vertex as usize).map_or(&[], Vec::as_slice)
     }
 
+    pub(super) fn all_links(&self) -> &[Vec<(Vertex, Cost)>] {
+        &self.links
+    }
+
     /// Each edge once, lower end first.
     pub fn edges(&self) -> impl Iterator<Item = (Ends, Cost)> {
         (0..).zip(&self.links).flat_map(|(a, links)| {

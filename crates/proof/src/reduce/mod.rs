@@ -1,6 +1,7 @@
 //! The steps that shrink a piece of the graph. After each, the piece's [`Summary`] still holds.
 
 mod cases;
+mod dominance;
 mod graph;
 mod survey;
 
@@ -11,7 +12,7 @@ use crate::format::{Case, Ends, Move, PieceId, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Problem, Search};
 use crate::{Checked, Cost, Instance, MAX_COST, Summary, Vertex};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use survey::Survey;
 
@@ -20,6 +21,8 @@ pub struct Piece {
     id: PieceId,
     graph: Graph,
     survey: Option<Survey>,
+    /// Terminals that have at most one edge in any optimal tree.
+    leaves: HashSet<Vertex>,
     /// How many low bits of each cost are noise.
     shift: u32,
     summary: Summary,
@@ -49,7 +52,14 @@ impl Piece {
     }
 
     fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
-        Self { id, graph, survey: None, shift: 0, summary: Summary { parent, fixed: 0, cap: Cost::MAX } }
+        Self {
+            id,
+            graph,
+            survey: None,
+            leaves: HashSet::new(),
+            shift: 0,
+            summary: Summary { parent, fixed: 0, cap: Cost::MAX },
+        }
     }
 
     pub fn id(&self) -> PieceId {
@@ -93,7 +103,22 @@ impl Piece {
         let allows_noise =
             matches!(step, Step::Delete { .. } | Step::Bypass { .. } | Step::Survey | Step::Perturb { .. });
         ensure!(allows_noise || self.shift == 0, "the costs have noise");
+        if matches!(step, Step::Leaves(_) | Step::Merge { .. } | Step::Trim { .. } | Step::Dominate { .. }) {
+            self.survey = None;
+        } else if !self.leaves.is_empty() {
+            self.leaves = HashSet::new();
+        }
         match step {
+            Step::Leaves(leaves) => self.mark_leaves(&leaves).map_err(|why| why.at("marking leaves"))?,
+            Step::Merge { kept, gone } => {
+                self.merge(kept, gone).map_err(|why| why.at(format_args!("merging {gone} into {kept}")))?
+            }
+            Step::Trim { leaf, anchor, inner } => {
+                self.trim(leaf, anchor, &inner).map_err(|why| why.at(format_args!("trimming {leaf}")))?
+            }
+            Step::Dominate { vertex, by } => {
+                self.dominate(vertex, by).map_err(|why| why.at(format_args!("dominating {vertex}")))?
+            }
             Step::Perturb { shift, noise } => {
                 self.perturb(shift, &noise).map_err(|why| why.at("perturbing"))?
             }

@@ -33,6 +33,7 @@ pub(super) fn apply(
     problem: &Problem,
     node: &mut Node,
     dual: &Dual,
+    is_leaf: &[bool],
     least: u64,
     target: Cost,
 ) -> Checked<Cost> {
@@ -43,6 +44,7 @@ pub(super) fn apply(
         "nothing enters the root, so it is not counted"
     );
     node.direct_from(dual.root);
+    node.close_arcs_out_of(|vertex| vertex != dual.root && is_leaf.get(vertex as usize) == Some(&true));
     let entries = node.drop_dead_ends(problem);
     let unreachable =
         |vertex: Vertex| vertex != dual.root && !entries.of(vertex).any(|(arc, _)| node.is_open[arc]);

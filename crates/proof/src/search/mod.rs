@@ -10,7 +10,8 @@ mod node;
 
 pub use coverage::Coverage;
 
-use crate::format::{Dual, Ends, Literal, Move};
+use crate::format::{Dual, Ends, Leaf, Literal, Move};
+use crate::leaves;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
 use node::{Node, Packed};
@@ -56,6 +57,8 @@ pub struct Search {
     current: Frame,
     /// What is assumed or learned on the way to the current node, in order.
     facts: Vec<Literal>,
+    /// For each vertex, whether it is a terminal with one edge in the tree. Empty until one is.
+    is_leaf: Vec<bool>,
     /// Worked out when a dual first needs it.
     least_non_terminals: Option<u64>,
 }
@@ -78,6 +81,7 @@ impl Search {
             above: Vec::new(),
             current: Frame::default(),
             facts: Vec::new(),
+            is_leaf: Vec::new(),
             least_non_terminals: None,
         }
     }
@@ -109,6 +113,7 @@ impl Search {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
             Move::Bound(dual) => self.apply(dual),
+            Move::Leaves(leaves) => self.mark_leaves(leaves),
         }
     }
 
@@ -176,6 +181,25 @@ impl Search {
         Ok(())
     }
 
+    fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
+        let mut links = vec![Vec::new(); self.problem.is_terminal.len()];
+        for &([a, b], cost) in &self.problem.edges {
+            links[a as usize].push((b, cost));
+            links[b as usize].push((a, cost));
+        }
+        self.is_leaf.resize(links.len(), false);
+        for leaf in leaves {
+            leaves::check(&links, leaf)?;
+            ensure!(
+                self.problem.is_terminal[leaf.terminal as usize],
+                "vertex {} is no terminal",
+                leaf.terminal
+            );
+            self.is_leaf[leaf.terminal as usize] = true;
+        }
+        Ok(())
+    }
+
     fn apply(&mut self, dual: &Dual) -> Checked {
         if !self.is_refuted() {
             let mut node = self.node();
@@ -183,7 +207,7 @@ impl Search {
                 self.least_non_terminals = Some(self.problem.least_non_terminals());
             }
             let least = self.least_non_terminals.unwrap_or(0);
-            let bound = dual::apply(&self.problem, &mut node, dual, least, self.target)?;
+            let bound = dual::apply(&self.problem, &mut node, dual, &self.is_leaf, least, self.target)?;
             self.current.bound = self.current.bound.max(bound);
             self.current.node = Some((node.pack(&self.problem), self.facts.len()));
         }

@@ -153,6 +153,11 @@ impl Node {
         }
     }
 
+    pub fn close_arcs_out_of(&mut self, is_leaf: impl Fn(Vertex) -> bool) {
+        let tails = self.edges.iter().flat_map(|&(ends, _)| ends);
+        self.is_open.iter_mut().zip(tails).for_each(|(open, tail)| *open &= !is_leaf(tail));
+    }
+
     /// Closes each arc that no other edge can come before, or after unless it ends at a terminal.
     pub fn drop_dead_ends(&mut self, problem: &Problem) -> Entries {
         let entries = self.entries();

@@ -164,7 +164,11 @@ impl Cursor for Audit {
 }
 
 pub(super) fn numbers(next: &Move) -> usize {
-    let Move::Bound(dual) = next else { return 1 };
+    let dual = match next {
+        Move::Bound(dual) => dual,
+        Move::Leaves(leaves) => return 3 * leaves.len(),
+        Move::Assume(_) | Move::Retract => return 1,
+    };
     let in_layers: usize =
         dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
     1 + in_layers + dual.table.potentials.len() + 2 * dual.tolls.len()

@@ -3,7 +3,7 @@
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::share::lock;
-use proof::format::{Dual, Literal, Move};
+use proof::format::{Dual, Leaf, Literal, Move};
 use search::Decision;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -56,6 +56,12 @@ impl Notes {
     pub fn go_back_to(&self, copy: &Self) {
         if let Some((mut list, copy)) = self.list().zip(copy.list()) {
             list.truncate(copy.len());
+        }
+    }
+
+    pub fn leaves(&self, leaves: &[Leaf]) {
+        if !leaves.is_empty() {
+            self.push(|| Move::Leaves(leaves.to_vec()));
         }
     }
 

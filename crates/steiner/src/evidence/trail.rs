@@ -124,6 +124,11 @@ impl Trail {
         });
     }
 
+    /// For a step that is its own witness.
+    pub fn take(&mut self, step: impl FnOnce() -> Step) {
+        self.with_log(|log| log.take(step()).map(drop));
+    }
+
     /// The old numbers, in their new order.
     pub fn renumber(&mut self, vertices: &[Vertex]) {
         self.with_log(|log| log.take(Step::Renumber { vertices: vertices.to_vec() }).map(drop));

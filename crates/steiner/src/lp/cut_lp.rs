@@ -166,7 +166,7 @@ impl CutLp {
     fn add_cuts(&mut self, effort: &mut Effort) {
         let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
         let sinks = tour::order(&self.digraph, &self.values.iter().map(length).collect::<Vec<_>>());
-        let cuts = if 2 * self.digraph.leaf_count() > sinks.len() {
+        let cuts = if 2 * self.digraph.leaves().count() > sinks.len() {
             tour::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort)
         } else {
             separate::violated_cuts(

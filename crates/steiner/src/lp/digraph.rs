@@ -72,8 +72,8 @@ impl Digraph {
         self.leaves.has(vertex)
     }
 
-    pub fn leaf_count(&self) -> usize {
-        self.leaves.count()
+    pub fn leaves(&self) -> &Leaves {
+        &self.leaves
     }
 
     /// What every tree pays beyond [`Digraph::costs`].

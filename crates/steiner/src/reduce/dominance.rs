@@ -5,18 +5,21 @@
 
 use super::Run;
 use super::network::Network;
-use crate::graph::{Neighbour, Vertex};
+use crate::graph::{Neighbour, TOO_DEAR, Vertex};
 use crate::leaves::Leaves;
+use proof::format::Step;
 use search::Cost;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
     let leaves = Leaves::find(&network.snapshot(), &|| run.stopped());
-    run.count(leaves.work);
-    let mut order: Vec<Vertex> = network.terminals().filter(|&terminal| leaves.has(terminal)).collect();
+    if leaves.count() > 0 {
+        network.trail.take(|| Step::Leaves(leaves.witnesses().to_vec()));
+    }
+    let (mut order, inner): (Vec<_>, Vec<_>) =
+        network.terminals().partition(|&terminal| leaves.has(terminal));
     order.sort_by_key(|&leaf| network.links(leaf).len());
-    let has_inner_terminal = order.len() < network.terminal_count();
-    let mut tests =
-        Tests { costs: vec![Cost::MAX; network.vertex_limit()], network, leaves: &leaves, work: 0 };
+    let costs = vec![Cost::MAX; network.vertex_limit()];
+    let mut tests = Tests { network, leaves: &leaves, costs, work: leaves.work };
     // The last test deletes the very edges that show the first one's dominance.
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| tests.merge_others_into(leaf));
@@ -28,8 +31,10 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
     }
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| {
-            if has_inner_terminal || order.iter().any(|&other| tests.hangs_elsewhere(other)) {
-                tests.delete_inner_edges(leaf);
+            if let Some(&anchor) =
+                inner.first().or_else(|| order.iter().find(|&&other| tests.hangs_elsewhere(other)))
+            {
+                tests.trim(leaf, anchor);
             }
         });
     }
@@ -45,35 +50,41 @@ struct Tests<'a> {
 }
 
 impl Tests<'_> {
+    /// Skips a vertex that is gone.
     fn with_costs_of(&mut self, vertex: Vertex, test: impl FnOnce(&mut Self)) {
         let links = self.network.links(vertex).to_vec();
         self.work += 40 + 4 * links.len() as u64;
-        links.iter().for_each(|link| self.costs[link.vertex as usize] = link.cost);
-        test(self);
-        links.iter().for_each(|link| self.costs[link.vertex as usize] = Cost::MAX);
+        if !links.is_empty() {
+            links.iter().for_each(|link| self.costs[link.vertex as usize] = link.cost);
+            test(self);
+            links.iter().for_each(|link| self.costs[link.vertex as usize] = Cost::MAX);
+        }
     }
 
     fn is_shared(&self, link: &Neighbour) -> bool {
         self.costs[link.vertex as usize] < Cost::MAX
     }
 
+    /// Whatever has all the neighbours of `vertex` is among these: its neighbour of fewest edges, and that one's own.
+    fn rivals(&self, vertex: Vertex) -> Vec<Vertex> {
+        let neighbours = self.network.links(vertex).iter().map(|link| link.vertex);
+        let rarest = neighbours.min_by_key(|&next| self.network.links(next).len());
+        let beyond = rarest.into_iter().flat_map(|rarest| self.network.links(rarest)).map(|link| link.vertex);
+        beyond.filter(|&other| other != vertex).chain(rarest).collect()
+    }
+
     /// Another leaf with a cheapest edge to each neighbour of this one can hang wherever this one does.
     fn merge_others_into(&mut self, leaf: Vertex) {
-        let neighbours = self.network.links(leaf).iter().map(|link| self.network.links(link.vertex));
-        let candidates = neighbours.min_by_key(|links| links.len()).unwrap_or_default().to_vec();
-        for other in candidates.iter().map(|link| link.vertex) {
-            let (links, needed) = (self.network.links(other), self.network.links(leaf).len());
+        for other in self.rivals(leaf) {
+            let (links, own) = (self.network.links(other), self.network.links(leaf));
             // The last terminal would need no edge at all.
-            if other == leaf
-                || !self.leaves.has(other)
-                || links.len() < needed
-                || self.network.terminal_count() < 3
-            {
+            if !self.leaves.has(other) || links.len() < own.len() || self.network.terminal_count() < 3 {
                 continue;
             }
             self.work += 20 + 3 * links.len() as u64;
-            let toll = links.iter().map(|link| link.cost).min();
-            if links.iter().filter(|link| Some(link.cost) == toll && self.is_shared(link)).count() == needed {
+            let toll = links.iter().map(|link| link.cost).min().unwrap_or(0);
+            let shared = links.iter().filter(|link| link.cost == toll && self.is_shared(link));
+            if shared.count() == own.len() && own.iter().all(|link| link.cost + toll <= TOO_DEAR) {
                 self.network.merge_leaves(leaf, other);
             }
         }
@@ -81,63 +92,53 @@ impl Tests<'_> {
 
     /// A non-terminal is needless if another vertex can take over any two or more of its edges for no more.
     fn delete_if_dominated(&mut self, vertex: Vertex) {
-        let links = self.network.links(vertex);
-        let Some(rarest) =
-            links.iter().map(|link| link.vertex).min_by_key(|&next| self.network.links(next).len())
-        else {
-            return;
-        };
-        let mut work = 0;
-        let mut candidates = self.network.links(rarest).iter().map(|link| link.vertex).chain([rarest]);
-        let is_dominated =
-            candidates.any(|other| other != vertex && self.takes_over(other, links.len(), &mut work));
-        self.work += work;
-        while let Some(link) = self.network.links(vertex).last().filter(|_| is_dominated) {
-            self.network.delete_edge(link.edge);
+        let degree = self.network.links(vertex).len();
+        if let Some(by) = self.rivals(vertex).into_iter().find(|&other| self.takes_over(other, degree)) {
+            self.network.delete_dominated(vertex, by);
         }
     }
 
     /// `degree` is that of the present vertex. Their own edge, if they have one, is simply saved.
-    fn takes_over(&self, other: Vertex, degree: usize, work: &mut u64) -> bool {
+    fn takes_over(&mut self, other: Vertex, degree: usize) -> bool {
         let links = self.network.links(other);
-        *work += 10;
+        self.work += 10;
         if links.len() < degree {
             return false;
         }
-        // The most that it adds to take over one or more of the edges so far, and two or more.
-        let (mut matched, mut some, mut several) = (0, None, None::<i128>);
+        // If the two edges that add most add nothing together, no others add anything.
+        let (mut matched, mut most) = (0, None);
         for (next, cost) in links.iter().map(|link| (link.vertex, link.cost)).chain([(other, 0)]) {
-            *work += 3;
+            self.work += 3;
             if self.costs[next as usize] < Cost::MAX {
-                let extra = i128::from(cost) - i128::from(self.costs[next as usize]);
-                several = several.max(some.map(|some| some + extra));
-                some = some.max(several).max(Some(extra));
-                matched += 1;
-                if several > Some(0) {
+                let extra = cost as i64 - self.costs[next as usize] as i64;
+                if most.is_some_and(|most| most + extra > 0) {
                     return false;
                 }
+                (matched, most) = (matched + 1, most.max(Some(extra)));
             }
         }
         matched == degree
     }
 
-    /// Whether `other` shows that the tree has a vertex which is no neighbour of the present leaf.
+    /// Whether the leaf `other` shows that the tree has a vertex which is no neighbour of the present one.
     fn hangs_elsewhere(&mut self, other: Vertex) -> bool {
         self.work += 20;
         self.network.is_terminal(other) && !self.network.links(other).iter().any(|link| self.is_shared(link))
     }
 
     /// If every way to a neighbour passes another whose edge is no dearer, the leaf can hang from that one.
-    /// The tree must have a terminal that is no leaf, or a vertex that is no neighbour, for it to get there from.
-    fn delete_inner_edges(&mut self, leaf: Vertex) {
-        for link in self.network.links(leaf).to_vec() {
+    /// The way starts at `anchor`, a terminal that is no leaf or that hangs elsewhere.
+    fn trim(&mut self, leaf: Vertex, anchor: Vertex) {
+        let mut inner = self.network.links(leaf).to_vec();
+        inner.retain(|link| {
             let ways = self.network.links(link.vertex);
             self.work += 20 + 3 * ways.len() as u64;
             let is_covered =
                 |way: &Neighbour| self.leaves.has(way.vertex) || self.costs[way.vertex as usize] <= link.cost;
-            if !self.network.is_terminal(link.vertex) && ways.iter().all(is_covered) {
-                self.network.delete_edge(link.edge);
-            }
+            !self.network.is_terminal(link.vertex) && ways.iter().all(is_covered)
+        });
+        if !inner.is_empty() {
+            self.network.trim_leaf(leaf, anchor, &inner);
         }
     }
 }

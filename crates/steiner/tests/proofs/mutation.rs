@@ -1,6 +1,6 @@
 //! Random changes to a proof that keep it well formed, so that they reach the rules and not just the decoder.
 
-use proof::format::{Case, Dual, Ends, Literal, Move, Record, Step, Table};
+use proof::format::{Case, Dual, Ends, Leaf, Literal, Move, Record, Step, Table};
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
 use rand_pcg::Pcg64Mcg as Random;
@@ -91,13 +91,27 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
             noise.choose_mut(random).into_iter().for_each(|(_, amount)| inflate(amount, random))
         }
         Step::Perturb { shift, .. } => *shift = random.random_range(0..70),
+        Step::Leaves(leaves) => mutate_leaves(leaves, random),
+        Step::Merge { kept: a, gone: b } | Step::Dominate { vertex: a, by: b } => {
+            *(if random.random() { a } else { b }) = vertex(random)
+        }
+        Step::Trim { anchor, .. } if random.random() => *anchor = vertex(random),
+        Step::Trim { inner, .. } => mutate_list(inner, random),
         Step::Survey => *step = false_step(random),
+    }
+}
+
+fn mutate_leaves(leaves: &mut Vec<Leaf>, random: &mut Random) {
+    match leaves.choose_mut(random) {
+        Some(leaf) if random.random() => mutate_list(&mut leaf.centres, random),
+        _ => leaves.push(Leaf { terminal: vertex(random), centres: vec![vertex(random)] }),
     }
 }
 
 fn mutate_moves(moves: &mut Vec<Move>, random: &mut Random) {
     match moves.choose_mut(random) {
         Some(Move::Bound(dual)) if random.random_ratio(4, 5) => mutate_dual(Arc::make_mut(dual), random),
+        Some(Move::Leaves(leaves)) => mutate_leaves(leaves, random),
         Some(Move::Assume(literal)) if random.random() => {
             *literal = Literal { vertex: vertex(random), inside: random.random() };
         }

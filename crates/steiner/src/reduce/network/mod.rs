@@ -4,6 +4,7 @@
 //! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
 
 mod compact;
+mod dominated;
 mod snapshot;
 mod ties;
 
@@ -212,26 +213,7 @@ impl Network {
                 self.add_edge(ends, cost, origin);
             }
         }
-        while let Some(link) = self.links(vertex).last() {
-            self.detach(link.edge);
-        }
-    }
-
-    /// Some optimum must have both terminals as leaves of one vertex, and `gone` must have an edge to each of
-    /// `kept`'s neighbours. Each edge of `kept` then stands for both.
-    pub fn merge_leaves(&mut self, kept: Vertex, gone: Vertex) {
-        for link in self.links(kept).to_vec() {
-            let twin = self.link_between(gone, link.vertex).and_then(|twin| self.detach(twin.edge));
-            if let Some((wire, twin)) = self.detach(link.edge).zip(twin) {
-                let (cost, origin) =
-                    (capped_sum([wire.cost, twin.cost]), self.history.join([wire.origin, twin.origin]));
-                self.attach(link.edge, Wire { cost, origin, ..wire });
-            }
-        }
-        while let Some(link) = self.links(gone).last() {
-            self.detach(link.edge);
-        }
-        self.terminal_count -= usize::from(std::mem::take(&mut self.nodes[gone as usize].is_terminal));
+        self.isolate(vertex);
     }
 
     /// Fixes these edges and drops all else, once the rest is proved needless or handed to other networks.
@@ -312,6 +294,12 @@ impl Network {
         }
         self.edge_count -= 1;
         Some(wire)
+    }
+
+    fn isolate(&mut self, vertex: Vertex) {
+        while let Some(link) = self.links(vertex).last() {
+            self.detach(link.edge);
+        }
     }
 
     /// Whether an edge of this cost is wanted between the two. If so, a dearer one there is deleted.

@@ -1,0 +1,74 @@
+//! The steps that move some edges of an optimal tree to another vertex, at no extra cost.
+//!
+//! None changes the optimum, and each optimum after one stands for an optimum before it. So leaves stay leaves.
+
+use super::Piece;
+use crate::format::Leaf;
+use crate::rejection::{ensure, rejection};
+use crate::{Checked, Cost, MAX_COST, Vertex, leaves};
+use std::collections::HashMap;
+
+impl Piece {
+    pub(super) fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
+        for leaf in leaves {
+            ensure!(self.graph.is_terminal(leaf.terminal), "vertex {} is no terminal", leaf.terminal);
+            leaves::check(self.graph.all_links(), leaf)?;
+            self.leaves.insert(leaf.terminal);
+        }
+        Ok(())
+    }
+
+    /// Wherever `kept` hangs, `gone` can hang too, by one of its cheapest edges.
+    pub(super) fn merge(&mut self, kept: Vertex, gone: Vertex) -> Checked {
+        ensure!(
+            kept != gone && self.leaves.contains(&kept) && self.leaves.remove(&gone),
+            "they are not two leaves"
+        );
+        ensure!(self.graph.terminal_count() > 2, "the last terminal would need no edge");
+        let others = self.costs_at(gone);
+        let toll = others.values().copied().min().ok_or_else(|| rejection!("vertex {gone} has no edge"))?;
+        for (next, cost) in self.graph.isolate(kept) {
+            ensure!(others.get(&next) == Some(&toll), "no cheapest edge of {gone} leads to {next}");
+            ensure!(cost + toll <= MAX_COST, "a new edge costs too much");
+            self.graph.offer([kept, next], cost + toll)?;
+        }
+        self.graph.isolate(gone);
+        self.graph.set_terminal(gone, false);
+        Ok(())
+    }
+
+    /// Move the leaf along the tree towards `anchor`. It gets no dearer, and stops at a neighbour that is not listed.
+    pub(super) fn trim(&mut self, leaf: Vertex, anchor: Vertex, inner: &[Vertex]) -> Checked {
+        ensure!(self.leaves.contains(&leaf) && self.graph.is_terminal(anchor), "no leaf, or no anchor");
+        let costs = self.costs_at(leaf);
+        let hangs_elsewhere = || self.graph.links(anchor).iter().all(|(next, _)| !costs.contains_key(next));
+        ensure!(!self.leaves.contains(&anchor) || hangs_elsewhere(), "the anchor may hang from a neighbour");
+        for &vertex in inner {
+            let cost = self.graph.remove([leaf, vertex])?;
+            let is_covered = |(next, _): &(Vertex, Cost)| {
+                self.leaves.contains(next) || costs.get(next).is_some_and(|&other| other <= cost)
+            };
+            ensure!(!self.graph.is_terminal(vertex), "vertex {vertex} is a terminal");
+            ensure!(self.graph.links(vertex).iter().all(is_covered), "a way to {vertex} passes no neighbour");
+        }
+        Ok(())
+    }
+
+    /// A tree that needs the vertex has two or more edges there, which `by` can take over.
+    pub(super) fn dominate(&mut self, vertex: Vertex, by: Vertex) -> Checked {
+        ensure!(vertex != by && !self.graph.is_terminal(vertex), "it is a terminal, or its own stand-in");
+        let mut others = self.costs_at(by);
+        others.insert(by, 0);
+        let extra = |(next, cost): (Vertex, Cost)| Some(i128::from(*others.get(&next)?) - i128::from(cost));
+        let extras: Option<Vec<i128>> = self.graph.isolate(vertex).into_iter().map(extra).collect();
+        let mut extras = extras.ok_or_else(|| rejection!("vertex {by} lacks one of its neighbours"))?;
+        extras.sort_unstable();
+        // If the two greatest add up to nothing, no other is positive.
+        ensure!(extras.last_chunk().is_none_or(|[a, b]| a + b <= 0), "vertex {by} is dearer");
+        Ok(())
+    }
+
+    fn costs_at(&self, vertex: Vertex) -> HashMap<Vertex, Cost> {
+        self.graph.links(vertex).iter().copied().collect()
+    }
+}

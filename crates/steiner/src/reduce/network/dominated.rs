@@ -1,0 +1,37 @@
+//! The changes that dominance makes. The trail must have been told of the leaves, and of nothing else since.
+
+use super::{Network, Wire};
+use crate::graph::{Neighbour, Vertex};
+use proof::format::Step;
+
+impl Network {
+    /// `gone` must have a cheapest edge to each of `kept`'s neighbours. Each edge of `kept` then stands for both.
+    pub fn merge_leaves(&mut self, kept: Vertex, gone: Vertex) {
+        self.trail.take(|| Step::Merge { kept, gone });
+        for link in self.links(kept).to_vec() {
+            let twin = self.link_between(gone, link.vertex).and_then(|twin| self.detach(twin.edge));
+            if let Some((wire, twin)) = self.detach(link.edge).zip(twin) {
+                let origin = self.history.join([wire.origin, twin.origin]);
+                self.attach(link.edge, Wire { cost: wire.cost + twin.cost, origin, ..wire });
+            }
+        }
+        self.isolate(gone);
+        self.terminal_count -= usize::from(std::mem::take(&mut self.nodes[gone as usize].is_terminal));
+    }
+
+    /// Deletes these of a leaf's edges. Every way from `anchor` to their far ends must pass a neighbour as cheap.
+    pub fn trim_leaf(&mut self, leaf: Vertex, anchor: Vertex, inner: &[Neighbour]) {
+        self.trail.take(|| Step::Trim {
+            leaf,
+            anchor,
+            inner: inner.iter().map(|link| link.vertex).collect(),
+        });
+        inner.iter().for_each(|link| _ = self.detach(link.edge));
+    }
+
+    /// Deletes a non-terminal whose edges `by` can take over.
+    pub fn delete_dominated(&mut self, vertex: Vertex, by: Vertex) {
+        self.trail.take(|| Step::Dominate { vertex, by });
+        self.isolate(vertex);
+    }
+}
