@@ -6,6 +6,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 
 | The protocol | |
 |---|---|
+| [layers](layers.md) | How the protocol was put in layers without changing a message |
 | [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
 | [claims](claims.md) | A claim is one code |
 | [resuming](resuming.md) | A stopped job's ledgers converge on disk, and a new job with a derived id takes them over |
@@ -14,8 +15,9 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
 | [excerpts](excerpts.md) | Leaves hold only their own paths |
 | [catching-up](catching-up.md) | A peer pulls what it lacks, and is ready once it has it |
+| [rescue](rescue.md) | Which ways of rescuing work earn their place, and what was fitted to one machine |
 | [silent-sites](silent-sites.md) | A silent site's work is claimed at once, and searched last |
-| [stealing](stealing.md) | Work flows to a site that is getting poor, before it starves |
+| [stealing](stealing.md) | Work flows to a site that is getting poor, before it runs dry |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
 | [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |

@@ -16,12 +16,11 @@ Two consequences:
 - A claim *under* another is normal. Double work is a foreign claim at or under one's own, and the holder of the
   wider subtree steps round the narrower. For equal codes, a generation that grows at each hand-over decides.
 - Leases travel as time left, since clocks are never compared. A lease that goes round a cycle would gain the
-  transit time at every hop and could live for ever, so each hop charges a toll of 100 ms.
+  transit time at every hop and could live for ever, so each hop takes off 100 ms.
 
 **Who rescues.** The design hashes over all peers. We use the gateways, in a fixed order that starts at the last
 holder's site. They hear every claim within about a second, where a leaf's copy is up to five seconds old, so leases
 can be 6 s and not 9. Any peer becomes a gateway when those before it are gone, so one survivor is still enough.
 
-**Later changes.** Killing the peer that held a job's root idled a small fleet for 6 s. An idle first gateway has
-nothing to lose by recomputing, so it now rescues its own site's work 2.5 s after the last renewal (4.5 s in a site with
-relays). It can also [ask the holders](idle-fleets.md), which takes 0.4 s. In the other direction, see [overload](overload.md).
+**Sooner.** Killing the peer that held a job's root idled a small fleet for 6 s, so an idle gateway [asks the holders](idle-fleets.md),
+which takes 0.4 s. A shorter and a longer lease for special cases were [tried and removed](rescue.md).

@@ -11,7 +11,7 @@ every 2 s, showed that the time went to waiting and not to repeating (1.5% of th
 - **G105** is all presolve. Its peer died, and nothing ran for 5 s. Then presolve began again from nothing, and could be
   killed again. The fleet was 5% busy.
 
-A lease is 6 s, or 2.5 s at an idle first gateway, which is itself the victim one time in three.
+A lease was 6 s, or 2.5 s at an idle first gateway, which is itself the victim one time in three.
 
 ## Options
 

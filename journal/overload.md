@@ -3,6 +3,9 @@
 900 peers on one 32-core machine have 35 ms of processor a second each. That is unfair to the protocol, and it found
 loops that a real fleet would meet in its worst hour. All runs are real processes with the paced tree.
 
+Four of the cures below [have since been removed](rescue.md#fitted-to-one-machine): the extra lease, and the leaves' late writes, turns at
+large files and doing without them.
+
 **How we knew.** A quarter's 40 jobs at 900 peers repeated 15 to 46% of their nodes, and a job of one second took
 24 to 64 s. A batch of 40 on 180 peers, on virtual time, repeated nothing. So the logic was right and the cost was not: load made
 beats late, late beats made peers take over and rescue, and that made load.

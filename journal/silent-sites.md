@@ -27,7 +27,7 @@ first to be given to thieves.
 | Rescue a silent site later | Not built. A lost site must be rescued in 30 s, which is half of this cut |
 | **Claim its work at once, and search it last** | Chosen |
 
-The gateway keeps such work in a reserve. It is released when the gateway has been hungry for 0.3 s, or when hardly anyone else holds
+The gateway keeps such work in a reserve. It is released when the gateway has been idle for 0.3 s, or when hardly anyone else holds
 the job. With 0.05 s, one slow victim released it: 1.5% was repeated against 0.13%, and 3.4% with no reserve (simulated, 90 peers, a minute's cut).
 
 | Seconds, and the share repeated | Before | After |
@@ -45,10 +45,10 @@ The paced runs were on a loaded machine. All but the third row have this page's 
 
 ## Steals abroad were 4.1%
 
-Of some 2,260, about 800 were in the last two seconds, when sites starve. Most of the rest went to and fro between sites that were alike.
+Of some 2,260, about 800 were in the last two seconds, when sites run dry. Most of the rest went to and fro between sites that were alike.
 A peer that had run out of work asked abroad one time in five, whatever the size of its site. Now about 32 peers of a site do: one in nine
 of 300, and [all of a small site](stealing.md#short-jobs). In the simulated run above the share fell from 4.0% to 2.9%.
-With 12 scouts it fell further, but a job of a minute took 1.5 s longer. **Sites of 50 now steal more abroad**: 6 to 7%, against 4 to 5%.
+With 12 it fell further, but a job of a minute took 1.5 s longer. **Sites of 50 now steal more abroad**: 6 to 7%, against 4 to 5%.
 
 **32 was too few, and it is 60 again.** Paced runs of 900 peers at 7d94f29 had tails of 4.0, 6.7, 7.0 and 13.3 s, against 4.3 to 4.8 before.
 The simulator agreed. Time matters more than the share of steals, so that miss of the full-scale run is **not mended**.
@@ -69,7 +69,7 @@ dead one lost half of those that crossed, and each waited 12 s. A gift now goes 
 |---|---|---|
 | Either gateway | 15.8 | 23.3 |
 | **The request's gateway** | 14.9 | 16.4 |
-| ...and a starving gateway waits less for live holders | 14.8 | 15.9 |
+| ...and an idle gateway waits less for live holders | 14.8 | 15.9 |
 | ...and a [roll call](idle-fleets.md) of up to 128 holders, not 32 | 14.2 | 15.4 |
 
 The last was left out. It opens up to 128 connections at once, which the simulator does not charge for.

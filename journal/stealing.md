@@ -5,16 +5,16 @@ tree for about a minute with nine deaths (`scenarios/tessera-900-short.toml`), u
 
 ## The problem
 
-The first design was to steal at home, and only when a site starves let four scouts ask abroad.
+The first design was to steal at home, and only when a site runs dry let four of its peers ask abroad.
 At 900 peers (commit 9f2deab) it thrashed, and not only at the end:
 
 | | Seconds | Busy | Steals | Requests | Across sites | Tail |
 |---|---|---|---|---|---|---|
-| Scouts of a starving site | 104 | 0.60 | 443,300 | 1,626,847 | 0.3% | 45 s |
+| Four peers of a dry site ask abroad | 104 | 0.60 | 443,300 | 1,626,847 | 0.3% | 45 s |
 
 Busy workers by site showed why. The site that took the job stayed at 300, and the other two swung between 0 and 300
-for the whole run. A starving site is not quiet: it cuts each subtree from abroad into crumbs and passes them round, so
-its scouts keep being fed at home and seldom leave. And one subtree is a three-hundredth of the victim site's work.
+for the whole run. A dry site is not quiet: it cuts each subtree from abroad into tiny pieces and passes them round, so
+its thieves keep finding some at home and seldom ask abroad. And one subtree is a three-hundredth of the victim site's work.
 
 ## Options
 
@@ -22,16 +22,16 @@ A model of 900 depth-first stacks, with no protocol, ran a five-minute search in
 
 | Policy | Busy | Tail | Steals | Across sites |
 |---|---|---|---|---|
-| Ask abroad only when starving | 0.855 | 17 s | 1,717,000 | 0.04% |
+| Ask abroad only when dry | 0.855 | 17 s | 1,717,000 | 0.04% |
 | ...and give only nodes that have been open for 50 ms | 0.851 | 34 s | 613,000 | 0.1% |
-| ...and five times the scouts | 0.945 | 12 s | 488,000 | 0.2% |
+| ...and five times as many ask | 0.945 | 12 s | 488,000 | 0.2% |
 | Also ask abroad at 1 in 10 of all hungers | 0.994 | 1.3 s | 37,700 | 5.6% |
 | ...only for a node 2 times as old as recent stolen tasks were long | 0.993 | 2.1 s | 37,900 | 2.6% |
 | **...8 times as old** | 0.994 | 1.8 s | 43,900 | 1.3% |
 | 2 times, from a random victim and not the shallowest of 8 claims | 0.989 | 3.3 s | 63,300 | 2.7% |
 
 Our first guess was that crumbs were the disease. Refusing to move them cut the steals and gained no time at all.
-The disease was that a site waited until it starved. So **work now flows to a site that is getting poor.** A node's
+The disease was that a site waited until it ran dry. So **work now flows to a site that is getting poor.** A node's
 age, how long it has waited while its sibling was searched, is the best cheap guess at its size. The length of a
 peer's recent stolen tasks says how rich its site is. Between sites that are alike such requests are mostly refused.
 We ask at 1 in 5 hungers, for 8 times the age.
@@ -47,7 +47,7 @@ Same seed, same build. The losers are in commit 8b1fefd, chosen by an environmen
 | Retrying, with no lifelines | 63.4 | 0.909 | 155,469 | 2.1% | 5.5 s |
 
 Both losers are closer than we expected, and 3 s is not far outside the noise of when the last death falls. Flat
-stealing is far better than the scouts were: never balancing sites is worse than ignoring them. It still pays 60 ms on
+stealing is far better than the first design was: never balancing sites is worse than ignoring them. It still pays 60 ms on
 most steals. Retrying doubles the requests, and would go on for as long as a job has few nodes to share.
 
 ## What a steal costs
@@ -89,16 +89,16 @@ In a paced batch of 40 on 150 real peers, the mean job ended after 23 and 25 s i
 ## Later changes
 
 Short jobs showed the two sites that did not take the job at 50 to 90% for most of the run. Thieves now make two random
-tries and not three, 32 of a starving site's peers ask abroad and not 8, the least ages are 10 ms at home and 100 ms abroad
-(they were 25 and 200), and a thief asks abroad for 5 times its meal, not 8. Simulated, 900 peers and 60 s of work, one seed:
+tries and not three, 32 of a dry site's peers ask abroad and not 8, the least ages are 10 ms at home and 100 ms abroad
+(they were 25 and 200), and a thief asks abroad for a node 5 times as old as its recent tasks were long, not 8. Simulated, 900 peers and 60 s of work, one seed:
 
 | | Seconds | Across sites |
 |---|---|---|
-| The old ages, scouts and greed | 63.7 | 2.1% |
-| The new ages and scouts | 63.4 | 2.4% |
-| **...and 5 times the meal** | 62.7 | 2.9% |
+| The old ages, askers and factor | 63.7 | 2.1% |
+| The new ages and askers | 63.4 | 2.4% |
+| **...and a factor of 5** | 62.7 | 2.9% |
 
-On 3 s of work for 90 peers the new ages, tries and scouts took 5.3 s down to 4.5. All of this buys time with steals across sites.
+On 3 s of work for 90 peers the new ages, tries and askers took 5.3 s down to 4.5. All of this buys time with steals across sites.
 Asking abroad at 3 in 5 hungers was as fast, but took the links from 0.65 to over 1 Mbit/s. Lifelines abroad, and more frequent
 tries at home, gained nothing. **The target of 3% is for long runs of large sites**: at 90 peers it is 8 to 14%, and at
 9 peers about 20%, since a site of three often has nothing to steal.
@@ -108,15 +108,15 @@ became 1.2. Steals across sites rose from 2.8% to **3.6%**.
 
 ## Peers of many threads
 
-A peer of 16 threads had the disease of the starving site. Its threads fed each other crumbs, so it asked for work only
-when it had none at all, and then got one subtree for 16. Now every search that ends counts as a meal, and prompts a request
+A peer of 16 threads had the disease of the dry site. Its threads passed each other tiny pieces, so it asked for work only
+when it had none at all, and then got one subtree for 16. Now every search that ends prompts a request
 to a neighbour for twice as much, or abroad as before, at most 50 times a second. Simulated, in seconds:
 
 | | Random tree, 30 peers of 16 | [i640-345's shape](spines.md), 12 of 16 |
 |---|---|---|
 | The work over the threads | 12.5 | 6.5 |
 | Before | 15.8 | 11.0 |
-| **Asking after every meal** | 14.1 | 9.3 |
+| **Asking after every task** | 14.1 | 9.3 |
 | ...with no limit on the rate | 13.9 | 8.9 |
 | ...and the victim shares from its oldest task, not its shallowest | 14.9 | 10.4 |
 
@@ -130,7 +130,7 @@ Jobs of a few seconds were [29 to 78% efficient](real-machines.md). A real trace
 
 - **About half a second is round trips.** Other sites have the plan 0.16 s after presolve, and their first node 0.1 s later. The
   submission and the acknowledgement take 0.16 s together. This was not changed, and alone keeps a job of two seconds under 85%.
-- **The rest is the tail.** A thief waited 0.1 s at a victim whose task had ended meanwhile, twice over, and one site starved beside a full one.
+- **The rest is the tail.** A thief waited 0.1 s at a victim whose task had ended meanwhile, twice over, and one site ran dry beside a full one.
 
 Simulated, from the first node to the end. The figure is the geometric mean of the efficiency of six cases: four real trees' shapes and a random tree, on 9 to 90 peers.
 
@@ -141,10 +141,10 @@ Simulated, from the first node to the end. The figure is the geometric mean of t
 | A worker's first task also goes [spine first](spines.md) | 0.65. It helps combs, and finds solutions later |
 | No least age at home | 0.65, with up to three times the steals |
 | **A victim that runs dry refuses its waiting thieves** | 0.66 |
-| **...and every hungry peer of a small site asks abroad** | 0.69 |
+| **...and every idle peer of a small site asks abroad** | 0.69 |
 | **...and a site without relays goes straight to its lifelines** | 0.72 |
 
-Going straight to the lifelines at 900 peers, after short meals, made four times the steals and gained nothing. Pushing the first subtrees was not built.
+Going straight to the lifelines at 900 peers, after short tasks, made four times the steals and gained nothing. Pushing the first subtrees was not built.
 
 Real, on an idle machine with shaped links, commits ff2536e and d7c8acc in turn. Seconds from submission to the answer, as the bench's mean
 over hc7p, i320-341, i320-345, i640-211 and bip42p. Medians and ranges of five runs:

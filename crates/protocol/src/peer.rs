@@ -229,7 +229,7 @@ impl Peer {
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);
         self.readiness.advance(on_beat, jobs, overlay, out);
-        spread.files.advance(jobs, overlay, out);
+        spread.files.advance(overlay, out);
         // 3. Work, now that it is known which jobs have ended and which plans stand.
         schedule.advance(on_beat, jobs, overlay, out);
         // 4. Gossip, so that it carries the claims that step 3 has made. A peer that leaves says so after its last.

@@ -32,7 +32,7 @@ fn a_thousand_times_the_nodes_cost_no_more_ledger_or_traffic() {
 
 #[test]
 fn the_repositorys_scenarios_read_and_bad_ones_do_not() {
-    for name in ["tessera-30h", "cost-against-size", "every-beat", "waves"] {
+    for name in ["tessera-30h", "cost-against-size", "every-beat", "waves", "deaths-900"] {
         Scenario::read(format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR")).as_ref())
             .unwrap();
     }

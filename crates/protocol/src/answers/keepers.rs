@@ -30,6 +30,8 @@ pub struct Keepers {
     is_news: bool,
     /// The first epoch, if this peer founded it and no quorum is yet known to have heard of it.
     unconfirmed: Option<Epoch>,
+    /// Whether any of the epochs names this peer.
+    is_keeper: bool,
     last_awake: Time,
     abstains_until: Time,
 }
@@ -138,14 +140,14 @@ impl Keepers {
     }
 
     /// Returns whether there is news for the registers.
-    pub fn advance(&mut self, is_surveyed: bool, overlay: &mut Overlay, out: &mut Outbox) -> bool {
+    pub fn advance(&mut self, is_surveyed: bool, overlay: &Overlay, out: &mut Outbox) -> bool {
         if self.has_stood_still(out) {
             self.abstains_until = out.now() + out.timing.silence();
         }
         self.last_awake = out.now();
         if self.is_news {
             let mut keepers = self.epochs.all().flat_map(Epoch::keepers);
-            overlay.set_keeper(keepers.any(|keeper| keeper.identity == out.identity()));
+            self.is_keeper = keepers.any(|keeper| keeper.identity == out.identity());
         }
         if std::mem::take(&mut self.is_untold) {
             out.multicast(overlay.links(), Body::Change(Change::Epochs(self.epochs.clone())));
@@ -153,7 +155,8 @@ impl Keepers {
         if !self.is_synced() && self.writing.is_none() {
             // Hundreds of leaves need not sync at every change. Their old epochs do no harm.
             let is_wanted = is_surveyed
-                || !overlay.may_put_off()
+                || !overlay.is_leaf()
+                || self.is_keeper
                 || self.stored.as_ref().is_none_or(|stored| stored.foundings != self.epochs.foundings());
             if is_wanted && out.is_due(self.next_write) {
                 self.writing = Some(self.saved());

@@ -112,7 +112,7 @@ impl Answers {
     }
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
-    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
         if self.keepers.advance(!self.surveys.is_empty(), overlay, out) {
             self.registers.keys().for_each(|&job| _ = jobs.wake(job));

@@ -69,8 +69,6 @@ in_beats! {
     leaf_checkpoint = 100;
     /// Jobs that end sooner never write their plans.
     first_checkpoint = 1;
-    /// A leaf takes up to this long to write what nobody waits for, so that hundreds do not sync at once.
-    leaf_write_delay = 20;
     /// A file or a stopped job's progress stays in memory this long after it was needed, since clients ask again.
     linger = 10;
 
@@ -144,8 +142,6 @@ in_beats! {
     first_claim = 3 / 2;
     /// What two more hops add to the age of a claim, in a site with relays.
     relay_delay = 2;
-    /// A holder that was heard this long after its last renewal did not die with that claim.
-    heard_since_renewal = 3;
     /// The shortest roll call: long enough to open a connection to another site, and to hear back.
     roll_call = 3 / 10;
     /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.
@@ -267,12 +263,6 @@ pub const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
 pub const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
 /// What a chunk in flight counts for, however small it is.
 pub const LEAST_CHUNK_BYTES: usize = 4 << 10;
-/// A blob of more chunks than this is large. The file of a 6,000-town map is not.
-pub const PROMPT_CHUNKS: u32 = 128;
-/// Busy leaves take turns at a large blob. The turns are spread over a beat for this many chunks.
-pub const LEAVES_CHUNKS_PER_BEAT: f64 = 3.0;
-/// Relays are fewer, and their leaves wait for them.
-pub const RELAYS_CHUNKS_PER_BEAT: f64 = 64.0;
 /// How much the order of a batch differs from site to site, so that each file soon has a second site.
 pub const STAGGER: u32 = 2;
 /// Of one download. One is used at a time.

@@ -49,7 +49,7 @@ pub struct Overlay {
     gateway_since: Option<Time>,
     /// When a leaf's first relay last told it of the roster.
     relay_heard: Option<Time>,
-    is_keeper: bool,
+
     beats: u64,
     last_greeting: Time,
 }
@@ -64,15 +64,6 @@ impl Overlay {
     /// A peer that ranks as one acts as a relay for as long as another takes it for one.
     pub fn is_leaf(&self) -> bool {
         self.role == Role::Leaf && self.attached.is_empty()
-    }
-
-    pub fn set_keeper(&mut self, is_keeper: bool) {
-        self.is_keeper = is_keeper;
-    }
-
-    /// Nobody relies on the disk of a leaf that is no keeper, so it may be slow to store, and do without large files.
-    pub fn may_put_off(&self) -> bool {
-        self.is_leaf() && !self.is_keeper
     }
 
     /// The gateways and relays of a site that has leaves.

@@ -275,17 +275,10 @@ impl Roster {
         older.map(|member| member.version).fold(out.config().version, Version::min)
     }
 
-    fn holding(&self, holder: Holder) -> Option<&Member> {
-        self.site(holder.site).find(|member| Holder::new(holder.site, member.incarnation) == holder)
-    }
-
-    /// When anyone last heard from this boot of a peer.
-    pub fn last_heard(&self, holder: Holder) -> Option<Time> {
-        self.holding(holder).map(|member| member.heard)
-    }
-
     pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
-        self.holding(holder).map(|member| member.peer)
+        self.site(holder.site)
+            .find(|member| Holder::new(holder.site, member.incarnation) == holder)
+            .map(|member| member.peer)
     }
 
     pub fn view(&self, out: &Outbox) -> Vec<MemberView> {

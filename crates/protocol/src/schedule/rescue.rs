@@ -1,8 +1,9 @@
-//! What is neither finished nor claimed is an orphan, whatever the cause.
+//! What is neither finished nor under a lease that stands is an orphan, whatever the cause.
 //!
-//! Gateways have the freshest ledgers, so they rescue. The first gateway of the last holder's site acts as the
-//! lease runs out, and every other gateway a few beats later, in a fixed order. Since any peer becomes a gateway
-//! when those before it are gone, one survivor is enough. A double rescue ends when one of the two yields.
+//! A lease stands until it runs out, or until its holder misses a [roll call](super::roll_call). Gateways have the
+//! freshest ledgers, so they rescue. The first gateway of the last holder's site acts as the lease runs out, and every
+//! other gateway a few beats later, in a fixed order. Since any peer becomes a gateway when those before it are gone,
+//! one survivor is enough. A double rescue ends when one of the two yields.
 
 use super::Pool;
 use crate::base::claims::{Claims, Lease};
@@ -16,48 +17,36 @@ use search::{Code, Trie};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// Once a beat.
 pub fn rescue(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let is_idle = pool.free_threads(out) > 0;
-    let patience: Vec<Duration> =
-        (0..out.config().sites).map(|site| patience(site, is_idle, overlay, out)).collect();
-    let longest =
-        patience.iter().copied().max().filter(|_| overlay.gateway_since().is_some()).unwrap_or_default();
-    let on_duty = overlay.gateway_since().filter(|_| !pool.leaving && !overlay.doubts_itself(out));
+    let turns: Vec<Duration> = (0..out.config().sites).map(|site| turn(site, overlay, out)).collect();
     let (now, lease_time) = (out.now(), out.timing.lease());
-    let patience_with = |lease: &Lease| patience[usize::from(lease.holder.site)];
-    // A victim's old claim must not hide a thief for as long as a claim from the victim's site is waited for.
-    let stands = |lease: &Lease| lease.expires + patience_with(lease).min(lease_time) > now + lease_time;
+    // Only a gateway must remember whose an orphan was.
+    let memory =
+        overlay.gateway_since().and(turns.iter().max()).map_or(Duration::ZERO, |&last| lease_time + last);
+    let on_duty = overlay.gateway_since().filter(|_| !pool.leaving && !overlay.doubts_itself(out));
     jobs.for_each_running(|job| {
-        if let Some(since) = on_duty {
-            let watched = out.since(since.max(job.hints.watched_since()));
+        // A live holder's claim may take a whole lease to reach a peer that has only begun to watch.
+        let watched = on_duty.map(|since| since.max(job.hints.watched_since()) + lease_time);
+        if let Some(watched) = watched.filter(|&watched| watched + turns[usize::from(out.me().site)] <= now) {
             // Work that nobody is known to have claimed is one site's duty, chosen by the job's hash.
-            let unclaimed_too = watched >= patience[usize::from(job.id.0[1]) % patience.len()];
-            if watched >= patience[usize::from(out.me().site)] {
-                let is_due = |last: Option<Lease>, out: &Outbox| {
-                    last.map_or(unclaimed_too, |lease| {
-                        lease.expires + patience_with(&lease) + grace(&lease, overlay, out)
-                            <= now + lease_time
-                    })
-                };
-                rescue_job(job, &stands, is_due, pool, overlay, out);
-            }
+            let unclaimed = (watched, usize::from(job.id.0[1]) % turns.len());
+            let is_due = |last: Option<Lease>| {
+                let (since, site) = last.map_or(unclaimed, |lease| (lease.expires, lease.holder.site.into()));
+                since + turns[site] <= now
+            };
+            rescue_job(job, &|lease| lease.expires > now, is_due, pool, overlay, out);
         }
-        job.hints.drop_claims_expired_before(out.now() - longest);
+        job.hints.drop_claims_expired_before(now - memory);
     });
 }
 
-/// How long after its last renewal this peer rescues the claim of a peer in `site`.
-fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Duration {
-    // An idle peer has nothing to lose by recomputing, so it waits only until a renewal is plainly overdue.
-    if is_idle && site == out.me().site && overlay.place() == 0 {
-        return out.timing.silence() + out.timing.relay_delay() * overlay.has_relays(out).into();
-    }
+/// How long after the lease of a peer in `site` has run out it is this gateway's turn.
+fn turn(site: Site, overlay: &Overlay, out: &Outbox) -> Duration {
     let order = (site..out.config().sites).chain(0..site).take_while(|&site| site != out.me().site);
     let sites_before = order.filter(|&site| !overlay.usable(site).is_empty()).count() as u32;
-    let second = u32::from(overlay.place() > 0);
-    out.timing.lease()
-        + out.timing.next_site_turn() * sites_before
-        + out.timing.second_gateway_turn() * second
+    out.timing.next_site_turn() * sites_before
+        + out.timing.second_gateway_turn() * u32::from(overlay.place() > 0)
 }
 
 /// Queues what lies under no lease that `stands`, if the latest lease on it says that it `is_due`.
@@ -65,7 +54,7 @@ fn patience(site: Site, is_idle: bool, overlay: &Overlay, out: &Outbox) -> Durat
 pub(super) fn rescue_job(
     job: &mut Job,
     stands: &dyn Fn(&Lease) -> bool,
-    is_due: impl Fn(Option<Lease>, &Outbox) -> bool,
+    is_due: impl Fn(Option<Lease>) -> bool,
     pool: &mut Pool,
     overlay: &Overlay,
     out: &mut Outbox,
@@ -78,7 +67,7 @@ pub(super) fn rescue_job(
         let Some((trie, claims)) = job.trie(part).zip(job.hints.claims(part)) else { continue };
         let mut scan = Scan { claims, trie, stands, orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);
-        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease, out)) {
+        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease)) {
             subtrees += 1;
             holders.extend(lease.map(|lease| lease.holder));
             if lease.is_some_and(|lease| overlay.usable(lease.holder.site).is_empty()) {
@@ -102,17 +91,6 @@ pub(super) fn rescue_job(
         out.note(Note::Rescued { job: job.id.to_string(), subtrees, holders, boots });
     }
     subtrees > 0
-}
-
-/// A holder that was heard from well after its last renewal is alive, and under load its claims may just be late.
-/// It gets one more lease, and no more, since it may also have given the subtree away.
-fn grace(lease: &Lease, overlay: &Overlay, out: &Outbox) -> Duration {
-    let renewed = lease.expires - out.timing.lease();
-    let is_alive = overlay
-        .roster
-        .last_heard(lease.holder)
-        .is_some_and(|heard| heard > renewed + out.timing.heard_since_renewal());
-    if overlay.has_relays(out) && is_alive { out.timing.lease() } else { Duration::ZERO }
 }
 
 struct Scan<'a> {

@@ -135,7 +135,7 @@ impl RollCall {
             if is_timely
                 && job.hints.watched_since() <= call.opened
                 && call.jobs.contains(&job.id)
-                && rescue_job(job, &stands, |last, _| last.is_some() || unclaimed_too, pool, overlay, out)
+                && rescue_job(job, &stands, |last| last.is_some() || unclaimed_too, pool, overlay, out)
             {
                 self.rescued_at.insert(job.id, nodes(job));
                 any = true;

@@ -10,7 +10,7 @@ use crate::base::outbox::Outbox;
 use crate::base::tuning::LARGEST_BATCH;
 use crate::base::verdict::Mark;
 use crate::overlay::Overlay;
-use crate::truth::{Job, Jobs, Need, Search};
+use crate::truth::{Job, Jobs, Search};
 use crate::{JobId, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -53,17 +53,11 @@ impl Catalog {
         self.entries.entry(job).or_default().old_news = Some(state);
     }
 
-    pub(super) fn is_settled_above(&self, job: JobId) -> bool {
-        self.entries.get(&job).and_then(|entry| entry.from_above).is_some_and(|state| state.settled)
-    }
-
     /// After anything that may have changed the job.
     pub fn notice(&mut self, job: &Job, out: &Outbox) {
         let entry = self.entries.entry(job.id).or_default();
-        // A leaf that does without a file echoes its parent, or they would repair the difference for ever.
-        let echo = entry.from_above.filter(|_| job.hints.need == Need::None);
-        let mut state = echo.unwrap_or_else(|| summary(job, false, out).state());
-        // So does a peer that does without the plan.
+        let mut state = summary(job, false, out).state();
+        // A peer that does without the plan counts as having it, or its neighbours would repair that for ever.
         state.plan = state.plan.or(job.plans.declined().filter(|_| job.is_running()));
         let was_old_news = entry.old_news.is_some();
         entry.old_news.take_if(|theirs| !lacks(job, *theirs));
@@ -129,10 +123,10 @@ impl Catalog {
 /// Whether a peer in that state has something of the job that this one has yet to fetch.
 pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) -> bool {
     let (mine, my_plan) = (job.verdict().mark(), job.search().map(|search| search.offer().id));
-    let is_wanted = !mine.is_forgotten() && job.hints.need != Need::None;
+
     // If every copy of the file is lost, nobody can verify the verdict any more.
     let can_verify = |theirs: Mark| has_file || job.file.is_held() || !theirs.is_cheaper_than(mine);
-    is_wanted
+    !mine.is_forgotten()
         && ((has_file && !job.file.is_held() && job.fit.can_fetch(job.spec.file))
             || (plan.is_some() && plan != my_plan && job.plans.is_awaited())
             || kept.is_some_and(|theirs| job.kept.could_gain_from(theirs))

@@ -8,11 +8,10 @@
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, LEAST_CHUNK_BYTES, LEAVES_CHUNKS_PER_BEAT,
-    MOST_ACTIVE_DOWNLOADS, MOST_SOURCES, PROMPT_CHUNKS, RELAYS_CHUNKS_PER_BEAT, STAGGER,
+    CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, LEAST_CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
+    STAGGER,
 };
 use crate::overlay::Overlay;
-use crate::truth::Need;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -25,14 +24,14 @@ pub struct Downloads {
 }
 
 struct Download {
-    since: Time,
     /// Its place in the queue.
     due: Time,
     /// When it was offered, or the site last got a blob that was ahead of it.
     waiting_since: Time,
     /// When the chunks in flight will have been silent for too long.
     stalls_at: Time,
-    need: Need,
+    /// It only makes one more copy of an old job's file.
+    can_wait: bool,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -54,10 +53,6 @@ fn transfer_time(blob: BlobId, out: &Outbox) -> Duration {
     out.timing.transfer_per_mib().mul_f64(f64::from(blob.length) / f64::from(1 << 20))
 }
 
-pub fn is_large(blob: BlobId) -> bool {
-    chunk_count(blob) > PROMPT_CHUNKS
-}
-
 impl Downloads {
     pub fn serve(to: PeerId, job: JobId, blob: BlobId, index: u32, bytes: &[u8], out: &mut Outbox) {
         if index < chunk_count(blob) {
@@ -77,13 +72,13 @@ impl Downloads {
         }
     }
 
-    pub fn set_need(&mut self, job: JobId, blob: BlobId, need: Need) {
+    pub fn set_can_wait(&mut self, job: JobId, blob: BlobId, can_wait: bool) {
         let key = (job, blob);
         let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };
-        let can_wait =
-            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
-        let downloads = if can_wait { &mut self.put_aside } else { &mut self.active };
-        downloads.insert(key, Download { need, ..download });
+        let is_put_aside =
+            can_wait && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
+        let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
+        downloads.insert(key, Download { can_wait, ..download });
     }
 
     pub fn cancel(&mut self, job: JobId, blob: BlobId) {
@@ -121,8 +116,7 @@ impl Downloads {
         (BlobId::of(&whole) == blob).then_some(whole)
     }
 
-    pub fn advance(&mut self, overlay: &Overlay, is_busy: bool, out: &mut Outbox) {
-        let takes_turns = is_busy && overlay.is_below_gateways(out);
+    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
         let mut in_flight = BTreeMap::<Site, usize>::new();
@@ -133,12 +127,8 @@ impl Downloads {
         }
         // Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.sort_by_key(|(_, download)| (download.need == Need::Copy, download.due));
+        queue.sort_by_key(|(_, download)| (download.can_wait, download.due));
         for (&(job, blob), download) in queue {
-            if takes_turns && download.need != Need::Awaited && !out.is_due(download.turn(blob, overlay, out))
-            {
-                continue;
-            }
             let Some(source) = download.source(blob, overlay, out) else { continue };
             let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
             while *bytes < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
@@ -183,19 +173,8 @@ impl Download {
         // A small blob overtakes a large one, but a stream of them does not starve it.
         let due = out.now() + transfer_time(blob, out) * (1 + stagger * STAGGER);
         let (sources, chunks, in_flight, lost) = Default::default();
-        let (since, waiting_since, stalls_at) = (out.now(), out.now(), out.now());
-        Self {
-            since,
-            due,
-            waiting_since,
-            stalls_at,
-            need: Need::Search,
-            sources,
-            chunks,
-            in_flight,
-            next: 0,
-            lost,
-        }
+        let (waiting_since, stalls_at) = (out.now(), out.now());
+        Self { due, waiting_since, stalls_at, can_wait: false, sources, chunks, in_flight, next: 0, lost }
     }
 
     /// Another source at home is cheap to try. Across a slow link, asking again would lengthen a queue.
@@ -226,15 +205,6 @@ impl Download {
         may_cross.then_some(third_site.unwrap_or(first))
     }
 
-    /// One after another, they never all stall at once, the first are searching long before all could have finished
-    /// side by side, and leaves whose turn comes after the job's end are spared the file.
-    fn turn(&self, blob: BlobId, overlay: &Overlay, out: &Outbox) -> Time {
-        let pace = if overlay.may_put_off() { LEAVES_CHUNKS_PER_BEAT } else { RELAYS_CHUNKS_PER_BEAT };
-        let beats = f64::from(chunk_count(blob).saturating_sub(PROMPT_CHUNKS)) / pace;
-        let place = search::mix(out.me().rank() ^ u64::from(blob.length)) as f64 / u64::MAX as f64;
-        self.since + out.timing.beat.mul_f64(if self.next > 0 { 0.0 } else { beats * place })
-    }
-
     fn next_chunk(&mut self, blob: BlobId) -> Option<u32> {
         self.lost.pop().or_else(|| {
             (self.next < chunk_count(blob)).then(|| {
@@ -263,7 +233,7 @@ mod tests {
         }
         while !downloads.active.is_empty() {
             out.begin_tick();
-            downloads.advance(&Overlay::default(), false, &mut out);
+            downloads.advance(&Overlay::default(), &mut out);
             let mut wake = out.next_tick();
             for effect in out.take_effects() {
                 if let Effect::Send { to, message, .. } = effect
@@ -286,10 +256,10 @@ mod tests {
         let blob = BlobId::of(&[]);
         for job in (0..1000u32).map(|number| crate::Digest::of(&number.to_le_bytes())) {
             downloads.offer(job, blob, PeerId::for_test(0, 1), &out);
-            downloads.set_need(job, blob, Need::Copy);
+            downloads.set_can_wait(job, blob, true);
         }
         for _ in 0..1000 {
-            downloads.advance(&Overlay::default(), false, &mut out);
+            downloads.advance(&Overlay::default(), &mut out);
             assert!(downloads.active.len() <= MOST_ACTIVE_DOWNLOADS);
             let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
             let (&(job, _), _) = asked.unwrap();

@@ -1,10 +1,10 @@
 //! Which of a job's files this peer fetches and how soon, and how it serves those that it has.
 
-use super::download::{Downloads, is_large};
+use super::download::Downloads;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_CHUNKS_OWED;
 use crate::overlay::Overlay;
-use crate::truth::{Job, Jobs, Need, Search};
+use crate::truth::{Job, Search};
 use crate::{BlobId, JobId, PeerId, Time};
 use std::collections::BTreeMap;
 
@@ -54,41 +54,21 @@ impl Files {
         job.plans.on_bytes(blob, whole);
     }
 
-    pub(super) fn judge_need(
-        &mut self,
-        job: &mut Job,
-        is_settled_above: bool,
-        overlay: &Overlay,
-        out: &Outbox,
-    ) {
-        if job.is_asked_for() {
-            self.awaited_until.insert(job.id, out.now() + out.timing.linger());
-        }
-        job.hints.need = if self.awaited_until.get(&job.id).is_some_and(|&until| out.now() < until) {
-            Need::Awaited
-        } else if job.file.is_held() || job.hints.ended_at.is_none() {
-            Need::Search
-        } else if is_settled_above && overlay.may_put_off() && is_large(job.spec.file) {
-            Need::None
-        } else {
-            Need::Copy
-        };
-        match job.hints.need {
-            Need::None => self.downloads.cancel(job.id, job.spec.file),
-            need => self.downloads.set_need(job.id, job.spec.file, need),
-        }
-    }
-
-    /// Drops the downloads that the job no longer wants, and serves what it has just read.
+    /// Ranks or drops the job's downloads, and serves what it has just read.
     pub(super) fn advance_job(&mut self, job: &mut Job, out: &mut Outbox) {
         let is_forgotten = job.verdict().mark().is_forgotten();
         if is_forgotten {
-            job.hints.need = Need::Search;
             self.chunks_owed.remove(&job.id);
         }
-        if job.hints.need != Need::Awaited {
+        if job.is_asked_for() {
+            self.awaited_until.insert(job.id, out.now() + out.timing.linger());
+        }
+        let is_awaited = self.awaited_until.get(&job.id).is_some_and(|&until| out.now() < until);
+        if !is_awaited {
             self.awaited_until.remove(&job.id);
         }
+        job.hints.is_history = job.hints.ended_at.is_some() && !job.file.is_held() && !is_awaited;
+        self.downloads.set_can_wait(job.id, job.spec.file, job.hints.is_history);
         if job.file.is_held() || is_forgotten {
             self.downloads.cancel(job.id, job.spec.file);
         }
@@ -101,7 +81,7 @@ impl Files {
         }
     }
 
-    pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        self.downloads.advance(overlay, jobs.running().any(Job::is_ready), out);
+    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) {
+        self.downloads.advance(overlay, out);
     }
 }

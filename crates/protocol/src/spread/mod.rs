@@ -92,10 +92,9 @@ impl Spread {
 
     /// Gives a job its own turn, and asks for or sends what is due. Returns whether there is more to wait for.
     pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
-        // What the job needs decides what it reads from the disk in its turn.
-        self.files.judge_need(job, self.catalog.is_settled_above(job.id), overlay, out);
+        // What neighbours want decides what the job reads from the disk in its turn.
         self.stopped.judge_need(job, out);
-        let is_waiting = job.advance(overlay, out);
+        let is_waiting = job.advance(overlay.is_leaf(), out);
         send_second_copies(job, overlay, out);
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);

@@ -7,7 +7,6 @@ use crate::base::outbox::Outbox;
 use crate::base::record::seal;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
-use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -75,8 +74,7 @@ pub struct Disk {
     ledgers: Slot<u64>,
     checkpoints: u64,
     next_checkpoint: Time,
-    /// When a leaf will write what it has put off.
-    put_off_until: Option<Time>,
+
     deleted: Deleted,
 }
 
@@ -105,8 +103,6 @@ pub(super) struct Contents<'a> {
     pub file: &'a File,
     pub search: Option<&'a mut Search>,
     pub kept: &'a mut Kept,
-    /// Somebody is waiting, so even a leaf writes at once.
-    pub is_asked_for: bool,
 }
 
 impl Disk {
@@ -130,9 +126,9 @@ impl Disk {
             && (!is_searched || self.ledgers.stored >= checkpoint)
     }
 
-    /// Has all that is put off written at the next chance.
+    /// Has the next checkpoint written at the first chance.
     pub fn hurry(&mut self) {
-        (self.put_off_until, self.next_checkpoint) = (Some(Time::ZERO), Time::ZERO);
+        self.next_checkpoint = Time::ZERO;
     }
 
     pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
@@ -156,23 +152,21 @@ impl Disk {
     }
 
     /// Returns whether anything is still unsaved.
-    pub(super) fn save(&mut self, contents: Contents, overlay: &Overlay, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, settled, elapsed, file, search, kept, is_asked_for } = contents;
+    pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
+        let Contents { job, spec, verdict, settled, elapsed, file, search, kept } = contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
             "a record never goes back (rule 9)"
         );
-        if overlay.may_put_off() && self.may_put_off((mark, settled), file, out) && !is_asked_for {
-            return true;
-        }
+
         let record = || seal(&JobRecord { spec: spec.clone(), verdict: verdict.clone(), settled });
         let mut unsaved = self.record.keep((mark, settled), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);
         }
         if let Some(search) = search {
-            self.checkpoint(job, elapsed, search, overlay.is_leaf(), out);
+            self.checkpoint(job, elapsed, search, is_leaf, out);
         }
         self.save_kept(job, elapsed, kept, out);
         // On a full disk, deleting is what makes room for the record.
@@ -188,7 +182,7 @@ impl Disk {
     }
 
     pub fn checkpoint_now(&mut self, job: JobId, elapsed: Duration, search: &mut Search, out: &mut Outbox) {
-        self.next_checkpoint = Time::ZERO;
+        self.hurry();
         self.checkpoint(job, elapsed, search, false, out);
     }
 
@@ -234,17 +228,5 @@ impl Disk {
         {
             kept.saved();
         }
-    }
-
-    /// Hundreds of leaves would otherwise all sync a new batch at once, and then each short job's end.
-    fn may_put_off(&mut self, record: RecordVersion, file: &File, out: &mut Outbox) -> bool {
-        if self.record.stored == Some(record) && file.unsaved().is_none() {
-            self.put_off_until = None;
-            return false;
-        }
-        let random_moment = || out.now() + out.timing.leaf_write_delay().mul_f64(out.rng.random());
-        let until = *self.put_off_until.get_or_insert_with(random_moment);
-        // It is looked at again with every beat, so it needs no timer.
-        out.now() < until
     }
 }

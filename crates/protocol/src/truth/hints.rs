@@ -21,7 +21,8 @@ pub struct Hints {
     /// For each part, when its best solution is due at the leaves whose second parent this peer is.
     pub second_copies: BTreeMap<u32, Time>,
     pub restrictions: Restrictions,
-    pub need: Need,
+    /// It is said to have ended and nobody is waiting for it, so its file would only make one more copy.
+    pub is_history: bool,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
     pub ended_at: Option<(PeerId, Mark)>,
 }
@@ -37,18 +38,6 @@ pub struct Restrictions {
     pub alone: bool,
 }
 
-/// Why this peer wants a file that it lacks, which decides how soon it is fetched.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Need {
-    /// A client, or a peer that polls for one, is waiting for it.
-    Awaited,
-    Search,
-    /// The job is said to have ended, so the file only makes one more copy.
-    Copy,
-    /// Not even that: it is large, this peer is a leaf, and the relays keep it.
-    None,
-}
-
 impl Hints {
     pub(super) fn new(out: &Outbox) -> Self {
         Self {
@@ -60,7 +49,7 @@ impl Hints {
             heuristic_rounds: 0,
             second_copies: BTreeMap::new(),
             restrictions: Restrictions::default(),
-            need: Need::Search,
+            is_history: false,
             ended_at: None,
         }
     }

@@ -18,7 +18,6 @@ use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::base::version::Since;
-use crate::overlay::Overlay;
 use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, Key, Note, Spec, Time};
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure, Instance, Plan, Solution, Standing, Trie};
@@ -327,7 +326,7 @@ impl Job {
     }
 
     /// Concludes, loads and saves what is due. Returns whether there is more to wait for.
-    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) -> bool {
+    pub fn advance(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
         self.conclude_if_proved(out);
         let (is_admitted, may_load) =
             (self.fit.admission == Admission::Admitted, !self.hints.restrictions.unloaded);
@@ -348,14 +347,14 @@ impl Job {
             job: self.id,
             settled: self.is_settled(),
             elapsed: self.elapsed(out),
-            is_asked_for: self.is_asked_for(),
+
             spec: &self.spec,
             verdict: &self.verdict,
             file: &self.file,
             search: self.plans.search_mut(),
             kept: &mut self.kept,
         };
-        let saving = self.disk.save(contents, overlay, out);
+        let saving = self.disk.save(contents, is_leaf, out);
         let keeping = !self.is_running() && self.kept.advance(self.id, out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
         self.is_running() || loading || saving || keeping

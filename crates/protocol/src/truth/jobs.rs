@@ -1,7 +1,7 @@
 //! The jobs that a peer knows.
 
 use super::lineage::{Inheritances, release_if_useless};
-use super::{Admission, Job, Need, SavePoint};
+use super::{Admission, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
 use crate::{Assignment, JobId, Key, Lineage, Mib, Note, Spec};
@@ -132,7 +132,7 @@ impl Jobs {
                 self.touched.extend(job.spec.options.predecessors().next_back());
             }
             // A peer with an empty disk hears of every old job at once, and each event would walk them all.
-            if job.is_running() && matches!(job.hints.need, Need::Awaited | Need::Search) {
+            if job.is_running() && !job.hints.is_history {
                 self.running.insert(id);
             } else {
                 self.running.remove(&id);

@@ -18,7 +18,7 @@ mod view;
 pub use self::search::Search;
 pub use disk::{Checkpoint, JobRecord, SavePoint};
 pub use fit::Admission;
-pub use hints::{Need, Restrictions};
+pub use hints::Restrictions;
 pub use job::Job;
 pub use jobs::Jobs;
 pub use view::{job_sample, job_view};
