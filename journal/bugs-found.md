@@ -62,3 +62,4 @@
 | Pings to the keepers kept alive a link that one end had dropped, so a peer never became ready | sim: seed 1441 | They are no sign of a link's life |
 | A sick peer that moved counted twice towards setting a job aside, and once for the healthy peer that took its address | sim: seed 1681, on the first run with moves | Reports of setbacks go by identity |
 | A keeper was dropped during a short restart, and a site and one more machine died before it was back in. Five of nine peers ran, and refused for good | lab: `flapping`, seed 1791342438 | An absent keeper is dropped only if the fleet can then survive more |
+| A wiped peer never became ready if a stopped job had lost every copy of its file, but not of its ledgers. It could not verify the job's end, and so never took them up | sim: seed 180 (`readiness`) | A stopped job's progress is owed only once the job has ended at this peer

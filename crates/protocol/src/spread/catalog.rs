@@ -124,12 +124,13 @@ impl Catalog {
 pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) -> bool {
     let (mine, my_plan) = (job.verdict().mark(), job.search().map(|search| search.offer().id));
 
-    // If every copy of the file is lost, nobody can verify the verdict any more.
+    // If every copy of the file is lost, nobody can verify the verdict any more. The job then never ends here,
+    // and so never takes up what others have kept of it.
     let can_verify = |theirs: Mark| has_file || job.file.is_held() || !theirs.is_cheaper_than(mine);
     !mine.is_forgotten()
         && ((has_file && !job.file.is_held() && job.fit.can_fetch(job.spec.file))
             || (plan.is_some() && plan != my_plan && job.plans.is_awaited())
-            || kept.is_some_and(|theirs| job.kept.could_gain_from(theirs))
+            || kept.is_some_and(|theirs| !job.is_running() && job.kept.could_gain_from(theirs))
             || ended.is_some_and(|theirs| !mine.covers(theirs) && can_verify(theirs)))
 }
 
@@ -151,5 +152,27 @@ fn send_summaries(to: &[PeerId], mut summaries: Vec<Summary>, out: &mut Outbox) 
     while !summaries.is_empty() {
         let batch = summaries.split_off(summaries.len().saturating_sub(LARGEST_BATCH));
         out.multicast(to.iter().copied(), Body::Summaries(batch));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::base::message::{KeptOffer, PlanOffer};
+    use crate::base::verdict::EndKind;
+    use crate::{BlobId, Founding, Spec, Ticket};
+
+    #[test]
+    fn a_stopped_jobs_progress_is_not_owed_if_its_end_can_never_be_verified() {
+        let (mut jobs, mut out, blob) = (Jobs::default(), Outbox::for_test(0, 0), BlobId::of(&[]));
+        let ticket = Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() };
+        let job = jobs.learn(Spec { ticket, options: Default::default(), file: blob }, &mut out).unwrap();
+        let kept = Some(KeptOffer { plan: PlanOffer { work: 0, id: blob }, fingerprint: 1 });
+        let ended = Some(Mark { end: Some(EndKind::Cancelled), ..Mark::of_cost(7) });
+        let without_file = JobState { kept, ended, ..JobState::default() };
+        assert!(!lacks(job, without_file));
+        assert!(lacks(job, JobState { has_file: true, ..without_file }));
+        job.end(EndKind::Cancelled, None, &mut out);
+        assert!(lacks(job, without_file));
     }
 }
