@@ -32,6 +32,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [presolve-threads](presolve-threads.md) | What presolve shares among threads, and what stays serial |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
 | [exact-methods](exact-methods.md) | Which dynamic program or LP gets a piece, and what each buys on `pace` |
+| [separators](separators.md) | Coupled districts cost the sum of their searches, and small sides shrink to their optima |
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |

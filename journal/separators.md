@@ -1,0 +1,94 @@
+# Splitting at separators of a few vertices
+
+**Problem.** Hard districts that share a few towns were searched as one, so their trees multiplied: four of the six `shared`
+and `trunks` maps were unproved in a minute, though each district takes milliseconds. And on track2-198 the reductions
+left 14,567 edges where SCIP-Jack leaves 6,623, since many small sides hang on three to six terminals.
+
+Times are seconds of one thread on a loaded machine, and vary by up to half. Both uses rest on one fact (Polzin and Vahdati
+Daneshmand 2006): what a tree does in a region depends only on which boundary vertices the rest of it uses, and which of those it
+joins. That is a *case*, and it is a plain Steiner problem, with each block merged into a terminal. Boundary vertices need not be
+terminals, so a few links are a separator too.
+
+## Hard regions: solve only the cases that decide (`regions`)
+
+Six terminals have 203 cases, and ten have 115,975, so they cannot all be solved. Instead each region keeps a bound for each way
+in which *its own* forest can cross. A dynamic program finds the cheapest choice of crossings that makes one tree. If some crossing
+in it has no known forest at that cost, one case is solved that would raise it, and so on until the choice is a real tree.
+
+1. **One case bounds many crossings.** Any forest that connects a case's blocks costs at least its optimum, plus one edge for each cycle that
+   the two close. That edge costs at least the bottleneck between the boundary vertices. At a flat rate this is exact.
+2. **The case that asks least is solved**, of those whose best known tree would suffice if it were optimal. Known trees are mended to fit a new case first.
+3. **Ties go to known forests.** A crossing that cannot really be had is then never chosen twice, and needs no proof that it cannot.
+4. **Only a representative set is joined**: 2^(k-1) crossings of k terminals (Bodlaender, Cygan, Kratsch and Nederlof 2015).
+
+A district with 52 cases took about 13 searches, one with 877 about 15, and flat-rate ones with 4,140 took 1 to 6. The forecast takes 2.5 times the fourth root.
+
+@TABLE@
+
+| Design | Widest boundary | A ring of four districts, with 8 and with 10 shared towns each |
+|---|---|---|
+| A bound for each case, passed down the lattice of partitions; every pair of crossings joined (ef36595) | 8 | 9.0, nearly all of it in joins; unproved |
+| The same with representative sets (0ff8aaa) | 8 | 2.2; unproved |
+| Bounds on crossings straight from the solved cases, with no list of pairs | 11 | **0.6; 0.6** |
+
+The first two also needed an exchange argument to drop crossings, and the last is a plain lower bound. The first row was timed with the star bound
+alone, like the second; the last also has the cover bound.
+
+**Finding cuts.** Vertices are ordered by the difference of their distances from two far ones. Sources are added from one end and sinks from the other,
+and the flow is only ever augmented, so one pass gives a cut of each size (Hamann and Strasser 2018). Three things were needed.
+
+- A step costs the degrees of its ends. Otherwise an exchange that touches every district makes all of them equally near.
+- Sources and sinks can be cut themselves, so a stray one costs one vertex and not the whole try.
+- In a ring all cuts have the same size, and only the last, lopsided one was kept. Now one is also kept when the next lies far beyond it.
+
+**How far to cut.** Only the first cut is a guess. A region is cut again when its measured work per case, taken as exponential in its edges, makes the
+halves look twice as cheap. Without that margin track2-124 was peeled ten edges at a time. A case's own solver may cut it too, which is how a district
+with 21 boundary vertices in a tree of seven is handled.
+
+**When to start.** Each case pays for a root of its own. Started before the cut LP, it made I027 and G301 twice as slow, and `fibre` 11% slower. It now waits until
+the roots have failed, or a search looks long.
+
+## Small sides: keep the union of the optima (`sides`)
+
+A side is cut off from the rim of a ball around a terminal. Its cases are solved until no crossing could have a better forest. An edge in none of the needed
+forests is deleted, and one in all is contracted. A forest is not needed if another, with walks at the bottleneck Steiner distance, joins as much for less.
+
+| Sides of track2-198, by cases and edges | Forests kept | Edges deleted | Microseconds for each |
+|---|---|---|---|
+| 6 to 15 cases, under 16 edges | 5 | 5% | 440 |
+| The same, 32 to 63 edges | 6 | 31% | 130 |
+| 16 to 52 cases, 64 to 127 edges | 15 | 34% | 370 |
+| 53 to 203 cases, 128 to 255 edges | 22 | 45% | 2,100 |
+
+So there are three passes, behind four, five and six terminals, each with a least size. They take track2-198 from 13,775 edges to under 3,000, and it is proved in 11 to 18 s.
+SCIP-Jack needs 96. A pass that has not run is judged by the best yield of the one below; judged by the last yield, it starved, and the file was unproved in 40 s.
+
+On fibre maps the LP is cheaper than the sides: before it they cost 15%, and after its first turn nothing that could be measured. But a reduction that ends the race is charged with the
+LP's root, and then came so late that track2-198 was unproved in 30 s. So sides are solved *beside* the race, which ends only if they found enough.
+
+They do little for fnl4461fst (4%, 4% and 13% of the edges) and nothing for track2-124, whose narrowest balanced cut has eight non-terminals and whose halves take 5 s a case.
+
+## Does presolve wreck separators?
+
+Deleting and contracting never widen one. Replacing a vertex widens one only if it lies on it, with two neighbours or more on each side. That was not seen to matter, and nothing guards
+against it. What did harm was the opposite: a reduction that fires late ends the race, and the regions' tables go with it. That work is counted in the race's stake.
+
+## The rule for the checker
+
+Neither technique has one yet, so both are off under `--verify`. Both need a lemma of one new kind, that a listed graph has no tree below a bound, proved by the present steps as a piece
+that adds to no other. That would serve restarts too.
+
+**Regions** lists a tree of cuts, and for each leaf some cases with their lemmas. The checker works out each crossing's bound as in 1 above, joins them, and closes the piece at the least total.
+Why: an optimal tree crosses each boundary in one way. For the cycles, let `F` be its forest and `t` any cost. The edges of `F` below `t` join no two boundary vertices that the bottlenecks below
+`t` do not, so Kruskal's algorithm drops at least as many edges of cost `t` or more from `F` as from the bottlenecks. What is left is a tree of the case.
+
+**Side** lists one region's cases, forests and walks, and deletes the edges of no listed forest. Each crossing's bound must reach the cheapest listed forest of every case that it completes, or exceed some forest
+with walks that make it join as much. Why: an optimum's own forest can then be swapped for a listed one.
+
+## What is not done
+
+- **A fleet does not share the cases.** One machine's threads do: a case in hand is taken to confirm its best tree, and the next is chosen as if it had. A fleet could do the same with no new trust.
+  A solved case is a fact about the part (region, partition, bound, tree), and merges in any order; any peer can rebuild the tables from those, and the cuts would be in the plan. Until then a very long
+  case runs on one thread of one peer, and is lost with it.
+- **Boundaries of over eleven vertices** are cut only within cases, or after branching.
+- A case's solver starts afresh. It knows neither which bound won the last case, nor the cases that an inner cut has solved before.
