@@ -64,3 +64,4 @@
 | A keeper was dropped during a short restart, and a site and one more machine died before it was back in. Five of nine peers ran, and refused for good | lab: `flapping`, seed 1791342438 | An absent keeper is dropped only if the fleet can then survive more |
 | A wiped peer never became ready if a stopped job had lost every copy of its file, but not of its ledgers. It could not verify the job's end, and so never took them up | sim: seed 180 (`readiness`) | A stopped job's progress is owed only once the job has ended at this peer
 | After a pass over the sides that left the race running, the short-links test changed the network under it. The race's tree then named the wrong edges: a panic, or a tree that failed its check | `frontier/alut2625` and `tariffs/towers-750`, at ef36595; `a_race_that_goes_on_keeps_its_network` | Nothing is tidied while a race goes on, and each turn asserts that |
+| A join of two regions with ten non-terminals on their boundaries took a minute that was neither forecast nor interruptible, so a solve ignored its time limit | `fuzz_solver.py` with coupled shapes, 4 of 1,464 instances, at b24f900; `a_wide_join_is_forecast_and_can_be_interrupted` | The forecast counts the pairs, and a join looks for an interruption |

@@ -7,7 +7,6 @@ use crate::partition::{Partition, Places, members, places};
 const BELL: [usize; 12] = [1, 1, 2, 5, 15, 52, 203, 877, 4_140, 21_147, 115_975, 678_570];
 /// A bound is kept for each crossing, so this many terminals take 11 MB a region, and three times that in a join.
 pub(super) const MOST_WIDTH: usize = BELL.len() - 1;
-pub(super) const MOST_CROSSINGS: usize = BELL[MOST_WIDTH];
 
 /// The length of [`all`], or one more, without making it.
 pub(super) fn count(terminals: usize, others: usize) -> usize {
@@ -16,6 +15,11 @@ pub(super) fn count(terminals: usize, others: usize) -> usize {
         Some(fewer) => count(terminals, fewer) + count(terminals + 1, fewer),
         None => BELL[terminals],
     }
+}
+
+/// How many of them a representative set has.
+pub(super) fn representatives(terminals: usize, others: usize) -> usize {
+    2usize.pow(terminals as u32) * 3usize.pow(others as u32) / 2
 }
 
 /// Sorted. Each uses some place, and all the `terminals`.

@@ -1,7 +1,8 @@
 //! Finds ways to cut a region in two, and estimates what solving the halves would take.
 
-use super::crossings::{self, MOST_CROSSINGS, MOST_WIDTH};
+use super::crossings::{self, MOST_WIDTH};
 use super::cuts::{Flow, Seed};
+use super::joins::PAIR_WORK;
 use super::region::Region;
 use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Graph, Vertex};
@@ -21,9 +22,21 @@ const EASY_WORK: f64 = 30_000.0;
 pub(super) struct Extent {
     pub edges: usize,
     pub cases: usize,
+    representatives: usize,
 }
 
 impl Extent {
+    /// Its boundary has so many terminals and other vertices, at most [`MOST_WIDTH`] in all.
+    fn new(edges: usize, terminals: usize, others: usize) -> Self {
+        let representatives = crossings::representatives(terminals, others);
+        Self { edges, cases: crossings::count(terminals, others), representatives }
+    }
+
+    pub fn of(region: &Region) -> Self {
+        let terminals = region.boundary_terminals().count_ones() as usize;
+        Self::new(region.edges.len(), terminals, region.width - terminals)
+    }
+
     /// About how many of its cases will need a search.
     pub fn searches(self) -> f64 {
         (2.5 * (self.cases as f64).powf(0.25)).min(self.cases as f64)
@@ -36,7 +49,7 @@ impl Extent {
 
     /// For each search.
     pub fn table_work(self) -> f64 {
-        CROSSING_WORK * self.cases as f64
+        CROSSING_WORK * self.cases as f64 + (PAIR_WORK * self.representatives.pow(2) as u64) as f64
     }
 
     /// `growth` is the logarithm of the factor by which each edge makes a search longer.
@@ -82,9 +95,10 @@ impl Halves {
                     boundary[usize::from(graph.is_terminal(vertex))] += 1;
                 }
             }
-            let cases = crossings::count(boundary[1], boundary[0]);
             let edges = sides.iter().filter(|&&other| other == side).count();
-            (has_terminal && cases <= MOST_CROSSINGS).then_some(Extent { edges, cases })
+            let fits = has_terminal && boundary[0] + boundary[1] <= MOST_WIDTH;
+            let extent = fits.then(|| Extent::new(edges, boundary[1], boundary[0]));
+            extent.filter(|extent| extent.cases <= crossings::count(MOST_WIDTH, 0))
         };
         let extents = [extent(false)?, extent(true)?];
         (on_boundary.iter().filter(|&&is_on| is_on).count() <= MOST_PLACES).then_some(Self { sides, extents })

@@ -4,10 +4,14 @@
 //! Each node keeps only a representative set of its crossings, so a join takes 4^k steps and not Bell(k) squared.
 
 use super::region::Region;
+use crate::effort::Effort;
 use crate::graph::{TOO_DEAR, Vertex};
 use crate::partition::{Basis, Partition};
 use rustc_hash::FxHashMap;
 use search::Cost;
+
+/// The work of a join, for each pair of entries.
+pub(super) const PAIR_WORK: u64 = 40;
 
 /// A node of the tree. The whole graph is 0.
 pub(super) type RegionId = usize;
@@ -69,40 +73,43 @@ impl Joins {
         ids
     }
 
-    /// Gives a leaf's crossings their costs, each with whether a forest is known for it. Returns the work.
+    /// Gives a leaf's crossings their costs, each with whether a forest is known for it.
+    /// After an interruption no total or choice may be read.
     pub fn set(
         &mut self,
         mut id: RegionId,
         which: Costs,
         costs: impl Iterator<Item = (Partition, Cost, bool)>,
-    ) -> u64 {
+        effort: &mut Effort,
+    ) {
         let entry = |(crossing, cost, is_known): (_, _, bool)| Entry {
             cost,
             unknowns: (!is_known).into(),
             crossing,
             sources: [0; 2],
         };
-        let (mut entries, mut work): (Vec<_>, _) = (costs.map(entry).collect(), 0);
-        loop {
-            work += keep_representatives(&mut entries);
+        let mut entries: Vec<_> = costs.map(entry).collect();
+        while !effort.interrupted() {
+            effort.spend(keep_representatives(&mut entries));
             let node = &mut self.0[id];
             let is_unchanged = node.entries[which as usize] == entries && !entries.is_empty();
             node.entries[which as usize] = entries;
-            let Some(parent) = node.parent.filter(|_| !is_unchanged) else { return work };
-            (id, entries) = (parent, self.join(parent, which, &mut work));
+            let Some(parent) = node.parent.filter(|_| !is_unchanged) else { return };
+            (id, entries) = (parent, self.join(parent, which, effort));
         }
     }
 
-    fn join(&self, id: RegionId, which: Costs, work: &mut u64) -> Vec<Entry> {
+    fn join(&self, id: RegionId, which: Costs, effort: &mut Effort) -> Vec<Entry> {
         let [first, second] = self.0[id].halves.unwrap_or_default().map(|half| -> Vec<_> {
             (0..)
                 .zip(&self.0[half].entries[which as usize])
                 .map(|(index, &entry)| (index, self.raised(half, entry)))
                 .collect()
         });
-        *work += 40 * (first.len() * second.len()) as u64;
+        effort.spend(PAIR_WORK * (first.len() * second.len()) as u64);
+        let rows = first.iter().take_while(|_| !effort.interrupted());
         let mut cheapest = FxHashMap::<Partition, Entry>::default();
-        for (&(a, left), &(b, right)) in first.iter().flat_map(|a| second.iter().map(move |b| (a, b))) {
+        for (&(a, left), &(b, right)) in rows.flat_map(|a| second.iter().map(move |b| (a, b))) {
             let united = left.crossing.united(right.crossing);
             // Every region has terminals outside it, so no block may end within one.
             let crossing = match id {

@@ -39,7 +39,7 @@ impl Leaf {
     }
 
     fn extent(&self) -> Extent {
-        Extent { edges: self.table.region.edges.len(), cases: self.table.crossings().len() }
+        Extent::of(&self.table.region)
     }
 
     /// The mean, or a guess.

@@ -92,7 +92,7 @@ impl Regions {
             }
         }
         let best = best?;
-        (LEAST_GAIN * best.work(growth) < Extent { edges, cases: 1 }.work(growth)).then_some((whole, best))
+        (LEAST_GAIN * best.work(growth) < Extent::of(&whole).work(growth)).then_some((whole, best))
     }
 
     fn divide(&mut self, id: RegionId, region: &Region, halves: &Halves, effort: &mut Effort) {
@@ -114,10 +114,10 @@ impl Regions {
     fn refresh(&mut self, id: RegionId, effort: &mut Effort) {
         let table = &self.leaves[&id].table;
         let costs = table.least_costs(&self.in_hand(id), effort);
-        effort.spend(self.joins.set(id, Costs::Least, costs));
+        self.joins.set(id, Costs::Least, costs, effort);
         let costs = table.forests().map(|(crossing, forest)| (crossing, forest.cost, true));
-        effort.spend(self.joins.set(id, Costs::Known, costs));
-        if self.joins.total(Costs::Known) < self.cutoff {
+        self.joins.set(id, Costs::Known, costs, effort);
+        if !effort.interrupted() && self.joins.total(Costs::Known) < self.cutoff {
             self.cutoff = self.joins.total(Costs::Known);
             let mut edges = Vec::new();
             for Choice { region, inside, .. } in self.joins.cheapest(Costs::Known) {

@@ -1,10 +1,11 @@
 use super::*;
-use crate::graph::Graph;
+use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
 use crate::separator::districts::districts;
 use crate::separator::halves::halves;
 use crate::{Settings, Technique};
 use search::{Problem, Solution};
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 struct Holder {
@@ -122,4 +123,22 @@ fn it_finds_the_cuts_between_larger_districts() {
         }
     }
     assert!(cut >= 25, "{cut}");
+}
+
+/// Ten non-terminals have 29,524 representatives, and a join of two such sets takes half a minute.
+#[test]
+fn a_wide_join_is_forecast_and_can_be_interrupted() {
+    let spokes = (2..12).flat_map(|middle| [0, 1].map(|end| Edge { ends: [end, middle], cost: 1 }));
+    let graph = Graph::new(12, spokes.collect(), vec![0, 1]);
+    let halves = [0, 1].map(|end| Region::new(&graph, (end..20).step_by(2).collect()));
+    assert!(Extent::of(&halves[0]).work(0.0) > 1e10);
+    let mut joins = Joins::new();
+    let polls = Cell::new(0);
+    let stop = || polls.replace(polls.get() + 1) > 100;
+    let effort = &mut Effort::new(u64::MAX, &stop);
+    let crossings = crate::separator::crossings::all(10, 0);
+    for id in joins.split(0, &whole(&graph), &halves) {
+        joins.set(id, Costs::Least, crossings.iter().map(|&crossing| (crossing, 1, false)), effort);
+    }
+    assert!(polls.get() > 100 && joins.total(Costs::Least) == TOO_DEAR);
 }
