@@ -78,6 +78,10 @@ impl Entrant {
         if is_allowed { work } else { f64::INFINITY }
     }
 
+    pub fn may_win(self, part: &Part) -> bool {
+        !matches!(self, Self::Search(engine) if !engine.may_win(part))
+    }
+
     /// `None` if it cannot work on this graph.
     pub fn start(self, part: &Arc<Part>, notes: Notes) -> Option<Box<dyn Method>> {
         let part = part.clone();
@@ -86,8 +90,7 @@ impl Entrant {
             Self::Subsets => Box::new(Subsets::new(part)),
             Self::Treewidth => Box::new(Treewidth::new(part)),
             Self::Regions => Box::new(Regions::new(part)?),
-            Self::Search(engine) if engine.may_win(&part) => Box::new(Search::new(engine, part, notes)),
-            Self::Search(_) => return None,
+            Self::Search(engine) => Box::new(Search::new(engine, part, notes)),
         })
     }
 }

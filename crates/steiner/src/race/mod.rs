@@ -27,10 +27,14 @@ const TURN: f64 = 0.125;
 /// The forecast of a search that does not lead counts this many times, at its root and below.
 const TRAILING: f64 = 32.0;
 const TRAILING_BELOW: f64 = 2.0;
+/// The same for one that has not begun.
+const LATE: f64 = 4.0;
 /// A dynamic program has taken up to 100 MB by the time that it has done this much work.
 const HEAVY: u64 = 400_000_000;
 /// For each edge, about the least work in which a node can have the bound of a dual ascent.
 const ASCENT_WORK: f64 = 2_000.0;
+/// For each edge, what even a method that gave up at once is remembered to have done.
+const LEAST_TRY: u64 = 2_000;
 /// A method that gave up is remembered as needing this many times the work that it did.
 const GAVE_UP: f64 = 1000.0;
 
@@ -125,6 +129,12 @@ pub(crate) struct Race {
     has_ascended: bool,
 }
 
+enum Choice {
+    Turn(usize),
+    /// A search that is fit to be shared.
+    Share(usize, Engine),
+}
+
 pub(crate) enum Outcome {
     Undecided,
     /// Nothing beats the cutoff, as the notes show.
@@ -214,7 +224,7 @@ impl Race {
                     Some(_) => TRAILING * self.forecast_of(lane),
                     None => self.forecast_of(lane),
                 }),
-                Lane::Out { work } => Some(GAVE_UP * (*work).max(size.edges as u64) as f64),
+                Lane::Out { work } => Some(GAVE_UP * (*work).max(LEAST_TRY * size.edges as u64) as f64),
             };
         }
         form
@@ -222,36 +232,20 @@ impl Race {
 
     /// Gives the favourite a turn, and returns the work that it did. Unless `may_share`, searches run to their end.
     pub fn step(&mut self, may_share: bool, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
-        let mut lane = self.favourite().0;
-        if let Some(search) =
-            self.prospect(lane).filter(|search| search.is_long && Some(search.engine) == self.leader())
-        {
-            // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
-            let others = (0..self.lanes.len()).filter(|&other| other != lane && self.is_at_root(other));
-            let doubted = |other| match Entrant::ALL[other] {
-                Entrant::Search(_) => (other, TRAILING * self.forecast_of(other)),
-                _ => (other, self.forecast_of(other)),
-            };
-            match least(others.map(doubted)) {
-                (other, forecast) if forecast < (search.work * self.forecast_of(lane)).sqrt() => lane = other,
-                (_, forecast) if forecast.is_finite() && !search.has_dived => {}
-                _ if may_share => return (0, Outcome::Share(search.engine)),
-                _ => {}
-            }
-        }
-        if matches!(Entrant::ALL[lane], Entrant::Search(_))
-            && let work @ 1.. = self.improve_cutoff(stop)
+        let lane = match self.choose() {
+            Choice::Turn(lane) => lane,
+            Choice::Share(_, engine) if may_share => return (0, Outcome::Share(engine)),
+            Choice::Share(lane, _) => lane,
+        };
+        let (entrant, forecast) = (Entrant::ALL[lane], self.forecast_of(lane));
+        if matches!(self.lanes[lane], Lane::Waiting { .. }) && !entrant.may_win(&self.part) {
+            self.lanes[lane] = Lane::Out { work: 0 };
+        } else if matches!(entrant, Entrant::Search(_))
+            && let work @ 1.. = self.improve_cutoff(stop) + self.ascend(stop)
         {
             return (work, Outcome::Undecided);
-        }
-        let forecast = self.forecast_of(lane);
-        if let Lane::Waiting { .. } = self.lanes[lane] {
-            if matches!(Entrant::ALL[lane], Entrant::Search(_))
-                && !std::mem::replace(&mut self.has_ascended, true)
-            {
-                return (self.ascend(stop), Outcome::Undecided);
-            }
-            let method = Entrant::ALL[lane].start(&self.part, Notes::new(self.wants_notes));
+        } else if let Lane::Waiting { .. } = self.lanes[lane] {
+            let method = entrant.start(&self.part, Notes::new(self.wants_notes));
             self.lanes[lane] = method.map_or(Lane::Out { work: 0 }, Lane::Running);
         }
         let Lane::Running(method) = &mut self.lanes[lane] else { return (0, Outcome::Undecided) };
@@ -259,7 +253,7 @@ impl Race {
         let budget = (TURN * forecast).min(if before > 0 { before as f64 } else { f64::MAX });
         let turn = method.run((budget as u64).saturating_add(1), &mut self.held.context(stop));
         let work = method.work();
-        tracing::trace!(method = ?Entrant::ALL[lane], forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));
+        tracing::trace!(method = ?entrant, forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));
         let outcome = match turn {
             Turn::Paused => Outcome::Undecided,
             Turn::Proved(notes) => Outcome::Proved(notes),
@@ -269,6 +263,26 @@ impl Race {
             }
         };
         (work - before, outcome)
+    }
+
+    fn choose(&self) -> Choice {
+        let lane = self.favourite().0;
+        let Some(search) = self.prospect(lane).filter(|own| own.is_long && Some(own.engine) == self.leader())
+        else {
+            return Choice::Turn(lane);
+        };
+        // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
+        let doubted = |other| match Entrant::ALL[other] {
+            Entrant::Search(_) => (other, TRAILING * self.forecast_of(other)),
+            _ => (other, self.forecast_of(other)),
+        };
+        match least((0..self.lanes.len()).filter(|&other| self.is_at_root(other)).map(doubted)) {
+            (other, forecast) if forecast < (search.work * self.forecast_of(lane)).sqrt() => {
+                Choice::Turn(other)
+            }
+            (_, forecast) if forecast.is_finite() && search.is_diving => Choice::Turn(lane),
+            _ => Choice::Share(lane, search.engine),
+        }
     }
 
     /// Bounds are judged by their gaps, so a better tree is sought before each of their turns. Returns the work.
@@ -281,6 +295,9 @@ impl Race {
 
     /// A search is judged against the best bound, and this one shows up a bound that does not suit the graph.
     fn ascend(&mut self, stop: &dyn Fn() -> bool) -> u64 {
+        if std::mem::replace(&mut self.has_ascended, true) {
+            return 0;
+        }
         let graph = self.part.graph();
         let dual = dual_ascent(graph, graph.terminals()[0], stop).expect("a piece is connected");
         self.held.context(stop).raise_bound(dual.bound);
@@ -311,11 +328,14 @@ impl Race {
     }
 
     /// A search that trails goes on slowly. At its root its bound may yet win, and below it its tree may prove small.
+    /// One that has not begun trails too, once there is a leader.
     fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
-        match self.prospect(lane).filter(|own| Some(own.engine) != leader) {
-            Some(own) if own.nodes > 0 => TRAILING_BELOW,
-            Some(_) => TRAILING,
-            None => 1.0,
+        match (Entrant::ALL[lane], self.prospect(lane)) {
+            (Entrant::Search(engine), _) if Some(engine) == leader => 1.0,
+            (_, Some(own)) if own.nodes > 0 => TRAILING_BELOW,
+            (_, Some(_)) => TRAILING,
+            (Entrant::Search(_), None) if leader.is_some() => LATE,
+            _ => 1.0,
         }
     }
 

@@ -18,13 +18,19 @@ pub(crate) struct Prospect {
     /// The work that is left by that estimate, which is too low until a dive has ended.
     pub work: f64,
     pub has_dived: bool,
+    /// Whether that dive is still cheap enough to wait for.
+    pub is_diving: bool,
     /// Whether starting it afresh would lose next to nothing.
     pub is_long: bool,
 }
 
 /// `None` if a bound that is not racing, with a gap of `least_gap` and nodes of `least_work`, would beat them all.
 pub(super) fn best(prospects: &[Prospect], least_gap: f64, least_work: f64) -> Option<Engine> {
-    let growth = prospects.iter().map(Prospect::growth).fold(0.0, f64::max);
+    // An ended dive is a measure, and the strongest bound's is the nearest. One that goes on is only a floor.
+    let measured =
+        prospects.iter().filter(|prospect| prospect.has_dived).min_by(|a, b| a.gap.total_cmp(&b.gap));
+    let growth =
+        measured.map_or_else(|| prospects.iter().map(Prospect::growth).fold(0.0, f64::max), Prospect::growth);
     let log_work = |gap: f64, node_work: f64| if growth > 0.0 { node_work.ln() + growth * gap } else { gap };
     let of = |prospect: &Prospect| log_work(prospect.gap, prospect.node_work);
     let best = prospects.iter().min_by(|a, b| of(a).total_cmp(&of(b)))?;

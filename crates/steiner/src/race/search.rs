@@ -14,6 +14,8 @@ use std::sync::Arc;
 pub(super) const UNFINISHED: f64 = 2.0;
 /// An estimate is believed up to this many times the work behind it, so that the other methods get no more.
 const BELIEVED: f64 = 12.0;
+/// Presolve waits for the end of a first dive until the search has done this many times the work of its root.
+const DIVE: u64 = 4;
 /// A search is long if it has this many times its work so far to go.
 const LONG: f64 = 8.0;
 
@@ -123,6 +125,7 @@ impl Method for Search {
             tree_size: self.tree_size(gap.cutoff),
             work: self.estimate(gap.cutoff),
             has_dived,
+            is_diving: !has_dived && self.work() < DIVE * self.root_work(),
             // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
             is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),
         })

@@ -48,7 +48,7 @@ struct Memory {
     bytes: usize,
 }
 
-/// It can pause after any elimination. One that outlasts its allowance is tried again with twice as much.
+/// It can pause after any elimination. One that outlasts its allowance is tried again with four times as much.
 pub struct Treewidth {
     part: Arc<Part>,
     state: Option<Eliminations>,
@@ -90,7 +90,7 @@ impl Method for Treewidth {
             if !is_done && effort.remains() {
                 return Turn::GaveUp;
             } else if !is_done {
-                self.allowance = self.allowance.saturating_mul(2);
+                self.allowance = self.allowance.saturating_mul(4);
             }
             if !is_done || self.work >= until {
                 return Turn::Paused;
