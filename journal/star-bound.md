@@ -30,7 +30,7 @@ Two things were needed.
 - The LP has whole solutions that are not connected: in the first seconds of hc7p, four inner nodes in five held one. Dual
   ascent at those nodes cut the search from 1,140,000 nodes to 390,000, in the same time.
 
-A part gets this bound only if both relaxations, run at its root, come out nearly equal.
+The bounds race for each part. On most covers the [cover bound](cover-bound.md) now wins, and it holds on any graph.
 
 ## All graphs: lost
 
@@ -47,6 +47,3 @@ between terminals taken out, which favours the stars:
 | i640-341, cutoff 90 lower | 5,137 | 10.5 | 259 | 8.3 |
 
 With those edges in, the stars needed up to three times as many nodes again. So it was removed.
-
-Not tried: sixteen nodes side by side in the vector lanes. On paper it is worth a factor of four for the stars, but a cursor
-would have to search ahead of the node that it is asked for.

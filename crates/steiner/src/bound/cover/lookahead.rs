@@ -5,7 +5,7 @@
 use super::model::HARD;
 use super::residual::{NONE, Residual};
 use super::sweep::{Mask, Sweeper, has};
-use crate::bound::lanes::{LANES, Simd, vectorise};
+use crate::bound::lanes::{LANES, Lanes, Simd, vectorise};
 use search::Decision;
 
 /// A column's score counts its rows, times this plus how far its share is from whole.
@@ -142,34 +142,29 @@ impl Lookahead {
     fn price(&mut self, residual: &Residual) -> Exact {
         self.reduced.resize(residual.columns.len(), [0; LANES]);
         let reduced = &mut self.reduced[..];
-        reduced
-            .iter_mut()
-            .zip(&residual.columns)
-            .for_each(|(reduced, column)| *reduced = [column.price; LANES]);
+        let count = wholes(&self.sweeper.count_multiplier, HARD);
         let mut bounds = [residual.constant; LANES];
-        for (row, multiplier) in residual.rows.iter().zip(&self.sweeper.multipliers) {
-            let mut exact = [0; LANES];
-            (0..LANES).for_each(|lane| exact[lane] = whole(multiplier.0[lane], row.penalty));
+        add(&mut bounds, &count, residual.lacking.into());
+        for (index, column) in residual.columns.iter().enumerate() {
+            reduced[index] = [column.price; LANES];
+            if residual.lacking > 0 && index < residual.vertices {
+                add(&mut reduced[index], &count, -1);
+            }
+        }
+        for (index, row) in residual.rows.iter().enumerate() {
+            let multiplier = wholes(&self.sweeper.multipliers[index], row.penalty);
             for &column in residual.choices(row) {
-                let reduced = &mut reduced[column as usize];
-                (0..LANES).for_each(|lane| reduced[lane] -= exact[lane]);
+                add(&mut reduced[column as usize], &multiplier, -1);
             }
             match reduced.get_mut(row.member as usize) {
-                Some(reduced) => (0..LANES).for_each(|lane| reduced[lane] += exact[lane]),
-                None => (0..LANES).for_each(|lane| bounds[lane] += exact[lane]),
+                Some(reduced) => add(reduced, &multiplier, 1),
+                None => add(&mut bounds, &multiplier, 1),
             }
         }
-        if residual.lacking > 0 {
-            let exact = self.sweeper.count_multiplier.0.map(|multiplier| whole(multiplier, HARD));
-            (0..LANES).for_each(|lane| bounds[lane] += exact[lane] * i64::from(residual.lacking));
-            for reduced in &mut reduced[..residual.vertices] {
-                (0..LANES).for_each(|lane| reduced[lane] -= exact[lane]);
-            }
-        }
-        for (reduced, &[out, inside]) in reduced.iter().zip(&self.decided) {
+        for (index, &[out, inside]) in self.decided.iter().enumerate() {
             for lane in 0..LANES {
-                let is_used = has(inside, lane) | (!has(out, lane) & (reduced[lane] < 0));
-                bounds[lane] += if is_used { reduced[lane] } else { 0 };
+                let is_used = has(inside, lane) | (!has(out, lane) & (reduced[index][lane] < 0));
+                bounds[lane] += if is_used { reduced[index][lane] } else { 0 };
             }
         }
         bounds
@@ -197,6 +192,24 @@ impl Residual {
         self.count_multiplier = probe.count_multiplier;
         probe.forced.iter().chain(&probe.deduced).all(|&decision| self.decide(decision))
     }
+}
+
+// These are plain loops, since a closure that is not inlined would lose the vector instructions.
+
+#[inline(always)]
+fn add(sums: &mut Exact, terms: &Exact, factor: i64) {
+    for lane in 0..LANES {
+        sums[lane] += factor * terms[lane];
+    }
+}
+
+#[inline(always)]
+fn wholes(multipliers: &Lanes, penalty: i64) -> Exact {
+    let mut exact = [0; LANES];
+    for (lane, exact) in exact.iter_mut().enumerate() {
+        *exact = whole(multipliers.0[lane], penalty);
+    }
+    exact
 }
 
 /// The nearest integer, or in any case one from 0 to `penalty`. A cast would not be vectorised.

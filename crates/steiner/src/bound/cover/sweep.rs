@@ -153,7 +153,8 @@ impl Sweeper {
     fn step<S: Simd>(&mut self, simd: S) {
         let [zero, one, growth, momentum] =
             [0.0, 1.0, GROWTH, MOMENTUM].map(|value| Wide::splat(simd, value));
-        for (share, target) in self.shares.iter_mut().zip(&mut self.targets) {
+        for column in 0..self.shares.len() {
+            let (share, target) = (&mut self.shares[column], &mut self.targets[column]);
             let (old, pull) = (share.get(simd), target.get(simd) - share.get(simd));
             let new = pull.mul_add(one + momentum, old).max(zero).min(one);
             target.set(pull.mul_add(growth, new));
@@ -182,9 +183,11 @@ impl Block<'_> {
         // Most targets of a long row are below 0, where they do not resist.
         let stiffness = (width * width.min(3)) as f32;
         let stride = Wide::splat(simd, 1.0 / (self.length * stiffness.sqrt()));
-        let rows = self.columns.chunks_exact(width).zip(self.penalties).zip(&mut *self.multipliers);
-        for ((columns, &penalty), multiplier) in rows {
-            let (choices, member) = columns.split_at(width - usize::from(has_member));
+        // Iterator adaptors are not always inlined, and then the loop takes half as long again.
+        for row in 0..self.penalties.len() {
+            let (penalty, multiplier) = (self.penalties[row], &mut self.multipliers[row]);
+            let (choices, member) =
+                self.columns[row * width..][..width].split_at(width - usize::from(has_member));
             let mut lack = if has_member { self.targets[member[0] as usize].get(simd).min(one) } else { one };
             for &column in choices {
                 lack = lack - self.targets[column as usize].get(simd).max(zero);

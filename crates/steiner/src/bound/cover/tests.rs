@@ -1,9 +1,11 @@
-//! Every lane's bound and deductions, against the spanning trees of all sets of vertices.
+//! Every lane's bound and deductions, against the spanning trees of all sets of vertices, and against the checker.
 
 use super::{Lookahead, Model, Probe, Residual};
-use crate::evidence::Notes;
+use crate::bound::subgraph::Status;
+use crate::evidence::{Notes, problem_of};
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
+use proof::search::Search;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
@@ -58,64 +60,77 @@ fn obeys(hubs: u32, decision: Decision) -> bool {
     (hubs >> decision.variable() & 1 == 1) == decision.included()
 }
 
-#[test]
-fn no_lane_overrates_a_tree_or_loses_one_below_the_threshold() {
-    let mut seen = BTreeMap::new();
-    for seed in 0..1500 {
-        let random = &mut Random::seed_from_u64(seed);
-        let (graph, notes) = (district(random), Notes::default());
-        let mut trees = trees(&graph);
-        let &(guide, cutoff) = trees.choose(random).unwrap();
-        let mut model = Model::fitted(&graph, &chosen(&graph, guide), &notes, &|| false);
-        for _ in 0..random.random_range(0..12) {
-            let share =
-                |vertex| if vertex < HUBS { *[0.0, 0.0, 0.2, 1.0].choose(random).unwrap() } else { 1.0 };
-            let shares: Vec<f32> = (0..graph.vertex_count() as u32).map(share).collect();
-            model.separate(&graph, &shares, 0.5);
-        }
-        let least = trees.iter().map(|tree| tree.0.count_ones()).min().unwrap();
-        let (mut residual, mut probe) = (Residual::new(&model, &graph, least), Probe::default());
-        let mut lookahead = Lookahead::new(model.typical_price);
-        let mut is_open = residual.shrink(&model, &mut Vec::new(), &notes);
-        while is_open && residual.vertices > 0 {
-            lookahead.run(&residual, Lookahead::CANDIDATES);
-            for child in lookahead.tried() {
-                let mut inside = trees.iter().filter(|tree| obeys(tree.0, child.decision));
-                assert!(inside.all(|tree| model.scale.undo(child.bound) <= tree.1), "seed {seed}");
-                let is_met = |tree: &(u32, Cost)| {
-                    obeys(tree.0, child.decision) && tree.1 == model.scale.undo(child.bound)
-                };
-                *seen.entry("tight bounds").or_insert(0) += usize::from(trees.iter().any(is_met));
-            }
-            let lane = random.random_range(0..lookahead.tried().len());
-            let decision = lookahead.tried()[lane].decision;
-            lookahead.probe(lane, &residual, Some(model.scale.threshold(cutoff)), &mut probe);
-            *seen.entry("forced vertices").or_insert(0) += probe.forced.len();
-            *seen.entry("counts").or_insert(0) += usize::from(probe.count_multiplier > 0.0);
-            trees.retain(|tree| obeys(tree.0, decision) && tree.1 < cutoff);
-            is_open = residual.decide(decision)
-                && residual.follow(&probe)
-                && residual.shrink(&model, &mut Vec::new(), &notes);
-            for &(hubs, _) in &trees {
-                let mut own = (0..HUBS).map(|hub| Decision::new(hub, hubs >> hub & 1 == 1));
-                let mut copy = Residual::default();
-                copy.statuses.clone_from(&residual.statuses);
-                assert!(is_open && own.all(|decision| copy.decide(decision)), "seed {seed}");
-            }
-        }
-        let sets = model.rows[..model.first_cut].iter().filter(|row| row.members.len() > 1).count();
-        let features = [
-            ("floors", model.raises.len()),
-            ("sets", sets),
-            ("ascents", usize::from(model.ascent > 0)),
-            ("cuts", model.rows.len() - model.first_cut),
-            (
-                "cuts without terminals",
-                model.rows[model.first_cut..].iter().filter(|row| row.members[0] < HUBS).count(),
-            ),
-            ("dear arcs", model.dear_arcs.len()),
-        ];
-        features.into_iter().for_each(|(name, count)| *seen.entry(name).or_insert(0) += count);
+/// How often each part of the model came into play.
+type Seen = BTreeMap<&'static str, usize>;
+
+fn model_with_cuts(graph: &Graph, guide: u32, random: &mut Random, seen: &mut Seen) -> Model {
+    let mut model = Model::fitted(graph, &chosen(graph, guide), &Notes::new(true), &|| false);
+    for _ in 0..random.random_range(0..12) {
+        let share = |vertex| if vertex < HUBS { *[0.0, 0.0, 0.2, 1.0].choose(random).unwrap() } else { 1.0 };
+        let shares: Vec<f32> = (0..graph.vertex_count() as u32).map(share).collect();
+        model.separate(graph, &shares, 0.5);
     }
-    assert!(seen.values().all(|&count| count > 100), "{seen:?}");
+    let (first, cuts) = model.rows.split_at(model.first_cut);
+    let features = [
+        ("floors", model.raises.len()),
+        ("sets", first.iter().filter(|row| row.members.len() > 1).count()),
+        ("ascents", usize::from(model.ascent > 0)),
+        ("cuts", cuts.len()),
+        ("cuts without terminals", cuts.iter().filter(|row| row.members[0] < HUBS).count()),
+        ("dear arcs", model.dear_arcs.len()),
+    ];
+    features.into_iter().for_each(|(name, count)| *seen.entry(name).or_default() += count);
+    model
+}
+
+/// Follows random lanes until nothing is left to decide.
+fn dive(seed: u64, seen: &mut Seen) {
+    let random = &mut Random::seed_from_u64(seed);
+    let (graph, notes) = (district(random), Notes::new(true));
+    let mut trees = trees(&graph);
+    let &(guide, cutoff) = trees.choose(random).unwrap();
+    let model = model_with_cuts(&graph, guide, random, seen);
+    let problem = problem_of(&graph);
+    let mut residual = Residual::new(&model, &graph, problem.least_non_terminals() as u32);
+    let (mut lookahead, mut probe) = (Lookahead::new(model.typical_price), Probe::default());
+    let mut checker = Search::new(problem.into(), cutoff);
+    let mut is_open = residual.shrink(&model, &mut Vec::new(), &notes);
+    while is_open && residual.vertices > 0 {
+        lookahead.run(&residual, Lookahead::CANDIDATES);
+        for child in lookahead.tried() {
+            let least = trees.iter().filter(|tree| obeys(tree.0, child.decision)).map(|tree| tree.1).min();
+            assert!(least.is_none_or(|least| model.scale.undo(child.bound) <= least), "seed {seed}");
+            *seen.entry("tight bounds").or_default() +=
+                usize::from(least == Some(model.scale.undo(child.bound)));
+        }
+        let lane = random.random_range(0..lookahead.tried().len());
+        let child = lookahead.tried()[lane];
+        lookahead.probe(lane, &residual, Some(model.scale.threshold(cutoff)), &mut probe);
+        *seen.entry("forced vertices").or_default() += probe.forced.len();
+        *seen.entry("counts").or_default() += usize::from(probe.count_multiplier > 0.0);
+
+        notes.assume(child.decision);
+        model.note(&residual, &probe, &notes);
+        assert_eq!(checker.play(&notes.take()), Ok(()), "seed {seed}");
+        assert!(checker.bound() >= model.scale.undo(child.bound).min(cutoff), "seed {seed}");
+
+        is_open = residual.decide(child.decision)
+            && residual.follow(&probe)
+            && residual.shrink(&model, &mut Vec::new(), &notes);
+        trees.retain(|tree| obeys(tree.0, child.decision) && tree.1 < cutoff);
+        for &(hubs, _) in &trees {
+            let wrong = |hub: u32| if hubs >> hub & 1 == 1 { Status::Out } else { Status::In };
+            assert!(
+                is_open && (0..HUBS).all(|hub| residual.statuses[hub as usize] != wrong(hub)),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_lane_overrates_a_tree_or_loses_one_and_the_checker_follows_each() {
+    let mut seen = Seen::new();
+    (0..2500).for_each(|seed| dive(seed, &mut seen));
+    assert!(seen.values().all(|&count| count > 50), "{seen:?}");
 }
