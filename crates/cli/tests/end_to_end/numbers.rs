@@ -1,6 +1,7 @@
 //! Costs that are too large or too fine, from the file to `check` (rule 12).
 
-use crate::harness::{Desk, Fleet};
+use crate::certificates::hypercube;
+use crate::harness::{Desk, Fleet, eventually};
 use crate::http::insist;
 use oracle::Case;
 
@@ -106,4 +107,36 @@ fn a_tree_that_is_better_only_after_rounding_does_not_replace_a_cheaper_one() {
     assert!(answer["cost"] == 4 && answer["lower_bound"] == 3 && answer["rounded"]["cost"] == 3, "{answer}");
     fleet.desk.write("answer.json", &result.stdout);
     assert!(fleet.desk.run(CHECK).exits(0).stdout.contains("no tree costs less than 3"));
+}
+
+/// Every edge rounds to 1. Those of the first tree cost just that, so the search's better trees are all dearer.
+#[test]
+fn a_continued_solve_prints_no_dearer_tree_than_it_has_shown() {
+    let solve = "solve job.stp --json --round 0 --threads 1 --without heuristics,presolve,cover-bound";
+    let desk = Desk::new();
+    let cube = |is_cheap: &dyn Fn(&str) -> bool| {
+        let price = |line: &str| match line.starts_with("E ") && !is_cheap(line) {
+            true => format!("{line}.9\n"),
+            false => format!("{line}\n"),
+        };
+        desk.write("job.stp", hypercube(9).lines().map(price).collect::<String>());
+    };
+    cube(&|_| false);
+    let first = desk.run(&format!("{solve} --time-limit 0 --no-save")).exits(3).answer();
+    let lines = first["edges"].as_array().unwrap().iter().map(|edge| format!("E {} {} 1", edge[0], edge[1]));
+    let lines: Vec<_> = lines.collect();
+    cube(&|line| lines.iter().any(|cheap| cheap == line));
+
+    let step = |seconds| desk.run(&format!("{solve} --resume --time-limit {seconds}")).exits(3).answer();
+    let shown = step(0.0);
+    eventually("a tree that is better after rounding", || {
+        let later = step(1.0);
+        assert!(
+            later["cost"].as_f64() <= shown["cost"].as_f64(),
+            "{} after {}",
+            later["cost"],
+            shown["cost"]
+        );
+        later["rounded"]["cost"].as_u64() < shown["rounded"]["cost"].as_u64()
+    });
 }
