@@ -91,7 +91,9 @@ impl RollCall {
         out: &mut Outbox,
     ) -> Option<Call> {
         self.rescued_at.retain(|&job, at| jobs.get(job).map(nodes) == Some(*at));
-        let about = jobs.running().filter(|job| job.is_ready() && !self.rescued_at.contains_key(&job.id));
+        let about = jobs
+            .running()
+            .filter(|job| job.is_worth_asking_about() && !self.rescued_at.contains_key(&job.id));
         let about: Vec<&Job> = about.collect();
         let tasks = about
             .iter()

@@ -186,7 +186,7 @@ impl Idle {
 }
 
 fn ready_jobs(jobs: &Jobs) -> Vec<(JobId, Option<Digest>)> {
-    jobs.running().filter(|job| job.is_ready()).map(|job| (job.id, job.plan())).collect()
+    jobs.running().filter(|job| job.is_worth_asking_about()).map(|job| (job.id, job.plan())).collect()
 }
 
 fn is_among(count: usize, overlay: &Overlay, out: &mut Outbox) -> bool {

@@ -116,6 +116,11 @@ impl Job {
         self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.hints.restrictions.resting
     }
 
+    /// Whether to ask others for work on it. A peer that catches up holds many old jobs whose verdicts are on their way.
+    pub fn is_worth_asking_about(&self) -> bool {
+        self.is_ready() && self.hints.ended_at.is_none()
+    }
+
     /// Whether it is here and fits, and no plan or verdict is on its way that would make new work on it a waste.
     pub fn is_up_to_date(&self) -> bool {
         self.is_running()
