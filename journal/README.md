@@ -16,6 +16,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [excerpts](excerpts.md) | Leaves hold only their own paths |
 | [catching-up](catching-up.md) | A peer pulls what it lacks, and is ready once it has it |
 | [rescue](rescue.md) | Which ways of rescuing work earn their place, and what was fitted to one machine |
+| [versions](versions.md) | The fleet's version is a hint, and a new field is left out for an older peer |
 | [silent-sites](silent-sites.md) | A silent site's work is claimed at once, and searched last |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it runs dry |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |

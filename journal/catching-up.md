@@ -25,10 +25,13 @@ holds 2.4 MB, which takes 39 MiB of blocks. The bytes are the peers' own counts 
 |---|---|---|
 | Buckets, pushed (1143ff6) | 997 MB | 104 s |
 | Passes, pulled (77c9a09) | 3.7 MB | 8 s |
-| With keepers in epochs (9ed3fe7), on a busier machine | 4.6 MB | 14 s |
+| With keepers in epochs, on a busier machine and a disk of 1.8 MB | 4.0 MB | 14 s |
+| The same, asking for no work on a job whose verdict is on its way | 3.3 MB | 19 s |
 
-The last row had 5,129 jobs, and their records had shrunk, so its disk held 1.8 MB in 40 MiB of blocks. That is a ninth of the
-blocks, but 2.5 times the bytes. Where the rise came from is not traced.
+The third row is 2.2 times the disk, and an earlier run was 2.5. We suspected the handover's lists of verdicts, but those cost 0.02 MB. Records had
+shrunk, and 0.85 MB went on steals and roll calls: an old job looks as if it runs until its verdict comes, and each request named them all.
+Leaving those out gives 1.8 times the disk: files 1.4 MB, summaries 1.1, verdicts 0.4, steals 0.2. The simulator parses a file at once, and so
+hardly shows this. That earlier run also ended with 5,129 jobs for 5,000. With tickets, 576 retries made exactly 5,000.
 
 In the simulator, with 2,000 jobs on a disk of 1.11 MB, a wiped site costs 1.61 MB: files 0.83, summaries 0.58, verdicts 0.16.
 A site that has lost 20 of them costs 0.09 MB.

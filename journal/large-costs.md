@@ -77,3 +77,5 @@ The other ways were weighed on paper:
 
 It has two prices. A mark orders trees by a number of 256 bits, so a fleet refuses to drop more than 58 decimals. And a proved verdict is no
 longer the last word: a read that overlaps the end may show a cheaper tree than the prover had. So such a job never settles, and is always read from a quorum.
+Showing the rounded best instead fails 25 of 600 simulated seeds, and the scenario `rounded-in-faults`. (Smaller graphs did not show it:
+their trees improve in steps that drown the rounding.) Letting such a job settle failed none of them, so that price rests on the argument alone.

@@ -25,8 +25,8 @@ choices were made by reasoning, not by comparing builds. Tests in `crates/peer` 
   the first 16 KiB carried only 80 KB/s over a lossy 200 ms link. The
   protocol keeps few connections across a slow link, so the floor cannot flood it.
 - **One key pair for the whole fleet**, derived from the secret. Certificates for each peer would allow revoking
-  one machine, but need someone to issue them, and any peer can already lie about finished work. The version is in
-  the ALPN name, and the list of sites is mixed into the key.
+  one machine, but need someone to issue them, and any peer can already lie about finished work. The [versions](versions.md) are
+  the ALPN names, and the list of sites is mixed into the key.
 - **ring, not aws-lc.** Since 0.23.48 rustls deprecates ring, and the one reason given is its lack of a post-quantum key
   exchange. aws-lc-rs 1.20 needs no more tools: it built with CMake and the C++ compiler disabled, in 72 CPU seconds against
   ring's 16 (one build each, on a loaded machine). It would gain something only with the larger post-quantum handshakes, and

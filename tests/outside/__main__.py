@@ -129,7 +129,8 @@ class Check:
             instance = instances.glued(pieces)
             (self.out / f"{template.stem}-{name}.stp").write_text(instance.text())
             text = text.replace(f'"@{name}"', f'"{template.stem}-{name}.stp"\noptimum = {instance.optimum}')
-        (self.out / template.name).write_text(text)
+        (self.out / "cube.stp").write_text(instances.hypercube(11).text())
+        (self.out / template.name).write_text(text.replace('"@cube"', '"cube.stp"'))
         return self.out / template.name
 
     def tasks(self):

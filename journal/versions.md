@@ -1,0 +1,40 @@
+# Neighbouring versions
+
+**Problem.** Peers of different versions refused each other, and a disk in another format was refused too. So an upgrade stopped the
+fleet, and threw a 30-hour search away.
+
+**Options.** These were weighed on paper, and only the last was built.
+
+| Who decides the version | Against |
+|---|---|
+| The operator, by a flag that is raised in a second round of restarts (as Kafka long did) | Twice the restarts, and a forgotten flag goes unseen |
+| Each connection, in its handshake | A message is encoded once for many receivers, and gateways pass it on unread. The transport would have to translate |
+| The keepers, as a value that only grows (as etcd does) | It needs a quorum, and shuts out a peer that was away. It would be right if a version could change what is true |
+| **The roster: each peer writes the lowest that the live members speak** | It may be wrong for some seconds. Then messages are lost, which the protocol has to bear anyway |
+
+A probe goes to an address that the roster says nothing of, so it is always in the previous version. An older peer's beat lowers the
+receiver's version at once, before the answer. Since an older peer may return at any time, a change that all must understand takes two releases.
+
+**Encoding.** Messages are postcard, which has no field numbers. Protocol buffers would let an old peer skip a new field, but cost a tag on
+every field of every beat, and jobs' ids are hashes of encodings. Two copies of each type would spread through all that holds one. So a new
+field is a `Since`, which takes no bytes in the versions before it. The format test describes both versions from the one set of types.
+
+**Disks.** A peer converts its records as it starts, up or down. Reading both formats would not do: a finished job's record is never written
+again, and the next release could not read it.
+
+**The first difference.** Version 9 says which peer ended a job, in messages and on disk, and version 8 (a9bafe7) does not.
+
+**Measured.** Real peers behind 60 ms links, on four cores, in builds with assertions on. They began as a build of a9bafe7. Every peer was
+upgraded, and every machine killed and replaced by an empty one at a new address, under recording clients. One run each, on `dense-core` with
+heuristics and two bounds off. No promise was broken.
+
+| | Stops | Proved after | Live workers busy | Nodes repeated | Useful share |
+|---|---|---|---|---|---|
+| 6 peers, beside a paced synthetic job | 12 in 25 s | 74 s | 97.7% | 0.9% | 96.8% |
+| 3 peers | 6 in 10 s | 52 s | 95.0% | 1.5% | 93.6% |
+| 3 peers, left alone | 0 | 62 s | 96.8% | 0.0% | 96.8% |
+
+So the three lost 3.3% beyond the stopped machines' share. Times and rates cannot be compared: the two searches took 159,000 and 227,000 nodes,
+at 1,043 and 1,224 a worker-second, and the builds' solvers differ a little.
+
+The simulator mixes versions in one seed of four. With a peer that never lowers its version, 80 of 600 seeds fail.
