@@ -46,7 +46,7 @@ Several rules came from running [900 peers on 32 cores](overload.md) and one dis
 The simulator charges nothing for a processor, a shared disk or bandwidth within a site, so it cannot speak against the last three, and
 real runs spoke for them. All seven are in 76f5c27.
 
-| `scenarios/deaths-900.toml`, three seeds | Before | Without the short wait, the second lease, turns and late writes |
+| `scenarios/deaths-900.toml`, three seeds | Before | After |
 |---|---|---|
 | Seconds | 105.5, 107.2, 105.4 | 105.8, 106.4, 105.9 |
 | Busy | 0.953, 0.938, 0.955 | 0.951, 0.946, 0.951 |
@@ -54,5 +54,8 @@ real runs spoke for them. All seven are in 76f5c27.
 | Slowest recovery, s | 6.2, 6.0, 6.0 | 6.2, 6.2, 6.3 |
 | Tail, s | 6.5, 6.2, 4.4 | 6.8, 5.4, 6.9 |
 | Slow link, Mbit/s | 0.54, 0.53, 0.55 | 0.54, 0.53, 0.54 |
+
+The figures after were taken with the rules switched off. With the code removed (a2de2d6), the two seeds that were run again gave the same.
+15,000 random seeds then broke no promise, nor did one run each of `large-sites` and `leaves-disks` on 40 and 60 real peers.
 
 **Not measured:** 900 real processes. Expect `tessera-900-bulk` on one machine to collapse as it did before the turns.
