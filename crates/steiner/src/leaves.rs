@@ -10,6 +10,10 @@ use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+/// In a dense graph each of a terminal's many searches sees every edge. So a terminal is given up after this many passes
+/// over the graph, and the rest are once this many terminals have been.
+const MOST_PASSES: u64 = 8;
+
 #[derive(Clone, Debug)]
 pub struct Leaves {
     /// For each leaf the cost of its cheapest edge, which every tree pays, and 0 for all other vertices.
@@ -27,11 +31,17 @@ impl Leaves {
     pub fn find(graph: &Graph, stop: &dyn Fn() -> bool) -> Self {
         let mut leaves = Self::none(graph);
         let mut search = Search::new(graph);
+        let most = MOST_PASSES * (40 * graph.vertex_count() + 4 * graph.edges().len()) as u64;
+        let mut given_up = 0;
         for &terminal in graph.terminals().iter().take_while(|_| !stop()) {
-            let links = graph.neighbours(terminal);
-            if links.len() > 1 && search.has_detours(links) {
+            let (links, until) = (graph.neighbours(terminal), search.work + most);
+            if links.len() > 1 && search.has_detours(links, until) {
                 leaves.tolls[terminal as usize] = links.iter().map(|link| link.cost).min().unwrap_or(0);
                 leaves.witnesses.push(Leaf { terminal, centres: search.centres.clone() });
+            }
+            given_up += u64::from(search.work > until);
+            if given_up == MOST_PASSES {
+                break;
             }
         }
         leaves.work = search.work;
@@ -89,8 +99,8 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Whether every two of a terminal's links have a cheaper way round.
-    fn has_detours(&mut self, links: &[Neighbour]) -> bool {
+    /// Whether every two of a terminal's links have a cheaper way round. False too if its work passes `until` first.
+    fn has_detours(&mut self, links: &[Neighbour], until: u64) -> bool {
         let mut open = links.to_vec();
         open.sort_unstable_by_key(|link| Reverse(link.cost));
         self.centres.clear();
@@ -98,7 +108,7 @@ impl<'a> Search<'a> {
             && let Some(from) = open.pop()
         {
             self.centres.push(from.vertex);
-            if !self.reaches(from.vertex, &open) {
+            if self.work > until || !self.reaches(from.vertex, &open) {
                 return false;
             }
             // The ways through `from` mostly settle the other pairs too.

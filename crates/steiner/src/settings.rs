@@ -81,6 +81,8 @@ techniques! {
 
     /// The multi-commodity flow bound at the nodes of the search.
     FlowBound = "flow-bound",
+    /// Its far cheaper form for dense graphs, in which each flow is followed back for one edge only.
+    ParentBound = "parent-bound",
     /// The bound by independent stars, at the nodes of quasi-bipartite parts.
     StarBound = "star-bound",
     /// The bound by a covering problem that the graph contains, with lookahead.
@@ -122,6 +124,7 @@ const CHECKABLE: &[Technique] = &[
     Technique::StarBound,
     Technique::CoverBound,
     Technique::Counting,
+    Technique::ParentBound,
     Technique::Weighting,
     Technique::Exploring,
     Technique::DualAscent,

@@ -110,11 +110,14 @@ fn shared_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> Co
 }
 
 /// Settings under which each bound in turn is the one that is used.
-fn each_bound() -> [Settings; 5] {
-    use Technique::{CoverBound, CutLp, FlowBound, StarBound};
-    let bounds = [CutLp, FlowBound, StarBound, CoverBound];
+fn each_bound() -> [Settings; 6] {
+    use Technique::{CoverBound, CutLp, FlowBound, ParentBound, StarBound};
+    let bounds = [CutLp, FlowBound, ParentBound, StarBound, CoverBound];
     let only = |kept| Settings::default().without(bounds.into_iter().filter(|&bound| Some(bound) != kept));
-    [Some(CutLp), Some(FlowBound), Some(StarBound), Some(CoverBound), None].map(only)
+    let [cuts, flow, stars, cover, none] =
+        [Some(CutLp), Some(FlowBound), Some(StarBound), Some(CoverBound), None].map(only);
+    // This one gives way to the flow bound where cycles matter.
+    [cuts, flow, stars, cover, none, Settings::default().without([CutLp, StarBound, CoverBound])]
 }
 
 #[test]
@@ -122,7 +125,7 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
     for seed in 0..3000 {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let mut settings = each_bound()[random.random_range(0..5)];
+        let mut settings = each_bound()[random.random_range(0..6)];
         settings = settings.without(random.random_bool(0.8).then_some(Technique::Heuristics));
         if graph.vertex_count() <= 16 {
             settings = settings.without(Technique::ALL.iter().copied().filter(|_| random.random_bool(0.2)));
@@ -190,7 +193,7 @@ fn every_optimum_survives_on_its_own_path() {
         let (graph, optimum) = case(seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let (vertices, optima) = (graph.vertex_count() as u32, optima(&graph, optimum));
-        let settings = each_bound()[random.random_range(1..5)].without([Technique::Heuristics]);
+        let settings = each_bound()[random.random_range(1..6)].without([Technique::Heuristics]);
         let part = Arc::new(Part::new(graph, Vec::new(), &settings));
         let mut cursor = part.clone().cursor();
         for tree in optima.choose_multiple(&mut random, 4) {
@@ -232,6 +235,38 @@ fn the_bounds_agree_on_larger_graphs_with_any_size_of_costs() {
             each_bound().map(|settings| shared_optimum(graph.clone(), settings.without(off), &mut random));
         assert!(optima.iter().all(|&optimum| optimum == optima[0]), "seed {seed}: {optima:?}");
     }
+}
+
+/// Most pairs are joined, and an edge costs more for each terminal that it has.
+fn dense(random: &mut Pcg64Mcg) -> Case {
+    let (vertices, density) = (random.random_range(20..48), random.random_range(0.3..1.0));
+    let terminals = vertices / random.random_range(2..4);
+    let (base, spread) = *[(2, 2), (100, 30), (100, 300), (1 << 52, 1 << 50)].choose(random).unwrap();
+    let edge = |(from, to): (u32, u32)| {
+        let cost = base * (1 + u64::from(from < terminals) + u64::from(to < terminals));
+        (from + 1 == to || random.random_bool(density))
+            .then(|| (from, to, cost + random.random_range(0..spread)))
+    };
+    let edges = (0..vertices).flat_map(|to| (0..to).map(move |from| (from, to))).filter_map(edge).collect();
+    Case { vertices: vertices as usize, edges, terminals: (0..terminals).collect(), decimals: 0 }
+}
+
+#[test]
+fn the_bound_by_parents_agrees_with_the_flow_bound_on_dense_graphs_and_is_verified() {
+    let [_, flow, .., parents] = each_bound();
+    let mut differences = 0;
+    for seed in 0..60 {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let (case, off) = (dense(&mut random), [Technique::Heuristics, Technique::Restarts]);
+        verifies(&case, parents.without(off));
+        let graph = graph_of(&case);
+        let [first, second] =
+            [flow, parents].map(|bound| walked_optimum(graph.clone(), bound.without(off), &mut random));
+        assert_eq!(first.0, second.0, "seed {seed}");
+        assert_eq!(shared_optimum(graph, parents.without(off), &mut random), first.0, "seed {seed}");
+        differences += usize::from(first.1 != second.1);
+    }
+    assert!(differences > 15, "the bound ran on only {differences}");
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! Lower bounds, and what their reduced costs rule out.
 //!
 //! All of them see a tree as an arborescence that grows from a root terminal, so each edge is two arcs.
-//! [`dual_ascent`] is quick on any graph. `flow`, `star` and `cover` are LP relaxations for graphs that need much
-//! branching.
+//! [`dual_ascent`] is quick on any graph. `flow`, `star`, `cover` and `parents` are LP relaxations for graphs that
+//! need much branching.
 
 pub(crate) mod cover;
 pub mod dual_ascent;
 pub(crate) mod flow;
 mod lanes;
+pub(crate) mod parents;
 mod prices;
 pub mod reduced_cost;
 pub(crate) mod relaxation;

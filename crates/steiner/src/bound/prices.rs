@@ -191,3 +191,11 @@ fn relax(distance: &mut [i64], arcs: impl Iterator<Item = (Vertex, Vertex, i64)>
         }
     }
 }
+
+/// The nearest integer, or in any case one from 0 to `most`. A cast would not be vectorised.
+#[inline(always)]
+pub(super) fn whole(value: f32, most: i64) -> i64 {
+    // Adding a float whose last bit stands for 1 leaves the rounded number in the low bits.
+    const SHIFT: f64 = (1u64 << 52) as f64;
+    (f64::from(value) + SHIFT).to_bits().wrapping_sub(SHIFT.to_bits()).min(most as u64) as i64
+}

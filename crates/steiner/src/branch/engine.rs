@@ -4,13 +4,15 @@ use super::Part;
 use super::ascent_cursor::AscentCursor;
 use super::cover::CoverCursor;
 use super::cut_cursor::CutCursor;
+use super::parent_cursor::ParentCursor;
 use super::relaxed_cursor::RelaxedCursor;
-use crate::bound::{cover::Model, flow::Flow, star::Stars};
+use crate::bitmap;
+use crate::bound::{cover, flow::Flow, parents, star::Stars};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::race::Size;
 use crate::{Settings, Technique};
-use search::{Context, Decision, Expansion};
+use search::{Context, Decision, Expansion, Solution};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ pub(crate) enum Engine {
     Cuts,
     Ascent,
     Cover,
+    Parents,
 }
 
 /// Like a [`search::Cursor`], but it counts its work and can pause within a node.
@@ -50,7 +53,8 @@ pub(crate) trait Searcher: Send {
 }
 
 impl Engine {
-    pub const ALL: [Self; 5] = [Self::Cover, Self::Stars, Self::Flow, Self::Cuts, Self::Ascent];
+    pub const ALL: [Self; 6] =
+        [Self::Parents, Self::Cover, Self::Stars, Self::Flow, Self::Cuts, Self::Ascent];
 
     /// A guess at the work of its root. Dual ascent's is far less, but it is the weakest, and so is tried last.
     pub fn guess(self, size: Size) -> f64 {
@@ -58,6 +62,8 @@ impl Engine {
             [size.vertices, size.edges, size.terminals].map(|count| count as f64);
         match self {
             Self::Cover => 4_000.0 * edges * vertices / terminals,
+            // Its root is quick on any graph, but its bound nears the flow's only on a dense one.
+            Self::Parents => Self::Flow.guess(size) * (10.0 * vertices / edges).powi(2),
             Self::Stars => 10_000.0 * edges,
             Self::Flow => 1_000.0 * (terminals + 48.0) * (vertices + edges / 16.0),
             Self::Cuts => 60_000.0 * edges,
@@ -66,9 +72,19 @@ impl Engine {
     }
 
     /// For a part on which the bounds have not raced.
-    pub fn fallback(graph: &Graph, settings: Settings) -> Self {
-        let fits = |engine: &Self| engine.is_allowed(Size::of(graph), settings) && engine.suits(graph);
-        [Self::Cuts, Self::Flow, Self::Stars, Self::Cover].into_iter().find(fits).unwrap_or(Self::Ascent)
+    pub fn fallback(graph: &Graph, first: &Solution, settings: Settings) -> Self {
+        let suits = |engine: Self| {
+            if engine == Self::Parents {
+                parents::Model::is_close(graph, &bitmap::tree_of(graph, &first.bytes).unwrap_or_default())
+            } else {
+                engine.suits(graph)
+            }
+        };
+        let fits = |&engine: &Self| engine.is_allowed(Size::of(graph), settings) && suits(engine);
+        [Self::Cuts, Self::Parents, Self::Flow, Self::Stars, Self::Cover]
+            .into_iter()
+            .find(fits)
+            .unwrap_or(Self::Ascent)
     }
 
     /// Whether it is switched on, and fits in memory.
@@ -77,6 +93,7 @@ impl Engine {
             Self::Ascent => true,
             _ if size.terminals < 2 => false,
             Self::Cover => settings.uses(Technique::CoverBound),
+            Self::Parents => settings.uses(Technique::FlowBound) && settings.uses(Technique::ParentBound),
             Self::Stars => settings.uses(Technique::StarBound),
             Self::Cuts => settings.uses(Technique::CutLp),
             Self::Flow => {
@@ -94,12 +111,17 @@ impl Engine {
 
     /// Whether it suits the part, and a quick look leaves it a chance there.
     pub fn may_win(self, part: &Part) -> bool {
-        self.suits(&part.graph) && (self != Self::Cover || Model::is_close(&part.graph, &part.first_tree()))
+        match self {
+            Self::Cover => cover::Model::is_close(&part.graph, &part.first_tree()),
+            Self::Parents => parents::Model::is_close(&part.graph, &part.first_tree()),
+            _ => self.suits(&part.graph),
+        }
     }
 
     pub fn searcher(self, part: Arc<Part>, notes: Notes) -> Box<dyn Searcher> {
         match self {
             Self::Cover => Box::new(CoverCursor::new(part, notes)),
+            Self::Parents => Box::new(ParentCursor::new(part, notes)),
             Self::Stars => Box::new(RelaxedCursor::<Stars>::new(part, notes)),
             Self::Flow => Box::new(RelaxedCursor::<Flow>::new(part, notes)),
             Self::Cuts => Box::new(CutCursor::new(part, notes)),

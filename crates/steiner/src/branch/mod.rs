@@ -1,8 +1,8 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 //!
 //! `engine` chooses a bound for the part. `relaxed_cursor` searches with an LP relaxation, which `relaxed` steers,
-//! while `heuristic_budget` runs the heuristics that follow it. `cover` searches covering problems with lookahead, `cut_cursor`
-//! sparse parts with the cut LP, and `ascent_cursor` those that suit none of these.
+//! while `heuristic_budget` runs the heuristics that follow it. `cover` searches covering problems with lookahead,
+//! `parent_cursor` dense parts, `cut_cursor` sparse ones, and `ascent_cursor` those that suit none of these.
 //!
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
 
@@ -17,6 +17,7 @@ mod explorer;
 mod heuristic_budget;
 mod hints;
 mod improver;
+mod parent_cursor;
 mod position;
 mod relaxed;
 mod relaxed_cursor;
@@ -64,7 +65,7 @@ impl Part {
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
         let divisor = graph.cost_divisor();
-        let leader = Engine::fallback(&graph, *settings).into();
+        let leader = Engine::fallback(&graph, &first, *settings).into();
         Self { graph, first, first_bound: 0, settings: *settings, divisor, auditor: None, leader }
     }
 

@@ -42,11 +42,12 @@ pub(super) enum Entrant {
 }
 
 impl Entrant {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::AllSubsets,
         Self::Subsets,
         Self::Treewidth,
         Self::Regions,
+        Self::Search(Engine::Parents),
         Self::Search(Engine::Cover),
         Self::Search(Engine::Stars),
         Self::Search(Engine::Flow),

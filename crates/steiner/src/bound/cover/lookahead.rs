@@ -6,6 +6,7 @@ use super::model::HARD;
 use super::residual::{NONE, Residual};
 use super::sweep::{Mask, Sweeper, has};
 use crate::bound::lanes::{LANES, Lanes, Simd, vectorise};
+use crate::bound::prices::whole;
 use search::Decision;
 
 /// A column's score counts its rows, times this plus how far its share is from whole.
@@ -210,12 +211,4 @@ fn wholes(multipliers: &Lanes, penalty: i64) -> Exact {
         *exact = whole(multipliers.0[lane], penalty);
     }
     exact
-}
-
-/// The nearest integer, or in any case one from 0 to `penalty`. A cast would not be vectorised.
-#[inline(always)]
-pub(super) fn whole(multiplier: f32, penalty: i64) -> i64 {
-    // Adding a float whose last bit stands for 1 leaves the rounded number in the low bits.
-    const SHIFT: f64 = (1u64 << 52) as f64;
-    (f64::from(multiplier) + SHIFT).to_bits().wrapping_sub(SHIFT.to_bits()).min(penalty as u64) as i64
 }

@@ -3,9 +3,9 @@
 //! A row of several members is the cut around them and its choices. A row of one vertex, like a floor, is a price
 //! on each choice's arc to it needing another to feed it, and the checker's tolls do the rest.
 
-use super::lookahead::whole;
 use super::model::HARD;
 use super::{Model, Probe, Residual};
+use crate::bound::prices::whole;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::graph::Vertex;

@@ -193,7 +193,7 @@ impl Weighting {
 }
 
 /// What the tree pays for each of its non-terminals, beyond the cheapest edge at each terminal.
-fn cost_of_a_fork(graph: &Graph, tree: &Tree) -> f64 {
+pub(crate) fn cost_of_a_fork(graph: &Graph, tree: &Tree) -> f64 {
     let cheapest = |&terminal: &Vertex| graph.neighbours(terminal).iter().map(|next| next.cost).min();
     let unavoidable = capped_sum(graph.terminals()[1..].iter().filter_map(cheapest));
     let forks = (tree.edges.len() + 1 - graph.terminals().len()).max(1);
