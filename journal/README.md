@@ -41,6 +41,8 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [flow-bound](flow-bound.md) | An LP bound at every node, without a simplex |
 | [star-bound](star-bound.md) | A weaker bound wins on covering problems |
 | [cover-bound](cover-bound.md) | Search the covering problem that a graph contains, sixteen children at a time |
+| [parent-bound](parent-bound.md) | Dense graphs are facility location, and need only each vertex's cheapest edges |
+| [starting-trees](starting-trees.md) | A starting tree travels in front of the file, so the protocol does not change |
 | [finding-trees](finding-trees.md) | Weights on the terminals, rounding and dives, and how much work they get |
 | [large-costs](large-costs.md) | Only a tree has to fit in 60 bits, and rounding is down and never unsaid |
 | [odd-shapes](odd-shapes.md) | Hubs, remote terminals and deep searches: what broke, and what is still slow |

@@ -94,6 +94,16 @@ def test_a_rounded_answer_says_so_and_is_in_the_graphs_own_weights():
     assert tree.graph == {"status": "optimal_rounded", "cost": 3.5, "lower_bound": 2, "rounded": 0}
 
 
+def test_an_old_tree_is_mended_and_started_from():
+    graph, terminals = random_case(0, lambda draw: 1 + draw.randrange(9))
+    old = gridwise.solve(graph, terminals)
+    assert gridwise.solve(graph, terminals, start=old).graph["start"]["missing_edges"] == 0
+    graph.remove_edge(*next(iter(old.edges)))
+    new = gridwise.solve(graph, terminals, start=[*old.edges, ("gone", terminals[0])])
+    assert new.graph["start"]["missing_edges"] == 2
+    assert_optimal(new, graph, terminals)
+
+
 def test_a_weight_that_no_edge_has_is_an_error():
     roads = nx.Graph([(0, 1, {"length": 5})])
     for graph, weight in [(roads, "lenght"), (roads, "weight"), (nx.path_graph(2), "length")]:

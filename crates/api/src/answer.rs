@@ -38,9 +38,22 @@ pub struct Answer {
     /// What `import` joined, closed, left apart or made up, in brief. The answer is about that network.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
+    /// Only if a starting tree was given. The answer's tree costs no more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<Start>,
     /// The stopped job that this one carries on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resumes: Option<String>,
+}
+
+/// What a starting tree came to in this file, once it was mended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Start {
+    pub cost: Decimal,
+    /// How many of the given edges the file does not have.
+    pub missing_edges: usize,
+    /// How many edges were taken in, to join the terminals or in place of dearer ones.
+    pub added_edges: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

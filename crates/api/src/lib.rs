@@ -11,7 +11,7 @@ mod error;
 mod fleet;
 mod request;
 
-pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Rounded, Status};
+pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Rounded, Start, Status};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
 pub use connection::cryptography;

@@ -3,11 +3,13 @@
 use anyhow::{Context, Result, ensure};
 use api::{Assurance, MAX_FILE_BYTES, Upload};
 use peer::loader::{JobSettings, Loaded};
+use search::synthetic::Synthetic;
+use serde::de::DeserializeOwned;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use steiner::Settings;
-use steiner::format::Rounding;
+use steiner::format::{Rounding, start};
 
 /// What `solve` and `submit` share.
 #[derive(clap::Args)]
@@ -29,6 +31,12 @@ pub struct Solving {
     /// The answer says so. Its cost and its lower bound are still for the file's own costs.
     #[arg(long, value_name = "DECIMALS")]
     pub round: Option<String>,
+
+    /// Start from the tree of an earlier answer. The new answer is no worse
+    ///
+    /// Only its edges' ends are read, so it may be from an older version of the file. Edges that are gone are replaced.
+    #[arg(long, value_name = "ANSWER.json")]
+    pub start: Option<PathBuf>,
 
     /// Check every step of the search as it goes
     #[arg(long)]
@@ -62,22 +70,67 @@ impl Threads {
 
 pub struct Input {
     pub name: String,
+    /// The file, and the section that goes in front of it for a starting tree.
     pub bytes: Vec<u8>,
+    pub start: Vec<u8>,
     pub loaded: Loaded,
 }
 
 impl Input {
     /// An error names the file, the line and the fault.
     pub fn read(path: &Path, settings: Settings) -> Result<Self> {
+        Self::read_with_start(path, settings, None)
+    }
+
+    /// The tree of `answer` takes the place of any that the file has in front.
+    pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Path>) -> Result<Self> {
+        let name = api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy());
+        let given = answer
+            .map(|answer| read_start(answer, &name).with_context(|| answer.display().to_string()))
+            .transpose()?;
         let read = || {
             let mut bytes = Vec::new();
             std::fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
             ensure!(bytes.len() <= MAX_FILE_BYTES, Upload::too_large());
-            let name = api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy());
-            Ok(Self { name, loaded: Loaded::parse(&bytes, settings)?, bytes })
+            if let Some(given) = given {
+                ensure!(!Synthetic::is_synthetic(&bytes), "a synthetic tree cannot be given a start");
+                bytes.splice(..start::split(&bytes).0.len(), given);
+            }
+            let loaded = Loaded::parse(&bytes, settings)?;
+            let start = bytes.drain(..start::split(&bytes).0.len()).collect();
+            Ok(Self { name, bytes, start, loaded })
         };
         read().with_context(|| path.display().to_string())
     }
+}
+
+fn read_start(path: &Path, name: &str) -> Result<Vec<u8>> {
+    #[derive(serde::Deserialize)]
+    struct Tree {
+        name: Option<String>,
+        edges: Option<Vec<Ends>>,
+    }
+    #[derive(serde::Deserialize)]
+    struct Ends(u32, u32, #[serde(default)] serde::de::IgnoredAny);
+
+    let edges = read_answer(path, name, |tree: &Tree| &tree.name)?.edges.context("the answer has no tree")?;
+    Ok(start::write(edges.iter().map(|&Ends(from, to, _)| [from, to])))
+}
+
+/// The one answer in a file, or of several the one with this name.
+pub fn read_answer<T: DeserializeOwned>(
+    path: &Path,
+    name: &str,
+    name_of: fn(&T) -> &Option<String>,
+) -> Result<T> {
+    let text = std::fs::read(path)?;
+    let mut answers: Vec<T> =
+        serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?;
+    if answers.len() > 1 {
+        answers.retain(|answer| name_of(answer).as_deref() == Some(name));
+    }
+    ensure!(answers.len() == 1, "expected one answer for `{name}`, found {}", answers.len());
+    Ok(answers.remove(0))
 }
 
 /// For a file that is read only for its own numbers and its map, however its job was rounded.

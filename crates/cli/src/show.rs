@@ -61,7 +61,13 @@ fn caveat(answer: &Answer) -> Option<String> {
         Some(Acknowledged::WithoutQuorum) => Some("stored at two sites, without a quorum".into()),
         Some(Acknowledged::ByQuorum) | None => None,
     });
-    rounded.into_iter().chain(other).reduce(|first, second| format!("{first}, {second}"))
+    let start = answer.start.as_ref().map(|start| match (start.missing_edges, start.added_edges) {
+        (0, 0) => format!("started from cost {}", start.cost),
+        (missing, added) => {
+            format!("started from cost {} ({missing} of its edges missing, {added} added)", start.cost)
+        }
+    });
+    rounded.into_iter().chain(start).chain(other).reduce(|first, second| format!("{first}, {second}"))
 }
 
 /// Rounded up, so that an open gap never reads as none.

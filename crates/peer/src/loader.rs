@@ -1,6 +1,6 @@
 //! The kinds of file that Gridwise solves. Nothing else in this crate knows what a problem is.
 
-use api::{Answer, Assurance, Decimal, Rounded, Status};
+use api::{Answer, Assurance, Decimal, Rounded, Start, Status};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Solution};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,18 @@ impl Loaded {
         }
     }
 
+    pub fn start(&self) -> Option<Start> {
+        let Self::Steiner(instance) = self else { return None };
+        let start = instance.start()?;
+        Some(Start { cost: json_number(&start.cost), missing_edges: start.missing, added_edges: start.added })
+    }
+
+    pub fn edges_of_start(&self) -> Option<Vec<api::Edge>> {
+        let Self::Steiner(instance) = self else { return None };
+        let edges = instance.stated_edges_of_start()?;
+        Some(edges.iter().map(|(from, to, cost)| (*from, *to, json_number(cost))).collect())
+    }
+
     /// What a solution costs in the file's own numbers, if they were rounded.
     pub fn unrounded_cost(&self, solution: &Solution) -> Option<Amount> {
         let Self::Steiner(instance) = self else { return None };
@@ -109,6 +121,24 @@ impl Loaded {
         let edges = edges.iter().map(|(from, to, cost)| (*from, *to, json_number(cost)));
         Some(Answer { edges: Some(edges.collect()), ..answer })
     }
+}
+
+/// Gives an answer its start's cost if it has no better tree, and says whether it did. Its edges must then follow.
+///
+/// That happens before the first worker has begun, and where a tree is better only after rounding. The start is
+/// stored with the file, so it is as safe as the job.
+pub fn fall_back_on_start(answer: &mut Answer) -> bool {
+    let amount = |cost: Option<&Decimal>| Amount::parse(cost?.as_str());
+    let Some(start) = amount(answer.start.as_ref().map(|start| &start.cost)) else { return false };
+    if amount(answer.cost.as_ref()).is_some_and(|cost| cost <= start) {
+        return false;
+    }
+    let bound = amount(answer.lower_bound.as_ref());
+    if answer.status == Status::OptimalRounded && bound.as_ref() == Some(&start) {
+        answer.status = Status::Optimal;
+    }
+    (answer.cost, answer.gap) = (Some(json_number(&start)), bound.map(|bound| start.share_above(&bound)));
+    true
 }
 
 fn json_number(cost: impl ToString) -> Decimal {
@@ -154,6 +184,9 @@ pub struct JobSettings {
     /// See [`Answer::notes`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
+    /// See [`Answer::start`]. The tree itself is in front of the job's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<Start>,
 }
 
 impl JobSettings {

@@ -4,7 +4,7 @@ use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Derivation;
 use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
-use crate::{Assurance, Settings, bitmap, plan, reduce};
+use crate::{Assurance, Settings, Start, bitmap, plan, reduce};
 use search::{Context, Cost, Failure, Presolved, Unrounded};
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ pub struct Instance {
     costs: Costs,
     coordinates: Vec<(Vertex, [f64; 2])>,
     settings: Settings,
+    start: Option<Start>,
     /// Kept only for the checker, which reads it for itself.
     file: Option<Vec<u8>>,
 }
@@ -44,12 +45,25 @@ impl Instance {
     /// With more, a tree's own cost may not fit in an [`Unrounded`]: 2^61 times 10^58 is just under 2^256.
     pub const MOST_DROPPED_DECIMALS: u32 = 58;
 
-    /// Reads a SteinLib `.stp` or PACE `.gr` file.
+    /// Reads a SteinLib `.stp` or PACE `.gr` file, which may come after a [starting tree](format::start).
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
+        let (section, bytes) = format::start::split(bytes);
+        let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
         let format::File { name, graph, numbering, costs, coordinates } =
             format::parse(bytes, settings.rounding)?;
         let file = (settings.assurance != Assurance::Plain).then(|| bytes.to_vec());
-        Ok(Self { name, graph: Arc::new(graph), numbering, costs, coordinates, settings, file })
+        let start = given.and_then(|given| Start::mend(&graph, &numbering, &costs, &given));
+        Ok(Self { name, graph: Arc::new(graph), numbering, costs, coordinates, settings, start, file })
+    }
+
+    /// `None` if none was given, or there is no tree at all.
+    pub fn start(&self) -> Option<&Start> {
+        self.start.as_ref()
+    }
+
+    /// Its edges, at the file's own costs.
+    pub fn stated_edges_of_start(&self) -> Option<Vec<StatedEdge>> {
+        Some(self.in_numbers(&self.start()?.edges, |edge| self.stated_cost(edge)))
     }
 
     /// The most memory that a file of this size takes while it is parsed, its text included.
@@ -98,11 +112,15 @@ impl Instance {
     fn list<T>(&self, solution: &[u8], cost: impl Fn(EdgeId) -> T) -> Option<Vec<(u32, u32, T)>> {
         let mut edges = bitmap::tree_of(&self.graph, solution)?.edges;
         edges.sort_unstable();
+        Some(self.in_numbers(&edges, cost))
+    }
+
+    fn in_numbers<T>(&self, edges: &[EdgeId], cost: impl Fn(EdgeId) -> T) -> Vec<(u32, u32, T)> {
         let entry = |edge: EdgeId| {
             let [from, to] = self.graph.edges()[edge as usize].ends;
             (self.number_of(from), self.number_of(to), cost(edge))
         };
-        Some(edges.into_iter().map(entry).collect())
+        edges.iter().copied().map(entry).collect()
     }
 
     pub fn stated_cost(&self, edge: EdgeId) -> Amount {
@@ -201,6 +219,7 @@ impl search::Instance for Instance {
     }
 
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
+        self.start.iter().flat_map(|start| start.solution.clone()).for_each(|start| context.offer(start));
         let derivation = self.derivation()?;
         if !self.is_feasible() {
             derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible())?;

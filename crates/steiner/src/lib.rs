@@ -29,7 +29,9 @@ mod reduce;
 mod separator;
 pub mod settings;
 mod share;
+mod start;
 
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};
 pub use settings::{Assurance, Settings, Technique};
+pub use start::Start;

@@ -18,8 +18,9 @@ class Answer(TypedDict):
     edges: list[tuple[int, int, Decimal | int]] | None
     failure: str | None
     rounded: Rounded | None
+    start: dict[str, Decimal | int] | None
 
 
 def parse_answer(text: bytes) -> Answer:
     """Costs may have more digits than a float."""
-    return cast(Answer, {"rounded": None, **json.loads(text, parse_float=Decimal)})
+    return cast(Answer, {"rounded": None, "start": None, **json.loads(text, parse_float=Decimal)})

@@ -80,7 +80,8 @@ class Fleet:
     def resume(self, job: str, instance: bytes, limits: Mapping[str, float | str]) -> Answer:
         """Like `run`, but carries on from where `job` stopped. `instance` must be the file that it was given."""
         route, seconds = f"/v1/jobs/{quote(job, safe='')}", len(instance) / SLOWEST_BYTES_PER_SECOND
-        if self._ask("GET", f"{route}/file", self._patience, seconds) != instance:
+        file = self._ask("GET", f"{route}/file", self._patience, seconds)
+        if (file.partition(b"END\n")[2] if file.startswith(b"SECTION Start") else file) != instance:
             raise ValueError(f"job {job} is about another graph, or other terminals")
         target = f"{route}/resume?{urlencode(limits)}"
         return self._follow(parse_answer(self._ask("POST", target, self._patience, seconds)))

@@ -32,6 +32,7 @@ def solve(
     gap: float | None = None,
     round: int | str | None = None,
     resume: str | None = None,
+    start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None = None,
 ) -> nx.Graph[Node]:
     """Returns a cheapest tree that joins the terminals.
 
@@ -50,6 +51,10 @@ def solve(
     - `"optimal"`: no tree costs less.
     - `"optimal_rounded"`: that holds for the rounded weights. The true optimum is between the bound and the cost.
     - `"time_limit"`: the search stopped at `time_limit` (seconds) or `gap` (a share, such as 0.01).
+
+    `start` is a tree to start from, as a graph or as edges, and the result costs no more. It may be from an older
+    graph: only its edges' ends are read, and those that are gone are replaced. `tree.graph["start"]` then counts
+    its `missing_edges` and `added_edges`.
 
     On a fleet, `tree.graph["job"]` is the job's id. Given as `resume`, with the same graph and terminals, the search
     carries on from where that job stopped, with its rounding and within the new `time_limit` and `gap`.
@@ -71,7 +76,9 @@ def solve(
     options = {key: option for key, option in wanted.items() if option is not None}
     name = "".join(letter if letter.isprintable() else " " for letter in str(graph.name or "graph")[:50])
     if resume is None:
-        answer = (on or Local()).run(instance, name, options)
+        answer = (on or Local()).run(_start(start, numbers) + instance, name, options)
+    elif start is not None:
+        raise ValueError("a resumed job keeps its own start")
     elif isinstance(on, Fleet):
         options.pop("round", None)
         answer = on.resume(resume, instance, options)
@@ -82,7 +89,7 @@ def solve(
         raise Infeasible("no tree joins the terminals")
     if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
         raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
-    chosen = [edges[min(start, end), max(start, end)] for start, end, _ in answer["edges"]]
+    chosen = [edges[min(one, other), max(one, other)] for one, other, _ in answer["edges"]]
     tree = graph.edge_subgraph(edge.name for edge in chosen).copy()
     tree.add_nodes_from((terminal, graph.nodes[terminal]) for terminal in required)
     # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
@@ -98,6 +105,8 @@ def solve(
         lower_bound=cost if status == "optimal" else bound_like(cost, bound),
         rounded=answer["rounded"] and answer["rounded"]["decimals"],
     )
+    if mended := answer["start"]:
+        tree.graph["start"] = {key: mended[key] for key in ("missing_edges", "added_edges")}
     return tree
 
 
@@ -125,6 +134,15 @@ def _cheapest_edges(
         if (start, end) not in edges or edge.weight < edges[start, end].weight:
             edges[start, end] = edge
     return edges
+
+
+def _start(start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None, numbers: dict[Node, int]) -> bytes:
+    """The section that goes in front of the file. A node that is gone gets 0, which is no vertex."""
+    if start is None:
+        return b""
+    edges: Any = start.edges() if isinstance(start, nx.Graph) else start
+    lines = (f"E {numbers.get(edge[0], 0)} {numbers.get(edge[1], 0)}\n" for edge in edges)
+    return "".join(["SECTION Start\n", *lines, "END\n"]).encode()
 
 
 def _instance(vertices: int, edges: dict[tuple[int, int], Edge], terminals: Sequence[int]) -> bytes:

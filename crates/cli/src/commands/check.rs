@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use api::{Decimal, Edge, Rounded, Status};
 use peer::loader::Loaded;
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use steiner::Instance;
 use steiner::format::Amount;
 
@@ -64,12 +64,13 @@ struct Claim {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let Input { loaded: Loaded::Steiner(instance), bytes, name } =
+    let Input { loaded: Loaded::Steiner(instance), bytes, name, .. } =
         Input::read(&args.file, input::any_rounding())?
     else {
         bail!("{}: a synthetic tree has no edges to check", args.file.display());
     };
-    let claim = read_claim(&args.answer, &name).with_context(|| args.answer.display().to_string())?;
+    let claim = input::read_answer(&args.answer, &name, |claim: &Claim| &claim.name)
+        .with_context(|| args.answer.display().to_string())?;
     let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
     let proof = args.certificate.as_ref().map(open).transpose()?;
     // After rounding a certificate proves the lower bound, which need not be the tree's cost.
@@ -106,17 +107,6 @@ pub fn run(args: Args) -> Result<Exit> {
         show::json(&Finding { verdict, optimality_checked, message })?;
     }
     Ok(if verdict == Outcome::Wrong { Exit::CheckFailed } else { Exit::Done })
-}
-
-fn read_claim(path: &Path, name: &str) -> Result<Claim> {
-    let text = std::fs::read(path)?;
-    let mut claims: Vec<Claim> =
-        serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?;
-    if claims.len() > 1 {
-        claims.retain(|claim| claim.name.as_deref() == Some(name));
-    }
-    ensure!(claims.len() == 1, "expected one answer for `{name}`, found {}", claims.len());
-    Ok(claims.remove(0))
 }
 
 fn judge(instance: &Instance, claim: &Claim) -> Result<String> {

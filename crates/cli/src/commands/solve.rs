@@ -8,7 +8,7 @@ use crate::{logging, output, show};
 use anyhow::{Context, Result};
 use api::{Answer, Assurance, Rounded, Status};
 use indicatif::MultiProgress;
-use peer::loader::gap;
+use peer::loader::{fall_back_on_start, gap};
 use search::local::{Options, Outcome, Progress, Run};
 use search::{ArchiveError, Failure, Solution};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<Exit> {
     if args.certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let input = Input::read(&args.file, settings.solver()?)?;
+    let input = Input::read_with_start(&args.file, settings.solver()?, args.solving.start.as_deref())?;
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
 
     let hash = blake3::hash(&input.bytes);
@@ -86,9 +86,14 @@ pub fn run(args: Args) -> Result<Exit> {
     let least = saves.cheapest.as_ref().and_then(|tree| input.loaded.unrounded_cost(tree));
     let mut job =
         Job { id, input, notes, least, started, saves, assurance: settings.assurance, is_done: false };
-    let answer = job.solve(&args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|Failure(failure)| {
-        Answer { failure: Some(failure), ..job.answer(Status::Failed, Progress::default()) }
-    });
+    let mut answer =
+        job.solve(&args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|Failure(failure)| Answer {
+            failure: Some(failure),
+            ..job.answer(Status::Failed, Progress::default())
+        });
+    if fall_back_on_start(&mut answer) {
+        answer.edges = job.input.loaded.edges_of_start();
+    }
     let delivered = args.plan_files.deliver(atlas.as_ref(), &answer, args.json);
     if job.is_done && answer.status.is_proved() && delivered.is_ok() {
         job.saves.discard();
@@ -142,7 +147,8 @@ impl Job {
             }
             last = progress;
             self.saves.save_if_due(run);
-            let answer = self.answer(Status::Running, progress);
+            let mut answer = self.answer(Status::Running, progress);
+            fall_back_on_start(&mut answer);
             line.update(show::summary(&self.unrounded(answer.clone())));
             let is_close =
                 args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
@@ -229,6 +235,7 @@ impl Job {
             failure: None,
             rounded: self.input.loaded.rounded_to().map(|decimals| Rounded { decimals, cost: None }),
             notes: self.notes.clone(),
+            start: self.input.loaded.start(),
             resumes: None,
         }
     }

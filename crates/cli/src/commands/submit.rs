@@ -97,8 +97,8 @@ pub fn run(args: Args) -> Result<Exit> {
 fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
     let settings = args.settings().solver()?;
     let read = |path: &PathBuf| {
-        let input = Input::read(path, settings)?;
-        anyhow::Ok(Submission { file: Upload::new(&input.bytes)?, name: input.name })
+        let input = Input::read_with_start(path, settings, args.solving.start.as_deref())?;
+        anyhow::Ok(Submission { file: Upload::new(&[input.start, input.bytes].concat())?, name: input.name })
     };
     let read: Vec<_> = args.files.par_iter().map(read).collect();
     read.iter().filter_map(|file| file.as_ref().err()).for_each(|error| eprintln!("error: {error:#}"));

@@ -14,4 +14,5 @@ mod resuming;
 mod saves;
 mod sick;
 mod solve;
+mod starting;
 mod upgrades;

@@ -1,7 +1,7 @@
 //! From the protocol's view of a job to the JSON that a client sees.
 
 use super::{Outcome, State, bad_input};
-use crate::loader::{JobSettings, gap};
+use crate::loader::{JobSettings, fall_back_on_start, gap};
 use api::{Answer, Edges, ErrorKind, Rounded};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
@@ -30,7 +30,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     // A forgotten job has lost its options.
     let settings = settings(&view.options).unwrap_or_default();
     let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
-    let answer = Answer {
+    let mut answer = Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
         status: status(view.status),
@@ -52,17 +52,27 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         failure: view.failure.clone(),
         rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
         notes: settings.notes.clone(),
+        start: settings.start.clone(),
         resumes: resumes(&view.options),
     };
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (with_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
-    let Some(best) = view.cheapest.clone().or(view.best.clone()).filter(|_| needs_tree) else {
+    let best = view.cheapest.clone().or(view.best.clone());
+    if !needs_tree || best.is_none() && answer.start.is_none() {
+        fall_back_on_start(&mut answer);
         return Ok(Json(answer));
-    };
+    }
     let (file, library) = (packed_file(state, view.job).await?, state.library.clone());
     let add_tree = move || {
-        let answer = library.open(&file, &settings)?.with_tree(answer, &best);
-        answer.ok_or_else(|| ErrorKind::Unavailable.because("this peer's copy of the solution is not valid"))
+        let loaded = library.open(&file, &settings)?;
+        let invalid = || ErrorKind::Unavailable.because("this peer's copy of the solution is not valid");
+        if let Some(best) = best {
+            answer = loaded.with_tree(answer, &best).ok_or_else(invalid)?;
+        }
+        if fall_back_on_start(&mut answer) {
+            answer.edges = loaded.edges_of_start();
+        }
+        Ok(answer)
     };
     let answer = state.offload(add_tree).await?;
     Ok(Json(Answer { edges: answer.edges.filter(|_| with_edges), ..answer }))

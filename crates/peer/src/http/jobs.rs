@@ -76,11 +76,14 @@ async fn ending(endings: &mut Receiver<String>, job: JobId) {
 /// protocol is asked again only if that view is worse than what the client has seen.
 async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
     if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
-        let JobSettings { units, rounded_to, .. } = settings(&latest.options)?;
+        let JobSettings { units, rounded_to, start, .. } = settings(&latest.options)?;
+        let start = start.and_then(|start| Amount::parse(start.cost.as_str()));
+        let start_will_do = start.zip(Amount::parse(seen)).is_some_and(|(start, seen)| start <= seen);
         // After rounding the protocol's cost is no higher than the one shown, so this is a first test only.
         let seen = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
         let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
         let is_behind = |view: &JobView| match &view.best {
+            _ if start_will_do => false,
             Some(best) => best.cost > seen,
             None => view.status != Status::Forgotten,
         };

@@ -70,9 +70,14 @@ pub async fn submit(
         loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
         let notes = maps::brief_notes(&library.unpack(&file, 1)?.0);
         options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
-        options.settings =
-            JobSettings { units: loaded.units(), rounded_to: loaded.rounded_to(), notes, ..settings }
-                .encode();
+        options.settings = JobSettings {
+            units: loaded.units(),
+            rounded_to: loaded.rounded_to(),
+            start: loaded.start(),
+            notes,
+            ..settings
+        }
+        .encode();
         if options.name.is_empty() {
             options.name = job_name(loaded.name().unwrap_or("unnamed"));
         }

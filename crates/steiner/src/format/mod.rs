@@ -5,6 +5,7 @@ mod decimal;
 mod fault;
 mod line;
 mod numbering;
+pub mod start;
 mod stp;
 #[cfg(test)]
 mod tests;

@@ -14,10 +14,10 @@ const EDGES_PER_TERMINAL_FOR_A_ROUND: usize = 12;
 /// A round that gains less than this share of the cost is the last.
 const LEAST_GAIN: f64 = 0.001;
 
-/// Offers each tree as it comes, and returns the vertices of the best.
-pub(super) fn find(graph: &Graph, run: Run, progress: &Progress) -> Option<Vec<bool>> {
+/// Offers each tree as it comes, and returns the vertices of the best, which may be the one that is `held` already.
+pub(super) fn find(graph: &Graph, held: Option<Tree>, run: Run, progress: &Progress) -> Option<Vec<bool>> {
     let stop = || run.stopped() || progress.is_finished();
-    let mut tree = construct(graph)?;
+    let mut tree = held.into_iter().chain(construct(graph)).min_by_key(|tree| tree.cost)?;
     progress.offer(&tree);
     for _ in (0..rounds(graph)).take_while(|_| run.settings.uses(Technique::Heuristics) && !stop()) {
         let before = tree.cost;

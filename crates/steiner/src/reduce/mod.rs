@@ -29,7 +29,7 @@ use crate::evidence::Derivation;
 use crate::graph::Graph;
 use crate::plan::Blueprint;
 use crate::share::{self, POLL_INTERVAL};
-use crate::{Settings, Technique};
+use crate::{Settings, Technique, bitmap};
 use history::History;
 use network::Network;
 use piece::Piece;
@@ -90,6 +90,9 @@ pub(crate) fn presolve(
         share::pool(threads).map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
     let stop = AtomicBool::new(context.interrupted());
     let first_tree = OnceLock::new();
+    // The user's start, or what an earlier run has left.
+    let held = context.best().and_then(|best| bitmap::tree_of(graph, &best.bytes));
+    let start = held.as_ref().map(|tree| tree.vertices(graph));
     let (sender, news) = mpsc::channel();
     let mut pieces = Vec::new();
     pool.in_place_scope(|scope| {
@@ -108,10 +111,13 @@ pub(crate) fn presolve(
             rayon::scope_fifo(|scope| {
                 scope.spawn_fifo(|scope| {
                     let trail = derivation.map(Derivation::first_trail).unwrap_or_default();
-                    work_on(Piece::new(Network::new(graph, history, trail), seed), run, &progress, scope);
+                    let mut network = Network::new(graph, history, trail);
+                    start.iter().for_each(|inside| network.remember_first_tree(inside));
+                    work_on(Piece::new(network, seed), run, &progress, scope);
                 });
                 if settings.uses(Technique::Presolve) {
-                    first_tree.get_or_init(|| first_tree::find(graph, run, &progress).unwrap_or_default());
+                    first_tree
+                        .get_or_init(|| first_tree::find(graph, held, run, &progress).unwrap_or_default());
                 }
             });
             pieces = progress.into_pieces();

@@ -1,0 +1,126 @@
+//! A tree that the user starts from. It may have been made for another version of the file, so only its ends count.
+
+use crate::bitmap;
+use crate::format::{Amount, Costs, Numbering};
+use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
+use crate::heuristic::{Tree, shortest_paths};
+use rustc_hash::FxHashMap;
+use search::Solution;
+
+/// What became of the given edges.
+pub struct Start {
+    /// For the search, unless it is too dear to be counted.
+    pub solution: Option<Solution>,
+    /// The tree to show, in the file's order. If the given edges join the terminals, it costs no more than they do,
+    /// even where rounding hides the difference.
+    pub(crate) edges: Vec<EdgeId>,
+    /// In the file's own numbers.
+    pub cost: Amount,
+    /// The given edges that the file does not have.
+    pub missing: usize,
+    /// The edges of the tree that were not given.
+    pub added: usize,
+}
+
+impl Start {
+    /// `None` if no tree joins the terminals.
+    pub(crate) fn mend(
+        graph: &Graph,
+        numbering: &Numbering,
+        costs: &Costs,
+        given: &[[u64; 2]],
+    ) -> Option<Self> {
+        let stated = |edge: EdgeId| costs.stated(graph, edge);
+        let vertex = |number: u64| numbering.vertex_of(number.try_into().ok()?);
+        let pair = |&[from, to]: &[u64; 2]| Some(in_order([vertex(from)?, vertex(to)?]));
+        let mut cheapest: FxHashMap<_, Option<EdgeId>> =
+            given.iter().filter_map(pair).map(|ends| (ends, None)).collect();
+        for (edge, ends) in (0..).zip(graph.edges().iter().map(|edge| in_order(edge.ends))) {
+            if let Some(known) =
+                cheapest.get_mut(&ends).filter(|known| known.is_none_or(|known| stated(edge) < stated(known)))
+            {
+                *known = Some(edge);
+            }
+        }
+        let mut kept: Vec<EdgeId> = cheapest.values().flatten().copied().collect();
+        kept.sort_unstable();
+        let is_kept = |edge: &EdgeId| kept.binary_search(edge).is_ok();
+
+        let mended = match graph.terminals().first() {
+            Some(&root) => {
+                shortest_paths::construct(
+                    graph,
+                    root,
+                    |_, next| if is_kept(&next.edge) { 0 } else { next.cost },
+                )?
+            }
+            None => Tree::default(),
+        };
+        let solution = Solution { cost: mended.cost, bytes: bitmap::pack(&mended.vertices(graph)) };
+        let as_given =
+            Tree::spanning(&graph.with_edges(kept.iter().copied()), &vec![true; graph.vertex_count()]);
+        let as_given = as_given.map(|tree| tree.edges.iter().map(|&edge| kept[edge as usize]).collect());
+        let priced = |edges: Vec<EdgeId>| {
+            (edges.iter().map(|&edge| stated(edge)).collect::<Vec<_>>().iter().sum::<Amount>(), edges)
+        };
+        let (cost, mut edges) =
+            as_given.into_iter().chain([mended.edges]).map(priced).min_by(|a, b| a.0.cmp(&b.0))?;
+        edges.sort_unstable();
+        Some(Self {
+            solution: (solution.cost < TOO_DEAR).then_some(solution),
+            cost,
+            missing: given
+                .iter()
+                .filter(|ends| pair(ends).and_then(|ends| cheapest[&ends]).is_none())
+                .count(),
+            added: edges.iter().filter(|edge| !is_kept(edge)).count(),
+            edges,
+        })
+    }
+}
+
+fn in_order([a, b]: [Vertex; 2]) -> [Vertex; 2] {
+    [a.min(b), a.max(b)]
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Instance, Settings, Technique};
+    use search::{Context, Cost, Instance as _, Presolved, Solution};
+    use std::sync::Arc;
+
+    /// It asks for a stop at once.
+    struct Held(Option<Arc<Solution>>);
+
+    impl Context for Held {
+        fn cutoff(&self) -> Cost {
+            self.0.as_ref().map_or(Cost::MAX, |held| held.cost)
+        }
+
+        fn best(&self) -> Option<Arc<Solution>> {
+            self.0.clone()
+        }
+
+        fn offer(&mut self, solution: Solution) {
+            self.0 = self.0.take().filter(|held| held.cost <= solution.cost).or(Some(solution.into()));
+        }
+
+        fn raise_bound(&mut self, _: Cost) {}
+
+        fn interrupted(&self) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn the_search_begins_with_the_start_for_its_cutoff() {
+        let file = "SECTION Graph\nNodes 4\nEdges 6\nE 1 2 5\nE 2 3 5\nE 1 3 5\nE 1 4 3\nE 2 4 3\nE 3 4 3\nEND\n\
+                    SECTION Terminals\nTerminals 3\nT 1\nT 2\nT 3\nEND\n";
+        for (start, cutoff) in [("", 10), ("SECTION Start\nE 1 4\nE 2 4\nE 3 4\nEND\n", 9)] {
+            let settings = Settings::default().without([Technique::Presolve]);
+            let instance = Instance::parse([start, file].concat().as_bytes(), settings).unwrap();
+            let Ok(Presolved::Plan(plan)) = instance.presolve(1, 0, &mut Held(None)) else { panic!() };
+            assert_eq!(instance.open(&plan).unwrap().parts()[0].first_solution().cost, cutoff);
+        }
+    }
+}
