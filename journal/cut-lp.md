@@ -38,10 +38,10 @@ already fixed, and solved that one LP from cold. Our time is the whole job: all 
 
 It would need ten or more such rounds, though warm ones are cheaper. We did not build that loop.
 
-## Finding cuts is now the larger half
+## Finding cuts is the larger half
 
 The values are spread thin, which is the worst case for augmenting paths: they took five times as long as the steps.
-Moving flow in waves (`lp/separate.rs`) halved that. It is still 56% of the LP's time.
+Moving flow in waves (`lp/separate.rs`) halved that.
 
 The figure below is the mean work, in millions, over 31 kernels.
 
@@ -60,10 +60,34 @@ The figure below is the mean work, in millions, over 31 kernels.
 Random tests found one slow case. With costs of two very different sizes, the dual steps were sized for the small ones and
 a 69-vertex graph stayed unproved. Steps now grow with the gap, and it takes 0.6 s.
 
+## Large graphs
+
+On grids of 30,000 edges and more, the root was nearly the whole run. A trace of `rt05` showed why. Each sink's flow
+came from far away, in up to 60 waves over most of the graph. And dual ascent's nested cuts made 2.3 million nonzeros, so a
+round could afford only 60 steps. Figures are counted work, of which 10^9 is a second or so.
+
+| Change | Effect | Kept |
+|---|---|---|
+| The flow stays for the next sink, and sinks go depth first | A round's cuts, in millions: `rt05` 500 to 150, `G103` 800 to 100, `fnl4461fst` 200 to 45 | Yes |
+| With that, finding nested cuts by widening the last one's arcs | They stay wide and hide later sinks' cuts. `fnl4461fst` was further off after 30 rounds than before after 8 | No: the sink's side is merged into the sink |
+| Looking for cuts inside each cut too | About 10% less work for the same value | Yes |
+| Waves in the order of the widest arcs | 7 times less work on `fnl4461fst`, 4 times more on `rt05` | No |
+| Waves by lengths that grow as arcs narrow | Within 20% of breadth first, once the flow stays | No |
+| Creep only on arcs of little reduced cost | `lin37` had 96,600 after 3.6 × 10^9, against 96,000. Level on `rt05` | Yes |
+| Cuts at the mean of recent values | A tenth better on grids, worse on `fnl4461fst` | No |
+| Each cut as its difference from an earlier one (`lp/differences.rs`) | `rt05`: 2.3 million entries to 0.2 million | Yes |
+| A tenth off an arc's cost while its value is below the creep | `rt04` 7.7 to 5.4 × 10^9, `lin32` 6.2 to 5.2 | Yes |
+| Dual steps three times larger, or smaller | The bound trails the LP by up to 7%, or the LP crawls | No |
+| Extended reductions with the LP's reduced costs | Edges left of `rt05`: 23,606, against 25,694 without them and 31,069 before. Of `alut2625`: 28,202, 30,161 and 38,928 | No |
+
+We expected most of the last one. But the duals leave no reduced cost on most idle arcs, so there is little to add up
+along a subtree. That is what suggested the discount, which makes them leave some.
+
 ## Branching
 
 - **When.** The bound lags far behind the LP's optimum, so a bound that stalls says little. The Lagrangian at the
-  current point settles much sooner. A node is split when that has settled below the cutoff and the cuts are in.
+  current point settles much sooner. A node is split when that has settled below the cutoff and the cuts are in,
+  [zero-half cuts](zero-half.md) among them.
 - **On what.** Most fractional vertices are mere ties. On track2-191 five branches in a row gained nothing, and each doubled
   the search. Probing a few vertices and remembering their gains, with the other changes here, took it from over 25 s
   to 5 s. Measured by the
@@ -74,5 +98,6 @@ a 69-vertex graph stayed unproved. Steps now grow with the gap, and it takes 0.6
 
 ## Still slow
 
-Few terminals far apart in a large grid, but too many for the dynamic program: track2-197 takes 5 to 10 s. Cuts there hold
-50 arcs or more, and 30 rounds are needed. The LP of one piece runs on one thread.
+Few terminals far apart in a large grid, but too many for the dynamic program: track2-197 takes 5 to 12 s. Cuts there hold
+50 arcs or more, and 30 rounds are needed. A round costs as much where only a few places are still in doubt, and a
+presolve between two roots throws the rows away. The steps of one piece run on one thread.

@@ -106,7 +106,7 @@ fn no_round_of_the_lp_cuts_off_the_optimum_and_most_runs_reach_it() {
         let optimum = case.optimum().unwrap();
         let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
         let graph = Graph::new(case.vertices, edges, case.terminals.clone());
-        let mut relaxation = CutLp::new(Digraph::new(&graph, case.terminals[0]), Settings::default(), effort);
+        let mut relaxation = CutLp::new(Digraph::new(&graph, case.terminals[0]), true, effort);
         let mut bound = 0;
         for _ in 0..12 {
             relaxation.improve(effort);

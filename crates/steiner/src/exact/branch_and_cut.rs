@@ -109,7 +109,7 @@ impl BranchAndCut {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
             effort.to_the_end(|effort| {
                 let digraph = self.orient(graph, effort);
-                let mut relaxation = CutLp::new(digraph, self.settings, effort);
+                let mut relaxation = CutLp::new(digraph, self.settings.uses(Technique::FeedRows), effort);
                 relaxation.start_from(graph, &held.tree());
                 relaxation
             })
@@ -189,6 +189,9 @@ impl BranchAndCut {
             }
             effort.to_the_end(|effort| {
                 let before = effort.spent();
+                if self.settings.uses(Technique::ZeroHalf) && convergence.is_slow(dearest) {
+                    relaxation.add_zero_half_cuts(effort);
+                }
                 relaxation.improve(effort);
                 self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
             });

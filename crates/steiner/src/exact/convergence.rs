@@ -5,6 +5,8 @@ use search::Cost;
 /// The LP has settled once so many rounds have moved its saddle value by less than such a share of the gap.
 const SETTLING_ROUNDS: usize = 2;
 const SETTLING_SHARE: f64 = 0.03;
+/// It is slow below this share.
+const SLOW_SHARE: f64 = 0.3;
 /// Nor may the bound lag behind that value by more than this share of the gap.
 const MOST_LAG: f64 = 0.5;
 /// Whatever the saddle value promises, the bound must close such a share of its gap in so many rounds.
@@ -33,6 +35,12 @@ impl Convergence {
         };
         let gap = dearest as f64 + 0.01 - now;
         (now - then).abs() <= SETTLING_SHARE * gap && now - bound <= MOST_LAG * gap
+    }
+
+    /// Whether the LP does not seem to be on its way to closing the node.
+    pub fn is_slow(&self, dearest: Cost) -> bool {
+        span(&self.saddle_values, SETTLING_ROUNDS)
+            .is_none_or(|(then, now)| now - then <= SLOW_SHARE * (dearest as f64 + 0.01 - now))
     }
 
     /// Whether the bound has stopped gaining on `dearest`, the most that a wanted tree may cost.

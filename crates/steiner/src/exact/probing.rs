@@ -11,6 +11,8 @@ use search::Cost;
 
 /// An inflow this close to 0 or 1 is not worth a branch.
 const SETTLED: f64 = 0.05;
+/// Zero-half cuts have duals where the gap is, and none among mere ties. So those count for this much beside costs.
+const DUAL_WEIGHT: f64 = 30.0;
 /// The most vertices that are tried for the first time at one node.
 const NEW_PROBES: usize = 4;
 /// A vertex is taken at once if it scores this share of the gap.
@@ -20,7 +22,7 @@ const GOOD_ENOUGH: f64 = 0.2;
 pub struct Candidate {
     pub vertex: Vertex,
     pub inflow: f64,
-    /// The cost of the edges around it that are in doubt.
+    /// The cost of the edges around it that are in doubt, and their zero-half duals.
     stake: f64,
 }
 
@@ -47,8 +49,11 @@ pub fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
     let digraph = &relaxation.digraph;
     let undecided =
         |&vertex: &Vertex| !digraph.required[vertex as usize] && !digraph.links(vertex).is_empty();
-    let cost =
-        |arc: usize| (relaxation.values[arc] + relaxation.values[arc ^ 1]) * digraph.costs[arc / 2] as f64;
+    let duals = relaxation.zero_half_duals();
+    let cost = |arc: usize| {
+        (relaxation.values[arc] + relaxation.values[arc ^ 1])
+            * (digraph.costs[arc / 2] as f64 + DUAL_WEIGHT * duals[arc / 2])
+    };
     let candidate = |vertex| {
         let inflow = relaxation.inflow(vertex);
         let doubt = (inflow.min(1.0 - inflow) - SETTLED).max(1e-9);

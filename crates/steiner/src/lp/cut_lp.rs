@@ -11,7 +11,6 @@ use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
@@ -23,7 +22,7 @@ const ROUND_WORK_PER_ARC: u64 = 60;
 /// A row goes after this many rounds in which it is slack.
 const MOST_IDLE: u8 = 3;
 /// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
-const CREEP_MARGIN: f64 = 12.0;
+const CREEP_MARGIN: f64 = 4.0;
 const FIRST_CREEP_PER_CUT: f64 = 0.3;
 const MOST_CREEP: f64 = 0.02;
 /// An arc without reduced cost gets this many times the creep, and one with this share of its cost gets none.
@@ -32,7 +31,7 @@ const CREEP_REACH: f64 = 0.2;
 /// Zero-half cuts wait until the creep is below this.
 const ZERO_HALF_CREEP: f64 = 3e-3;
 /// One round adds at most this share of the other rows' size in such cuts.
-const ZERO_HALF_SHARE: f64 = 0.1;
+const ZERO_HALF_SHARE: f64 = 0.15;
 /// A row about one vertex is offered to them if its slack is below this.
 const TIGHT: f64 = 0.05;
 /// Below these, the values are close to obeying every cut.
@@ -54,13 +53,13 @@ pub struct CutLp {
     pub saddle_value: f64,
     steps: Steps,
     feeds: bool,
-    zero_half: bool,
     creep: f64,
     random: Pcg64Mcg,
 }
 
 impl CutLp {
-    pub fn new(digraph: Digraph, settings: Settings, effort: &mut Effort) -> Self {
+    /// `feeds` allows [`Kind::Feed`] rows.
+    pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
         let rows = ascent::first_cuts(&digraph, effort);
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
@@ -76,8 +75,7 @@ impl CutLp {
             shortfall: 1.0,
             saddle_value: 0.0,
             steps,
-            feeds: settings.uses(Technique::FeedRows),
-            zero_half: settings.uses(Technique::ZeroHalf),
+            feeds,
             creep,
             random,
         }
@@ -154,11 +152,9 @@ impl CutLp {
         self.add_cuts(effort);
         self.rows.extend(violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0));
         self.purge();
-        if self.zero_half && self.is_nearly_feasible() && self.creep < ZERO_HALF_CREEP && self.rounds > 1 {
-            self.add_zero_half_cuts(effort);
-        }
         effort.spend(ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64);
-        let other_work = effort.spent() - before;
+        // Once the cuts are in, it is the steps that have more to do.
+        let other_work = (effort.spent() - before) * if self.has_its_cuts() { 2 } else { 1 };
         self.steps.run(&self.digraph, &mut self.rows, &mut self.values, self.creep, other_work, effort);
         self.saddle_value = self.lagrangian();
     }
@@ -196,20 +192,20 @@ impl CutLp {
         )
     }
 
-    /// A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
-    fn add_zero_half_cuts(&mut self, effort: &mut Effort) {
+    /// For the next round. It adds none until the values are close to obeying the plain cuts.
+    pub fn add_zero_half_cuts(&mut self, effort: &mut Effort) {
+        if self.rounds < 2 || !self.is_nearly_feasible() || self.creep >= ZERO_HALF_CREEP {
+            return;
+        }
+        // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
         let tight = violated_at_vertices(&self.digraph, &self.values, self.feeds, -TIGHT);
         let others = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
         effort.spend(60 * tight.len() as u64);
         let is_plain = |row: &&Row| !matches!(row.kind, Kind::Rounded(_));
         let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
         let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
-        let cuts = zero_half::violated_cuts(
-            &others.chain(&tight).collect::<Vec<_>>(),
-            &self.values,
-            most_arcs,
-            effort,
-        );
+        let rows: Vec<_> = others.chain(&tight).collect();
+        let cuts = zero_half::violated_cuts(&rows, &self.values, most_arcs, &mut self.random, effort);
         self.rows.extend(cuts);
     }
 
@@ -239,6 +235,15 @@ impl CutLp {
             .map(|(&cost, arcs)| cost as f64 * (arcs[0] + arcs[1]));
         self.digraph.tolls() + cost.sum::<f64>()
             - self.rows.iter().map(|row| row.dual * row.slack(&self.values)).sum::<f64>()
+    }
+
+    /// For each edge, the duals of the zero-half cuts that hold it.
+    pub fn zero_half_duals(&self) -> Vec<f64> {
+        let mut duals = vec![0.0; self.digraph.costs.len()];
+        for row in self.rows.iter().filter(|row| matches!(row.kind, Kind::Rounded(_))) {
+            row.arcs().iter().for_each(|&arc| duals[arc as usize / 2] += row.dual);
+        }
+        duals
     }
 
     /// Whether the values say much about the optimum.

@@ -28,7 +28,7 @@ const HEAVIEST_ROW: f64 = 4.0;
 const HOPELESS: f64 = 2.0;
 /// The dual side's share of the steps: at first, at least, at least after a branch, and at most.
 const FIRST_SHARE: f64 = 2.0;
-const LEAST_SHARE: f64 = 0.01;
+const LEAST_SHARE: f64 = 0.02;
 const LOOSE_SHARE: f64 = 0.3;
 const MOST_SHARE: f64 = 1e12;
 /// The share follows the ratio of the distances that the sides move, times this.

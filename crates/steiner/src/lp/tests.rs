@@ -8,7 +8,6 @@ use crate::bound::arc;
 use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::shortest_paths;
-use crate::{Settings, Technique};
 use oracle::Case;
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
@@ -63,10 +62,12 @@ fn every_row_holds_for_every_tree_and_zero_half_cuts_halve_the_gap() {
         let (case, graph) = covering(11, 14 + seed as u32 % 9, random);
         let (root, optimum) = (graph.terminals()[0], case.optimum().unwrap());
         let trees: Vec<_> = (0..30).map(|_| random_tree(&graph, root, random)).collect();
-        let all = Settings::default();
-        for (settings, open) in [all, all.without([Technique::ZeroHalf])].into_iter().zip(&mut open) {
-            let (mut relaxation, mut bound) = (CutLp::new(Digraph::new(&graph, root), settings, effort), 0);
+        for (uses_zero_half, open) in [true, false].into_iter().zip(&mut open) {
+            let (mut relaxation, mut bound) = (CutLp::new(Digraph::new(&graph, root), true, effort), 0);
             for _ in 0..25 {
+                if uses_zero_half {
+                    relaxation.add_zero_half_cuts(effort);
+                }
                 relaxation.improve(effort);
                 for row in &relaxation.rows {
                     assert!(trees.iter().all(|tree| row.slack(tree) >= 0.0), "seed {seed}: {row:?}");

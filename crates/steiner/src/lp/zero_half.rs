@@ -8,7 +8,11 @@
 use super::digraph::Arc;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
+use rand::Rng;
 
+/// The elimination is done this often, with each value misjudged by a factor of up to this.
+const PASSES: usize = 3;
+const NOISE: f32 = 5.0;
 /// An arc this close to 0 or 1 is left out of the elimination.
 const NEGLIGIBLE: f32 = 0.002;
 /// Smaller variables than this are not worth eliminating.
@@ -19,12 +23,12 @@ const EXTRA_SLACK: f32 = 0.01;
 /// A sum is dropped once it has this many variables.
 const LONGEST: usize = 100;
 /// A sum is tried if its variables add up to less than this, and its cut kept if it is violated by this much.
-const MOST_VALUE: f32 = 0.9;
+const MOST_VALUE: f32 = 0.75;
 const LEAST_VIOLATION: f64 = 0.1;
 /// Sums of much the same rows give much the same cut, so a row serves in about this many.
 const MOST_USES: usize = 3;
 
-/// Variables are numbered from the largest value down.
+/// Variables are numbered in the order of their elimination.
 type Variable = u32;
 
 #[derive(Clone, Copy)]
@@ -58,34 +62,45 @@ pub(super) fn violated_cuts(
     rows: &[&Row],
     values: &[f64],
     most_arcs: usize,
+    random: &mut impl Rng,
     effort: &mut Effort,
 ) -> Vec<Row> {
-    let mut system = System::new(rows, values);
-    effort.spend(rows.iter().map(|row| 60 + 10 * row.arcs().len() as u64).sum());
-    system.eliminate(effort);
-    let mut sums: Vec<(f32, Vec<usize>)> =
-        system.violated.iter().map(|sum| (sum.value, system.rows_of(sum))).collect();
-    sums.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let (mut uses, mut cuts) = (vec![0; rows.len()], vec![]);
-    for (_, parts) in sums {
-        if parts.iter().map(|&row| uses[row]).sum::<usize>() >= MOST_USES * parts.len() {
-            continue;
-        }
-        parts.iter().for_each(|&row| uses[row] += 1);
-        effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
-        let cut = halve(parts.iter().map(|&row| rows[row]), values);
-        let violation = -cut.slack(values);
-        if violation > LEAST_VIOLATION {
-            cuts.push((violation / (cut.arcs().len() as f64 + 1.0).sqrt(), cut));
+    let variables = variables(rows, values);
+    effort.spend(rows.iter().map(|row| 20 + 3 * row.arcs().len() as u64).sum());
+    let mut cuts = vec![];
+    for _ in 0..PASSES {
+        let mut system = System::new(rows, values, &variables, random, effort);
+        system.eliminate(effort);
+        for parts in system.diverse_sums(rows.len()) {
+            effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
+            let cut = halve(parts.iter().map(|&row| rows[row]), values);
+            let violation = -cut.slack(values);
+            if violation > LEAST_VIOLATION {
+                cuts.push((violation / (cut.arcs().len() as f64 + 1.0).sqrt(), cut));
+            }
         }
     }
-    cuts.sort_by(|a, b| b.0.total_cmp(&a.0));
+    cuts.sort_by(|a, b| b.0.total_cmp(&a.0).then(a.1.fingerprint.cmp(&b.1.fingerprint)));
+    cuts.dedup_by_key(|(_, cut)| cut.fingerprint);
     let mut arcs = 0;
     let fits = |cut: &Row| {
         arcs += cut.arcs().len();
         arcs - cut.arcs().len() <= most_arcs
     };
     cuts.into_iter().map(|(_, cut)| cut).take_while(fits).collect()
+}
+
+/// The fractional arcs, and the slacks of the nearly tight rows that have some, with their values.
+fn variables(rows: &[&Row], values: &[f64]) -> Vec<(f32, Source)> {
+    let distance = |arc: Arc| values[arc as usize].min(1.0 - values[arc as usize]) as f32;
+    let is_fractional = |arc: &Arc| distance(*arc) > NEGLIGIBLE;
+    let arcs = (0..values.len() as Arc).filter(is_fractional).map(|arc| (distance(arc), Source::Arc(arc)));
+    let rows = rows.iter().enumerate().filter(|(_, row)| row.arcs().iter().any(is_fractional));
+    let slacks = rows.filter_map(|(index, row)| {
+        let slack = row.slack(values).max(0.0) as f32;
+        (slack < MOST_SLACK).then_some((slack + EXTRA_SLACK, Source::Slack(index)))
+    });
+    arcs.chain(slacks).collect()
 }
 
 /// Half the sum of the rows, rounded. It is valid whatever the rows and the values are.
@@ -116,19 +131,21 @@ fn is_high(value: f64) -> bool {
 }
 
 impl System {
-    fn new(rows: &[&Row], values: &[f64]) -> Self {
-        let distance = |arc: Arc| values[arc as usize].min(1.0 - values[arc as usize]) as f32;
-        let is_fractional = |arc: &Arc| distance(*arc) > NEGLIGIBLE;
-        let mut variables: Vec<(f32, Source)> = (0..values.len() as Arc)
-            .filter(is_fractional)
-            .map(|arc| (distance(arc), Source::Arc(arc)))
+    fn new(
+        rows: &[&Row],
+        values: &[f64],
+        variables: &[(f32, Source)],
+        random: &mut impl Rng,
+        effort: &mut Effort,
+    ) -> Self {
+        effort.spend(100 * variables.len() as u64);
+        let mut keyed: Vec<_> = variables
+            .iter()
+            .map(|&variable| (variable.0 * random.random_range(1.0..NOISE), variable))
             .collect();
-        for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.arcs().iter().any(is_fractional)) {
-            let slack = row.slack(values).max(0.0) as f32;
-            variables.extend((slack < MOST_SLACK).then_some((slack + EXTRA_SLACK, Source::Slack(index))));
-        }
-        variables.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let (weights, sources): (Vec<f32>, Vec<Source>) = variables.into_iter().unzip();
+        keyed.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+        let (weights, sources): (Vec<f32>, Vec<Source>) =
+            keyed.into_iter().map(|(_, variable)| variable).unzip();
         let mut of_arc = vec![Variable::MAX; values.len()];
         for (variable, source) in (0..).zip(&sources) {
             if let Source::Arc(arc) = *source {
@@ -140,6 +157,7 @@ impl System {
         for slack in 0..system.sources.len() {
             let Source::Slack(index) = system.sources[slack] else { continue };
             let arcs = rows[index].arcs();
+            effort.spend(50 + 6 * arcs.len() as u64);
             let mut all: Vec<Variable> = arcs
                 .iter()
                 .map(|&arc| of_arc[arc as usize])
@@ -154,12 +172,24 @@ impl System {
         system
     }
 
-    fn rows_of(&self, sum: &Sum) -> Vec<usize> {
+    /// The rows of the violated sums, best first, less those that are much like earlier ones.
+    fn diverse_sums(mut self, row_count: usize) -> Vec<Vec<usize>> {
+        self.violated.sort_by(|a, b| a.value.total_cmp(&b.value));
         let row = |&variable: &Variable| match self.sources[variable as usize] {
             Source::Slack(row) => Some(row),
             Source::Arc(_) => None,
         };
-        sum.variables.iter().filter_map(row).collect()
+        let mut uses = vec![0; row_count];
+        let is_new = |parts: &Vec<usize>| {
+            let is_new = parts.iter().map(|&row| uses[row]).sum::<usize>() < MOST_USES * parts.len();
+            parts.iter().for_each(|&row| uses[row] += usize::from(is_new));
+            is_new
+        };
+        self.violated
+            .iter()
+            .map(|sum| sum.variables.iter().filter_map(row).collect())
+            .filter(is_new)
+            .collect()
     }
 
     fn add(&mut self, variables: Vec<Variable>, is_odd: bool) {
