@@ -24,13 +24,16 @@ const LOCAL_SEARCH_WORK: u64 = 600;
 pub struct Rounding {
     settings: Settings,
     calls: usize,
+    next_local_search: usize,
+    /// The local searches in a row that ended far from the best tree.
+    misses: usize,
     pause: u64,
     work_since_search: u64,
 }
 
 impl Rounding {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, calls: 0, pause: FIRST_PAUSE, work_since_search: 0 }
+        Self { settings, calls: 0, next_local_search: 2, misses: 0, pause: FIRST_PAUSE, work_since_search: 0 }
     }
 
     /// To be called after each round of the LP, with the work that it took.
@@ -47,9 +50,13 @@ impl Rounding {
         let Some(mut tree) = follow_values(graph, relaxation, self.calls) else { return };
         effort.spend(PATHS_WORK * graph.edges().len() as u64);
         let uses_heuristics = self.settings.uses(Technique::Heuristics);
-        if uses_heuristics && self.calls.is_multiple_of(2) {
+        if uses_heuristics && self.calls >= self.next_local_search {
             effort.spend(LOCAL_SEARCH_WORK * graph.edges().len() as u64);
             tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
+            // A tree that is twice as far from the LP as the best one says that the next will be no good either.
+            let is_far = tree.cost as f64 + relaxation.saddle_value > 2.0 * held.cutoff() as f64;
+            self.misses = if is_far { self.misses + 1 } else { 0 };
+            self.next_local_search = self.calls + 2 + self.misses;
         }
         held.offer(tree);
         let is_due = self.work_since_search / graph.terminals().len() as u64 > self.pause;

@@ -14,6 +14,9 @@ use std::ops::Range;
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
+/// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
+/// It can hide only cuts that are violated by less than the rest.
+const NEARLY_WHOLE: i32 = WHOLE / 10 * 9;
 /// The most cuts for one sink.
 const MOST_NESTED: usize = 8;
 
@@ -151,8 +154,9 @@ impl<'a> Flow<'a> {
         let mut missing = if self.arrived < enough { WHOLE - self.arrived } else { 0 };
         for inlet in self.inlets.drain(..) {
             let state = &mut self.states[inlet.vertex as usize];
-            let returned = inlet.capacity - std::mem::take(&mut state.room) + std::mem::take(&mut missing);
-            state.excess = state.excess.saturating_add(returned);
+            let taken = inlet.capacity - std::mem::take(&mut state.room);
+            state.excess = state.excess.saturating_add(taken + std::mem::take(&mut missing));
+            state.is_source |= taken >= NEARLY_WHOLE && rows.is_empty();
         }
         self.states[sink as usize].is_source = true;
         rows
