@@ -36,6 +36,7 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [separators](separators.md) | Coupled districts cost the sum of their searches, and small sides shrink to their optima |
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
+| [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |
 | [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |
 | [search-ablation](search-ablation.md) | What each part of the search buys |
