@@ -102,9 +102,9 @@ impl Reduction {
                 extend(piece, dual.flatten(), DEEP, run);
                 apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
             }
-            Self::SmallSides => sides::reduce(piece, SMALL_SIDES, run),
-            Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES, run),
-            Self::LargeSides => sides::reduce(piece, LARGE_SIDES, run),
+            Self::SmallSides => sides::reduce(piece, SMALL_SIDES.within(piece.network.edge_count()), run),
+            Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES.within(piece.network.edge_count()), run),
+            Self::LargeSides => sides::reduce(piece, LARGE_SIDES.within(piece.network.edge_count()), run),
         }
         // A race that goes on needs the network to stay as it is.
         if piece.race.is_none() {

@@ -15,8 +15,10 @@ use crate::separator::{Side, SideSize, sides};
 use crate::share::share_out;
 use std::hash::BuildHasher;
 
-/// The waiting method's forecast may be this many times too low. A side gets that many times its share of it.
-const ALLOWANCE: f64 = 8.0;
+/// A side gets this many times its share of the waiting method's forecast.
+const ALLOWANCE: f64 = 4.0;
+/// What sides save of that forecast counts this many times, since it would be lost, and a root's forecast is low.
+const EAGERNESS: f64 = 8.0;
 
 pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
     let Some((graph, tree)) = piece.snapshot() else { return };
@@ -53,7 +55,7 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
     }
     let saving = run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
-    if piece.race.as_ref().is_some_and(|race| ALLOWANCE * saving <= race.stake() as f64) {
+    if piece.race.as_ref().is_some_and(|race| EAGERNESS * saving <= race.stake() as f64) {
         return;
     }
     piece.leave_race();
@@ -111,7 +113,13 @@ mod tests {
             let (mut case, graph) = districts(3 + seed as u32 % 2, 8 - seed as u32 % 2, 1..=3, seed);
             let optimum = case.optimum().unwrap();
             let mut piece = start(&graph, seed);
-            with_run(|run| reduce(&mut piece, SideSize { edges: 64, cases: 52, least_edges: 0 }, run));
+            with_run(|run| {
+                reduce(
+                    &mut piece,
+                    SideSize { edges: graph.edges().len() / 2, cases: 52, least_edges: 0 },
+                    run,
+                )
+            });
             let network = &piece.network;
             case.edges = network.edges().map(|(_, wire)| (wire.ends[0], wire.ends[1], wire.cost)).collect();
             case.terminals = network.terminals().collect();

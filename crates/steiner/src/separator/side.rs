@@ -27,6 +27,13 @@ pub(crate) struct SideSize {
     pub cases: usize,
 }
 
+impl SideSize {
+    /// For a graph with this many edges. A larger share of it is better solved as a region, which needs fewer cases.
+    pub fn within(self, edges: usize) -> Self {
+        Self { edges: self.edges.min(edges / 4), ..self }
+    }
+}
+
 /// There are terminals both in it and out of it, apart from its boundary.
 pub(crate) struct Side(Region);
 
@@ -37,12 +44,12 @@ pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort
     let (mut is_tried, mut is_taken) = (is_met.clone(), vec![false; graph.edges().len()]);
     let (mut centres, mut sides) = (graph.terminals().to_vec(), Vec::new());
     centres.shuffle(random);
-    let reach = size.edges.min(graph.edges().len() / 2);
     for centre in centres {
-        if is_tried[centre as usize] || !effort.spend(20 * reach as u64 + std::mem::take(&mut flow.work)) {
+        if is_tried[centre as usize] || !effort.spend(20 * size.edges as u64 + std::mem::take(&mut flow.work))
+        {
             continue;
         }
-        let (inner, rim) = ball(graph, centre, reach, &mut is_met);
+        let (inner, rim) = ball(graph, centre, size.edges, &mut is_met);
         let seeds = rim.into_iter().map(Seed::Sink).chain(inner.iter().copied().map(Seed::Source));
         let side = flow.cuts(seeds, width).into_iter().rev().find_map(|behind| {
             let around = behind.iter().flat_map(|&vertex| graph.neighbours(vertex));
