@@ -59,13 +59,13 @@ Cuts with many cheap arcs made a node of one tiers kernel five times dearer and 
 
 A tree's non-terminals can be ordered so that each overlaps an earlier one, which bounds their number
 (`proof/src/search/count.rs`). On hypercubes the LP uses fewer than that. The bound is one more row, with its own multiplier at each
-node, and is dropped where it is slack.
+node, and is dropped where the LP is far above it. Dropping it wherever it was slack lost it for subtrees that needed it.
 
 | | Without | With |
 |---|---|---|
 | hc8p | 0.6% done after 65,000 nodes | 4,000 nodes, 0.6 s |
 | hc9u | open in the tables that we could find | its root bound is the best tree's 292: 0.2 s, verified |
-| hc9p | | finds the optimum, but is about 5% done after ten minutes |
+| hc9p | | not proved: the optimum is found, and 1.8 million nodes in 350 s are about 5% of the tree |
 
 It does nothing for districts, where the LP uses far more hubs than overlaps alone demand. Branching on the count was not built.
 

@@ -10,6 +10,9 @@ use search::Decision;
 /// In place of a column's index.
 pub(super) const NONE: u32 = u32::MAX;
 
+/// The row that counts vertices is dropped if the LP uses this many more.
+const SLACK_COUNT: f32 = 3.0;
+
 /// An undecided vertex, or a dear arc.
 #[derive(Clone, Copy)]
 pub(super) struct Column {
@@ -119,9 +122,11 @@ impl Residual {
         self.columns[..self.vertices].iter().map(|column| (column.name, column.share))
     }
 
-    /// Decisions mostly raise the number of vertices that the LP uses, so a count that is slack is of no more use.
+    /// Decisions mostly raise the number of vertices that the LP uses, so a count that is far below is of no more use.
     pub fn drop_slack_count(&mut self) {
-        self.lacking = if self.count_multiplier > 0.0 { self.lacking } else { 0 };
+        if self.shares().map(|(_, share)| share).sum::<f32>() > self.lacking as f32 + SLACK_COUNT {
+            self.lacking = 0;
+        }
     }
 
     /// False if the decision contradicts what is known.
