@@ -51,6 +51,14 @@ Nodes, and all counted work in seconds, on one thread:
 | G201, a sparse map that it does not suit | 0.54 | 0.56 |
 | Mean of 32 files | 0.88 | 0.82 |
 
+What is left to gain was measured later, with the optimum given by `--start` and weighting off:
+
+| Nodes | lease-360 | noisy-300 | entangled-420 | radio-440 | tiers-340 |
+|---|---|---|---|---|---|
+| Without weighting | 8,214 | 11,099 | 20,358 | 11,345 | 5,795 |
+| With it | 7,021 | 6,965 | 15,715 | 9,378 | 5,833 |
+| With the optimum given | 7,021 | 4,461 | 15,715 | 10,619 | 5,461 |
+
 So it is insurance against a bad early dive more than a gain in the mean: the searches find good trees themselves.
 
 ## Rounding and dives

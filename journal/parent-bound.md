@@ -38,6 +38,8 @@ The checker needs no new rule. A price is a layer whose sink is its vertex, and 
 **Where it loses.** With 12 edges at a vertex (i320-315) its gap is half as large again as the flow's, and its tree about 500 times
 the size, with nodes 50 times cheaper. When it always started first, the race often kept it, and i320-315 and i640-113 took
 several times as long. So it goes first only above 20 edges at a vertex, and not at all if it underrates the best tree by half a hub.
+On a sparse graph of 42 vertices that passed that test, it branched for 27 s on vertices that its cycles made it indifferent to.
+So dual ascent is tried at its nodes too, with a sixteenth of the work, and more while it closes them.
 
 **Not tried.** Shrinking the graph below the root and branching on the number of hubs, since the node's cost was the trouble.
 Rows against cycles of two would close some of the gap on sparser graphs.

@@ -30,10 +30,11 @@ pub(crate) use engine::{Engine, Searcher};
 pub(crate) use improver::Improver;
 
 use crate::bitmap;
-use crate::bound::dual_ascent::dual_ascent;
+use crate::bound::dual_ascent::{dual_ascent, noted_dual_ascent};
+use crate::bound::subgraph::Status;
 use crate::bound::{flow::Flow, star::Stars};
 use crate::evidence::{Auditor, Notes};
-use crate::graph::{EdgeId, Graph};
+use crate::graph::{Edge, EdgeId, Graph, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::race::Size;
 use crate::settings::{Settings, Technique};
@@ -105,6 +106,24 @@ impl Part {
         let Some(guided) = dual.and_then(|dual| heuristic::follow_dual(graph, &dual)) else { return 0 };
         self.offer(&heuristic::local_search(graph, guided, &stop).vertices(graph), context);
         2 * heuristic::local_search_work(graph)
+    }
+
+    /// The bound of dual ascent on a node, which is exact once all is decided, and its work.
+    fn ascend(
+        &self,
+        statuses: &[Status],
+        root: Vertex,
+        stop: &dyn Fn() -> bool,
+        notes: &Notes,
+    ) -> (Cost, u64) {
+        let is_left = |edge: &Edge| edge.ends.iter().all(|&end| statuses[end as usize] != Status::Out);
+        let required =
+            (0..).zip(statuses).filter(|&(_, &status)| status == Status::In).map(|(vertex, _)| vertex);
+        let edges = self.graph.edges().iter().copied().filter(is_left).collect();
+        let dual =
+            noted_dual_ascent(&Graph::new(statuses.len(), edges, required.collect()), root, stop, notes);
+        let (bound, work) = dual.map_or((Cost::MAX, 0), |dual| (dual.bound, dual.work));
+        (bound, work + 30 * self.graph.edges().len() as u64)
     }
 
     pub(crate) fn settings(&self) -> Settings {

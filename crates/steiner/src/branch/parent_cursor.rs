@@ -19,6 +19,8 @@ const CALM: f32 = 0.005;
 const MOST_WARMING_RUNS: usize = 40;
 /// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
 const WHOLE: f32 = 0.5;
+/// The search does this many times the work of the ascents that fail.
+const PATIENCE: u64 = 16;
 
 pub struct ParentCursor {
     part: Arc<Part>,
@@ -34,6 +36,8 @@ pub struct ParentCursor {
     ancestors: Hints<Family>,
     family: Family,
     scores: Vec<(f32, Vertex)>,
+    /// The work at which dual ascent may be tried again.
+    next_ascent: u64,
     other_work: u64,
 }
 
@@ -67,6 +71,7 @@ impl ParentCursor {
             ancestors: Hints::default(),
             family: Family::default(),
             scores: Vec::new(),
+            next_ascent: PATIENCE * 1000 * part.graph.edges().len() as u64,
             other_work: 100 * part.graph.edges().len() as u64,
             model,
             part,
@@ -159,6 +164,9 @@ impl ParentCursor {
         if self.point.free().map(|(_, share)| share.min(1.0 - share)).sum::<f32>() < WHOLE {
             self.offer(context);
         }
+        if self.closes_by_ascent(context) {
+            return Expansion::Closed;
+        }
         let threshold = self.for_deducing(threshold);
         for (lane, child) in (out..).zip(&mut self.family.children) {
             child.copy_from(&self.point);
@@ -171,13 +179,30 @@ impl ParentCursor {
         Expansion::Split(self.lookahead.tried[out + 1])
     }
 
+    /// Dual ascent sees the cycles that this bound does not. It is tried at every node for as long as that pays.
+    fn closes_by_ascent(&mut self, context: &dyn Context) -> bool {
+        if self.work() < self.next_ascent || !self.part.settings.uses(Technique::DualAscent) {
+            return false;
+        }
+        let (statuses, stop) = (&self.point.statuses, &|| context.interrupted());
+        let (bound, work) = self.part.ascend(statuses, self.model.root, stop, &self.notes);
+        let is_closed = bound >= self.part.closing_bound(context.cutoff());
+        self.other_work += work;
+        // One that closes a node earns some more tries.
+        self.next_ascent = if is_closed {
+            self.next_ascent.saturating_sub(4 * PATIENCE * work)
+        } else {
+            self.next_ascent + PATIENCE * work
+        };
+        is_closed
+    }
+
     /// All is decided, so the best tree spans what is in.
     fn close_leaf(&mut self, context: &mut dyn Context) -> Expansion {
         self.offer(context);
-        let graph = &self.part.graph;
-        let inside: Vec<bool> = self.point.statuses.iter().map(|&status| status == Status::In).collect();
-        let is_left = |edge| graph.edges()[edge as usize].ends.iter().all(|&end| inside[end as usize]);
-        self.notes.spanning_tree(graph, is_left, &inside, self.model.root);
+        if self.notes.are_wanted() {
+            self.part.ascend(&self.point.statuses, self.model.root, &|| false, &self.notes);
+        }
         Expansion::Closed
     }
 

@@ -1,13 +1,12 @@
 //! The current node of a search on the cover bound, and what its ancestors left for their children.
 
 use crate::bound::cover::{Lookahead, Model, Probe, Residual};
-use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
 use crate::branch::Part;
 use crate::branch::hints::Hints;
 use crate::evidence::{Notes, problem_of};
-use crate::graph::{Edge, Graph, Vertex};
+use crate::graph::Vertex;
 use crate::settings::Technique;
 use search::{Context, Cost, Decision};
 use std::sync::Arc;
@@ -272,13 +271,8 @@ impl Node {
     }
 
     fn ascend(&mut self, stop: &dyn Fn() -> bool) -> Cost {
-        let (graph, vertices) = (&self.part.graph, self.part.graph.vertex_count());
-        let is_left = |edge: &Edge| edge.ends.iter().all(|&end| self.status(end) != Status::Out);
-        let required = (0..vertices as Vertex).filter(|&vertex| self.status(vertex) == Status::In);
-        let left =
-            Graph::new(vertices, graph.edges().iter().copied().filter(is_left).collect(), required.collect());
-        let dual = noted_dual_ascent(&left, self.model.root, stop, &self.notes);
-        self.other_work += 30 * graph.edges().len() as u64 + dual.as_ref().map_or(0, |dual| dual.work);
-        dual.map_or(Cost::MAX, |dual| dual.bound)
+        let (bound, work) = self.part.ascend(&self.residual.statuses, self.model.root, stop, &self.notes);
+        self.other_work += work;
+        bound
     }
 }
