@@ -19,17 +19,26 @@ in it has no known forest at that cost, one case is solved that would raise it, 
    the two close. That edge costs at least the bottleneck between the boundary vertices. At a flat rate this is exact.
 2. **The case that asks least is solved**, of those whose best known tree would suffice if it were optimal. Known trees are mended to fit a new case first.
 3. **Ties go to known forests.** A crossing that cannot really be had is then never chosen twice, and needs no proof that it cannot.
-4. **Only a representative set is joined**: 2^(k-1) crossings of k terminals (Bodlaender, Cygan, Kratsch and Nederlof 2015).
+4. **Only a representative set is joined**: 2^(k-1) crossings of k terminals, or 3^k / 2 of other vertices (Bodlaender, Cygan, Kratsch and Nederlof 2015).
 
 A district with 52 cases took about 13 searches, one with 877 about 15, and flat-rate ones with 4,140 took 1 to 6. The forecast takes 2.5 times the fourth root.
 
-@TABLE@
+| At 749fcc2 | With both | With neither |
+|---|---|---|
+| `shared-78`, `-105`, `-126` | 0.09, 0.11, 0.20 | 0.58, 4.0, 16 |
+| `trunks-66`, `-87`, `-111` | 0.10, 0.10, 0.39 | 0.11, 0.18, 0.69 |
+| A chain of twelve districts | 0.36 | over 20 |
+| A ring of five that one exchange feeds | 0.14 | over 20 |
+| A tree of seven, with 6 to 8 towns on each border | 0.85 | 9.9 |
+| Two sparse districts on three vertices | 15 | over 20 |
+
+Five relabellings of five such maps stayed within a factor of 1.9. Three threads gained only 17% on a ring of four districts, since most cases depend on the one before.
 
 | Design | Widest boundary | A ring of four districts, with 8 and with 10 shared towns each |
 |---|---|---|
 | A bound for each case, passed down the lattice of partitions; every pair of crossings joined (ef36595) | 8 | 9.0, nearly all of it in joins; unproved |
-| The same with representative sets (0ff8aaa) | 8 | 2.2; unproved |
-| Bounds on crossings straight from the solved cases, with no list of pairs | 11 | **0.6; 0.6** |
+| The same with representative sets (a4ef572) | 8 | 2.2; unproved |
+| Bounds on crossings straight from the solved cases, with no list of pairs (b24f900) | 11 | **0.6; 0.6** |
 
 The first two also needed an exchange argument to drop crossings, and the last is a plain lower bound. The first row was timed with the star bound
 alone, like the second; the last also has the cover bound.
@@ -61,12 +70,15 @@ forests is deleted, and one in all is contracted. A forest is not needed if anot
 | 53 to 203 cases, 128 to 255 edges | 22 | 45% | 2,100 |
 
 So there are three passes, behind four, five and six terminals, each with a least size. They take track2-198 from 13,775 edges to under 3,000, and it is proved in 11 to 18 s.
-SCIP-Jack needs 96. A pass that has not run is judged by the best yield of the one below; judged by the last yield, it starved, and the file was unproved in 40 s.
+SCIP-Jack needs 96. Without them it was unproved in 30 s, until the cut LP got stronger; at 749fcc2 it takes 14 s with them and 15 without. A pass that has not run is judged by the best yield of the one below; judged by the last yield, it starved, and the file was unproved in 40 s.
 
 On fibre maps the LP is cheaper than the sides: before it they cost 15%, and after its first turn nothing that could be measured. But a reduction that ends the race is charged with the
 LP's root, and then came so late that track2-198 was unproved in 30 s. So sides are solved *beside* the race, which ends only if they found enough.
 
+A side may have at most a quarter of the edges. With half, 8 s went on solving every case of a district that `regions` had in hand.
+
 They do little for fnl4461fst (4%, 4% and 13% of the edges) and nothing for track2-124, whose narrowest balanced cut has eight non-terminals and whose halves take 5 s a case.
+Both are unproved in a minute, with or without.
 
 ## Does presolve wreck separators?
 
@@ -90,5 +102,6 @@ with walks that make it join as much. Why: an optimum's own forest can then be s
 - **A fleet does not share the cases.** One machine's threads do: a case in hand is taken to confirm its best tree, and the next is chosen as if it had. A fleet could do the same with no new trust.
   A solved case is a fact about the part (region, partition, bound, tree), and merges in any order; any peer can rebuild the tables from those, and the cuts would be in the plan. Until then a very long
   case runs on one thread of one peer, and is lost with it.
+- **The race can drop the regions too soon.** A search that underestimates its tree is shared, and the tables are lost. That happened to the two sparse districts above on three threads.
 - **Boundaries of over eleven vertices** are cut only within cases, or after branching.
 - A case's solver starts afresh. It knows neither which bound won the last case, nor the cases that an inner cut has solved before.
