@@ -20,7 +20,7 @@ All times are real single runs, on one thread of a loaded machine, where they sw
 | li-reach150 | 180 s | 2.6 s | 2.2 s |
 | cg1000-reach300 | 362 s | 18 s | 10 s |
 | poa1000-reach300 | unproved | 71 s | 28 to 45 s |
-| cg-reach200 | unproved | gap of 0.1% at 100 s | 79 s to over 130 s, by seed |
+| cg-reach200 | unproved | gap of 0.1% at 100 s | 70, 94 and 119 s with three seeds |
 
 The last two have the optima 10,011,164,578 and 60,023,229,623, by Gridwise's word alone.
 wrp3-66 went from 9.4 s to 5.0 s, and wrp3-83 from over 10 s to 6.0 s. `fibre` and `pace` moved by less than the noise.
@@ -68,8 +68,10 @@ neighbours of one.
 
 ## Still slow
 
-- On cg-reach200 the separate places multiply: some 25 nodes, each of which solves the whole city again. The time then
-  depends on whether the schedule gives up that search for a fresh presolve.
+- On cg-reach200 the separate places multiply: some 25 nodes, each of which solves the whole city again. A run that
+  keeps its search takes 68 to 97 s. But the first dive overrates the tree, and about half the runs give the search up for
+  a fresh presolve that removes 6% at best. Those take 94 s to over 130 s. A root that must settle eight times more closely
+  did not cure that (68, 73 and over 115 s).
 - Where a drop costs less than the way across its group (30,000 against a reach of 25,000), sites are not leaves and may
   be bridges. Such a file of 1,000 sites had a gap of 0.3% at 25 s. Seven other variants took 3 to 11 s: no site with
   one corner, drops priced by length, 100 wide groups, 5,000 narrow ones.
