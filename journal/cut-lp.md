@@ -83,6 +83,15 @@ round could afford only 60 steps. Figures are counted work, of which 10^9 is a s
 We expected most of the last one. But the duals leave no reduced cost on most idle arcs, so there is little to add up
 along a subtree. That is what suggested the discount, which makes them leave some.
 
+Whole runs, in seconds, with the scheduler and the zero-half cuts as well. The two rows were not timed side by side.
+
+| | `G103` | `rt04` | `rt05` | `alut2625` | `alue7065` | `lin28` | `lin32` | `lin36` | `lin37` |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 42 | 30 | 76 | 105 | 11 | 5.5 | 39 | 28 | over 300 |
+| After | 6.9 | 9.3 | 37 | 40 | 5.0 | 2.7 | 15 | 39 | 47 |
+
+`lin36` is proved by the program over subsets, which now shares its time with an LP that does not get there.
+
 ## Branching
 
 - **When.** The bound lags far behind the LP's optimum, so a bound that stalls says little. The Lagrangian at the

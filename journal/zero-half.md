@@ -39,15 +39,16 @@ The figures are the LP's value on the kernel of `fnl4461fst` after 2.8 × 10^9 u
 
 - **Only while the LP is slow.** Where the plain LP is tight the cuts only cost time: `rt04` went from 9 to 15 s. They are now
   sought only when two rounds have closed less than 30% of the gap, and it takes 10 s.
-- **A budget of arcs for each round.** Sums of sums reach a thousand entries, and on `towers` they grew to ten times the
+- **A budget of arcs for each round.** Sums of sums reach a thousand entries, and on `towers` they grew to several times the
   rest of the LP. Leaving long rows out of the sums was simpler, but `w13c29` needs them.
 - **Their duals choose the branch.** Most fractional vertices are ties, and a cut there has no dual. With the duals in a
   vertex's stake, `fnl4461fst` took 40 s (without `sides`, `regions` and `subsets`); without them it was unproved in 55 s.
 
 ## What they do not mend
 
-`track2-124` keeps its gap of one terminal's cost, however long the sums may be. `blocks-420` keeps most of its gap.
-On `towers` they close about half, which only pays for the dearer rounds.
+`track2-124` keeps its gap of one terminal's cost, however long the sums may be. We guessed that its stars of four
+terminals called for thirds, but the same elimination modulo three did no better. `blocks-420` keeps most of its gap too.
+On `towers` the cuts can cost more than they gain: `towers-900` went from 8 to 2 s, but `towers-600` from 5 to 8 s or more.
 
 ## The checker's rule
 
