@@ -30,6 +30,8 @@ pub struct Sweeper {
     penalties: Vec<f32>,
     runs: Vec<Run>,
     reduced: Vec<f32>,
+    /// The part of the columns that have a share at the start.
+    in_use: f32,
 }
 
 /// Consecutive rows of one shape.
@@ -94,6 +96,8 @@ impl Sweeper {
 
     #[inline(always)]
     fn load_columns<S: Simd>(&mut self, simd: S, residual: &Residual, decided: &[[Mask; 2]], length: f32) {
+        let used = residual.columns.iter().filter(|column| column.share > 0.0).count();
+        self.in_use = used as f32 / residual.columns.len().max(1) as f32;
         self.shares.resize(residual.columns.len(), Lanes::default());
         self.targets.resize(residual.columns.len(), Lanes::default());
         for (index, (column, &[out, inside])) in residual.columns.iter().zip(decided).enumerate() {
@@ -118,6 +122,7 @@ impl Sweeper {
                 multipliers: &mut self.multipliers[row..row + rows],
                 targets: &mut self.targets,
                 length,
+                in_use: self.in_use,
             };
             // The common shapes get loops of their own, which are unrolled.
             match (width, has_member) {
@@ -170,6 +175,7 @@ struct Block<'a> {
     multipliers: &'a mut [Lanes],
     targets: &'a mut [Lanes],
     length: f32,
+    in_use: f32,
 }
 
 impl Block<'_> {
@@ -180,9 +186,9 @@ impl Block<'_> {
     fn project<S: Simd>(&mut self, simd: S, width: usize, has_member: bool) {
         let (zero, one, length) =
             (Wide::splat(simd, 0.0), Wide::splat(simd, 1.0), Wide::splat(simd, self.length));
-        // Most targets of a long row are below 0, where they do not resist.
-        let stiffness = (width * width.min(3)) as f32;
-        let stride = Wide::splat(simd, 1.0 / (self.length * stiffness.sqrt()));
+        // Targets below 0 do not resist, and in a long row those are often the most.
+        let stiffness = ((width * width.min(3)) as f32).sqrt().max(self.in_use * width as f32);
+        let stride = Wide::splat(simd, 1.0 / (self.length * stiffness));
         // Iterator adaptors are not always inlined, and then the loop takes half as long again.
         for row in 0..self.penalties.len() {
             let (penalty, multiplier) = (self.penalties[row], &mut self.multipliers[row]);

@@ -134,3 +134,22 @@ fn no_lane_overrates_a_tree_or_loses_one_and_the_checker_follows_each() {
     (0..2500).for_each(|seed| dive(seed, &mut seen));
     assert!(seen.values().all(|&count| count > 50), "{seen:?}");
 }
+
+/// Every column is in use there, so a stride that suits a long row of idle ones would swing for ever.
+#[test]
+fn counting_closes_the_gap_on_a_large_hypercube() {
+    let ends = (0..1024u32).flat_map(|from| (0..10).map(move |bit| [from, from | 1 << bit]));
+    let edges = ends.filter(|ends| ends[0] != ends[1]).map(|ends| Edge { ends, cost: 1 }).collect();
+    let graph = Graph::new(1024, edges, (0..1024u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
+    let model = Model::fitted(&graph, &[true; 1024], &Notes::default(), &|| false);
+    let mut residual = Residual::new(&model, &graph, problem_of(&graph).least_non_terminals() as u32);
+    assert!(residual.shrink(&model, &mut Vec::new(), &Notes::default()));
+    let (mut lookahead, mut probe) = (Lookahead::new(model.typical_price), Probe::default());
+    for _ in 0..8 {
+        // The lanes after the candidate's work on the node itself.
+        lookahead.run(&residual, 1);
+        lookahead.probe(2, &residual, None, &mut probe);
+        residual.follow(&probe);
+    }
+    assert!(lookahead.tried().iter().all(|child| model.scale.undo(child.bound) == 575));
+}
