@@ -69,7 +69,8 @@ def bad_input_is_refused(bench, _):
 
 def a_time_limit_leaves_valid_bounds(bench, _):
     file = bench.put("hc8u.stp", instances.hypercube(8).text())
-    stopped = bench.run("solve", file, "--json", "--threads", 1, "--time-limit", 1)
+    # Counting would prove it at the root.
+    stopped = bench.run("solve", file, "--json", "--threads", 1, "--time-limit", 1, "--without", "counting")
     in_time = stopped.code == 3 and stopped.answer.get("status") == "time_limit" and stopped.seconds < 6
     bench.expect(
         in_time and stopped.answer["lower_bound"] <= 148 <= stopped.answer["cost"], "time limit", stopped

@@ -84,7 +84,7 @@ def mistakes_are_refused(bench, peers):
 
 def an_easy_job_passes_a_hard_one(bench, peers, instance):
     peers[0].process.send_signal(signal.SIGSTOP)
-    sent = bench.ask(peers, "submit", bench.put("hc9u.stp", instances.hypercube(9).text()))
+    sent = bench.ask(peers, "submit", bench.put("hc11u.stp", instances.hypercube(11).text()))
     bench.expect(sent.code == 0 and sent.seconds < 20, "a submission passes over a frozen peer", sent)
     easy = bench.ask(peers, "submit", bench.put("easy.stp", instance.text()), "--wait", "--certify")
     bench.expect(easy.proves(instance) and easy.seconds < 40, "an easy job passes a hard one", easy)

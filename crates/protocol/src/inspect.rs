@@ -12,6 +12,7 @@ use search::{Cost, Trie};
 pub struct Stored {
     pub file: BlobId,
     pub cost: Cost,
+    pub unrounded: Option<search::Unrounded>,
     pub end: Option<Status>,
 }
 
@@ -19,7 +20,8 @@ pub struct Stored {
 pub fn job_record(bytes: &[u8]) -> Option<Stored> {
     let record: JobRecord = unseal(bytes)?;
     let mark = record.verdict.mark();
-    Some(Stored { file: record.spec.file, cost: mark.cost, end: mark.end.map(|end| end.status()) })
+    let end = mark.end.map(|end| end.status());
+    Some(Stored { file: record.spec.file, cost: mark.cost, unrounded: mark.unrounded, end })
 }
 
 /// The plan that a record of ledgers needs, and a fingerprint of what they hold. `None` if it is damaged.

@@ -278,7 +278,7 @@ impl<'a> Run<'a> {
             && (self.checks.durability.saw_damage || !all_are_up)
             && self.operator.look(&mut self.world)
         {
-            lost_disks.recovering();
+            lost_disks.recovering(&self.clients.jobs, &self.world);
         }
     }
 

@@ -63,7 +63,7 @@ fn sites_needed(world: &World) -> usize {
 }
 
 /// The job's record, if the disk has it and its file, both intact.
-fn held(machine: usize, job: JobId, world: &World) -> Option<inspect::Stored> {
+pub(super) fn held(machine: usize, job: JobId, world: &World) -> Option<inspect::Stored> {
     let disk = &world.machines[machine].disk;
     let stored = inspect::job_record(disk.get(Key::Job(job))?)?;
     let has_file = || disk.get(Key::File(job)).is_some_and(|file| BlobId::of(file) == stored.file);

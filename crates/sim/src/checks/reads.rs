@@ -6,6 +6,7 @@ use super::{Checked, Promise::NeverWorse, require};
 use crate::clients::{Ask, Call, Job};
 use crate::workload::unrounded;
 use crate::world::World;
+use protocol::inspect::Stored;
 use protocol::{Acknowledged, JobView, Reply, Status, Time};
 use search::Cost;
 use std::collections::BTreeMap;
@@ -60,7 +61,8 @@ impl Reads {
             if now.follows(&earlier) || (of != call.job && now.keeps_tree_of(&earlier)) {
                 continue;
             }
-            require(self.lost_disks.may_have_forgotten(asked), NeverWorse, || {
+            let has_it = |stored: &_| Shown::stored(stored).follows(&earlier);
+            require(self.lost_disks.may_have_forgotten(&jobs[of], asked, has_it), NeverWorse, || {
                 format!("{call:?} was shown {now:?}, after {earlier:?} at {given:.3?}")
             })?;
             self.back_after_lost_disks += 1;
@@ -68,7 +70,8 @@ impl Reads {
         // Such an answer is not acknowledged. It must not go back itself, but binds no later one.
         // And one that has been forgotten within the limit is promised again once it is shown again.
         let binds = |(asked, _, earlier): &(_, _, Shown)| {
-            *earlier == now && !self.lost_disks.may_have_forgotten(*asked)
+            let has_it = |stored: &_| Shown::stored(stored).follows(earlier);
+            *earlier == now && !self.lost_disks.may_have_forgotten(job, *asked, has_it)
         };
         let shown = self.shown.entry(call.job).or_default();
         if !lacks_quorum && !shown.iter().any(binds) {
@@ -85,6 +88,11 @@ impl Shown {
         let shown = view.cheapest.as_ref();
         let unrounded = shown.map_or(Cost::MAX, |tree| unrounded(tree.cost, &tree.bytes));
         Self { cost, unrounded, status: view.status }
+    }
+
+    fn stored(stored: &Stored) -> Self {
+        let unrounded = stored.unrounded.map_or(Cost::MAX, |cost| cost.0[3]);
+        Self { cost: stored.cost, unrounded, status: stored.end.unwrap_or(Status::Running) }
     }
 
     fn keeps_tree_of(&self, earlier: &Self) -> bool {
