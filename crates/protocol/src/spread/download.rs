@@ -72,6 +72,10 @@ impl Downloads {
         }
     }
 
+    pub fn has_source(&self, job: JobId, blob: BlobId) -> bool {
+        self.active.get(&(job, blob)).is_some_and(|download| !download.sources.is_empty())
+    }
+
     pub fn set_can_wait(&mut self, job: JobId, blob: BlobId, can_wait: bool) {
         let key = (job, blob);
         let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };

@@ -28,6 +28,10 @@ impl Files {
         self.downloads.offer(job, plan, from, out);
     }
 
+    pub(super) fn is_fetching(&self, job: JobId, plan: BlobId) -> bool {
+        self.downloads.has_source(job, plan)
+    }
+
     pub fn serve_chunk(&mut self, to: PeerId, job: &mut Job, blob: BlobId, index: u32, out: &mut Outbox) {
         let bytes = if blob == job.spec.file {
             job.file.need_bytes(out);

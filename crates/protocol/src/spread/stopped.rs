@@ -56,6 +56,12 @@ impl Stopped {
         out: &Outbox,
     ) {
         let offer = KeptOffer::of(&ledgers);
+        // A greater plan is waited for only while somebody offers it, since its last copy may be lost.
+        if job.kept.awaited_plan().is_some_and(|plan| {
+            plan.id != offer.plan.id && plan > offer.plan && files.is_fetching(job.id, plan.id)
+        }) {
+            return;
+        }
         if job.kept.on_ledgers(ledgers) && job.kept.wanted_plan() == Some(offer.plan.id) {
             self.on_offer(from, offer, job, files, out);
         }

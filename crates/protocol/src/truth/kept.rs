@@ -4,7 +4,7 @@
 //! somebody needs it, written back if it has grown, and let go again.
 
 use super::Checkpoint;
-use crate::base::message::KeptOffer;
+use crate::base::message::{KeptOffer, PlanOffer};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
 use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, MAX_BLOB_BYTES, Time};
@@ -111,7 +111,11 @@ impl Kept {
     }
 
     pub fn wanted_plan(&self) -> Option<BlobId> {
-        self.planless.as_ref().map(|ledgers| ledgers.plan.id)
+        self.awaited_plan().map(|plan| plan.id)
+    }
+
+    pub fn awaited_plan(&self) -> Option<PlanOffer> {
+        self.planless.as_ref().map(|ledgers| ledgers.plan)
     }
 
     pub fn on_plan(&mut self, id: BlobId, plan: Bytes, out: &Outbox) {
@@ -194,7 +198,8 @@ impl Kept {
                 held.ledgers.merge(ledgers);
                 self.renew_offer();
             }
-            (_, Some(planless)) => planless.merge(ledgers),
+            (_, Some(planless)) if planless.plan.id == ledgers.plan.id => planless.merge(ledgers),
+            // Without their plan, even the ledgers of a greater one are of no use.
             (_, planless) => *planless = Some(ledgers),
         }
     }
@@ -208,5 +213,18 @@ impl Kept {
         if self.stage == Stage::InMemory {
             self.offer = self.progress.as_ref().map(|held| KeptOffer::of(&held.ledgers));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ledgers_whose_plan_is_lost_give_way_to_those_of_a_lesser_plan() {
+        let ledgers = |work: u8| Snapshot::of(PlanOffer { work, id: BlobId::of(&[work]) }, [].into_iter());
+        let mut kept = Kept { stage: Stage::InMemory, ..Kept::default() };
+        assert!(kept.on_ledgers(ledgers(2)) && kept.on_ledgers(ledgers(1)));
+        assert_eq!(kept.wanted_plan(), Some(ledgers(1).plan.id));
     }
 }
