@@ -82,7 +82,11 @@ impl Handover {
 
     /// Whether it can go on, now that these are the epochs. Otherwise it must begin again, or is not needed.
     pub fn fits(&self, epochs: &Epochs) -> bool {
-        epochs.is_pending(&self.target) && (!self.is_sealing() || epochs.before(&self.target) == self.earlier)
+        // A recovery reads every survivor, so it loses nothing if a rival takes over from some earlier epochs.
+        let is_covered = |earlier: BTreeSet<Epoch>| {
+            earlier == self.earlier || (self.is_recovery() && earlier.is_subset(&self.earlier))
+        };
+        epochs.is_pending(&self.target) && (!self.is_sealing() || is_covered(epochs.before(&self.target)))
     }
 
     /// The keepers that this phase needs to hear from, if those that are `present` answer.
@@ -241,4 +245,22 @@ pub fn has_disk(present: &[Process], keeper: &Process) -> bool {
 
 pub fn is_displaced(present: &[Process], keeper: &Process) -> bool {
     present.iter().any(|one| one.peer == keeper.peer && one.identity != keeper.identity)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovery_goes_on_when_a_rival_takes_over_the_founding_that_needed_none() {
+        let [live, lost] = [[1, 1, 0], [0, 2, 2]].map(|shape| Epoch::first(Epoch::keepers_for_test(shape)));
+        let survivors = live.keepers().to_vec();
+        let target = live.next(live.foundings() | lost.foundings(), survivors.clone()).recovered();
+        let mut epochs = Epochs::with_installed(live.clone());
+        epochs.merge(&Epochs::with_pending(target.clone()));
+        let recovery = Handover::new(target.clone(), &epochs, survivors[0].peer, Inventory::default(), 0)
+            .with_survivors(survivors.clone());
+        epochs.merge(&Epochs::with_installed(target.next(live.foundings().clone(), survivors)));
+        assert!(recovery.fits(&epochs));
+    }
 }
