@@ -39,6 +39,7 @@ healthy jobs aside. Only deaths that leave proof count (`peer/autopsy.rs`). An a
 A kill for memory raises the kernel's `oom_kill` count within one boot of the machine. Another file, never synced, says what each thread was doing.
 
 A death with two jobs at hand counts against neither. Both then take turns for the whole peer, so the next has one suspect.
+A turn has all the threads, and its workers stop together.
 
 A killer outside the kernel, such as `systemd-oomd`, looks like `kill -9` and is not counted. `--memory` should act before it does.
 The kernel's count has been tested only with made-up values.

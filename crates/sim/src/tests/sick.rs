@@ -169,3 +169,29 @@ fn a_job_that_shares_its_peers_with_a_killer_is_not_blamed() {
     fleet.wait(200.0);
     assert_eq!([0, 1].map(|index| fleet.view(0, jobs[index]).status), [Status::Failed, Status::Running]);
 }
+
+#[test]
+fn jobs_that_must_run_apart_each_use_all_threads_in_their_turn() {
+    let jobs = vec![job(1 << 20, 0), job(1 << 21, 0)];
+    let mut fleet = Stage::new(1, 1, Duration::from_millis(20), jobs);
+    fleet.world.crash(0, Damage::Wiped);
+    fleet.world.machines[0].threads = 2;
+    fleet.world.boot(0);
+    fleet.wait(10.0);
+    fleet.submit(0, 0..2);
+    fleet.wait(5.0);
+    fleet.sicken(&[0], Symptom::NoMemory, None);
+    while fleet.deaths() == 0 {
+        fleet.step();
+    }
+    fleet.world.machines[0].sickness = None;
+    fleet.wait(30.0);
+    fleet.log.clear();
+    fleet.wait(10.0);
+    let searched = fleet.log.iter().filter_map(|(.., sighting)| match sighting {
+        Sighting::Searched { time, .. } => Some(time.as_secs_f64()),
+        _ => None,
+    });
+    let share = searched.sum::<f64>() / 20.0;
+    assert!(share > 0.9, "{share}");
+}

@@ -41,6 +41,8 @@ struct Slot {
     /// No other job may start beside it.
     is_alone: bool,
     since: Time,
+    /// Taken over from the workers beside it, so that new ones cannot prolong a turn for the whole peer.
+    turn_began: Time,
     heard: Time,
     /// When it was told to share, and a node of what age, if it has not yet.
     asked: Option<(Time, Duration)>,

@@ -12,7 +12,22 @@ use rand::Rng;
 use std::cmp::Reverse;
 use std::time::Duration;
 
+/// What lies between a queued job and a worker, where some job must run alone.
+enum Way {
+    Clear,
+    /// It is the turn of other jobs, which may use every thread.
+    Taken,
+    /// Its turn begins once the others have stopped.
+    Clearing,
+}
+
 impl Slot {
+    fn bars(&self, job: &Job) -> bool {
+        self.job != job.id
+            && self.state != State::Dismissed
+            && (self.is_alone || job.hints.restrictions.alone)
+    }
+
     /// How long this worker runs before a job with no worker here gets one.
     fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
         let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
@@ -44,7 +59,8 @@ impl Pool {
                 self.start(job, subtree, generation, false, out);
             }
         }
-        let mut wanted = self.free_threads(out).saturating_sub(self.shares_due(out) + self.queue.len());
+        let coming = self.shares_due(out) + self.queued_for_this_turn(jobs);
+        let mut wanted = self.free_threads(out).saturating_sub(coming);
         while wanted > 0 && self.ask_to_share(|_| true, Duration::ZERO, out) {
             wanted -= 1;
         }
@@ -53,31 +69,47 @@ impl Pool {
     /// The most deserving job that a worker can start on.
     fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
         for id in self.most_deserving_first(jobs) {
-            // Those behind it wait too, or its turn might never come.
-            if !self.part_from_suspects(jobs.get(id)?, jobs, out) {
-                return None;
-            }
-            if self.make_room(id, jobs, out) {
-                return Some(id);
+            match self.part_from_suspects(jobs.get(id)?, jobs, out) {
+                Way::Clear if self.make_room(id, jobs, out) => return Some(id),
+                Way::Clear | Way::Taken => {}
+                // Those behind it wait too, or its turn might never come.
+                Way::Clearing => return None,
             }
         }
         None
     }
 
-    /// A job that must run alone takes turns for the whole peer. Returns whether no worker is in `job`'s way.
-    fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
-        let is_in_the_way =
-            |slot: &Slot| slot.job != job.id && (slot.is_alone || job.hints.restrictions.alone);
+    /// A job that must run alone takes turns for the whole peer, so all workers in `job`'s way stop together.
+    fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> Way {
+        let is_over = self.slots.values().filter(|slot| slot.bars(job) && !slot.is_spare).any(|slot| {
+            slot.state == State::Stopping
+                || (!slot.is_presolving()
+                    && out.is_due(slot.turn_began + slot.turn_before(job, jobs, out.timing)))
+        });
         for (&worker, slot) in &mut self.slots {
-            if !is_in_the_way(slot) || slot.state != State::Active || slot.is_presolving() {
+            if !slot.bars(job) || slot.state != State::Active || slot.is_presolving() {
                 continue;
             } else if slot.is_spare {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
-            } else if out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)) {
+            } else if is_over {
                 slot.stop(worker, Order::Yield, State::Stopping, out);
             }
         }
-        !self.slots.values().any(|slot| is_in_the_way(slot) && slot.state != State::Dismissed)
+        let mut in_the_way = self.slots.values().filter(|slot| slot.bars(job)).peekable();
+        if in_the_way.peek().is_none() {
+            Way::Clear
+        } else if is_over || in_the_way.any(Slot::is_presolving) {
+            Way::Clearing
+        } else {
+            Way::Taken
+        }
+    }
+
+    /// The queued subtrees, but for those that must wait for their job's turn.
+    fn queued_for_this_turn(&self, jobs: &Jobs) -> usize {
+        let is_barred = |job: &&Job| self.slots.values().any(|slot| slot.bars(job));
+        let barred = jobs.running().filter(is_barred).map(|job| self.queue.len_of(job.id));
+        self.queue.len() - barred.sum::<usize>()
     }
 
     /// Evens out the threads among the jobs held here. It runs once a beat.
@@ -196,6 +228,8 @@ impl Pool {
         }
         self.last_worker += 1;
         let (since, heard, state, plan) = (out.now(), out.now(), State::Active, job.plan());
+        let working = self.slots.values().filter(|slot| slot.is_working());
+        let turn_began = working.map(|slot| slot.turn_began).min().unwrap_or(since);
         let slot = Slot {
             job: job.id,
             plan,
@@ -206,6 +240,7 @@ impl Pool {
             is_spare,
             is_alone: job.hints.restrictions.alone,
             since,
+            turn_began,
             heard,
             asked: None,
             aborted: false,
