@@ -65,3 +65,7 @@
 | A wiped peer never became ready if a stopped job had lost every copy of its file, but not of its ledgers. It could not verify the job's end, and so never took them up | sim: seed 180 (`readiness`) | A stopped job's progress is owed only once the job has ended at this peer
 | After a pass over the sides that left the race running, the short-links test changed the network under it. The race's tree then named the wrong edges: a panic, or a tree that failed its check | `frontier/alut2625` and `tariffs/towers-750`, at ef36595; `a_race_that_goes_on_keeps_its_network` | Nothing is tidied while a race goes on, and each turn asserts that |
 | A join of two regions with ten non-terminals on their boundaries took a minute that was neither forecast nor interruptible, so a solve ignored its time limit | `fuzz_solver.py` with coupled shapes, 4 of 1,464 instances, at b24f900; `a_wide_join_is_forecast_and_can_be_interrupted` | The forecast counts the pairs, and a join looks for an interruption |
+| A peer that held a stopped job's ledgers without their plan, of which every copy was lost, threw away the ledgers of a lesser plan that the others kept, and asked for them again for ever | sim: seeds 10018644 and 10223977 (`progress_kept`) | A greater plan is waited for only while a neighbour offers it |
+| Two jobs that had to run apart after a death used one thread of that peer between them, for as long as both ran. The waiting job's queued work counted as enough for the free threads, and blocked the running job too | sim: seeds 10111742 and 10417950 (`recovery`) | The job whose turn it is fills the peer, and its workers stop together |
+| `gridwise recover` never ended in a fleet with one founding lost and another well. The gateway answered its proposal with a rival for the second alone, and installed that first, which made the recovery begin again: 63 times | sim: seed 10318968 (`no_subtree_lost`) | A recovery goes on when a rival leaves it fewer epochs to take over from |
+| Peers whose disks were full from their first boot were made founders. A restart gave them new identities, so the quorum was gone with no disk lost | sim: seed 10417066 (`no_subtree_lost`) | A peer whose disk refuses its identity says so in the roster, and founders are chosen among the others. One that is chosen before that news arrives can still be missed, and then it takes `gridwise recover` |

@@ -244,6 +244,7 @@ impl Peer {
 
     fn advance_truth(&mut self) {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
+        overlay.roster.set_nameless(answers.is_nameless(out));
         // Links first, since all that follows sends over them.
         if !self.has_left {
             overlay.greet_arrivals(digests(spread, answers), out);

@@ -116,6 +116,11 @@ impl Keepers {
         (is_unable || self.stored.is_some()).then_some(!is_unable)
     }
 
+    /// Whether the disk has refused its identity, so that a restart would give it another.
+    pub fn is_nameless(&self, out: &Outbox) -> bool {
+        self.stored.is_none() && out.disk_error().is_some()
+    }
+
     pub fn is_synced(&self) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.digest == self.digest)
     }
@@ -184,9 +189,11 @@ impl Keepers {
     /// A peer that knows of no keepers founds a fleet, once it has stopped meeting new peers or it `is_urgent`.
     pub fn ticket(&mut self, is_urgent: bool, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
         if self.epochs.installed().next().is_none() {
-            let chosen =
-                candidates(KEEPERS_PER_SITE, overlay, out).filter_map(|peer| overlay.roster.process(peer));
-            let first = Epoch::first(chosen.collect());
+            // A founder that loses its identity in a restart would be missed for good, though no disk is lost.
+            let (unfit, fit): (Vec<_>, Vec<_>) =
+                candidates(KEEPERS_PER_SITE, overlay, out).partition(|&peer| overlay.roster.is_unfit(peer));
+            let first =
+                Epoch::first(fit.into_iter().filter_map(|peer| overlay.roster.process(peer)).collect());
             let has_all_sites = (0..out.config().sites).all(|site| first.count_at(site) > 0);
             let calm = if has_all_sites {
                 out.timing.founding_calm()
@@ -194,7 +201,11 @@ impl Keepers {
                 out.timing.founding_calm_with_site_missing()
             };
             if !first.is_valid(out) {
-                let why = "a job must be stored at two sites, and no second site can be reached";
+                let why = if unfit.is_empty() {
+                    "a job must be stored at two sites, and no second site can be reached"
+                } else {
+                    "too few sites have a peer that can store a job. Are their disks full?"
+                };
                 return Err(Reply::Unavailable(why.into()));
             } else if !is_urgent && !out.is_due(overlay.roster.last_arrival + calm) {
                 return Err(Reply::Unavailable("this peer is still joining the fleet".into()));

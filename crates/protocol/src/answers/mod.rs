@@ -147,4 +147,8 @@ impl Answers {
             .into_iter()
             .all(|one| self.keepers.epochs().has_quorums(one, is_among))
     }
+
+    pub fn is_nameless(&self, out: &Outbox) -> bool {
+        self.keepers.is_nameless(out)
+    }
 }

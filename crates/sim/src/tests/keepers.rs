@@ -257,3 +257,21 @@ impl Stage {
         self.world.network.partition(partition, Time::MAX);
     }
 }
+
+#[test]
+fn peers_whose_disks_were_full_from_the_start_are_not_missed_after_a_blackout() {
+    let mut fleet = fleet(2);
+    let full = [2, 4, 5];
+    for machine in full {
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.world.machines[machine].disk.full_until = fleet.world.now() + Duration::from_secs(30);
+        fleet.world.boot(machine);
+    }
+    fleet.wait(10.0);
+    let mut trial = Trial::begin(fleet);
+    (0..6).for_each(|machine| trial.fleet.world.crash(machine, Damage::None));
+    trial.fleet.wait(20.0);
+    (0..6).for_each(|machine| trial.fleet.world.boot(machine));
+    trial.fleet.wait(CALM);
+    trial.is_soon_readable_everywhere();
+}
