@@ -12,8 +12,8 @@ use crate::separator::Regions;
 use crate::{Settings, Technique};
 use std::sync::Arc;
 
-/// For each edge. A search needs the tree and the bound that the deep reductions find, so it starts after them.
-const SEARCH_WAITS: f64 = 80_000.0;
+/// For each edge. The shallow reductions nearly always repay their work, so a search starts after them.
+const SEARCH_WAITS: f64 = 50_000.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
@@ -65,11 +65,11 @@ impl Entrant {
             // Dense graphs have too many near ties for its pruning.
             Self::Subsets => (
                 settings.uses(Technique::Subsets) && Subsets::fits(size),
-                (2_000.0 + 4.0 * terminals * terminals)
+                (2_000.0 + 0.3 * terminals.powi(3))
                     * edges
                     * (edges / size.vertices as f64 / 2.0).max(1.0).powi(2),
             ),
-            Self::Treewidth => (settings.uses(Technique::Treewidth), 30_000.0 * edges),
+            Self::Treewidth => (settings.uses(Technique::Treewidth), 70_000.0 * edges),
             // Each case costs a root of its own, so it waits until the roots have failed.
             Self::Regions => (settings.uses(Technique::Regions), 300_000.0 * edges),
             Self::Search(engine) => {

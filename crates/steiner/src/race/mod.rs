@@ -215,13 +215,19 @@ impl Race {
         let size = Size::of(self.graph());
         let mut form = Form { edges: size.edges, ..Form::default() };
         let leader = self.leader();
+        let least_gap = (0..self.lanes.len())
+            .filter_map(|lane| self.prospect(lane))
+            .map(|own| own.gap)
+            .fold(f64::MAX, f64::min);
         for (lane, forecast) in form.forecasts.iter_mut().enumerate() {
             *forecast = match &self.lanes[lane] {
                 Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(*forecast)),
                 Lane::Running(method) => Some(match method.prospect(self.gap()) {
-                    // The leader's root is the first thing to do again.
-                    Some(own) if Some(own.engine) == leader => search::UNFINISHED * method.root_work() as f64,
-                    Some(_) => TRAILING * self.forecast_of(lane),
+                    // The roots of the leader and of the strongest are the first things to do again.
+                    Some(own) if Some(own.engine) == leader || own.gap <= least_gap => {
+                        search::UNFINISHED * method.root_work() as f64
+                    }
+                    Some(_) => LATE * self.forecast_of(lane),
                     None => self.forecast_of(lane),
                 }),
                 Lane::Out { work } => Some(GAVE_UP * (*work).max(LEAST_TRY * size.edges as u64) as f64),

@@ -10,7 +10,11 @@ use crate::leaves::Leaves;
 use proof::format::Step;
 use search::Cost;
 
+/// For each edge.
+const SNAPSHOT_WORK: u64 = 400;
+
 pub(super) fn reduce(network: &mut Network, run: Run) {
+    let edges = network.edge_count();
     let leaves = Leaves::find(&network.snapshot(), &|| run.stopped());
     if leaves.count() > 0 {
         network.trail.take(|| Step::Leaves(leaves.witnesses().to_vec()));
@@ -38,7 +42,7 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             }
         });
     }
-    run.count(tests.work);
+    run.count(tests.work + SNAPSHOT_WORK * edges as u64);
 }
 
 struct Tests<'a> {

@@ -38,7 +38,7 @@ const LARGER_WORK: f64 = 6.0;
 const LEAST_HOPE: f64 = 0.02;
 
 /// The rate that is hoped for on a piece that has changed altogether.
-const FRESH_RATE: f64 = 0.2;
+const FRESH_RATE: f64 = 0.1;
 /// The work for each edge of a pass that counts none itself.
 const PASS_WORK: u64 = 150;
 
@@ -92,6 +92,7 @@ impl Reduction {
     }
 
     pub fn run(self, piece: &mut Piece, run: Run) {
+        let edges = piece.network.edge_count();
         match self {
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
@@ -106,8 +107,8 @@ impl Reduction {
             Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES.within(piece.network.edge_count()), run),
             Self::LargeSides => sides::reduce(piece, LARGE_SIDES.within(piece.network.edge_count()), run),
         }
-        // A race that goes on needs the network to stay as it is.
-        if piece.race.is_none() {
+        // A race that goes on needs the network to stay as it is. The first pass is always followed by these tests.
+        if piece.race.is_none() && (piece.network.edge_count() < edges || self == Self::Cheap) {
             tidy(&mut piece.network, run);
         }
     }

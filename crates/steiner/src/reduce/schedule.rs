@@ -72,11 +72,12 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
     };
     match best_reduction(&piece, run) {
         (reduction, forecast) if forecast < racing => {
+            let edges = piece.network.edge_count();
             if !reduction.looks_first() {
                 end_race(&mut piece, run);
             }
             reduce(&mut piece, reduction, Run { patience: racing, ..run });
-            if piece.race.is_some() {
+            if piece.race.is_some() || piece.network.edge_count() == edges && reduction != Reduction::Cheap {
                 return vec![piece];
             }
         }
