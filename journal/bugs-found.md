@@ -69,3 +69,4 @@
 | Two jobs that had to run apart after a death used one thread of that peer between them, for as long as both ran. The waiting job's queued work counted as enough for the free threads, and blocked the running job too | sim: seeds 10111742 and 10417950 (`recovery`) | The job whose turn it is fills the peer, and its workers stop together |
 | `gridwise recover` never ended in a fleet with one founding lost and another well. The gateway answered its proposal with a rival for the second alone, and installed that first, which made the recovery begin again: 63 times | sim: seed 10318968 (`no_subtree_lost`) | A recovery goes on when a rival leaves it fewer epochs to take over from |
 | Peers whose disks were full from their first boot were made founders. A restart gave them new identities, so the quorum was gone with no disk lost | sim: seed 10417066 (`no_subtree_lost`) | A peer whose disk refuses its identity says so in the roster, and founders are chosen among the others. One that is chosen before that news arrives can still be missed, and then it takes `gridwise recover` |
+| Five tests of proof fragments were wrong once presolve proved their hypercube: three failed, and two passed without a fragment to lose | End to end: `certificates`, `saves` | The same graph, with presolve and the stronger bounds off, so that it is searched as before: 757 nodes against 834 |

@@ -6,7 +6,10 @@ use std::fs;
 
 const CHECK: &str = "check job.stp answer.json --certificate proof";
 
-/// Its terminals are every other corner. Bounds are weak on it, so the search has to branch.
+/// Presolve and the stronger bounds would prove a small hypercube before any search, and leave no fragments.
+pub const BY_SEARCH: &str = "--without presolve,cut-lp,flow-bound,cover-bound,parent-bound";
+
+/// Its terminals are every other corner. The star bound is weak on it, so the search has to branch.
 pub fn hypercube(dimension: u32) -> String {
     let corners = 0..1u32 << dimension;
     let edges = corners.clone().flat_map(|from| (0..dimension).map(move |bit| (from, from ^ 1 << bit, 1)));
@@ -55,8 +58,9 @@ fn reductions_without_a_witness_are_counted_aloud() {
 fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
     let desk = Desk::new();
     desk.write("job.stp", hypercube(6));
-    let solved =
-        desk.run("solve job.stp --json --certificate proof --proof-limit 100").complains(0, "outgrew");
+    let solved = desk
+        .run(&format!("solve job.stp {BY_SEARCH} --json --certificate proof --proof-limit 100"))
+        .complains(0, "outgrew");
     assert_eq!((&solved.answer()["cost"], &solved.answer()["assurance"]), (&39.into(), &"verify".into()));
     assert!(!desk.path("proof").exists());
 }
@@ -65,7 +69,7 @@ fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
 fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
     let mut fleet = Fleet::of("abc");
     fleet.desk.write("job.stp", hypercube(6));
-    let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
+    let answer = fleet.ask(&format!("submit job.stp {BY_SEARCH} --certify --wait")).exits(0).answer();
     let job = answer["job"].as_str().unwrap();
     let certify_at = |fleet: &Fleet, peer| {
         let result = fleet.ask_at(&fleet.api(peer), &format!("result {job} --certificate proof")).exits(0);
@@ -93,7 +97,7 @@ fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
 fn a_forgotten_job_takes_its_certificate_along() {
     let fleet = Fleet::of("a");
     fleet.desk.write("job.stp", hypercube(6));
-    let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
+    let answer = fleet.ask(&format!("submit job.stp {BY_SEARCH} --certify --wait")).exits(0).answer();
     let job = answer["job"].as_str().unwrap();
     fleet.ask("result job --certificate proof").exits(0);
     fleet.ask("forget job").exits(0);
@@ -109,7 +113,7 @@ fn a_fleet_says_why_it_has_no_certificate() {
     fleet.spawn(0, &format!("{} --proof-limit 100", fleet.peer_command(0)));
     fleet.desk.write("job.stp", hypercube(6));
     for (assurance, reason) in [("verify", "without --certify"), ("certify", "outgrew")] {
-        let answer = fleet.ask(&format!("submit job.stp --{assurance} --wait")).exits(0).answer();
+        let answer = fleet.ask(&format!("submit job.stp {BY_SEARCH} --{assurance} --wait")).exits(0).answer();
         assert_eq!((&answer["cost"], &answer["assurance"]), (&39.into(), &assurance.into()));
         let result = fleet.ask(&format!("result {} --certificate proof", answer["job"].as_str().unwrap()));
         assert_eq!(result.complains(4, reason).answer()["cost"], 39);

@@ -1,6 +1,6 @@
 //! Continuing a local solve after a stop or a crash.
 
-use crate::certificates::hypercube;
+use crate::certificates::{BY_SEARCH, hypercube};
 use crate::harness::{Desk, ENDLESS, Ran, eventually};
 use crate::solve::PATH_OF_THREE;
 use rustix::process::{Pid, Signal, kill_process};
@@ -143,7 +143,7 @@ fn torn_and_foreign_saves_are_passed_over() {
 /// However fast the solver is, this leaves a saved search: its certificate meets a full disk.
 fn save_a_certified_search(desk: &Desk) {
     std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
-    solve(desk, "--certificate full").complains(0, "the same command with --resume");
+    solve(desk, &format!("{BY_SEARCH} --certificate full")).complains(0, "the same command with --resume");
     fs::remove_file(desk.path("full")).unwrap();
 }
 
@@ -170,7 +170,8 @@ fn a_continued_run_has_a_whole_certificate_whatever_became_of_its_fragments() {
         save_a_certified_search(&desk);
         let log = fs::read_link(folders(&desk)[0].join("fragments")).unwrap();
         harm(&log);
-        let solved = solve(&desk, "--certificate proof --resume").complains(0, "continuing");
+        let solved =
+            solve(&desk, &format!("{BY_SEARCH} --certificate proof --resume")).complains(0, "continuing");
         assert_eq!(solved.stderr.contains("lost or damaged"), is_lost);
         assert_eq!(
             (&solved.answer()["cost"], &solved.answer()["assurance"]),
