@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io::{BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use steiner::format::Amount;
+use steiner::format::{Amount, Tolls};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How many peers may fail in the midst of a collection before it is given up.
@@ -104,6 +104,7 @@ async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Re
 /// With `decimals`, that and the tree's cost are for costs rounded down to so many.
 pub fn check(
     file: &[u8],
+    tolls: &Tolls,
     decimals: Option<u32>,
     tree: Option<(&Decimal, &[Edge])>,
     certificate: File,
@@ -114,7 +115,8 @@ pub fn check(
     if let Some((stated, edges)) = tree {
         let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
         let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
-        let cost = instance.parse_cost(stated.as_str())?;
+        let with_tolls = Amount::parse(stated.as_str()).context("the cost is no number")?.plus(tolls.total());
+        let cost = instance.parse_cost(&with_tolls.to_string())?;
         // A tree that is cheaper in the file's own numbers is shown in place of the one that meets the bound.
         let amounts: Vec<_> = edges.iter().filter_map(|(.., cost)| Amount::parse(cost.as_str())).collect();
         let is_bound = decimals.is_some() && Amount::parse(stated.as_str()) < Some(amounts.iter().sum());

@@ -52,8 +52,8 @@ impl Loaded {
 
     pub fn units(&self) -> Units {
         match self {
-            Self::Steiner(instance) => Units(instance.scale().places),
-            Self::Synthetic(_) => Units(0),
+            Self::Steiner(instance) => Units { places: instance.scale().places, offset: instance.offset() },
+            Self::Synthetic(_) => Units::default(),
         }
     }
 
@@ -76,20 +76,23 @@ impl Loaded {
     pub fn start(&self) -> Option<Start> {
         let Self::Steiner(instance) = self else { return None };
         let start = instance.start()?;
-        Some(Start { cost: json_number(&start.cost), missing_edges: start.missing, added_edges: start.added })
+        Some(Start {
+            cost: json_number(start.cost.clone().less(instance.tolls().total())),
+            missing_edges: start.missing,
+            added_edges: start.added,
+        })
     }
 
     pub fn edges_of_start(&self) -> Option<Vec<api::Edge>> {
         let Self::Steiner(instance) = self else { return None };
-        let edges = instance.stated_edges_of_start()?;
-        Some(edges.iter().map(|(from, to, cost)| (*from, *to, json_number(cost))).collect())
+        Some(shown_edges(instance, instance.stated_edges_of_start()?))
     }
 
     /// What a solution costs in the file's own numbers, if they were rounded.
     pub fn unrounded_cost(&self, solution: &Solution) -> Option<Amount> {
         let Self::Steiner(instance) = self else { return None };
         instance.rounded_to()?;
-        Some(instance.stated_edges_of(&solution.bytes)?.iter().map(|(.., cost)| cost).sum())
+        Some(shown_cost(instance, &instance.stated_edges_of(&solution.bytes)?))
     }
 
     /// A fleet tells which of two trees is cheaper by a number of fixed length.
@@ -110,7 +113,7 @@ impl Loaded {
         let Self::Steiner(instance) = self else { return Some(Answer { edges: Some(Vec::new()), ..answer }) };
         let edges = instance.stated_edges_of(&solution.bytes)?;
         if let Some(decimals) = instance.rounded_to() {
-            let cost: Amount = edges.iter().map(|(.., cost)| cost).sum();
+            let cost = shown_cost(instance, &edges);
             let bound = Amount::parse(answer.lower_bound.as_ref()?.as_str())?;
             if answer.status == Status::Optimal && cost != bound {
                 answer.status = Status::OptimalRounded;
@@ -118,9 +121,17 @@ impl Loaded {
             answer.rounded = Some(Rounded { decimals, cost: answer.cost.replace(json_number(&cost)) });
             answer.gap = Some(cost.share_above(&bound));
         }
-        let edges = edges.iter().map(|(from, to, cost)| (*from, *to, json_number(cost)));
-        Some(Answer { edges: Some(edges.collect()), ..answer })
+        Some(Answer { edges: Some(shown_edges(instance, edges)), ..answer })
     }
+}
+
+fn shown_cost(instance: &steiner::Instance, stated: &[(u32, u32, Amount)]) -> Amount {
+    stated.iter().map(|(.., cost)| cost).sum::<Amount>().less(instance.tolls().total())
+}
+
+fn shown_edges(instance: &steiner::Instance, stated: Vec<(u32, u32, Amount)>) -> Vec<api::Edge> {
+    let edges = stated.into_iter().map(|edge| instance.tolls().net(edge));
+    edges.map(|(from, to, cost)| (from, to, json_number(cost))).collect()
 }
 
 /// Gives an answer its start's cost if it has no better tree, and says whether it did. Its edges must then follow.
@@ -145,28 +156,40 @@ fn json_number(cost: impl ToString) -> Decimal {
     cost.to_string().parse().expect("a formatted cost is a JSON number")
 }
 
-/// How many decimal places of the file one unit of cost stands for.
+/// Between the search's costs and the user's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Units(u32);
+pub struct Units {
+    /// How many decimal places of the file one unit of cost stands for.
+    #[serde(rename = "units")]
+    places: u32,
+    /// See [`Instance::offset`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    offset: Cost,
+}
+
+fn is_zero(cost: &Cost) -> bool {
+    *cost == 0
+}
 
 impl Units {
     pub fn format(self, cost: Cost) -> Decimal {
-        json_number(Scale { places: self.0 }.format(cost))
+        json_number(Scale { places: self.places }.format(cost.saturating_sub(self.offset)))
     }
 
     pub fn parse(self, text: &str) -> Option<Cost> {
-        Scale { places: self.0 }.parse(text)
+        Scale { places: self.places }.parse(text)?.checked_add(self.offset)
     }
 
     /// Drops what is less than a unit.
     pub fn parse_rounded(self, text: &str) -> Option<Cost> {
-        Scale { places: self.0 }.parse_rounded(text)
+        Scale { places: self.places }.parse_rounded(text)?.checked_add(self.offset)
     }
-}
 
-/// `(cost - lower_bound) / cost`.
-pub fn gap(cost: Cost, lower_bound: Cost) -> f64 {
-    cost.saturating_sub(lower_bound) as f64 / cost.max(1) as f64
+    /// `(cost - lower_bound) / cost`, as the two are shown.
+    pub fn gap(self, cost: Cost, lower_bound: Cost) -> f64 {
+        let [cost, lower_bound] = [cost, lower_bound].map(|cost| cost.saturating_sub(self.offset));
+        cost.saturating_sub(lower_bound) as f64 / cost.max(1) as f64
+    }
 }
 
 /// What a job carries in [`protocol::JobOptions::settings`], as JSON.
@@ -180,6 +203,7 @@ pub struct JobSettings {
     /// What came of that. See [`Loaded::rounded_to`].
     pub rounded_to: Option<u32>,
     /// With these, a peer can print a job's costs before it has the file.
+    #[serde(flatten)]
     pub units: Units,
     /// See [`Answer::notes`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -72,6 +72,11 @@ pub trait Instance: Send + Sync {
     /// The cost of a whole solution, or `None` if the bytes, which may be anything, are not one.
     fn cost_of(&self, solution: &[u8]) -> Option<Cost>;
 
+    /// A constant in every solution's cost that is no part of the user's own. A gap is a share of the rest.
+    fn offset(&self) -> Cost {
+        0
+    }
+
     /// `None` if no cost was rounded, or the bytes are not a solution.
     fn unrounded_cost_of(&self, _solution: &[u8]) -> Option<Unrounded> {
         None

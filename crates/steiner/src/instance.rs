@@ -2,7 +2,7 @@
 
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Derivation;
-use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale};
+use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale, Tolls};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, Start, bitmap, plan, reduce};
 use search::{Context, Cost, Failure, Presolved, Unrounded};
@@ -21,6 +21,7 @@ pub struct Instance {
     graph: Arc<Graph>,
     numbering: Numbering,
     costs: Costs,
+    tolls: Tolls,
     coordinates: Vec<(Vertex, [f64; 2])>,
     settings: Settings,
     start: Option<Start>,
@@ -53,7 +54,8 @@ impl Instance {
             format::parse(bytes, settings.rounding)?;
         let file = (settings.assurance != Assurance::Plain).then(|| bytes.to_vec());
         let start = given.and_then(|given| Start::mend(&graph, &numbering, &costs, &given));
-        Ok(Self { name, graph: Arc::new(graph), numbering, costs, coordinates, settings, start, file })
+        let tolls = Tolls::read(bytes, &graph, &numbering, costs.scale);
+        Ok(Self { name, graph: Arc::new(graph), numbering, costs, tolls, coordinates, settings, start, file })
     }
 
     /// `None` if none was given, or there is no tree at all.
@@ -127,6 +129,10 @@ impl Instance {
         self.costs.stated(&self.graph, edge)
     }
 
+    pub fn tolls(&self) -> &Tolls {
+        &self.tolls
+    }
+
     pub fn scale(&self) -> Scale {
         self.costs.scale
     }
@@ -151,11 +157,13 @@ impl Instance {
     }
 
     /// Checks that the edges are the file's, form one tree that holds every terminal, and add up to `cost`.
+    /// All costs are as they are shown, without [tolls](Tolls).
     pub fn check(&self, edges: &[StatedEdge], cost: &Amount) -> Result<(), WrongAnswer> {
         let mut sets = DisjointSets::new(self.graph.vertex_count());
-        let mut members = self.graph.terminals().to_vec();
+        let (mut members, mut stated) = (self.graph.terminals().to_vec(), Vec::new());
         for &(from, to, ref cost) in edges {
-            let Some(ends) = self.find_edge(from, to, cost) else {
+            stated.push(cost.plus(self.tolls.between(from, to)));
+            let Some(ends) = stated.last().and_then(|stated| self.find_edge(from, to, stated)) else {
                 return Err(WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() });
             };
             if !sets.join(ends) {
@@ -166,7 +174,7 @@ impl Instance {
         if let Some(stray) = first_stray(&mut sets, members.into_iter()) {
             return Err(WrongAnswer::Disconnected(self.number_of(stray)));
         }
-        match edges.iter().map(|(.., cost)| cost).sum() {
+        match stated.iter().sum::<Amount>().less(self.tolls.total()) {
             actual if actual == *cost => Ok(()),
             actual => Err(WrongAnswer::WrongCost { stated: cost.clone(), actual }),
         }
@@ -210,6 +218,10 @@ fn first_stray(sets: &mut DisjointSets, mut vertices: impl Iterator<Item = Verte
 impl search::Instance for Instance {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
         bitmap::tree_of(&self.graph, solution).map(|tree| tree.cost).filter(|&cost| cost < TOO_DEAR)
+    }
+
+    fn offset(&self) -> Cost {
+        self.tolls.in_units(self.scale())
     }
 
     fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {

@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<Exit> {
                 None => (Outcome::Infeasible, shown),
             });
         };
-        certificate::check(&bytes, decimals, tree, proof, args.threads.count())?;
+        certificate::check(&bytes, instance.tolls(), decimals, tree, proof, args.threads.count())?;
         let (verdict, proved) = match tree {
             Some(_) if bound == claim.cost.as_ref() => (Outcome::Optimal, "it optimal".into()),
             Some((bound, _)) => (Outcome::OptimalRounded, format!("that no tree costs less than {bound}")),

@@ -8,7 +8,7 @@ use crate::{logging, output, show};
 use anyhow::{Context, Result};
 use api::{Answer, Assurance, Rounded, Status};
 use indicatif::MultiProgress;
-use peer::loader::{fall_back_on_start, gap};
+use peer::loader::fall_back_on_start;
 use search::local::{Options, Outcome, Progress, Run};
 use search::{ArchiveError, Failure, Solution};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -226,7 +226,7 @@ impl Job {
             edges: None,
             nodes: progress.nodes,
             seconds: self.saves.elapsed().as_micros() as f64 / 1e6,
-            gap: progress.best.map(|cost| gap(cost, progress.lower_bound)),
+            gap: progress.best.map(|cost| units.gap(cost, progress.lower_bound)),
             share_done: progress.share_done,
             priority: 0,
             acknowledged: None,

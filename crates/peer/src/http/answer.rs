@@ -1,7 +1,7 @@
 //! From the protocol's view of a job to the JSON that a client sees.
 
 use super::{Outcome, State, bad_input};
-use crate::loader::{JobSettings, fall_back_on_start, gap};
+use crate::loader::{JobSettings, fall_back_on_start};
 use api::{Answer, Edges, ErrorKind, Rounded};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
@@ -39,7 +39,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         edges: None,
         nodes: view.nodes,
         seconds: view.elapsed.as_micros() as f64 / 1e6,
-        gap: cost.map(|cost| gap(cost, view.lower_bound)),
+        gap: cost.map(|cost| units.gap(cost, view.lower_bound)),
         share_done: view.share_done,
         priority: view.options.priority,
         acknowledged: Some(match view.acknowledged {

@@ -288,8 +288,9 @@ impl Job {
         let out_of_time = options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
         let close_enough = options.gap_ppm.filter(|_| self.search().is_some()).is_some_and(|gap| {
             let Standing { lower_bound, upper_bound, .. } = self.standing();
-            u128::from(upper_bound.saturating_sub(lower_bound)) * 1_000_000
-                <= u128::from(upper_bound) * u128::from(gap)
+            let offset = self.file.instance().map_or(0, |instance| instance.offset());
+            u128::from(upper_bound.saturating_sub(lower_bound.max(offset))) * 1_000_000
+                <= u128::from(upper_bound.saturating_sub(offset)) * u128::from(gap)
         });
         if self.is_running() && (out_of_time || close_enough) {
             self.end(EndKind::Stopped, None, out);

@@ -93,6 +93,17 @@ impl Amount {
         (digits.len() <= 4).then(|| Unrounded(std::array::from_fn(digit)))
     }
 
+    #[must_use]
+    pub fn plus(&self, whole: u64) -> Self {
+        Self(&self.0 + BigDecimal::from(whole))
+    }
+
+    /// It stops at zero.
+    #[must_use]
+    pub fn less(self, whole: u64) -> Self {
+        if whole == 0 { self } else { Self(self.0 - BigDecimal::from(whole)).max(Self::default()) }
+    }
+
     /// By what share of itself it exceeds `bound`.
     pub fn share_above(&self, bound: &Self) -> f64 {
         let share = (self > bound).then(|| (&self.0 - &bound.0) / &self.0);

@@ -9,12 +9,14 @@ pub mod start;
 mod stp;
 #[cfg(test)]
 mod tests;
+mod tolls;
 
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
 pub use fault::{Fault, ParseError};
 pub use numbering::Numbering;
 pub use stp::parse;
+pub use tolls::{TOLL_PREFIX, Tolls};
 
 use crate::graph::{Graph, Vertex};
 

@@ -1,0 +1,95 @@
+//! Constants that a model adds to a terminal's edges to make it a leaf, and that no user wants to see.
+//!
+//! `#toll 7 50000` before the Graph section says that vertex 7's edges cost 50000 more than they really do. Every tree
+//! pays that, so the file is still a plain problem with the same optima, and only what is shown is less.
+
+use super::line::Line;
+use super::{Amount, Numbering, Scale};
+use crate::graph::{Graph, TOO_DEAR};
+use rustc_hash::FxHashMap;
+use search::Cost;
+
+pub const TOLL_PREFIX: &str = "#toll ";
+
+/// Whole numbers, so that rounding leaves them alone. Vertices are in the file's own numbers.
+#[derive(Default)]
+pub struct Tolls {
+    by_vertex: FxHashMap<u32, u64>,
+    total: u64,
+}
+
+impl Tolls {
+    /// Unless every tree must pay them all, they are mere comments, and costs are shown as the file has them.
+    pub(crate) fn read(file: &[u8], graph: &Graph, numbering: &Numbering, scale: Scale) -> Self {
+        let is_head = |line: &&[u8]| !line.get(..2).is_some_and(|word| word.eq_ignore_ascii_case(b"e "));
+        let entry = |line: &[u8]| {
+            let mut line = Line::new(line.strip_prefix(TOLL_PREFIX.as_bytes())?);
+            Some((line.integer("").ok()?.try_into().ok()?, line.integer("").ok()?))
+        };
+        let by_vertex: FxHashMap<u32, u64> =
+            file.split(|&byte| byte == b'\n').take_while(is_head).filter_map(entry).collect();
+        let total = by_vertex.values().fold(0u64, |total, &toll| total.saturating_add(toll));
+        let tolls = Self { by_vertex, total };
+        if total > 0 && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
+    }
+
+    /// Hang a tree from a vertex with no toll: then each terminal has an edge of its own, the one to its parent.
+    fn are_unavoidable(&self, graph: &Graph, numbering: &Numbering, scale: Scale) -> bool {
+        let unit = 10u64.checked_pow(scale.places).unwrap_or(u64::MAX);
+        let toll = |vertex| self.by_vertex.get(&numbering.number_of(vertex)).map_or(0, |toll| toll * unit);
+        let is_terminal = |number: &u32| numbering.vertex_of(*number).is_some_and(|at| graph.is_terminal(at));
+        let leads_off_tolls =
+            |&at: &u32| toll(at) == 0 || graph.neighbours(at).iter().all(|next| toll(next.vertex) == 0);
+        self.total.saturating_mul(unit) < TOO_DEAR
+            && graph.terminals().len() > 1
+            && self.by_vertex.keys().all(is_terminal)
+            && graph.terminals().iter().any(leads_off_tolls)
+            && graph.edges().iter().all(|edge| edge.ends.iter().all(|&end| edge.cost >= toll(end)))
+    }
+
+    /// What every tree pays.
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    pub(crate) fn in_units(&self, scale: Scale) -> Cost {
+        self.total * 10u64.checked_pow(scale.places).unwrap_or(0)
+    }
+
+    /// An edge between two tolled vertices carries only the greater toll.
+    pub fn between(&self, from: u32, to: u32) -> u64 {
+        [from, to].iter().filter_map(|end| self.by_vertex.get(end)).copied().max().unwrap_or(0)
+    }
+
+    /// An edge as it is shown.
+    pub fn net(&self, (from, to, cost): (u32, u32, Amount)) -> (u32, u32, Amount) {
+        (from, to, cost.less(self.between(from, to)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Instance, Settings};
+    use search::Instance as _;
+
+    #[test]
+    fn only_what_every_tree_pays_is_a_toll() {
+        let graph = "SECTION Graph\nNodes 3\nEdges 2\nE 1 2 104.5\nE 2 3 100\nEND\n";
+        for (tolls, terminals, offset) in [
+            ("#toll 1 100\n#toll 3 100", [1, 3], 2000),
+            ("#toll 1 105", [1, 3], 0),
+            ("#toll 2 100", [1, 3], 0),
+            ("#toll 1 100\n#toll 2 100", [1, 2], 0),
+            ("#toll 1 100", [1, 1], 0),
+            ("#toll 1 99999999999999999999", [1, 3], 0),
+        ] {
+            let [one, other] = terminals;
+            let file = format!("{tolls}\n{graph}SECTION Terminals\nTerminals 2\nT {one}\nT {other}\nEND\n");
+            assert_eq!(
+                Instance::parse(file.as_bytes(), Settings::default()).unwrap().offset(),
+                offset,
+                "{tolls}"
+            );
+        }
+    }
+}
