@@ -67,8 +67,9 @@ def assert_optimal(tree, graph, terminals):
 
 
 def hard_case():
-    """A hypercube with every other corner a terminal. Nobody has proved this one."""
-    graph = nx.hypercube_graph(10)
+    """A hypercube with every other corner a terminal, and nearly equal weights. Nobody has proved one so large."""
+    graph, draw = nx.hypercube_graph(10), random.Random(1)
+    nx.set_edge_attributes(graph, {edge: draw.randint(100, 110) for edge in graph.edges}, "weight")
     return graph, [corner for corner in graph if sum(corner) % 2 == 0]
 
 
@@ -86,11 +87,13 @@ def weighted(*edges):
 @pytest.mark.parametrize("penalty", [1e15, 1e300, 10**40, float("inf")])
 def test_a_penalty_elsewhere_rounds_nothing(penalty):
     tree = gridwise.solve(weighted((0, 1, 1.4), (1, 2, 1.4), (0, 2, 2.6), (2, 3, penalty)), [0, 2])
+    assert tree.graph.pop("job")
     assert tree.graph == {"status": "optimal", "cost": 2.6, "lower_bound": 2.6, "rounded": None}
 
 
 def test_a_rounded_answer_says_so_and_is_in_the_graphs_own_weights():
     tree = gridwise.solve(weighted((0, 1, 1.75), (1, 2, 1.75), (0, 2, 3.25)), [0, 2], round=0)
+    assert tree.graph.pop("job")
     assert tree.graph == {"status": "optimal_rounded", "cost": 3.5, "lower_bound": 2, "rounded": 0}
 
 
@@ -152,9 +155,7 @@ def test_a_stopped_search_is_continued_on_request(saved_runs):
 
 def test_a_stopped_search_is_not_called_optimal():
     tree = gridwise.solve(*hard_case(), on=gridwise.Local(threads=1), time_limit=1)
-    assert tree.graph["status"] == "time_limit" and tree.graph["lower_bound"] < tree.graph["cost"] == len(
-        tree.edges
-    )
+    assert tree.graph["status"] == "time_limit" and tree.graph["lower_bound"] < tree.graph["cost"] == cost(tree)
 
 
 def test_a_fleet_is_used_past_a_dead_and_a_frozen_peer(lab):
