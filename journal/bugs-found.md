@@ -70,3 +70,4 @@
 | `gridwise recover` never ended in a fleet with one founding lost and another well. The gateway answered its proposal with a rival for the second alone, and installed that first, which made the recovery begin again: 63 times | sim: seed 10318968 (`no_subtree_lost`) | A recovery goes on when a rival leaves it fewer epochs to take over from |
 | Peers whose disks were full from their first boot were made founders. A restart gave them new identities, so the quorum was gone with no disk lost | sim: seed 10417066 (`no_subtree_lost`) | A peer whose disk refuses its identity says so in the roster, and founders are chosen among the others. One that is chosen before that news arrives can still be missed, and then it takes `gridwise recover` |
 | Five tests of proof fragments were wrong once presolve proved their hypercube: three failed, and two passed without a fragment to lose | End to end: `certificates`, `saves` | The same graph, with presolve and the stronger bounds off, so that it is searched as before: 757 nodes against 834 |
+| The checker rejected a right answer. The LP drops an edge between two leaves at once, and presolve deleted it, but the checker applied leaves only with a dual, and none had been noted | The solver's fuzzer: seed 753214, 1 run in 102,000 | Leaves are noted with an empty dual that names the root |

@@ -139,6 +139,20 @@ pub enum Move {
     Bound(Arc<Dual>),
     /// Marks terminals as leaves, in every node from now on.
     Leaves(#[serde(with = "items")] Vec<Leaf>),
+    /// Bounds the current node by what each vertex pays for its parent, and decides the vertices that this settles.
+    Parents(Offers),
+}
+
+/// Amounts in `unit`s of cost over `scale`, for trees that grow from `root`. Any values give a valid bound.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offers {
+    pub root: Vertex,
+    pub scale: u64,
+    pub unit: u64,
+    /// What the root earns for having any child.
+    pub bonus: u64,
+    /// What each vertex offers for a parent.
+    pub prices: Vec<u64>,
 }
 
 /// Multipliers for the flow relaxation of trees that grow from `root`, in units of cost over `scale`.

@@ -1,7 +1,7 @@
 //! Each rule by itself, against brute force. Steps are drawn blindly on tiny graphs with many ties, and
 //! whatever the checker lets through must never raise the optimum.
 
-use gridwise_proof::format::{Case, Dual, Ends, Layer, Leaf, Literal, Move, Step, Table};
+use gridwise_proof::format::{Case, Dual, Ends, Layer, Leaf, Literal, Move, Offers, Step, Table};
 use gridwise_proof::reduce::{Graph, Piece, Sequel};
 use gridwise_proof::search::{Coverage, Search};
 use gridwise_proof::{Cost, Instance, Outline, Vertex};
@@ -141,6 +141,13 @@ impl Dice<'_> {
         }
     }
 
+    fn offers(&mut self) -> Offers {
+        let (scale, most) = (self.0.random_range(1..3), self.0.random_range(1..12));
+        let prices = (0..self.1.vertex_count()).map(|_| self.0.random_range(most / 2..=most)).collect();
+        let (unit, bonus) = (self.0.random_range(1..3), self.0.random_range(0..4));
+        Offers { root: self.likely_terminal(), scale, unit, bonus, prices }
+    }
+
     fn leaves(&mut self) -> Vec<Leaf> {
         let terminal = self.likely_terminal();
         vec![Leaf { terminal, centres: self.some(2, |dice| dice.next_to(terminal)) }]
@@ -161,7 +168,8 @@ impl Dice<'_> {
     }
 
     fn next_move(&mut self) -> Move {
-        match self.0.random_range(0..7) {
+        match self.0.random_range(0..9) {
+            7 | 8 => Move::Parents(self.offers()),
             6 => Move::Leaves(self.leaves()),
             0 => Move::Assume(Literal { vertex: self.vertex(), inside: self.0.random() }),
             1 => Move::Retract,

@@ -5,17 +5,13 @@
 //! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
 //! all give bounds of this form.
 
-use super::Problem;
 use super::node::{Entries, Node};
+use super::{Problem, Scaled};
 use crate::format::{Dual, Layer, Table};
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// A cost times the dual's scale. Costs and scales are at most 2^60, and a record holds at most 2^30 numbers
-/// of 64 bits, so nothing overflows.
-type Scaled = i128;
 
 const MAX_UNIT: u64 = 1 << 48;
 
@@ -28,7 +24,7 @@ struct Prices {
 }
 
 /// Returns the node's bound, which is `Cost::MAX` if it holds no tree below the target.
-/// Every tree has at `least` so many non-terminals.
+/// The root and the table's sinks must be required. Every tree has at `least` so many non-terminals.
 pub(super) fn apply(
     problem: &Problem,
     node: &mut Node,
@@ -38,7 +34,6 @@ pub(super) fn apply(
     target: Cost,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
-    node.ensure_required(dual.root)?;
     ensure!(
         dual.count == 0 || problem.is_terminal[dual.root as usize],
         "nothing enters the root, so it is not counted"
@@ -48,17 +43,16 @@ pub(super) fn apply(
     let entries = node.drop_dead_ends(problem);
     let unreachable =
         |vertex: Vertex| vertex != dual.root && !entries.of(vertex).any(|(arc, _)| node.is_open[arc]);
-    let is_lost = |vertex: Vertex| node.is_excluded[vertex as usize] || unreachable(vertex);
-    if node.vertices().any(|vertex| node.is_required[vertex as usize] && is_lost(vertex)) {
+    if node.vertices().any(|vertex| node.is_required[vertex as usize] && unreachable(vertex)) {
         return Ok(Cost::MAX);
     }
     let prices = Prices::new(problem, node, &entries, dual, least)?;
-    let unit = Scaled::from(dual.scale) * Scaled::from(problem.divisor);
-    let slack = Scaled::from(target.saturating_sub(1) / problem.divisor) * unit - prices.bound;
-    if slack < 0 || !eliminate(problem, node, &entries, dual.root, &prices, slack) {
-        return Ok(Cost::MAX);
-    }
-    Ok(((prices.bound.max(0) + unit - 1) / unit) as Cost * problem.divisor)
+    Ok(match problem.slack(prices.bound, dual.scale, target) {
+        Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
+            problem.round_up(prices.bound, dual.scale)
+        }
+        _ => Cost::MAX,
+    })
 }
 
 impl Prices {
@@ -155,7 +149,6 @@ impl Prices {
             rows[vertex as usize] = row;
         }
         for (column, &sink) in table.sinks.iter().enumerate() {
-            node.ensure_required(sink)?;
             let at = |vertex: Vertex| Scaled::from(rows[vertex as usize][column]);
             self.bound += unit * (at(sink) - at(root));
         }

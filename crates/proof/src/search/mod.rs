@@ -6,7 +6,9 @@
 mod count;
 mod coverage;
 mod dual;
+mod known;
 mod node;
+mod parents;
 
 pub use coverage::Coverage;
 
@@ -14,10 +16,14 @@ use crate::format::{Dual, Ends, Leaf, Literal, Move};
 use crate::leaves;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
+use known::Known;
 use node::{Node, Packed};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub const MAX_DEPTH: usize = 1 << 14;
+
+/// A cost times a scale. Both are at most 2^60, and a record holds at most 2^30 numbers of 64 bits, so nothing overflows.
+type Scaled = i128;
 
 /// A piece that no longer changes.
 #[derive(Debug, PartialEq, Eq)]
@@ -27,6 +33,7 @@ pub struct Problem {
     is_terminal: Vec<bool>,
     /// Every tree costs a multiple of this.
     divisor: Cost,
+    links: OnceLock<Vec<Vec<(Vertex, Cost)>>>,
 }
 
 impl Problem {
@@ -41,7 +48,32 @@ impl Problem {
         let mut is_terminal = vec![false; vertex_count];
         terminals.for_each(|terminal| is_terminal[terminal as usize] = true);
         let divisor = edges.iter().fold(0, |divisor, &(_, cost)| common_divisor(cost, divisor)).max(1);
-        Self { edges, is_terminal, divisor }
+        Self { edges, is_terminal, divisor, links: OnceLock::new() }
+    }
+
+    /// Each vertex's neighbours, cheapest first.
+    fn links(&self) -> &[Vec<(Vertex, Cost)>] {
+        self.links.get_or_init(|| {
+            let mut links = vec![Vec::new(); self.is_terminal.len()];
+            for &([a, b], cost) in &self.edges {
+                links[a as usize].push((b, cost));
+                links[b as usize].push((a, cost));
+            }
+            links.iter_mut().for_each(|links| links.sort_unstable_by_key(|&(_, cost)| cost));
+            links
+        })
+    }
+
+    /// By how much a tree below `target` can exceed a scaled bound, if there can be one.
+    fn slack(&self, bound: Scaled, scale: u64, target: Cost) -> Option<Scaled> {
+        let dearest = target.saturating_sub(1) / self.divisor * self.divisor;
+        Some(Scaled::from(dearest) * Scaled::from(scale) - bound).filter(|&slack| slack >= 0)
+    }
+
+    /// The least cost that a scaled bound allows. It must have some slack.
+    fn round_up(&self, bound: Scaled, scale: u64) -> Cost {
+        let unit = Scaled::from(scale) * Scaled::from(self.divisor);
+        ((bound.max(0) + unit - 1) / unit) as Cost * self.divisor
     }
 }
 
@@ -57,6 +89,8 @@ pub struct Search {
     current: Frame,
     /// What is assumed or learned on the way to the current node, in order.
     facts: Vec<Literal>,
+    /// The facts, and what bounds have added to them.
+    known: Known,
     /// For each vertex, whether it is a terminal with one edge in the tree. Empty until one is.
     is_leaf: Vec<bool>,
     /// Worked out when a dual first needs it.
@@ -67,15 +101,18 @@ pub struct Search {
 struct Frame {
     /// Where its facts start: the assumption, unless it is the root, and then what it has learned.
     first_fact: usize,
+    /// What is known before them.
+    checkpoint: usize,
     /// The tree costs at least this if it is here.
     bound: Cost,
-    /// What is left of the graph, if the node has had a dual, with the number of facts that went into it.
-    node: Option<(Packed, usize)>,
+    /// What is left of the graph, if the node has had a dual.
+    node: Option<Packed>,
 }
 
 impl Search {
     pub fn new(problem: Arc<Problem>, target: Cost) -> Self {
         Self {
+            known: Known::new(&problem.is_terminal),
             problem,
             target,
             above: Vec::new(),
@@ -112,7 +149,10 @@ impl Search {
         match next {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
-            Move::Bound(dual) => self.apply(dual),
+            Move::Bound(dual) => self.raise_bound(|search| search.apply(dual)),
+            Move::Parents(offers) => self.raise_bound(|search| {
+                parents::apply(&search.problem, &mut search.known, offers, search.target)
+            }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
         }
     }
@@ -155,15 +195,17 @@ impl Search {
         if let Some(edge) = edges.iter().find(|&&edge| node.may_have(edge)) {
             return Err(rejection!("edge {edge:?} is not ruled out"));
         }
-        vertices.iter().try_for_each(|&vertex| node.ensure_required(vertex))
+        vertices.iter().try_for_each(|&vertex| self.known.ensure_required(vertex))
     }
 
     fn assume(&mut self, literal: Literal) -> Checked {
         ensure!((literal.vertex as usize) < self.problem.is_terminal.len(), "no such vertex");
         ensure!(self.depth() < MAX_DEPTH, "the search is too deep");
-        let child = Frame { first_fact: self.facts.len(), bound: self.current.bound, node: None };
+        let (first_fact, checkpoint) = (self.facts.len(), self.known.checkpoint());
+        let child = Frame { first_fact, checkpoint, bound: self.current.bound, node: None };
         self.above.push(std::mem::replace(&mut self.current, child));
         self.facts.push(literal);
+        self.known.learn(literal);
         Ok(())
     }
 
@@ -172,24 +214,22 @@ impl Search {
         let child = std::mem::replace(&mut self.current, parent);
         let assumption = self.facts[child.first_fact];
         self.facts.truncate(child.first_fact);
+        self.known.undo(child.checkpoint);
         if child.bound >= self.target && !self.is_refuted() {
             if self.facts[self.current.first_fact..].contains(&assumption) {
                 self.current.bound = Cost::MAX;
             }
             self.facts.push(assumption.opposite());
+            self.known.learn(assumption.opposite());
         }
         Ok(())
     }
 
     fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
-        let mut links = vec![Vec::new(); self.problem.is_terminal.len()];
-        for &([a, b], cost) in &self.problem.edges {
-            links[a as usize].push((b, cost));
-            links[b as usize].push((a, cost));
-        }
+        let links = self.problem.links();
         self.is_leaf.resize(links.len(), false);
         for leaf in leaves {
-            leaves::check(&links, leaf)?;
+            leaves::check(links, leaf)?;
             ensure!(
                 self.problem.is_terminal[leaf.terminal as usize],
                 "vertex {} is no terminal",
@@ -200,27 +240,34 @@ impl Search {
         Ok(())
     }
 
-    fn apply(&mut self, dual: &Dual) -> Checked {
+    fn raise_bound(&mut self, rule: impl FnOnce(&mut Self) -> Checked<Cost>) -> Checked {
         if !self.is_refuted() {
-            let mut node = self.node();
-            if dual.count > 0 && self.least_non_terminals.is_none() {
-                self.least_non_terminals = Some(self.problem.least_non_terminals());
-            }
-            let least = self.least_non_terminals.unwrap_or(0);
-            let bound = dual::apply(&self.problem, &mut node, dual, &self.is_leaf, least, self.target)?;
+            let bound = if self.known.is_contradictory() { Cost::MAX } else { rule(self)? };
             self.current.bound = self.current.bound.max(bound);
-            self.current.node = Some((node.pack(&self.problem), self.facts.len()));
         }
         Ok(())
     }
 
+    fn apply(&mut self, dual: &Dual) -> Checked<Cost> {
+        self.known.ensure_required(dual.root)?;
+        dual.table.sinks.iter().try_for_each(|&sink| self.known.ensure_required(sink))?;
+        let mut node = self.node();
+        if dual.count > 0 && self.least_non_terminals.is_none() {
+            self.least_non_terminals = Some(self.problem.least_non_terminals());
+        }
+        let least = self.least_non_terminals.unwrap_or(0);
+        let bound = dual::apply(&self.problem, &mut node, dual, &self.is_leaf, least, self.target)?;
+        for vertex in node.vertices().filter(|&vertex| node.is_required[vertex as usize]) {
+            self.known.learn(Literal { vertex, inside: true });
+        }
+        self.current.node = Some(node.pack(&self.problem));
+        Ok(bound)
+    }
+
     fn node(&self) -> Node {
-        let known = self.above.iter().chain([&self.current]).rev().find_map(|frame| frame.node.as_ref());
-        let (mut node, applied) = match known {
-            Some((packed, applied)) => (packed.unpack(&self.problem), *applied),
-            None => (Node::new(&self.problem), 0),
-        };
-        node.restrict(&self.facts[applied..]);
+        let packed = self.above.iter().chain([&self.current]).rev().find_map(|frame| frame.node.as_ref());
+        let mut node = packed.map_or_else(|| Node::new(&self.problem), |packed| packed.unpack(&self.problem));
+        node.restrict(&self.known);
         node
     }
 }

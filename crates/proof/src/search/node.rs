@@ -1,9 +1,9 @@
 //! What is known of the tree in one node: the vertices that it must have, and the arcs that it may.
 
 use super::Problem;
-use crate::format::{Ends, Literal};
-use crate::rejection::ensure;
-use crate::{Checked, Cost, Vertex};
+use super::known::Known;
+use crate::format::Ends;
+use crate::{Cost, Vertex};
 
 pub(super) struct Node {
     /// In the problem's order. Arc `2 * e + d` runs along edge `e` from its end `d`.
@@ -14,7 +14,6 @@ pub(super) struct Node {
     pub is_open: Vec<bool>,
     root: Option<Vertex>,
     pub is_required: Vec<bool>,
-    pub is_excluded: Vec<bool>,
 }
 
 /// A node as bits, since a deep search keeps one for each ancestor.
@@ -22,8 +21,6 @@ pub(super) struct Packed {
     /// By the problem's own numbers.
     open: Bits,
     root: Option<Vertex>,
-    required: Bits,
-    excluded: Bits,
 }
 
 struct Bits(Vec<u64>);
@@ -51,14 +48,12 @@ impl Packed {
             }
         }
         let arcs = |&place: &u32| [0, 1].map(|end| self.open.has(2 * place as usize + end));
-        let vertices = |bits: &Bits| (0..problem.is_terminal.len()).map(|vertex| bits.has(vertex)).collect();
         Node {
             edges: places.iter().map(|&place| problem.edges[place as usize]).collect(),
             is_open: places.iter().map(arcs).collect::<Vec<_>>().into_flattened(),
             places,
             root: self.root,
-            is_required: vertices(&self.required),
-            is_excluded: vertices(&self.excluded),
+            is_required: Vec::new(),
         }
     }
 }
@@ -83,21 +78,14 @@ impl Node {
             places: (0..problem.edges.len() as u32).collect(),
             is_open: vec![true; 2 * problem.edges.len()],
             root: None,
-            is_required: problem.is_terminal.clone(),
-            is_excluded: vec![false; problem.is_terminal.len()],
+            is_required: Vec::new(),
         }
     }
 
     pub fn pack(&self, problem: &Problem) -> Packed {
         let arcs = self.is_open.iter().enumerate();
         let arcs = arcs.map(|(arc, &is_open)| (2 * self.places[arc / 2] as usize + arc % 2, is_open));
-        let vertices = |flags: &[bool]| Bits::new(flags.len(), flags.iter().copied().enumerate());
-        Packed {
-            open: Bits::new(2 * problem.edges.len(), arcs),
-            root: self.root,
-            required: vertices(&self.is_required),
-            excluded: vertices(&self.is_excluded),
-        }
+        Packed { open: Bits::new(2 * problem.edges.len(), arcs), root: self.root }
     }
 
     pub fn vertices(&self) -> std::ops::Range<Vertex> {
@@ -109,25 +97,14 @@ impl Node {
         self.edges.iter().flat_map(|&([a, b], cost)| [(a, b, cost), (b, a, cost)])
     }
 
-    pub fn ensure_required(&self, vertex: Vertex) -> Checked {
-        ensure!(
-            self.is_required.get(vertex as usize) == Some(&true),
-            "the tree need not have vertex {vertex}"
-        );
-        Ok(())
-    }
-
     pub fn may_have(&self, [a, b]: Ends) -> bool {
         let found = self.edges.binary_search_by_key(&[a.min(b), a.max(b)], |&(ends, _)| ends);
         found.is_ok_and(|edge| self.is_open[2 * edge] || self.is_open[2 * edge + 1])
     }
 
-    /// Applies the facts, and forgets the edges that the tree cannot have.
-    pub fn restrict(&mut self, facts: &[Literal]) {
-        for fact in facts {
-            let flags = if fact.inside { &mut self.is_required } else { &mut self.is_excluded };
-            flags[fact.vertex as usize] = true;
-        }
+    /// Takes on what is known, and forgets the edges that the tree cannot have. Every node starts with this.
+    pub fn restrict(&mut self, known: &Known) {
+        self.is_required.clone_from(&known.is_required);
         let mut kept = 0;
         for edge in 0..self.edges.len() {
             let (ends, _) = self.edges[edge];
@@ -136,7 +113,7 @@ impl Node {
             self.places[kept] = self.places[edge];
             self.is_open[2 * kept..2 * kept + 2].copy_from_slice(&open);
             kept +=
-                usize::from(open != [false; 2] && ends.iter().all(|&end| !self.is_excluded[end as usize]));
+                usize::from(open != [false; 2] && ends.iter().all(|&end| !known.is_excluded[end as usize]));
         }
         self.edges.truncate(kept);
         self.places.truncate(kept);

@@ -87,7 +87,7 @@ impl ParentCursor {
         match family.zip(self.code.last()).filter(|(family, last)| family.vertex == last.variable()) {
             Some((family, last)) => {
                 self.point.copy_from(&family.children[usize::from(last.included())]);
-                self.point.witness.take().into_iter().for_each(|dual| self.notes.dual(|| dual));
+                self.point.witness.take().into_iter().for_each(|offers| self.notes.offers(|| offers));
                 true
             }
             None => {
@@ -171,8 +171,7 @@ impl ParentCursor {
         for (lane, child) in (out..).zip(&mut self.family.children) {
             child.copy_from(&self.point);
             self.lookahead.follow(lane, threshold, child);
-            child.witness =
-                self.notes.are_wanted().then(|| self.lookahead.witness(&self.model, &self.point, lane));
+            child.witness = self.notes.are_wanted().then(|| self.lookahead.witness(&self.model, lane));
         }
         self.family.vertex = self.lookahead.tried[out].variable();
         self.ancestors.save(self.code.len(), &self.family);
@@ -218,7 +217,7 @@ impl ParentCursor {
     }
 
     fn note(&self, lane: usize) {
-        self.notes.dual(|| self.lookahead.witness(&self.model, &self.point, lane));
+        self.notes.offers(|| self.lookahead.witness(&self.model, lane));
     }
 
     fn refute(&self, lane: usize) {

@@ -166,6 +166,7 @@ impl Cursor for Audit {
 pub(super) fn numbers(next: &Move) -> usize {
     let dual = match next {
         Move::Bound(dual) => dual,
+        Move::Parents(offers) => return offers.prices.len(),
         Move::Leaves(leaves) => return 3 * leaves.len(),
         Move::Assume(_) | Move::Retract => return 1,
     };

@@ -3,7 +3,7 @@
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::share::lock;
-use proof::format::{Dual, Leaf, Literal, Move};
+use proof::format::{Dual, Leaf, Literal, Move, Offers};
 use search::Decision;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -23,6 +23,11 @@ impl Notes {
     /// Notes a dual that closes the current node, or from which anything is deduced there.
     pub fn dual(&self, make: impl FnOnce() -> Dual) {
         self.push(|| Move::Bound(Arc::new(make())));
+    }
+
+    /// The same for the bound by parents.
+    pub fn offers(&self, make: impl FnOnce() -> Offers) {
+        self.push(|| Move::Parents(make()));
     }
 
     /// Notes that the node is closed because `root` no longer reaches all that the tree must hold.
@@ -59,9 +64,12 @@ impl Notes {
         }
     }
 
-    pub fn leaves(&self, leaves: &[Leaf]) {
+    /// Notes that no arc leaves these, in a tree that grows from `root`.
+    pub fn leaves(&self, root: Vertex, leaves: &[Leaf]) {
         if !leaves.is_empty() {
             self.push(|| Move::Leaves(leaves.to_vec()));
+            // Only a dual gives the checker a root, and the bound may never have one to note.
+            self.cut_off(root);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
 use super::{Auditor, Derivation, Trail};
-use crate::branch::Part;
+use crate::branch::{Engine, Part};
 use crate::{Assurance, Instance, Settings};
 use oracle::Case;
 use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Solution, Step, Walk};
@@ -79,4 +79,28 @@ fn a_false_reduction_fails_presolve_and_is_named() {
     assert!(after(|trail| trail.contract([0, 1])).contains("contracting [0, 1]"));
     assert!(after(|trail| _ = trail.bypass(3, [[0, 1], [0, 2], [1, 2]].into_iter())).contains("bypassing 3"));
     assert!(after(|trail| trail.close(7, &trail.notes())).contains("short of 7"));
+}
+
+/// The LP drops such an edge before it has a dual to note, and presolve then deletes it on the LP's word.
+#[test]
+fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
+    let edges =
+        vec![(0, 1, 1), (1, 2, 1), (0, 2, 1), (1, 3, 10), (2, 4, 10), (3, 4, 30), (2, 3, 10), (1, 4, 10)];
+    let case = Case { vertices: 5, edges, terminals: vec![0, 3, 4], decimals: 0 };
+    let settings = Settings::default().with_assurance(Assurance::Verify);
+    let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
+    let derivation = Derivation::open(case.stp().as_bytes(), None, Assurance::Verify).unwrap();
+    let (mut trail, part) = (derivation.first_trail(), Arc::new(Part::new(graph, Vec::new(), &settings)));
+    let notes = trail.notes();
+    let mut searcher = Engine::Cuts.searcher(part.clone(), notes.clone());
+    searcher.jump(&[]);
+    searcher.expand(&mut Holding(1000), 0);
+    let edges = part.graph().edges().iter().zip(searcher.useful_edges());
+    let useless: Vec<_> = edges.filter(|(_, is_useful)| !is_useful).map(|(edge, _)| edge.ends).collect();
+    assert_eq!(useless, [[3, 4]]);
+    trail.start_pruning();
+    assert!(trail.delete([3, 4]));
+    trail.finish_pruning(1000, &notes);
+    drop(trail);
+    assert_eq!(derivation.conclude().err(), None);
 }

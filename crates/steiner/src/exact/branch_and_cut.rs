@@ -125,7 +125,7 @@ impl BranchAndCut {
             }
             self.warm_start = Some(relaxation.clone());
         }
-        self.notes.leaves(relaxation.digraph.leaves().witnesses());
+        self.notes.leaves(relaxation.digraph.root, relaxation.digraph.leaves().witnesses());
         for decision in
             self.code.iter().filter(|decision| (decision.variable() as usize) < graph.vertex_count())
         {

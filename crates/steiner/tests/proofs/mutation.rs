@@ -111,6 +111,10 @@ fn mutate_leaves(leaves: &mut Vec<Leaf>, random: &mut Random) {
 fn mutate_moves(moves: &mut Vec<Move>, random: &mut Random) {
     match moves.choose_mut(random) {
         Some(Move::Bound(dual)) if random.random_ratio(4, 5) => mutate_dual(Arc::make_mut(dual), random),
+        Some(Move::Parents(offers)) => match offers.prices.choose_mut(random) {
+            Some(price) if random.random_ratio(2, 3) => inflate(price, random),
+            _ => inflate(if random.random() { &mut offers.bonus } else { &mut offers.unit }, random),
+        },
         Some(Move::Leaves(leaves)) => mutate_leaves(leaves, random),
         Some(Move::Assume(literal)) if random.random() => {
             *literal = Literal { vertex: vertex(random), inside: random.random() };

@@ -7,7 +7,7 @@ use crate::bound::lanes::{LANES, Simd, vectorise};
 use crate::bound::prices::whole;
 use crate::bound::subgraph::Status;
 use crate::graph::Vertex;
-use proof::format::{Dual, Layer};
+use proof::format::Offers;
 use search::Decision;
 
 type Exact = [i64; LANES];
@@ -61,33 +61,13 @@ impl Lookahead {
         }
     }
 
-    /// A vertex's price is a layer, in which each parent stands as high as it earns. The bonus is one more.
-    pub fn witness(&self, model: &Model, point: &Point, lane: usize) -> Dual {
-        let (unit, mut layers, mut tolls) = (1 << model.scale.down(), Vec::new(), Vec::new());
+    pub fn witness(&self, model: &Model, lane: usize) -> Offers {
+        let mut prices = vec![0; self.net.len()];
         for (row, price) in self.rows.rows.iter().zip(&self.prices) {
-            let (price, net) = (price[lane], self.net[row.vertex as usize][lane]);
-            let parents =
-                row.parents.clone().map(|index| (self.rows.parents[index].0, price - self.rows.costs[index]));
-            let heights = [(row.vertex, price)].into_iter().chain(parents).filter(|&(_, height)| height > 0);
-            let (vertices, levels) =
-                heights.map(|(vertex, height)| (vertex, (height as u64 * unit, 1))).unzip();
-            layers.push(Layer { sink: row.vertex, levels, vertices });
-            let toll =
-                if self.status(point, row.vertex, lane) == Status::In { net - price } else { net.min(0) };
-            tolls.extend((toll < 0).then(|| (row.vertex, toll.saturating_mul(unit as i64))));
+            prices[row.vertex as usize] = price[lane] as u64;
         }
-        let vertices: Vec<Vertex> = self.rows.rows.iter().map(|row| row.vertex).collect();
-        let levels = vec![(self.bonus[lane] as u64 * unit, vertices.len() as u32)];
-        layers.push(Layer { sink: model.sink, levels, vertices });
-        Dual { root: model.root, scale: 1 << model.scale.up(), layers, tolls, ..Dual::default() }
-    }
-
-    fn status(&self, point: &Point, vertex: Vertex, lane: usize) -> Status {
-        match self.tried.get(lane).filter(|decision| decision.variable() == vertex) {
-            Some(decision) if decision.included() => Status::In,
-            Some(_) => Status::Out,
-            None => point.statuses[vertex as usize],
-        }
+        let (scale, unit) = (1 << model.scale.up(), 1 << model.scale.down());
+        Offers { root: model.root, scale, unit, bonus: self.bonus[lane] as u64, prices }
     }
 
     #[inline(always)]

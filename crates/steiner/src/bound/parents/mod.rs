@@ -17,7 +17,7 @@ use super::relaxation::Hint;
 use super::subgraph::Status;
 use crate::graph::{Graph, Vertex, capped_sum};
 use crate::heuristic::{Tree, weighting::cost_of_a_fork};
-use proof::format::Dual;
+use proof::format::Offers;
 use search::Decision;
 
 /// The bits of the dearest edge, once it is scaled.
@@ -33,8 +33,6 @@ pub struct Model {
     pub scale: Scale,
     /// About what a non-terminal adds to a good tree.
     pub typical_price: f32,
-    /// Some other terminal.
-    sink: Vertex,
     /// For each vertex, its neighbours but the root, cheapest first.
     parents: Vec<Vec<(i64, Vertex)>>,
     from_root: Vec<Option<i64>>,
@@ -49,7 +47,7 @@ pub struct Point {
     prices: Vec<f32>,
     bonus: f32,
     /// Why more vertices are decided than at the node that it came from, if the checker is yet to be told.
-    pub witness: Option<Dual>,
+    pub witness: Option<Offers>,
 }
 
 impl Model {
@@ -73,7 +71,6 @@ impl Model {
             root,
             scale,
             typical_price: cost_of_a_fork(graph, tree) as f32 * scale.factor(),
-            sink: terminals[1],
             parents: (0..graph.vertex_count() as Vertex).map(parents).collect(),
             from_root,
         }
@@ -136,6 +133,6 @@ impl Hint for Point {
     }
 
     fn bytes(&self) -> usize {
-        self.statuses.len() * if self.witness.is_some() { 300 } else { 9 }
+        self.statuses.len() * if self.witness.is_some() { 17 } else { 9 }
     }
 }
