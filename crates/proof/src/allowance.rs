@@ -5,8 +5,8 @@
 //! can be tight and still never refuse an honest proof.
 
 use crate::Checked;
-use crate::format::{Leaf, Move, Record, Step};
-use crate::rejection::rejection;
+use crate::format::{Argument, Leaf, Method, Move, Record, Region, Step};
+use crate::rejection::{ensure, rejection};
 
 /// Unpacked bytes for each stored byte. Real records have up to 4.
 pub const PLAIN_PER_BYTE: u64 = 16;
@@ -16,6 +16,43 @@ pub const ITEMS_PER_BYTE: u64 = 2;
 const BYTES_PER_PASS: u64 = 16;
 /// A bound can refute a node, whose code is then kept. So it takes one more byte for so many levels of depth.
 const LEVELS_PER_BYTE: u64 = 8;
+/// Stored bytes for comparing all of a side's crossings.
+const BYTES_PER_SIDE: u64 = 128;
+/// The work of dynamic programs for each stored byte. A unit takes about a nanosecond.
+const WORK_PER_BYTE: u64 = 1 << 14;
+/// Their memory counts as this much work for each byte, and has a limit of its own.
+const WORK_PER_HELD_BYTE: u64 = 16;
+const MOST_HELD_BYTES: u64 = 1 << 32;
+
+/// Counts the work of a dynamic program, which cannot be told from the size of its witness.
+pub(crate) struct Meter {
+    limit: u64,
+    work: u64,
+    most_held: u64,
+}
+
+impl Meter {
+    pub fn new(limit: u64) -> Self {
+        Self { limit, work: 0, most_held: 0 }
+    }
+
+    pub fn spent(&self) -> u64 {
+        self.work.max(WORK_PER_HELD_BYTE * self.most_held)
+    }
+
+    pub fn spend(&mut self, work: usize) -> Checked {
+        self.work = self.work.saturating_add(work as u64);
+        ensure!(self.spent() <= self.limit, "it takes more work than it states");
+        Ok(())
+    }
+
+    /// The program now has, or is about to have, this many bytes.
+    pub fn hold(&mut self, bytes: usize) -> Checked {
+        ensure!(bytes as u64 <= MOST_HELD_BYTES, "it takes too much memory");
+        self.most_held = self.most_held.max(bytes as u64);
+        self.spend(0)
+    }
+}
 
 /// What is left of so many stored bytes after the record's passes.
 pub fn spend(bytes: u64, record: &Record) -> Checked<u64> {
@@ -25,7 +62,18 @@ pub fn spend(bytes: u64, record: &Record) -> Checked<u64> {
 
 /// The least length of the record, as far as its passes go.
 pub fn for_passes(record: &Record) -> u64 {
-    let of_step = |step: &Step| match step {
+    match record {
+        Record::Claim(_) => 0,
+        Record::Reductions { steps, .. } => steps.iter().map(for_step).sum(),
+        Record::Fragment { moves, .. } => for_moves(moves),
+    }
+}
+
+fn for_step(step: &Step) -> u64 {
+    match step {
+        Step::Sides(sides) => {
+            BYTES_PER_PASS + sides.iter().map(|side| BYTES_PER_SIDE + for_region(&side.region)).sum::<u64>()
+        }
         Step::Survey | Step::Perturb { .. } => BYTES_PER_PASS,
         Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
         Step::Leaves(leaves) => for_leaves(leaves),
@@ -38,12 +86,21 @@ pub fn for_passes(record: &Record) -> u64 {
         | Step::Dominate { .. }
         | Step::Renumber { .. }
         | Step::Detach { .. } => 0,
-    };
-    match record {
-        Record::Claim(_) => 0,
-        Record::Reductions { steps, .. } => steps.iter().map(of_step).sum(),
-        Record::Fragment { moves, .. } => for_moves(moves),
     }
+}
+
+fn for_argument(argument: &Argument) -> u64 {
+    let inner = match &argument.method {
+        Method::Steps(runs) => runs.iter().flat_map(|run| &run.steps).map(for_step).sum(),
+        Method::Tables { regions, .. } => regions.iter().map(for_region).sum(),
+        Method::AllSubsets | Method::Subsets { .. } | Method::Checked(..) => 0,
+    };
+    // No record pays for that much, and no record's sum of them overflows.
+    BYTES_PER_PASS + (argument.work / WORK_PER_BYTE).min(1 << 35) + inner
+}
+
+fn for_region(region: &Region) -> u64 {
+    region.cases.iter().map(|case| for_argument(&case.argument)).sum()
 }
 
 fn for_moves(moves: &[Move]) -> u64 {
@@ -54,6 +111,7 @@ fn for_moves(moves: &[Move]) -> u64 {
             Move::Retract => depth = depth.saturating_sub(1),
             Move::Bound(_) | Move::Parents(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
             Move::Leaves(leaves) => bytes += for_leaves(leaves),
+            Move::Solve(argument) => bytes += for_argument(argument) + depth / LEVELS_PER_BYTE,
         }
     }
     bytes
@@ -70,7 +128,11 @@ pub mod items {
     use std::cell::Cell;
     use std::marker::PhantomData;
 
+    /// Lists within lists. Each takes some of the stack, to read and to check.
+    const MOST_DEPTH: u32 = 128;
+
     thread_local! {
+        static DEPTH: Cell<u32> = const { Cell::new(0) };
         /// How many more may be read. Serde has no other way to carry state into a derived reader.
         static LEFT: Cell<u64> = const { Cell::new(u64::MAX) };
     }
@@ -87,7 +149,13 @@ pub mod items {
     }
 
     pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(input: D) -> Result<Vec<T>, D::Error> {
-        input.deserialize_seq(List(PhantomData))
+        if DEPTH.get() == MOST_DEPTH {
+            return Err(D::Error::custom("too deep"));
+        }
+        DEPTH.set(DEPTH.get() + 1);
+        let list = input.deserialize_seq(List(PhantomData));
+        DEPTH.set(DEPTH.get() - 1);
+        list
     }
 
     struct List<T>(PhantomData<T>);
@@ -100,9 +168,13 @@ pub mod items {
         }
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Vec<T>, A::Error> {
-            let mut list = Vec::with_capacity(input.size_hint().unwrap_or(0).min(LEFT.get() as usize));
+            // Room is counted as it is reserved, or each list within a list could reserve all that is left.
+            let reserved = input.size_hint().unwrap_or(0).min(LEFT.get() as usize);
+            LEFT.set(LEFT.get() - reserved as u64);
+            let mut list = Vec::with_capacity(reserved);
             while let Some(item) = input.next_element()? {
-                LEFT.set(LEFT.get().checked_sub(1).ok_or_else(|| A::Error::custom("too many items"))?);
+                let left = LEFT.get().checked_sub(u64::from(list.len() >= reserved));
+                LEFT.set(left.ok_or_else(|| A::Error::custom("too many items"))?);
                 list.push(item);
             }
             Ok(list)

@@ -1,6 +1,7 @@
 //! What a certificate says. The order of fields and variants is the wire format.
 
 use crate::allowance::items;
+use crate::search::Problem;
 use crate::{Cost, Vertex};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -90,6 +91,8 @@ pub enum Step {
     Trim { leaf: Vertex, anchor: Vertex, inner: Vec<Vertex> },
     /// Deletes the edges of a non-terminal, which another vertex can take over.
     Dominate { vertex: Vertex, by: Vertex },
+    /// In each side, deletes the edges that no kept forest has. Pays for those that all have, which become free.
+    Sides(#[serde(with = "items")] Vec<Side>),
 }
 
 /// A terminal with at most one edge in any optimal tree. The distances from these of its neighbours show that.
@@ -141,6 +144,8 @@ pub enum Move {
     Leaves(#[serde(with = "items")] Vec<Leaf>),
     /// Bounds the current node by what each vertex pays for its parent, and decides the vertices that this settles.
     Parents(Offers),
+    /// Bounds the current node by an argument about the graph that its assumptions leave.
+    Solve(Arc<Argument>),
 }
 
 /// Amounts in `unit`s of cost over `scale`, for trees that grow from `root`. Any values give a valid bound.
@@ -192,4 +197,71 @@ pub struct Table {
     /// Each potential is multiplied by this.
     pub unit: u64,
     pub potentials: Vec<u32>,
+}
+
+/// Shows that no tree of some graph costs less than `bound`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Argument {
+    pub bound: Cost,
+    /// The most that its dynamic program may take, as [`Argument::measure`] counts it.
+    pub work: u64,
+    pub method: Method,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    /// A presolve of its own, in which the graph is piece 0.
+    Steps(#[serde(with = "items")] Vec<Run>),
+    /// Dynamic programming over every set of terminals.
+    AllSubsets,
+    /// The same with pruning. `depths` has a row for each vertex, with a column for each terminal but the root.
+    Subsets { root: Vertex, depths: Vec<Cost> },
+    /// Dynamic programming over the regions and all other edges, which are joined at each vertex in turn.
+    Tables {
+        #[serde(with = "items")]
+        regions: Vec<Region>,
+        order: Vec<Vertex>,
+    },
+    /// The checker has passed steps that show this bound on this graph, and they were not kept. No bytes say this.
+    #[serde(skip)]
+    Checked(Arc<Problem>, Cost),
+}
+
+/// The next steps on one piece.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub piece: PieceId,
+    #[serde(with = "items")]
+    pub steps: Vec<Step>,
+}
+
+/// Some edges. The vertices that they share with the others are its *places*, in increasing order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    pub edges: Vec<Ends>,
+    #[serde(with = "items")]
+    pub cases: Vec<Merging>,
+}
+
+/// Bounds a region's graph, once each block has been merged into one terminal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merging {
+    /// Each has a bit for each of its places.
+    pub blocks: Vec<u16>,
+    pub argument: Arc<Argument>,
+}
+
+/// A region in which an optimal tree can be given one of the `kept` forests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    pub region: Region,
+    /// A forest is a sorted list of places in the region's list of edges.
+    #[serde(with = "items")]
+    pub kept: Vec<Vec<u32>>,
+    /// Forests that, with walks, show some ways of crossing to be too dear.
+    #[serde(with = "items")]
+    pub others: Vec<Vec<u32>>,
+    /// From the boundary to terminals. Any two make a walk, with the surveyed bottleneck between their ends.
+    #[serde(with = "items")]
+    pub paths: Vec<Vec<Vertex>>,
 }

@@ -13,6 +13,7 @@ const MAX_PLACES: i64 = 400;
 const IGNORED_SECTIONS: &[&str] =
     &["comment", "comments", "coordinates", "tree", "treedecomposition", "drawing", "presolve", "solutions"];
 
+#[derive(Default)]
 pub struct Instance {
     pub(crate) hash: [u8; 32],
     pub(crate) vertex_count: usize,

@@ -6,6 +6,7 @@
 //! This crate shares no code with the solver. It evaluates witnesses in integers, and never looks for one.
 
 mod allowance;
+mod argument;
 mod check;
 pub mod format;
 pub mod frame;

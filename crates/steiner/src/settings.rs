@@ -129,6 +129,12 @@ const CHECKABLE: &[Technique] = &[
     Technique::Exploring,
     Technique::DualAscent,
     Technique::ReducedCosts,
+    Technique::AllSubsets,
+    Technique::Subsets,
+    Technique::Treewidth,
+    Technique::Sides,
+    Technique::Regions,
+    Technique::Restarts,
 ];
 
 /// How much evidence comes with an answer.

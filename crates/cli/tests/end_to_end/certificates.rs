@@ -51,7 +51,7 @@ fn a_certificate_proves_its_answer_and_no_other() {
 fn reductions_without_a_witness_are_counted_aloud() {
     let desk = Desk::new();
     desk.run("generate --towns 20 --junctions 3000 -o map.stp").exits(0);
-    desk.run("solve map.stp --verify --threads 1").complains(0, "for want of a witness");
+    desk.run("solve map.stp --verify --threads 1 --without subsets").complains(0, "for want of a witness");
 }
 
 #[test]

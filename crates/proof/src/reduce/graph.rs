@@ -25,6 +25,19 @@ impl Graph {
         graph
     }
 
+    /// Drops loops, and all but the cheapest of parallel edges. All vertices must be in range.
+    pub fn simplified(
+        vertex_count: usize,
+        edges: impl Iterator<Item = (Ends, Cost)>,
+        terminals: impl Iterator<Item = Vertex>,
+    ) -> Self {
+        let edges = edges.filter(|([a, b], _)| a != b).map(|([a, b], cost)| ([a.min(b), a.max(b)], cost));
+        let mut edges: Vec<_> = edges.collect();
+        edges.sort_unstable();
+        edges.dedup_by_key(|&mut (ends, _)| ends);
+        Self::new(vertex_count, edges, terminals)
+    }
+
     pub fn vertex_count(&self) -> usize {
         self.links.len()
     }
@@ -61,7 +74,7 @@ impl Graph {
         self.links(from).iter().find(|&&(next, _)| next == to).map(|&(_, cost)| cost)
     }
 
-    pub(super) fn existing(&self, edge: Ends) -> Checked<Cost> {
+    pub(crate) fn existing(&self, edge: Ends) -> Checked<Cost> {
         self.cost(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))
     }
 

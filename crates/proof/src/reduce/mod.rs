@@ -3,11 +3,13 @@
 mod cases;
 mod dominance;
 mod graph;
+mod sides;
 mod survey;
 
 pub use cases::{Goal, Stretch};
 pub use graph::Graph;
 
+use crate::argument::OpenSide;
 use crate::format::{Case, Ends, Move, PieceId, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Problem, Search};
@@ -37,7 +39,14 @@ pub enum Sequel {
     Lemma(Lemma),
 }
 
-pub struct Lemma {
+pub struct Lemma(Claim);
+
+enum Claim {
+    Bound(Bounding),
+    Sides(Vec<OpenSide>),
+}
+
+struct Bounding {
     problem: Problem,
     cap: Cost,
     moves: Vec<Move>,
@@ -48,7 +57,11 @@ pub struct Lemma {
 impl Piece {
     pub fn whole(instance: &Instance) -> Self {
         let terminals = instance.terminals.iter().copied();
-        Self::new(0, None, Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals))
+        Self::first(Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals))
+    }
+
+    pub fn first(graph: Graph) -> Self {
+        Self::new(0, None, graph)
     }
 
     fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
@@ -148,17 +161,21 @@ impl Piece {
                     self.graph.remove(edge).map_err(|why| why.at("pruning"))?;
                 }
                 terminals.iter().for_each(|&vertex| self.graph.set_terminal(vertex, true));
-                return Ok(Sequel::Lemma(Lemma {
-                    problem,
-                    cap,
-                    moves,
-                    conclusion: Some((edges, terminals)),
-                }));
+                let conclusion = Some((edges, terminals));
+                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding { problem, cap, moves, conclusion }))));
             }
             Step::Close { cap, moves } => {
                 let problem = self.limit_to(cap);
                 (self.graph, self.survey, self.summary.fixed) = (Graph::default(), None, Cost::MAX);
-                return Ok(Sequel::Lemma(Lemma { problem, cap, moves, conclusion: None }));
+                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding {
+                    problem,
+                    cap,
+                    moves,
+                    conclusion: None,
+                }))));
+            }
+            Step::Sides(sides) => {
+                return self.keep_forests(&sides).map(Sequel::Lemma).map_err(|why| why.at("keeping forests"));
             }
         }
         Ok(Sequel::Nothing)
@@ -286,6 +303,15 @@ impl Piece {
 
 impl Lemma {
     pub fn check(self) -> Checked {
+        match self.0 {
+            Claim::Bound(bounding) => bounding.check(),
+            Claim::Sides(sides) => sides.iter().try_for_each(OpenSide::check),
+        }
+    }
+}
+
+impl Bounding {
+    fn check(self) -> Checked {
         let mut search = Search::new(Arc::new(self.problem), self.cap);
         search.play(&self.moves)?;
         ensure!(search.depth() == 0, "an assumption is not retracted");

@@ -12,8 +12,9 @@ mod parents;
 
 pub use coverage::Coverage;
 
-use crate::format::{Dual, Ends, Leaf, Literal, Move};
+use crate::format::{Argument, Dual, Ends, Leaf, Literal, Move};
 use crate::leaves;
+use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
 use known::Known;
@@ -154,6 +155,7 @@ impl Search {
                 parents::apply(&search.problem, &mut search.known, offers, search.target)
             }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
+            Move::Solve(argument) => self.raise_bound(|search| search.solve(argument)),
         }
     }
 
@@ -262,6 +264,21 @@ impl Search {
         }
         self.current.node = Some(node.pack(&self.problem));
         Ok(bound)
+    }
+
+    /// The tree is one of the graph without the excluded vertices, in which the required ones are terminals.
+    fn solve(&self, argument: &Argument) -> Checked<Cost> {
+        let mut is_terminal = self.problem.is_terminal.clone();
+        let mut is_excluded = vec![false; is_terminal.len()];
+        for frame in self.above.iter().chain([&self.current]).skip(1) {
+            let Literal { vertex, inside } = self.facts[frame.first_fact];
+            (if inside { &mut is_terminal } else { &mut is_excluded })[vertex as usize] = true;
+        }
+        let is_left = |(ends, _): &(Ends, Cost)| ends.iter().all(|&end| !is_excluded[end as usize]);
+        let terminals = (0..).zip(&is_terminal).filter(|pair| *pair.1).map(|(vertex, _)| vertex);
+        let edges = self.problem.edges.iter().copied().filter(is_left);
+        argument.check(Graph::new(is_terminal.len(), edges, terminals))?;
+        Ok(argument.bound)
     }
 
     fn node(&self) -> Node {

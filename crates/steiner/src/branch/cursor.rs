@@ -74,7 +74,19 @@ impl PartCursor {
                 (self.leader, self.jumped_at) =
                     (engine.searcher(self.part.clone(), self.notes.clone()), None);
                 let (position, depth) = (&self.position, self.position.code().len());
-                let climb = || Restart::by_search(searcher, position, depth, position.work() / 2);
+                let climb = || {
+                    // The trial's searcher is warm, but takes no notes.
+                    let notes = Notes::new(self.notes.are_wanted());
+                    let noting =
+                        notes.are_wanted().then(|| engine.searcher(self.part.clone(), notes.clone()));
+                    Restart::by_search(
+                        noting.unwrap_or(searcher),
+                        notes,
+                        position,
+                        depth,
+                        position.work() / 2,
+                    )
+                };
                 self.restart = self.part.settings.uses(Technique::Restarts).then(climb);
             }
         } else if let Some(mut restart) = self.restart.take() {
@@ -82,6 +94,7 @@ impl PartCursor {
             self.credit -= work as i64;
             if is_closed {
                 self.closed_at = Some(restart.depth());
+                self.notes.close_ancestor(self.position.code().len() - restart.depth(), restart.notes());
                 self.restart = restart.higher(&self.part, &self.position);
             } else if !restart.has_lost() {
                 self.restart = Some(restart);

@@ -12,14 +12,19 @@ use crate::aside::Aside;
 use crate::evidence::Notes;
 use crate::graph::{Graph, TOO_DEAR};
 use crate::reduce::Solver;
-use crate::{bitmap, heuristic};
+use crate::{Assurance, bitmap, heuristic};
 use search::Context;
 
 /// After a win, the next restart may take this many times the work.
 const GROWTH: u64 = 4;
 
+/// A restart's evidence is held until it wins, and this much work can leave a few hundred megabytes.
+const MOST_NOTED_WORK: u64 = 1 << 32;
+
 pub(super) struct Restart {
     means: Means,
+    /// Why the node is closed, once it is.
+    notes: Notes,
     depth: usize,
     /// How much higher the next one will be.
     levels: usize,
@@ -28,7 +33,8 @@ pub(super) struct Restart {
 }
 
 enum Means {
-    Presolve(Box<(Graph, Solver)>),
+    /// The solver is gone once it has won.
+    Presolve(Box<(Graph, Option<Solver>)>),
     Search(Box<dyn Searcher>, DepthFirst),
 }
 
@@ -37,18 +43,30 @@ impl Restart {
     pub fn by_presolve(part: &Part, position: &Position, depth: usize, allowance: u64) -> Option<Self> {
         let graph = decide(part.graph(), &position.code()[..depth]);
         heuristic::quick_tree(&graph).filter(|tree| tree.cost < TOO_DEAR)?;
-        let solver = Solver::new(&graph, position.cutoff(), part.settings, depth as u64);
-        Some(Self { means: Means::Presolve(Box::new((graph, solver))), depth, levels: 1, work: 0, allowance })
+        let solver = Solver::proving(&graph, position.cutoff(), part.settings, depth as u64);
+        let notes = Notes::new(part.settings.assurance != Assurance::Plain);
+        Some(Self::new(Means::Presolve(Box::new((graph, Some(solver)))), notes, depth, allowance))
     }
 
+    /// The searcher must leave its witnesses in `notes`.
     pub fn by_search(
         mut searcher: Box<dyn Searcher>,
+        notes: Notes,
         position: &Position,
         depth: usize,
         allowance: u64,
     ) -> Self {
         searcher.jump(&position.code()[..depth]);
-        Self { means: Means::Search(searcher, DepthFirst::default()), depth, levels: 1, work: 0, allowance }
+        Self::new(Means::Search(searcher, DepthFirst::default()), notes, depth, allowance)
+    }
+
+    fn new(means: Means, notes: Notes, depth: usize, allowance: u64) -> Self {
+        let allowance = if notes.are_wanted() { allowance.min(MOST_NOTED_WORK) } else { allowance };
+        Self { means, notes, depth, levels: 1, work: 0, allowance }
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.notes
     }
 
     pub fn depth(&self) -> usize {
@@ -64,16 +82,21 @@ impl Restart {
         let budget = budget.min(self.allowance.saturating_sub(self.work));
         let (work, is_finished) = match &mut self.means {
             Means::Presolve(both) => {
-                let ((graph, solver), before) = (&mut **both, self.work);
+                let (graph, slot) = &mut **both;
+                let Some(solver) = slot else { return (0, true) };
                 solver.run(budget, &|| context.interrupted());
                 if solver.is_finished() || solver.work() >= self.allowance {
                     part.offer(&bitmap::reached(graph, &solver.best_edges()), context);
                 }
-                (solver.work() - before, solver.is_finished())
+                let work = solver.work() - self.work;
+                if let Some(solver) = slot.take_if(|solver| solver.is_finished()) {
+                    self.notes.solve(|| solver.into_argument(context.cutoff().min(TOO_DEAR)));
+                }
+                (work, slot.is_none())
             }
             Means::Search(searcher, search) => {
                 let (before, context) = (searcher.work(), &mut Aside(context, drop));
-                let is_finished = search.run(&mut **searcher, &Notes::default(), context, before + budget);
+                let is_finished = search.run(&mut **searcher, &self.notes, context, before + budget);
                 (searcher.work() - before, is_finished)
             }
         };
@@ -93,7 +116,9 @@ impl Restart {
         let next = match self.means {
             _ if depth == self.depth || self.work > self.allowance => None,
             Means::Presolve(_) => Self::by_presolve(part, position, depth, allowance),
-            Means::Search(searcher, _) => Some(Self::by_search(searcher, position, depth, allowance)),
+            Means::Search(searcher, _) => {
+                Some(Self::by_search(searcher, self.notes, position, depth, allowance))
+            }
         };
         next.map(|next| Self { levels: 2 * self.levels, ..next })
     }

@@ -1,6 +1,7 @@
 //! A cursor whose word is not taken: its nodes close, and their bounds rise, only as far as the checker agrees.
 
 use super::notes::{Notes, literal};
+use super::size::numbers;
 use super::{Rejection, failure, problem_of};
 use crate::aside::Aside;
 use crate::graph::Graph;
@@ -91,6 +92,26 @@ impl Audit {
         self.make(Move::Assume(literal(decision)));
     }
 
+    fn leave(&mut self) -> Option<Decision> {
+        self.make(Move::Retract);
+        if let Some(draft) = &mut self.draft {
+            draft.path.truncate(draft.starts.pop().unwrap_or(0));
+        }
+        self.code.pop()
+    }
+
+    /// Notes may climb to an ancestor and go on there. The way back is then taken again.
+    fn follow_notes(&mut self) {
+        let mut left = Vec::new();
+        for next in self.notes.take() {
+            match next {
+                Move::Retract if self.search.depth() == self.code.len() => left.extend(self.leave()),
+                next => self.make(next),
+            }
+        }
+        left.into_iter().rev().for_each(|decision| self.enter(decision));
+    }
+
     fn judge(&mut self, claim: Expansion) -> Result<Expansion, Rejection> {
         self.rejection.take().map_or(Ok(()), Err)?;
         // An interrupted solver can only jump, so its node stays open whatever the checker knows.
@@ -124,9 +145,7 @@ impl Cursor for Audit {
         let claim = self.solver.expand(&mut Aside(context, drop))?;
         let cutoff = context.cutoff();
         self.search.lower_target(cutoff);
-        for next in self.notes.take() {
-            self.make(next);
-        }
+        self.follow_notes();
         let verdict = self.judge(claim);
         let expansion =
             verdict.map_err(|why| failure(why.at(format_args!("node {:?} below {cutoff}", self.code))))?;
@@ -141,11 +160,7 @@ impl Cursor for Audit {
 
     fn ascend(&mut self) {
         self.solver.ascend();
-        self.code.pop();
-        self.make(Move::Retract);
-        if let Some(draft) = &mut self.draft {
-            draft.path.truncate(draft.starts.pop().unwrap_or(0));
-        }
+        self.leave();
     }
 
     fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {
@@ -161,16 +176,4 @@ impl Cursor for Audit {
         let bytes = proof::frame::encode(&Record::Fragment { piece: draft.piece, moves }).ok()?;
         Some(Fragment { finished, bytes })
     }
-}
-
-pub(super) fn numbers(next: &Move) -> usize {
-    let dual = match next {
-        Move::Bound(dual) => dual,
-        Move::Parents(offers) => return offers.prices.len(),
-        Move::Leaves(leaves) => return 3 * leaves.len(),
-        Move::Assume(_) | Move::Retract => return 1,
-    };
-    let in_layers: usize =
-        dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
-    1 + in_layers + dual.table.potentials.len() + 2 * dual.tolls.len()
 }

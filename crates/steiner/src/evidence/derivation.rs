@@ -3,7 +3,7 @@
 use super::{Trail, failure};
 use crate::Assurance;
 use crate::share::lock;
-use proof::format::{Claim, Ends, PieceId, Record, Step};
+use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
 use proof::reduce::Piece;
 use proof::{Outline, Rejection, Summary, frame};
 use search::{Cost, Failure};
@@ -24,6 +24,8 @@ pub(crate) struct Evidence {
 pub(crate) struct Derivation {
     pub(super) keeps_steps: bool,
     file: proof::Instance,
+    /// The steps, if they are about some other graph than the file's, and go into an argument.
+    inner: Option<Mutex<Vec<Run>>>,
     last_piece: AtomicU32,
     evidence: Mutex<Evidence>,
     rejection: OnceLock<Rejection>,
@@ -36,16 +38,25 @@ impl Derivation {
     /// The chain starts from the checker's own reading of the file.
     pub fn open(file: &[u8], decimals: Option<u32>, assurance: Assurance) -> Result<Arc<Self>, Failure> {
         let file = proof::Instance::parse_rounded(file, decimals).map_err(failure)?;
+        Ok(Self::new(file, None, assurance))
+    }
+
+    pub(super) fn inner(assurance: Assurance) -> Arc<Self> {
+        Self::new(proof::Instance::default(), Some(Mutex::default()), assurance)
+    }
+
+    fn new(file: proof::Instance, inner: Option<Mutex<Vec<Run>>>, assurance: Assurance) -> Arc<Self> {
         let evidence = Mutex::new(Evidence { file_hash: file.hash(), ..Evidence::default() });
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             keeps_steps: assurance == Assurance::Certify,
             file,
+            inner,
             last_piece: 0.into(),
             evidence,
             rejection: OnceLock::new(),
             attempts: 0.into(),
             refusals: 0.into(),
-        }))
+        })
     }
 
     pub fn first_trail(self: &Arc<Self>) -> Trail {
@@ -80,6 +91,17 @@ impl Derivation {
         Ok(std::mem::take(&mut *lock(&self.evidence)))
     }
 
+    pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Outline), Rejection> {
+        self.rejection.get().cloned().map_or(Ok(()), Err)?;
+        let runs = self.inner.as_ref().map(|runs| std::mem::take(&mut *lock(runs)));
+        Ok((runs.unwrap_or_default(), std::mem::take(&mut lock(&self.evidence).outline)))
+    }
+
+    /// Whether its steps will be checked once they are part of another's.
+    pub(super) fn is_checked_later(&self) -> bool {
+        self.keeps_steps && self.inner.is_some()
+    }
+
     pub(super) fn count_attempt(&self, has_witness: bool) {
         self.attempts.fetch_add(1, Ordering::Relaxed);
         self.refusals.fetch_add(u32::from(!has_witness), Ordering::Relaxed);
@@ -94,6 +116,9 @@ impl Derivation {
     }
 
     pub(super) fn file_steps(&self, piece: PieceId, steps: Vec<Step>) {
+        if let Some(runs) = &self.inner {
+            return lock(runs).push(Run { piece, steps });
+        }
         match frame::encode(&Record::Reductions { piece, steps }) {
             Ok(bytes) => lock(&self.evidence).reductions.extend(bytes),
             Err(error) => self.reject(Rejection(error.to_string())),

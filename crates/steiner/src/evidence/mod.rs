@@ -4,6 +4,7 @@
 //! duals in [`Notes`], and an `Auditor` passes no node as closed until those duals refute it.
 //! With [`crate::Assurance::Plain`] none of this is built.
 
+pub(crate) mod argument;
 mod audit;
 mod cases;
 mod crossing;
@@ -11,6 +12,7 @@ mod derivation;
 mod layers;
 mod notes;
 mod shortcuts;
+mod size;
 mod supposition;
 #[cfg(test)]
 mod tests;

@@ -3,7 +3,7 @@
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::share::lock;
-use proof::format::{Dual, Leaf, Literal, Move, Offers};
+use proof::format::{Argument, Dual, Leaf, Literal, Move, Offers};
 use search::Decision;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -50,6 +50,17 @@ impl Notes {
                 (0..).zip(required).filter(|&(_, &wanted)| wanted).map(|(vertex, _)| vertex).collect();
             noted_dual_ascent(&Graph::new(graph.vertex_count(), edges, terminals), root, &|| false, self);
         }
+    }
+
+    /// Notes an argument about the graph that the current node's assumptions leave.
+    pub fn solve(&self, make: impl FnOnce() -> Argument) {
+        self.push(|| Move::Solve(Arc::new(make())));
+    }
+
+    /// Notes that the node so many levels up is closed, for the reasons that are taken from `others`.
+    pub fn close_ancestor(&self, levels: usize, others: &Self) {
+        (0..levels).for_each(|_| self.retract());
+        others.take().into_iter().for_each(|next| self.push(|| next));
     }
 
     /// The moves so far, in a list of their own.

@@ -3,14 +3,14 @@
 //! Local tests do not explain themselves. The trail is told only what changes, and finds the witness, so a
 //! test can be made faster without a thought for proofs.
 
-use super::audit::numbers;
 use super::cases::Inquiry;
 use super::shortcuts::Shortcuts;
+use super::size::numbers_of_step;
 use super::walks::Walker;
 use super::{Derivation, Notes, crossing, problem_of};
 use crate::graph::{Graph, Vertex};
 use proof::Rejection;
-use proof::format::{Case, Ends, Move, PieceId, Step};
+use proof::format::{Case, Ends, PieceId, Side, Step};
 use proof::reduce::{Piece, Sequel};
 use search::Cost;
 use std::collections::HashSet;
@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 /// Steps are compressed once they have about this many numbers.
 const RECORD_NUMBERS: usize = 1 << 20;
-const NUMBERS_PER_STEP: usize = 8;
 
 /// The default follows nothing and allows everything. So does a clone, and a trail that has been rejected.
 #[derive(Default)]
@@ -129,6 +128,25 @@ impl Trail {
         self.with_log(|log| log.take(step()).map(drop));
     }
 
+    /// Only the sides' kept forests stay. Each comes with the vertices of its boundary, and for each of those some
+    /// terminals whose distances it relies on, with the greatest of those distances.
+    pub fn keep_forests(&mut self, sides: impl Iterator<Item = (Side, Vec<(Vertex, (Vec<Vertex>, Cost))>)>) {
+        self.with_log(|log| {
+            log.take(Step::Survey)?;
+            let sides = sides.map(|(mut side, reaches)| {
+                for (place, (terminals, radius)) in reaches {
+                    let ball = log.walker.ball(log.piece.graph(), place, None, radius, |_| true);
+                    side.paths.extend(
+                        terminals.iter().filter_map(|&terminal| Some(ball.way_to(ball.place_of(terminal)?))),
+                    );
+                }
+                side
+            });
+            let step = Step::Sides(sides.collect());
+            log.take(step).map(drop)
+        });
+    }
+
     /// The old numbers, in their new order.
     pub fn renumber(&mut self, vertices: &[Vertex]) {
         self.with_log(|log| log.take(Step::Renumber { vertices: vertices.to_vec() }).map(drop));
@@ -202,7 +220,7 @@ impl Log {
     /// Checks the step, and returns the piece that it detached, if any.
     fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
         if self.derivation.keeps_steps {
-            self.numbers += NUMBERS_PER_STEP + moves_of(&step).iter().map(numbers).sum::<usize>();
+            self.numbers += numbers_of_step(&step);
             self.steps.push(step.clone());
             if self.numbers >= RECORD_NUMBERS {
                 self.flush();
@@ -213,6 +231,7 @@ impl Log {
         match self.piece.apply(step)? {
             Sequel::Nothing => Ok(None),
             Sequel::Detached(piece) => Ok(Some(*piece)),
+            Sequel::Lemma(_) if self.derivation.is_checked_later() => Ok(None),
             Sequel::Lemma(lemma) => lemma.check().map(|()| None),
         }
     }
@@ -257,13 +276,6 @@ impl Drop for Log {
     fn drop(&mut self) {
         self.flush();
         self.derivation.file_summary(self.piece.id(), self.piece.summary());
-    }
-}
-
-fn moves_of(step: &Step) -> &[Move] {
-    match step {
-        Step::Prune { moves, .. } | Step::Close { moves, .. } => moves,
-        _ => &[],
     }
 }
 

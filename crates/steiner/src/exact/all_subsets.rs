@@ -3,7 +3,7 @@
 //! Where ties defeat all pruning and the terminals are very few, its tight loops beat anything cleverer.
 
 use crate::branch::Part;
-use crate::evidence::Notes;
+use crate::evidence::argument;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::race::{Gap, Method, Size, Turn};
@@ -44,7 +44,8 @@ impl Method for AllSubsets {
         self.work += Self::work(Size::of(graph)) as u64;
         let Some(optimum) = solve(graph, &|| context.interrupted()) else { return Turn::GaveUp };
         self.part.offer(&optimum.vertices(graph), context);
-        Turn::Proved(Notes::default())
+        let method = || proof::format::Method::AllSubsets;
+        Turn::Proved(argument::program(graph, context.cutoff(), self.part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

@@ -82,6 +82,11 @@ impl Piece {
         self.bound = self.bound.max(self.network.fixed_cost + bound);
     }
 
+    /// Only trees of the network that cost less are wanted, when it has this one.
+    pub fn cutoff(&self, tree: &Tree) -> Cost {
+        tree.cost.min(self.ceiling.saturating_sub(self.network.fixed_cost))
+    }
+
     /// No less than the network's optimum.
     pub fn upper_bound(&self) -> Cost {
         self.best.as_ref().map_or(Cost::MAX, |best| best.cost) - self.network.fixed_cost
@@ -119,9 +124,12 @@ impl Piece {
         Some(race)
     }
 
-    /// Ends the piece with `tree`, an optimal tree in the latest snapshot, as the notes show.
+    /// Ends the piece with `tree`, a tree in the latest snapshot. The notes show that it is optimal, or that no tree
+    /// is wanted.
     pub fn settle(&mut self, tree: &Tree, notes: &Notes) {
-        self.network.trail.close(tree.cost, notes);
+        let cutoff = self.cutoff(tree);
+        self.raise_bound(cutoff);
+        self.network.trail.close(cutoff, notes);
         self.network.keep_only(&tree.edges);
         self.snapshot();
     }

@@ -31,7 +31,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     }
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
     piece.raise_bound(bound);
-    if bound == tree.cost {
+    if bound >= piece.cutoff(&tree) {
         piece.settle(&tree, &notes);
         return None;
     }

@@ -138,10 +138,7 @@ fn take_turn(piece: &mut Piece, run: Run) {
     piece.raise_bound(gap.bound);
     match outcome {
         Outcome::Undecided => piece.race = Some(race),
-        Outcome::Proved(notes) => {
-            piece.raise_bound(gap.cutoff);
-            piece.settle(&race.tree(), &notes);
-        }
+        Outcome::Proved(notes) => piece.settle(&race.tree(), &notes),
         Outcome::Share(engine) => {
             piece.race = Some(race);
             end_race(piece, run);
@@ -174,7 +171,7 @@ fn end_race(piece: &mut Piece, run: Run) {
     for (edge, _) in (0..).zip(useful).filter(|&(_, useful)| !useful) {
         piece.network.delete_edge(edge);
     }
-    piece.network.trail.finish_pruning(tree.cost, &pruning.notes);
+    piece.network.trail.finish_pruning(race.gap().cutoff, &pruning.notes);
     tidy(&mut piece.network, run);
     tracing::trace!(edges, left = piece.network.edge_count(), "pruned");
     piece.course.notice_change(1.0 - piece.network.edge_count() as f64 / edges as f64);

@@ -42,14 +42,15 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         let stopped = || run.stopped();
         let effort = &mut Effort::new((ALLOWANCE * run.patience * share) as u64, &stopped);
         let distance = |a: Vertex, b: Vertex| distances.bottleneck(a, b, FAR, FAR);
-        let forests = side.forests(distance, &tree, run.settings, effort, run.stop);
+        let solved = side.solve(distance, &tree, run.settings, effort, run.stop);
         run.count(effort.spent());
-        forests.map(|forests| (fingerprint, edges, forests))
+        solved.map(|solved| (fingerprint, edges, solved))
     };
     let solved = share_out(&mut vec![(); rayon::current_num_threads()], sides.into_iter(), solve);
     let mut uses = vec![0; graph.edges().len()];
     let (mut needless, mut needed) = (Vec::<EdgeId>::new(), Vec::<EdgeId>::new());
-    for (_, edges, forests) in solved.iter().flatten() {
+    for (_, edges, solved) in solved.iter().flatten() {
+        let forests = solved.forests();
         forests.iter().flatten().for_each(|&edge| uses[edge as usize] += 1);
         needless.extend(edges.iter().filter(|&&edge| uses[edge as usize] == 0));
         needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
@@ -59,10 +60,15 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         return;
     }
     piece.leave_race();
-    piece.spent_sides.extend(solved.into_iter().flatten().map(|(fingerprint, ..)| fingerprint));
+    piece.spent_sides.extend(solved.iter().flatten().map(|&(fingerprint, ..)| fingerprint));
     apply(&mut piece.network, run, Technique::Sides, |network, _| {
-        needless.into_iter().for_each(|edge| network.delete_edge(edge));
-        needed.into_iter().for_each(|edge| network.contract_edge(edge));
+        let reach = |&vertex: &Vertex| (vertex, distances.reach(vertex));
+        let witnesses = solved
+            .iter()
+            .flatten()
+            .map(|(.., side)| (side.witness(), side.boundary().iter().map(reach).collect()));
+        network.trail.keep_forests(witnesses);
+        network.keep_forests(&needless, &needed);
     });
 }
 

@@ -4,9 +4,10 @@ use super::history::History;
 use super::network::Network;
 use super::piece::Piece;
 use super::{Run, schedule};
-use crate::evidence::Trail;
+use crate::evidence::argument::{self, Inner};
 use crate::graph::{EdgeId, Graph};
 use crate::{Assurance, Settings};
+use proof::format::Argument;
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -21,15 +22,23 @@ pub(crate) struct Solver {
     /// The sum of the pieces' bounds. It holds if any tree beats the cutoff.
     bound: Cost,
     work: u64,
+    evidence: Option<Inner>,
 }
 
 impl Solver {
     /// The terminals must be connected. Only a tree below `cutoff` is wanted. It leaves no evidence.
     pub fn new(graph: &Graph, cutoff: Cost, settings: Settings, seed: u64) -> Self {
+        Self::proving(graph, cutoff, settings.with_assurance(Assurance::Plain), seed)
+    }
+
+    /// The same, with as much evidence as the settings ask for.
+    pub fn proving(graph: &Graph, cutoff: Cost, settings: Settings, seed: u64) -> Self {
         let history = Arc::new(History::new(graph.edges().len()));
-        let piece = Piece::new(Network::new(graph, history.clone(), Trail::default()), seed);
+        let (evidence, trail) = Inner::open(graph, settings.assurance).unzip();
+        let piece = Piece::new(Network::new(graph, history.clone(), trail.unwrap_or_default()), seed);
         Self {
-            settings: settings.with_assurance(Assurance::Plain),
+            settings,
+            evidence,
             cutoff,
             history,
             bound: piece.lower_bound(),
@@ -88,14 +97,25 @@ impl Solver {
         self.history.expand(trees.flat_map(|best| best.origins.iter().copied()))
     }
 
+    /// Once it is finished, the evidence that no tree is below `bound`: its cutoff, or the cost of its optimum.
+    pub fn into_argument(self, bound: Cost) -> Argument {
+        drop((self.open, self.solved));
+        self.evidence.map_or(Argument { bound, ..argument::nothing() }, |evidence| evidence.conclude(bound))
+    }
+
+    /// Of an open piece's bound, only what it has paid for has evidence.
+    fn bound_of(&self, piece: &Piece) -> Cost {
+        if self.evidence.is_some() { piece.network.fixed_cost } else { piece.lower_bound() }
+    }
+
     fn step(&mut self, run: Run) {
         let Some(mut piece) = self.open.pop_front() else { return };
-        self.bound -= piece.lower_bound();
+        self.bound -= self.bound_of(&piece);
         piece.ceiling = self.cutoff - self.bound;
         let (work, pieces) = schedule::advance(piece, run);
         self.work += work;
         for piece in pieces {
-            self.bound += piece.lower_bound();
+            self.bound += self.bound_of(&piece);
             if piece.is_solved() {
                 self.solved.push(piece)
             } else if piece.is_heavy() {

@@ -90,6 +90,12 @@ impl TerminalDistances {
         best
     }
 
+    /// The terminals through which [`TerminalDistances::bottleneck`] leaves a vertex, and how far they are at most.
+    pub fn reach(&self, vertex: Vertex) -> (Vec<Vertex>, Cost) {
+        let known = || self.nearest[vertex as usize].iter().filter(|near| near.distance < FAR);
+        (known().map(|near| near.terminal).collect(), known().map(|near| near.distance).max().unwrap_or(0))
+    }
+
     /// Marks the edges of the paths between terminals that the bottlenecks rely on.
     pub fn backbone(&self, network: &Network) -> Vec<bool> {
         let mut used = vec![false; network.edge_limit()];

@@ -32,6 +32,8 @@ struct Node {
     /// Where its boundary lies in the union of its halves' boundaries, and in that of its own and its sibling's.
     places_below: Vec<u8>,
     places_above: Vec<u8>,
+    /// The vertices of its halves' boundaries that are not on its own.
+    separator: Vec<Vertex>,
     /// For each of [`Costs`], cheapest first.
     entries: [Vec<Entry>; 2],
 }
@@ -68,9 +70,16 @@ impl Joins {
         };
         let ids = [self.0.len(), self.0.len() + 1];
         (self.0[id].halves, self.0[id].places_below) = (Some(ids), places(region));
+        self.0[id].separator =
+            bag.iter().copied().filter(|vertex| !region.boundary().contains(vertex)).collect();
         let node = |half| Node { parent: Some(id), places_above: places(half), ..Node::default() };
         self.0.extend(halves.iter().map(node));
         ids
+    }
+
+    /// The vertices of all boundaries, in an order in which the joins are done with them.
+    pub fn order(&self) -> Vec<Vertex> {
+        self.0.iter().rev().flat_map(|node| node.separator.iter().copied()).collect()
     }
 
     /// Gives a leaf's crossings their costs, each with whether a forest is known for it.

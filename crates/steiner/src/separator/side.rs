@@ -8,6 +8,7 @@ use super::table::Table;
 use crate::Settings;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::partition::Partition;
 use crate::reduce::Solver;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -36,6 +37,12 @@ impl SideSize {
 
 /// There are terminals both in it and out of it, apart from its boundary.
 pub(crate) struct Side(Region);
+
+pub(crate) struct SolvedSide {
+    table: Table,
+    /// The crossings of the forests that are kept.
+    needed: Vec<Partition>,
+}
 
 /// Sides that share no edge. Each is cut off from the rim of a ball around some terminal.
 pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort: &mut Effort) -> Vec<Side> {
@@ -104,34 +111,60 @@ impl Side {
         &self.0.edges
     }
 
-    /// Forests, one of which any optimum can be given here with no change elsewhere. `None` if the effort runs out.
+    /// `None` if the effort runs out.
     /// `distance` bounds the bottleneck Steiner distance of two vertices, and `tree` marks those of a good tree.
-    pub fn forests(
+    pub fn solve(
         self,
         distance: impl Fn(Vertex, Vertex) -> Cost,
         tree: &[bool],
         settings: Settings,
         effort: &mut Effort,
         stop: &AtomicBool,
-    ) -> Option<Vec<Vec<EdgeId>>> {
+    ) -> Option<SolvedSide> {
         let mut table = Table::new(self.0, tree, effort);
         let mut needs = Needs::new(&table, distance, effort);
         while !stop.load(Ordering::Relaxed) && effort.remains() {
             needs.update(&table, effort);
             let Some((inside, outside, wanted)) = needs.open_crossing(&table) else {
-                return Some(
-                    needs.crossings().map(|crossing| table.whole_edges(crossing).collect()).collect(),
-                );
+                return Some(SolvedSide { needed: needs.crossings().collect(), table });
             };
             if let Some(case) = table.deciding_case(inside, outside, wanted, effort) {
                 let cutoff = table.upper(case);
-                let mut solver = Solver::new(&table.region.case(case), cutoff, settings, cutoff);
+                let mut solver = Solver::proving(&table.region.case(case), cutoff, settings, cutoff);
                 solver.run_in_pool(effort.left(), stop);
                 effort.spend(solver.work());
                 (solver.is_finished() && !stop.load(Ordering::Relaxed)).then_some(())?;
-                table.settle(case, cutoff, &solver.best_edges(), effort);
+                table.settle(case, cutoff, solver, effort);
             }
         }
         None
+    }
+}
+
+impl SolvedSide {
+    /// Any optimum can be given one of these, with no change elsewhere.
+    pub fn forests(&self) -> Vec<Vec<EdgeId>> {
+        self.needed.iter().map(|&crossing| self.table.whole_edges(crossing).collect()).collect()
+    }
+
+    pub fn boundary(&self) -> &[Vertex] {
+        self.table.region.boundary()
+    }
+
+    /// It lacks the paths behind the distances.
+    pub fn witness(&self) -> proof::format::Side {
+        let forests = |are_needed| {
+            let chosen =
+                self.table.forests().filter(|(crossing, _)| self.needed.contains(crossing) == are_needed);
+            let mut forests: Vec<_> = chosen.map(|(_, forest)| forest.edges.clone()).collect();
+            forests.iter_mut().for_each(|edges| edges.sort_unstable());
+            forests
+        };
+        proof::format::Side {
+            region: self.table.witness(),
+            kept: forests(true),
+            others: forests(false),
+            paths: Vec::new(),
+        }
     }
 }

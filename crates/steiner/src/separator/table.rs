@@ -6,9 +6,12 @@ use super::crossings::{self, are_partners};
 use super::region::Region;
 use crate::bitmap;
 use crate::effort::Effort;
+use crate::evidence::argument;
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
-use crate::partition::{Partition, places};
+use crate::partition::{Partition, members, places};
+use crate::reduce::Solver;
+use proof::format::{Argument, Merging};
 use rustc_hash::FxHashMap;
 use search::Cost;
 use std::collections::BTreeMap;
@@ -25,6 +28,8 @@ pub(super) struct Table {
     /// Sorted, and for each a cost that no forest which crosses so is below.
     crossings: Vec<Partition>,
     least: Vec<Cost>,
+    /// The cases behind those bounds.
+    cases: Vec<Merging>,
     forests: BTreeMap<Partition, Tree>,
     /// The vertices of good trees, and for each case how many of them it has seen.
     samples: Vec<Vec<bool>>,
@@ -39,13 +44,14 @@ impl Table {
         let mut table = Self {
             bottlenecks: region.bottlenecks(),
             least: vec![0; crossings.len()],
+            cases: Vec::new(),
             forests: BTreeMap::new(),
             samples: vec![region.vertices.iter().map(|&vertex| sample[vertex as usize]).collect()],
             seen: FxHashMap::default(),
             crossings,
             region,
         };
-        table.raise(crossings::easiest(table.region.width), 0, effort);
+        table.raise(crossings::easiest(table.region.width), argument::nothing(), effort);
         table
     }
 
@@ -60,6 +66,16 @@ impl Table {
     /// The edges of a crossing's forest, by their numbers in the whole graph.
     pub fn whole_edges(&self, crossing: Partition) -> impl Iterator<Item = EdgeId> {
         self.forests[&crossing].edges.iter().map(|&edge| self.region.edges[edge as usize])
+    }
+
+    pub fn witness(&self) -> proof::format::Region {
+        let edges = self
+            .region
+            .graph
+            .edges()
+            .iter()
+            .map(|edge| edge.ends.map(|end| self.region.vertices[end as usize]));
+        proof::format::Region { edges: edges.collect(), cases: self.cases.clone() }
     }
 
     /// The cheapest known forest that completes a case.
@@ -160,17 +176,18 @@ impl Table {
             let trees = self.samples[unseen].iter().filter_map(|sample| mended(&graph, sample));
             match trees.min_by_key(|tree| tree.cost) {
                 Some(tree) => self.keep(tree),
-                None => self.raise(case, TOO_DEAR, effort),
+                None => self.raise(case, argument::cut_off(&graph, TOO_DEAR), effort),
             }
         }
         Some(self.upper(case)).filter(|&upper| upper < TOO_DEAR)
     }
 
-    /// Takes the result of a search for the optimum of a case below `cutoff`: edges that hold it, if there is one.
-    pub fn settle(&mut self, case: Partition, cutoff: Cost, edges: &[EdgeId], effort: &mut Effort) {
+    /// Takes the result of a finished search for the optimum of a case below `cutoff`.
+    pub fn settle(&mut self, case: Partition, cutoff: Cost, mut solver: Solver, effort: &mut Effort) {
         let graph = self.region.case(case);
-        let tree = Tree::spanning(&graph, &bitmap::reached(&graph, edges)).filter(|tree| tree.cost < cutoff);
-        self.raise(case, tree.as_ref().map_or(cutoff, |tree| tree.cost), effort);
+        let tree = Tree::spanning(&graph, &bitmap::reached(&graph, &solver.best_edges()))
+            .filter(|tree| tree.cost < cutoff);
+        self.raise(case, solver.into_argument(tree.as_ref().map_or(cutoff, |tree| tree.cost)), effort);
         if let Some(tree) = tree {
             self.samples.push(tree.vertices(&self.region.graph));
             self.keep(tree);
@@ -184,10 +201,13 @@ impl Table {
         }
     }
 
-    fn raise(&mut self, case: Partition, bound: Cost, effort: &mut Effort) {
+    fn raise(&mut self, case: Partition, argument: Argument, effort: &mut Effort) {
         effort.spend(IMPLYING * self.crossings.len() as u64);
         for index in 0..self.crossings.len() {
-            self.least[index] = self.least[index].max(self.implied(case, bound, self.crossings[index]));
+            self.least[index] =
+                self.least[index].max(self.implied(case, argument.bound, self.crossings[index]));
         }
+        let block = |leader| members(case.block(leader)).map(|place| 1 << place).sum();
+        self.cases.push(Merging { blocks: case.leaders().map(block).collect(), argument: argument.into() });
     }
 }

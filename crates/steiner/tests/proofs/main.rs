@@ -14,6 +14,9 @@ use search::{Archive, ArchiveError};
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex};
 
+/// These would finish most small cases before any other rule is needed.
+const PROGRAMS: [Technique; 3] = [Technique::AllSubsets, Technique::Subsets, Technique::Treewidth];
+
 fn certifying(off: impl IntoIterator<Item = Technique>) -> Settings {
     Settings::default().without(off).with_assurance(Assurance::Certify)
 }
@@ -22,7 +25,8 @@ fn certifying(off: impl IntoIterator<Item = Technique>) -> Settings {
 fn random_settings(seed: u64) -> Settings {
     let mut random = Pcg64Mcg::seed_from_u64(seed);
     let share_off = random.random_range(0.0..0.6);
-    certifying(Technique::ALL.iter().copied().filter(|_| random.random_bool(share_off)))
+    let settings = certifying(Technique::ALL.iter().copied().filter(|_| random.random_bool(share_off)));
+    if random.random_ratio(1, 4) { settings } else { settings.without(PROGRAMS) }
 }
 
 #[derive(Clone, Default)]
@@ -92,8 +96,11 @@ fn the_checker_follows_longer_searches() {
         let case = larger(seed);
         let off = [Technique::Presolve, Technique::Heuristics, Technique::CutLp, Technique::FlowBound];
         let off = off.into_iter().enumerate().filter(|(bit, _)| seed >> (2 + bit) & 1 == 1);
-        let certificate =
-            certify(&case, certifying(off.map(|(_, technique)| technique)), 1 + seed as usize % 3);
+        let certificate = certify(
+            &case,
+            certifying(off.map(|(_, technique)| technique).chain(PROGRAMS)),
+            1 + seed as usize % 3,
+        );
         let file = proof::Instance::parse(case.stp().as_bytes()).unwrap();
         assert!(proof::check(&file, &mut &certificate[..], 2).is_ok(), "seed {seed}");
     }

@@ -1,6 +1,6 @@
 //! Random changes to a proof that keep it well formed, so that they reach the rules and not just the decoder.
 
-use proof::format::{Case, Dual, Ends, Leaf, Literal, Move, Record, Step, Table};
+use proof::format::{Argument, Case, Dual, Ends, Leaf, Literal, Method, Move, Record, Region, Step, Table};
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
 use rand_pcg::Pcg64Mcg as Random;
@@ -12,12 +12,16 @@ pub fn mutate(records: &mut Vec<Record>, random: &mut Random) {
     }
     match records.choose_mut(random) {
         Some(Record::Fragment { moves, .. }) => mutate_moves(moves, random),
-        Some(Record::Reductions { steps, .. }) => match random.random_range(0..4) {
-            0 => disorder(steps, random),
-            1 => steps.insert(random.random_range(0..=steps.len()), false_step(random)),
-            _ => steps.choose_mut(random).into_iter().for_each(|step| mutate_step(step, random)),
-        },
+        Some(Record::Reductions { steps, .. }) => mutate_steps(steps, random),
         _ => {}
+    }
+}
+
+fn mutate_steps(steps: &mut Vec<Step>, random: &mut Random) {
+    match random.random_range(0..4) {
+        0 => disorder(steps, random),
+        1 => steps.insert(random.random_range(0..=steps.len()), false_step(random)),
+        _ => steps.choose_mut(random).into_iter().for_each(|step| mutate_step(step, random)),
     }
 }
 
@@ -98,6 +102,44 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
         Step::Trim { anchor, .. } if random.random() => *anchor = vertex(random),
         Step::Trim { inner, .. } => mutate_list(inner, random),
         Step::Survey => *step = false_step(random),
+        Step::Sides(sides) => match (random.random_range(0..6), sides.choose_mut(random)) {
+            (0, Some(side)) => disorder(&mut side.kept, random),
+            (1, Some(side)) => {
+                side.kept.choose_mut(random).into_iter().for_each(|edges| mutate_list(edges, random))
+            }
+            (2, Some(side)) => {
+                side.paths.choose_mut(random).into_iter().for_each(|path| mutate_list(path, random))
+            }
+            (3 | 4, Some(side)) => mutate_region(&mut side.region, random),
+            _ => disorder(sides, random),
+        },
+    }
+}
+
+fn mutate_region(region: &mut Region, random: &mut Random) {
+    match (random.random_range(0..4), region.cases.choose_mut(random)) {
+        (0, Some(case)) => case.blocks.push(random.random::<u16>() >> random.random_range(0..16)),
+        (1, Some(case)) => disorder(&mut case.blocks, random),
+        (2, Some(case)) => mutate_argument(Arc::make_mut(&mut case.argument), random),
+        _ => disorder(&mut region.edges, random),
+    }
+}
+
+fn mutate_argument(argument: &mut Argument, random: &mut Random) {
+    match &mut argument.method {
+        _ if random.random() => inflate(&mut argument.bound, random),
+        Method::Steps(runs) => {
+            runs.choose_mut(random).into_iter().for_each(|run| mutate_steps(&mut run.steps, random))
+        }
+        Method::Subsets { root, .. } if random.random_ratio(1, 4) => *root = vertex(random),
+        Method::Subsets { depths, .. } => {
+            depths.choose_mut(random).into_iter().for_each(|depth| inflate(depth, random))
+        }
+        Method::Tables { regions, order } => match regions.choose_mut(random) {
+            Some(region) if random.random() => mutate_region(region, random),
+            _ => mutate_list(order, random),
+        },
+        Method::AllSubsets | Method::Checked(..) => argument.work /= 4,
     }
 }
 
@@ -115,6 +157,7 @@ fn mutate_moves(moves: &mut Vec<Move>, random: &mut Random) {
             Some(price) if random.random_ratio(2, 3) => inflate(price, random),
             _ => inflate(if random.random() { &mut offers.bonus } else { &mut offers.unit }, random),
         },
+        Some(Move::Solve(argument)) => mutate_argument(Arc::make_mut(argument), random),
         Some(Move::Leaves(leaves)) => mutate_leaves(leaves, random),
         Some(Move::Assume(literal)) if random.random() => {
             *literal = Literal { vertex: vertex(random), inside: random.random() };

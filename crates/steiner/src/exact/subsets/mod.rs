@@ -12,7 +12,7 @@ use super::best_dual;
 use crate::Technique;
 use crate::branch::Part;
 use crate::effort::Effort;
-use crate::evidence::Notes;
+use crate::evidence::argument;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::lp::digraph::Digraph;
@@ -139,7 +139,9 @@ impl Method for Subsets {
             .whole_tree(graph, digraph)
             .into_iter()
             .for_each(|tree| self.part.offer(&tree.vertices(graph), context));
-        Turn::Proved(Notes::default())
+        let method =
+            || proof::format::Method::Subsets { root: digraph.root, depths: table.remainder.depths.clone() };
+        Turn::Proved(argument::program(graph, context.cutoff(), self.part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

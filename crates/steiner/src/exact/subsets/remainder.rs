@@ -16,7 +16,7 @@ use std::cmp::Reverse;
 
 pub struct Remainder {
     /// For each vertex, its distance from the root in each share.
-    depths: Vec<Cost>,
+    pub depths: Vec<Cost>,
     /// The same in the costs that are left over.
     leftover_depths: Vec<Cost>,
     /// For each share, the sinks by falling depth.

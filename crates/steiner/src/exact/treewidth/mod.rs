@@ -11,7 +11,7 @@ mod table;
 
 use crate::branch::Part;
 use crate::effort::Effort;
-use crate::evidence::Notes;
+use crate::evidence::argument;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::partition::{MOST_PLACES, Places, members, places};
@@ -98,7 +98,8 @@ impl Method for Treewidth {
         }
         let Some(optimum) = state.tree(graph) else { return Turn::GaveUp };
         self.part.offer(&optimum.vertices(graph), context);
-        Turn::Proved(Notes::default())
+        let method = || proof::format::Method::Tables { regions: Vec::new(), order: state.order.clone() };
+        Turn::Proved(argument::program(graph, context.cutoff(), self.part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

@@ -5,6 +5,7 @@
 
 mod compact;
 mod dominated;
+mod forests;
 mod snapshot;
 mod ties;
 

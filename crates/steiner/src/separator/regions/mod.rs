@@ -13,7 +13,7 @@ use super::region::Region;
 use super::table::Table;
 use crate::branch::Part;
 use crate::effort::Effort;
-use crate::evidence::Notes;
+use crate::evidence::argument;
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::partition::Partition;
 use crate::race::{Gap, Method, Turn};
@@ -98,6 +98,8 @@ impl Regions {
     fn divide(&mut self, id: RegionId, region: &Region, halves: &Halves, effort: &mut Effort) {
         tracing::trace!(id, halves = ?halves.extents, "divided");
         self.searches.retain(|search| search.region != id);
+        // The region's cases go, and with them the evidence for the bound.
+        self.bound = 0;
         let regions = halves.regions(region, self.part.graph());
         for (id, region) in self.joins.split(id, region, &regions).into_iter().zip(regions) {
             let table = Table::new(region, &self.best, effort);
@@ -166,7 +168,7 @@ impl Regions {
         let rise = if leaf.searches == 0 { 1 } else { gap };
         if let Some(case) = leaf.table.deciding_case(inside, outside, least..least + rise, effort) {
             let (graph, cutoff) = (leaf.table.region.case(case), leaf.table.upper(case));
-            let solver = Solver::new(&graph, cutoff, self.part.settings(), self.random.random());
+            let solver = Solver::proving(&graph, cutoff, self.part.settings(), self.random.random());
             leaf.searches += 1;
             self.searches.push(Search { region, case, cutoff, solver });
             // With no other thread to find work for, its result comes first.
@@ -189,12 +191,10 @@ impl Regions {
         if effort.interrupted() {
             return;
         }
-        for mut search in
-            self.searches.extract_if(.., |search| search.solver.is_finished()).collect::<Vec<_>>()
-        {
+        for search in self.searches.extract_if(.., |search| search.solver.is_finished()).collect::<Vec<_>>() {
             tracing::trace!(search.region, search.cutoff, work = search.solver.work(), "case");
             if let Some(leaf) = self.leaves.get_mut(&search.region) {
-                leaf.table.settle(search.case, search.cutoff, &search.solver.best_edges(), effort);
+                leaf.table.settle(search.case, search.cutoff, search.solver, effort);
                 self.refresh(search.region, effort);
             }
         }
@@ -228,7 +228,14 @@ impl Method for Regions {
         }
         part.offer(&self.best, context);
         context.raise_bound(self.bound.min(self.cutoff));
-        if self.bound >= context.cutoff() { Turn::Proved(Notes::default()) } else { Turn::Paused }
+        if self.bound < context.cutoff() {
+            return Turn::Paused;
+        }
+        let method = || proof::format::Method::Tables {
+            regions: self.leaves.values().map(|leaf| leaf.table.witness()).collect(),
+            order: self.joins.order(),
+        };
+        Turn::Proved(argument::program(part.graph(), context.cutoff(), part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

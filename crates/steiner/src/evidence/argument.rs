@@ -1,0 +1,82 @@
+//! Arguments about whole graphs: those of the dynamic programs, and of the solvers that other methods start.
+
+use super::{Derivation, Notes, Trail};
+use crate::Assurance;
+use crate::graph::Graph;
+use proof::format::{Argument, Dual, Method, Move, Run, Step};
+use proof::reduce::Piece;
+use proof::search::Problem;
+use search::Cost;
+use std::sync::Arc;
+
+/// A certificate states this many times the work that it took to check, since another checker's may differ.
+const MARGIN: u64 = 2;
+
+fn simplified(graph: &Graph) -> proof::reduce::Graph {
+    let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
+    proof::reduce::Graph::simplified(graph.vertex_count(), edges, graph.terminals().iter().copied())
+}
+
+/// The notes of a dynamic program that has shown that no tree is below `bound`. One that loses its race makes none.
+pub(crate) fn program(
+    graph: &Graph,
+    bound: Cost,
+    assurance: Assurance,
+    method: impl FnOnce() -> Method,
+) -> Notes {
+    let notes = Notes::new(assurance != Assurance::Plain);
+    notes.solve(|| {
+        let argument = Argument { bound, work: u64::MAX, method: method() };
+        match assurance {
+            Assurance::Certify => {
+                Argument { work: MARGIN * argument.measure(&simplified(graph)), ..argument }
+            }
+            _ => argument,
+        }
+    });
+    notes
+}
+
+/// For a bound of 0.
+pub(crate) fn nothing() -> Argument {
+    Argument { bound: 0, work: 0, method: Method::Steps(Vec::new()) }
+}
+
+/// For a graph whose terminals are not connected.
+pub(crate) fn cut_off(graph: &Graph, bound: Cost) -> Argument {
+    let dual = Dual { root: graph.terminals()[0], scale: 1, ..Dual::default() };
+    let steps = vec![Step::Close { cap: bound, moves: vec![Move::Bound(dual.into())] }];
+    Argument { bound, work: 0, method: Method::Steps(vec![Run { piece: 0, steps }]) }
+}
+
+/// Follows a solver that some method has started on a graph of its own making.
+pub(crate) struct Inner {
+    problem: Arc<Problem>,
+    derivation: Arc<Derivation>,
+}
+
+impl Inner {
+    /// With the trail of the whole graph. `None` if no evidence is wanted.
+    pub fn open(graph: &Graph, assurance: Assurance) -> Option<(Self, Trail)> {
+        (assurance != Assurance::Plain).then(|| {
+            let (piece, derivation) = (Piece::first(simplified(graph)), Derivation::inner(assurance));
+            (
+                Self { problem: piece.problem().into(), derivation: derivation.clone() },
+                Trail::new(piece, derivation),
+            )
+        })
+    }
+
+    /// All trails must have been dropped. If they do not show the bound, whoever uses this is rejected.
+    pub fn conclude(self, bound: Cost) -> Argument {
+        let method = match self.derivation.conclude_inner() {
+            Ok((runs, _)) if self.derivation.keeps_steps => Method::Steps(runs),
+            Ok((_, outline)) => Method::Checked(self.problem, outline.lower_bound(&[])),
+            Err(why) => {
+                tracing::error!("the checker rejected an inner solver's work: {why}");
+                nothing().method
+            }
+        };
+        Argument { bound, work: 0, method }
+    }
+}

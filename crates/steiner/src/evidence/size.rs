@@ -1,0 +1,43 @@
+//! About how many numbers the parts of a proof hold.
+
+use proof::format::{Argument, Method, Move, Region, Step};
+
+const NUMBERS_PER_STEP: usize = 8;
+
+pub(super) fn numbers(next: &Move) -> usize {
+    let dual = match next {
+        Move::Bound(dual) => dual,
+        Move::Parents(offers) => return offers.prices.len(),
+        Move::Leaves(leaves) => return 3 * leaves.len(),
+        Move::Solve(argument) => return numbers_of_argument(argument),
+        Move::Assume(_) | Move::Retract => return 1,
+    };
+    let in_layers: usize =
+        dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
+    1 + in_layers + dual.table.potentials.len() + 2 * dual.tolls.len()
+}
+
+pub(super) fn numbers_of_step(step: &Step) -> usize {
+    NUMBERS_PER_STEP
+        + match step {
+            Step::Prune { moves, .. } | Step::Close { moves, .. } => moves.iter().map(numbers).sum(),
+            Step::Sides(sides) => sides.iter().map(|side| numbers_of_region(&side.region)).sum(),
+            _ => 0,
+        }
+}
+
+fn numbers_of_argument(argument: &Argument) -> usize {
+    match &argument.method {
+        Method::Steps(runs) => runs.iter().flat_map(|run| &run.steps).map(numbers_of_step).sum(),
+        Method::Subsets { depths, .. } => depths.len(),
+        Method::Tables { regions, order } => {
+            order.len() + regions.iter().map(numbers_of_region).sum::<usize>()
+        }
+        Method::AllSubsets | Method::Checked(..) => 1,
+    }
+}
+
+fn numbers_of_region(region: &Region) -> usize {
+    2 * region.edges.len()
+        + region.cases.iter().map(|case| numbers_of_argument(&case.argument)).sum::<usize>()
+}
