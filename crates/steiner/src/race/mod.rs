@@ -95,6 +95,9 @@ pub(crate) struct Pruning {
 pub(crate) struct Form {
     edges: usize,
     forecasts: [Option<f64>; Entrant::ALL.len()],
+    /// How far each search's root fell short of the best bound. A new race inherits that bound, and a root that is
+    /// still on its way back there must not be taken for a weak one.
+    shortfalls: [Option<Cost>; Entrant::ALL.len()],
 }
 
 impl Form {
@@ -220,6 +223,7 @@ impl Race {
             .map(|own| own.gap)
             .fold(f64::MAX, f64::min);
         for (lane, forecast) in form.forecasts.iter_mut().enumerate() {
+            form.shortfalls[lane] = self.shortfall(lane);
             *forecast = match &self.lanes[lane] {
                 Lane::Waiting { forecast } => self.form.forecasts[lane].and(Some(*forecast)),
                 Lane::Running(method) => Some(match method.prospect(self.gap()) {
@@ -345,12 +349,22 @@ impl Race {
         }
     }
 
+    /// How far a search's root is expected to stay below the best bound.
+    fn shortfall(&self, lane: usize) -> Option<Cost> {
+        let (gap, last) = (self.gap(), self.form.shortfalls[lane]);
+        let Some(own) = self.prospect(lane) else { return last };
+        let now = (own.gap as Cost).saturating_sub((gap.cutoff - gap.bound).max(1));
+        Some(last.filter(|_| own.nodes == 0).map_or(now, |last| last.min(now)))
+    }
+
     fn forecast_of(&self, lane: usize) -> f64 {
         match &self.lanes[lane] {
             Lane::Waiting { forecast } => *forecast,
             // One that is always nearly done must not keep the others waiting.
             Lane::Running(method) => {
-                method.forecast(self.gap()).max(method.work() as f64 / 2.0).min(f64::MAX)
+                let (gap, shortfall) = (self.gap(), self.shortfall(lane).unwrap_or(0));
+                let lag = 1.0 + shortfall as f64 / (gap.cutoff - gap.bound).max(1) as f64;
+                (lag * method.forecast(gap)).max(method.work() as f64 / 2.0).min(f64::MAX)
             }
             Lane::Out { .. } => f64::INFINITY,
         }

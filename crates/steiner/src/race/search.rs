@@ -111,8 +111,7 @@ impl Method for Search {
     }
 
     fn forecast(&self, gap: Gap) -> f64 {
-        let lag = (self.gap(gap.cutoff) / (gap.cutoff - gap.bound).max(1) as f64).max(1.0);
-        self.estimate(gap.cutoff).min(BELIEVED * self.work() as f64) * lag
+        self.estimate(gap.cutoff).min(BELIEVED * self.work() as f64)
     }
 
     fn prospect(&self, gap: Gap) -> Option<Prospect> {
