@@ -22,6 +22,11 @@ pub struct Tally {
     pub steps: u64,
     pub nodes: u64,
     pub faults: u64,
+    /// Runs in which a machine restarted from its disk at another address.
+    pub runs_with_moves: u64,
+    pub runs_with_replacements: u64,
+    /// Runs with a site of over 16 peers, which has leaves.
+    pub runs_with_large_sites: u64,
     pub steals: u64,
     pub rescues: u64,
     pub replies: u64,
@@ -50,6 +55,9 @@ impl Tally {
         self.steps += other.steps;
         self.nodes += other.nodes;
         self.faults += other.faults;
+        self.runs_with_moves += other.runs_with_moves;
+        self.runs_with_replacements += other.runs_with_replacements;
+        self.runs_with_large_sites += other.runs_with_large_sites;
         self.steals += other.steals;
         self.rescues += other.rescues;
         self.replies += other.replies;
@@ -105,6 +113,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             .with_turnover(Dice::new(mix(seed)))
             .with_rounding(Dice::new(mix(!seed)))
             .with_mixed_versions(Dice::new(!mix(seed)));
+        let has_large_site = setup.has_large_site();
         let mut run = Run::new(setup, &mut counter, &mut dice);
         let checked = run.play();
         let time = run.world.now();
@@ -119,6 +128,9 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             steps: run.steps,
             nodes: run.world.library.meter.nodes(),
             faults: run.nemesis.struck as u64,
+            runs_with_moves: run.nemesis.has_moved.into(),
+            runs_with_replacements: run.nemesis.has_replaced.into(),
+            runs_with_large_sites: has_large_site.into(),
             jobs: run.clients.jobs.iter().filter(|job| !job.is_moot).count() as u64,
             jobs_resumed: run
                 .clients

@@ -64,6 +64,10 @@ impl Setup {
         self
     }
 
+    pub fn has_large_site(&self) -> bool {
+        self.machines.chunk_by(|(one, _), (other, _)| one == other).any(|site| site.len() > 16)
+    }
+
     pub fn random(dice: &mut Dice) -> Self {
         let theme =
             dice.pick(&[[Theme::Anything; 5].as_slice(), &[Theme::Keepers, Theme::SplitBrain]].concat());

@@ -13,6 +13,8 @@ fn no_promise_is_broken() {
     assert!(tally.faults > 4 * tally.runs && tally.nodes > 50 * tally.runs, "{tally:?}");
     assert!(tally.steals > tally.runs && tally.rescues > tally.runs, "{tally:?}");
     assert!(tally.jobs_resumed * 10 > tally.runs, "{tally:?}");
+    assert!(tally.runs_with_moves.min(tally.runs_with_replacements) * 20 > tally.runs, "{tally:?}");
+    assert!(tally.runs_with_large_sites * 50 > tally.runs, "{tally:?}");
     assert!(tally.jobs_destroyed * 10 < tally.jobs, "{tally:?}");
 }
 

@@ -19,6 +19,8 @@ pub(crate) struct Nemesis {
     deeds: Agenda<Deed>,
     dead: BTreeSet<usize>,
     pub struck: usize,
+    pub has_moved: bool,
+    pub has_replaced: bool,
     pub is_calm: bool,
     dice: Dice,
 }
@@ -26,8 +28,17 @@ pub(crate) struct Nemesis {
 impl Nemesis {
     pub fn new(faults: Vec<Fault>, contact: usize, world: &mut World, dice: Dice) -> Self {
         let (armed, dead) = Default::default();
-        let mut nemesis =
-            Self { contact, armed, deeds: Agenda::new(), dead, struck: 0, is_calm: false, dice };
+        let mut nemesis = Self {
+            contact,
+            armed,
+            deeds: Agenda::new(),
+            dead,
+            struck: 0,
+            has_moved: false,
+            has_replaced: false,
+            is_calm: false,
+            dice,
+        };
         for fault in faults {
             match fault.trigger {
                 Trigger::At(time) => nemesis.plan(time, Deed::Strike(fault, None), world),
@@ -110,6 +121,8 @@ impl Nemesis {
 
     fn strike(&mut self, fault: &Fault, target: usize, world: &mut World) {
         self.struck += 1;
+        self.has_moved |= matches!(fault.harm, Harm::Move { .. });
+        self.has_replaced |= matches!(fault.harm, Harm::Replace);
         let (victims, until) = (self.choose(fault.victims, target, world), world.now() + fault.lasts);
         world
             .sightings
