@@ -357,7 +357,7 @@ impl Job {
             spec: &self.spec,
             verdict: &self.verdict,
             file: &self.file,
-            search: self.plans.search_mut(),
+            search: self.plans.search_to_save(),
             kept: &mut self.kept,
         };
         let saving = self.disk.save(contents, is_leaf, out);
@@ -396,7 +396,7 @@ impl Job {
 
     pub fn checkpoint_now(&mut self, out: &mut Outbox) {
         let elapsed = self.elapsed(out);
-        if let Some(search) = self.plans.search_mut() {
+        if let Some(search) = self.plans.search_to_save() {
             self.disk.checkpoint_now(self.id, elapsed, search, out);
         }
     }

@@ -37,6 +37,11 @@ impl Plans {
         self.search.as_mut()
     }
 
+    /// A neighbour's plan may come before this peer's own ledgers have been read. A checkpoint would then replace them.
+    pub(super) fn search_to_save(&mut self) -> Option<&mut Search> {
+        self.search.as_mut().filter(|_| !self.reading_disk)
+    }
+
     /// Whether a plan is on its way, so that presolving again would be a waste.
     pub fn is_awaited(&self) -> bool {
         self.wanted.is_some() || self.is_in_hand() || self.reading_disk

@@ -178,3 +178,21 @@ fn a_failed_job_goes_on_once_the_machines_are_mended() {
     let repeats = fleet.repeats_until_proved(resumed);
     assert!(repeats < 100, "{repeats}");
 }
+
+#[test]
+fn a_restarted_peer_reads_its_ledgers_before_it_writes_over_them() {
+    let (mut fleet, job) = searching(2);
+    let (machine, key) = (fleet.ranked[0], Key::Ledgers(job));
+    fleet.world.crash(machine, Damage::None);
+    fleet.world.machines[machine].disk.stalled = Some((key, fleet.world.now() + Duration::from_secs(6)));
+    fleet.world.boot(machine);
+    fleet.wait(5.0);
+    assert!(fleet.world.peer(machine).unwrap().ledgers(job).is_some(), "a neighbour's plan came first");
+    assert_eq!(fleet.world.machines[machine].disk.operations_pending(key), 1, "only the read");
+    fleet.wait(5.0);
+    assert!(fleet.log.iter().any(|(time, at, sighting)| {
+        *at == machine
+            && fleet.world.now() - *time < Duration::from_secs(4)
+            && matches!(sighting, Sighting::Synced(synced) if *synced == key)
+    }));
+}

@@ -32,6 +32,8 @@ pub(crate) struct Disk {
     pending: BTreeMap<Key, VecDeque<(Time, Operation)>>,
     undo: VecDeque<(Key, Option<Bytes>)>,
     pub full_until: Time,
+    /// A key, and the time before which no operation on it ends.
+    pub stalled: Option<(Key, Time)>,
 }
 
 impl Disk {
@@ -53,6 +55,8 @@ impl Disk {
 
     /// Returns when to call [`Disk::complete`]. Only operations on one key keep their order.
     pub fn begin(&mut self, key: Key, operation: Operation, now: Time, latency: Duration) -> Time {
+        let now =
+            self.stalled.filter(|&(stalled, _)| stalled == key).map_or(now, |(_, until)| until.max(now));
         let queue = self.pending.entry(key).or_default();
         let done = queue.back().map_or(now, |(last, _)| now.max(*last)) + latency;
         queue.push_back((done, operation));
