@@ -10,7 +10,7 @@ use crate::{Incarnation, Site, Time, Timing};
 use rand::Rng;
 use search::{Code, Decision, MAX_DEPTH, Trie};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
@@ -101,12 +101,15 @@ impl Claims {
         });
     }
 
-    /// Whether one of these is for the root, and another holder has that without having got it from this one.
-    pub fn root_is_disputed_by(&self, leases: &[WireLease], out: &Outbox) -> bool {
-        let known = self.leases.get(&Code::new()).filter(|known| known.expires > out.now());
-        known.zip(leases.first()).is_some_and(|(known, told)| {
-            told.rest.is_empty() && told.holder != known.holder && told.generation <= known.generation
-        })
+    /// Who must give way, if one of these is for the root and another holder has that without having passed it on.
+    pub fn loser_of_root(&self, leases: &[WireLease], out: &Outbox) -> Option<Holder> {
+        let known = self.leases.get(&Code::new()).filter(|known| known.expires > out.now())?;
+        let told = leases.first().filter(|told| told.rest.is_empty() && told.holder != known.holder)?;
+        match told.generation.cmp(&known.generation) {
+            Ordering::Less => Some(told.holder),
+            Ordering::Equal => Some(told.holder.max(known.holder)),
+            Ordering::Greater => None,
+        }
     }
 
     /// The codes of the leases that lie under no other of them.

@@ -102,14 +102,20 @@ impl Gossip {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let mut answers = Vec::new();
+        let (mut answers, mut unknown) = (Vec::new(), Vec::new());
         for gossip in batch {
-            if let Some(job) = jobs.wake(gossip.job).filter(|job| job.is_running()) {
-                answers.extend(self.merge(from, gossip, job, overlay, out));
+            match jobs.wake(gossip.job) {
+                Some(job) if job.is_running() => answers.extend(self.merge(from, gossip, job, overlay, out)),
+                // A job's first claim may overtake the news of the job, and would not be repeated for a beat.
+                None if gossip.hurry && !gossip.presolve_claims.is_empty() => unknown.push(gossip.job),
+                _ => {}
             }
         }
         if !answers.is_empty() {
             out.send(from, Body::Gossip(answers));
+        }
+        if !unknown.is_empty() {
+            out.send(from, Body::RollCall(unknown));
         }
     }
 
@@ -130,10 +136,13 @@ impl Gossip {
         }
         if let Some(claims) = job.hints.claims_mut(None) {
             // A submission that reached two peers at once: one must give way before both have a plan to search.
-            if claims.root_is_disputed_by(&gossip.presolve_claims, out) {
-                self.0.entry(job.id).or_default().hurry = [true; AUDIENCES.len()];
-            }
+            let loser = claims
+                .loser_of_root(&gossip.presolve_claims, out)
+                .and_then(|loser| overlay.roster.peer_of(loser));
             claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
+            if let Some(loser) = loser.filter(|&loser| loser != out.me() && !overlay.is_leaf()) {
+                tell_all(loser, job, overlay, out);
+            }
         }
         // The ledgers of two plans never merge (rule 3).
         let plan = job.plan().filter(|&plan| Some(plan) == gossip.plan)?;
