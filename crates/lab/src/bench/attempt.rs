@@ -89,7 +89,7 @@ impl Killer<'_> {
         if self.kills < self.bench.kills {
             let others = (0..self.fleet.machines.len()).filter(|&peer| Some(peer) != last);
             let victim = others.choose(&mut rand::rng()).filter(|_| self.kills > 0).unwrap_or(0);
-            self.fleet.kill(&[victim]);
+            self.fleet.kill(&[victim], || ());
             if self.bench.wipe {
                 self.fleet.machines[victim].wipe()?;
             }

@@ -78,11 +78,13 @@ impl Machine {
         Some(status)
     }
 
-    /// Crashes the machines all at once, and returns when they are gone.
-    pub fn kill_all<'a>(machines: impl Iterator<Item = &'a Self>) {
+    /// Crashes the machines all at once, and returns when they are gone. They are dead from `on_death` on, which
+    /// may be many seconds sooner: a killed process runs nothing more, but lingers until its syncs have ended.
+    pub fn kill_all<'a>(machines: impl Iterator<Item = &'a Self>, on_death: impl FnOnce()) {
         let mut processes: Vec<_> =
             machines.filter_map(|machine| std::mem::take(&mut *machine.state()).process).collect();
         processes.iter_mut().for_each(|process| drop(process.kill()));
+        on_death();
         processes.iter_mut().for_each(|process| drop(process.wait()));
     }
 

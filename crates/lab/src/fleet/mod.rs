@@ -172,8 +172,8 @@ impl Fleet {
         running.try_for_each(|peer| self.await_route(peer, "readyz", deadline))
     }
 
-    pub fn kill(&self, peers: &[usize]) {
-        Machine::kill_all(peers.iter().map(|&peer| &self.machines[peer]));
+    pub fn kill(&self, peers: &[usize], on_death: impl FnOnce()) {
+        Machine::kill_all(peers.iter().map(|&peer| &self.machines[peer]), on_death);
     }
 
     /// Runs `gridwise recover`. Returns whether it was needed.
@@ -242,6 +242,6 @@ fn agent() -> ureq::Agent {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        Machine::kill_all(self.machines.iter());
+        Machine::kill_all(self.machines.iter(), || ());
     }
 }

@@ -20,8 +20,7 @@ fn silent(boots: &[Boot], end: Seconds) -> BTreeSet<usize> {
     silent.map(|boot| boot.peer).collect()
 }
 
-/// Those whose trace stops well before their death. A kill loses the lines that wait for a stalled disk, and is only
-/// logged once the process is gone, which waits for that disk too.
+/// Those whose trace stops well before their death. A kill loses the lines that wait for a stalled disk.
 fn cut_short(boots: &[Boot], end: Seconds) -> BTreeSet<usize> {
     let cut = boots.iter().filter(|boot| boot.silence(end) > LONGEST_SILENCE && is_killed(boot, end));
     cut.map(|boot| boot.peer).collect()

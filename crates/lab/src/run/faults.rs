@@ -189,10 +189,7 @@ impl<'a> Script<'a> {
                 drop(turn);
                 peers.into_iter().try_for_each(|peer| self.stop(peer))?;
             }
-            Action::Kill => {
-                fleet.kill(&peers);
-                stage.record(Event::Killed { peers });
-            }
+            Action::Kill => fleet.kill(&peers, || stage.record(Event::Killed { peers: peers.clone() })),
             Action::Start => peers.into_iter().try_for_each(|peer| {
                 stage.record(started(fleet, peer));
                 fleet.start(peer)
