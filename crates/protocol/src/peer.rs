@@ -244,7 +244,6 @@ impl Peer {
 
     fn advance_truth(&mut self) {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
-        overlay.roster.set_nameless(answers.is_nameless(out));
         // Links first, since all that follows sends over them.
         if !self.has_left {
             overlay.greet_arrivals(digests(spread, answers), out);
@@ -289,7 +288,7 @@ impl Peer {
                 if overlay.is_linked(from)
                     && (is_comparing || beat.digests.catalog != spread.catalog.digest())
                 {
-                    passes.begin(from, is_comparing);
+                    passes.begin(from, is_comparing, out);
                 }
             }
             Body::Forward(parcel) => {

@@ -1,6 +1,5 @@
 //! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
 
-use super::attendance::candidates;
 use super::refusal;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
@@ -116,11 +115,6 @@ impl Keepers {
         (is_unable || self.stored.is_some()).then_some(!is_unable)
     }
 
-    /// Whether the disk has refused its identity, so that a restart would give it another.
-    pub fn is_nameless(&self, out: &Outbox) -> bool {
-        self.stored.is_none() && out.disk_error().is_some()
-    }
-
     pub fn is_synced(&self) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.digest == self.digest)
     }
@@ -128,9 +122,12 @@ impl Keepers {
     /// What to sign a vote with, if it may count. After a blackout the disk must say whose vote it was, and in which
     /// fleet. And a peer that has stood still listens first, in case an operator has given up on it meanwhile.
     pub fn signature(&self, founding: Founding, out: &mut Outbox) -> Option<Incarnation> {
-        let is_stored = self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding));
-        (is_stored && !self.has_stood_still(out) && out.is_due(self.abstains_until))
+        (self.has_stored(founding) && !self.has_stood_still(out) && out.is_due(self.abstains_until))
             .then_some(out.config().incarnation)
+    }
+
+    fn has_stored(&self, founding: Founding) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding))
     }
 
     fn has_stood_still(&self, out: &Outbox) -> bool {
@@ -186,33 +183,13 @@ impl Keepers {
         foundings.max_by_key(|&founding| self.look_reachable(founding, overlay, out))
     }
 
-    /// A peer that knows of no keepers founds a fleet, once it has stopped meeting new peers or it `is_urgent`.
-    pub fn ticket(&mut self, is_urgent: bool, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
-        if self.epochs.installed().next().is_none() {
-            // A founder that loses its identity in a restart would be missed for good, though no disk is lost.
-            let (unfit, fit): (Vec<_>, Vec<_>) =
-                candidates(KEEPERS_PER_SITE, overlay, out).partition(|&peer| overlay.roster.is_unfit(peer));
-            let first =
-                Epoch::first(fit.into_iter().filter_map(|peer| overlay.roster.process(peer)).collect());
-            let has_all_sites = (0..out.config().sites).all(|site| first.count_at(site) > 0);
-            let calm = if has_all_sites {
-                out.timing.founding_calm()
-            } else {
-                out.timing.founding_calm_with_site_missing()
-            };
-            if !first.is_valid(out) {
-                let why = if unfit.is_empty() {
-                    "a job must be stored at two sites, and no second site can be reached"
-                } else {
-                    "too few sites have a peer that can store a job. Are their disks full?"
-                };
-                return Err(Reply::Unavailable(why.into()));
-            } else if !is_urgent && !out.is_due(overlay.roster.last_arrival + calm) {
-                return Err(Reply::Unavailable("this peer is still joining the fleet".into()));
-            }
-            self.learn(&Epochs::with_installed(first.clone()), out);
-            self.unconfirmed = Some(first);
-        }
+    pub fn found(&mut self, first: Epoch, out: &mut Outbox) {
+        self.learn(&Epochs::with_installed(first.clone()), out);
+        self.unconfirmed = Some(first);
+    }
+
+    /// Only for a peer that knows of an installed epoch.
+    pub fn ticket(&self, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
         let founding = self.current(overlay, out).expect("an installed epoch has a founding");
         if !self.look_reachable(founding, overlay, out) {
             return Err(Reply::Withheld(
@@ -220,7 +197,10 @@ impl Keepers {
                 refusal::no_quorum(&self.epochs.chain(founding), overlay, out),
             ));
         }
-        let first = self.unconfirmed.as_ref().filter(|first| first.foundings().contains(&founding));
+        // Until a founding is on this peer's disk it may be on none, and a blackout would leave only the ticket.
+        let is_unstored = |epoch: &&Epoch| epoch.number() == 1 && !self.has_stored(founding);
+        let mut firsts = self.unconfirmed.iter().chain(self.epochs.installed().filter(is_unstored));
+        let first = firsts.find(|first| first.foundings().contains(&founding));
         let founders = first.map_or(Vec::new(), |first| first.keepers().to_vec());
         Ok(Ticket { nonce: out.rng.random(), founding, founders })
     }

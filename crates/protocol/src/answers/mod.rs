@@ -9,6 +9,7 @@
 //! Safety rests on `base::epoch`, `base::epochs`, `poll` and `handover` alone. They read no clock, and `model` checks them.
 
 mod attendance;
+mod founders;
 mod handover;
 mod inventory;
 mod keepers;
@@ -28,6 +29,7 @@ use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
 use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
+use founders::Founders;
 use inventory::Surveys;
 use keepers::Keepers;
 use register::Register;
@@ -36,6 +38,7 @@ use upkeep::Upkeep;
 
 pub struct Answers {
     keepers: Keepers,
+    founders: Founders,
     upkeep: Upkeep,
     surveys: Surveys,
     /// Only for jobs that run, or that someone is waiting for.
@@ -45,8 +48,8 @@ pub struct Answers {
 impl Answers {
     /// Also gives the peer its identity, which is a new one unless the disk has this record intact.
     pub fn boot(record: Option<&[u8]>, out: &mut Outbox) -> Self {
-        let (upkeep, surveys, registers) = Default::default();
-        Self { keepers: Keepers::boot(record, out), upkeep, surveys, registers }
+        let (founders, upkeep, surveys, registers) = Default::default();
+        Self { keepers: Keepers::boot(record, out), founders, upkeep, surveys, registers }
     }
 
     /// For beats. Neighbours whose digests differ tell each other their epochs.
@@ -66,7 +69,10 @@ impl Answers {
         match change {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
             Change::Ping(ping) => self.upkeep.on_ping(from, &ping, &self.keepers, out),
-            Change::Pong(pong) => self.upkeep.on_pong(from, &pong, &mut self.keepers, out),
+            Change::Pong(pong) => {
+                self.founders.on_pong(from, &pong);
+                self.upkeep.on_pong(from, &pong, &mut self.keepers, out);
+            }
             Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
             Change::Page(page) => self.upkeep.on_page(from, &page, &mut self.keepers, out),
         }
@@ -91,9 +97,13 @@ impl Answers {
         }
     }
 
-    /// Or else why none can be had yet.
+    /// Or else why none can be had yet. A peer that knows of no keepers founds a fleet.
     pub fn ticket(&mut self, is_urgent: bool, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
-        self.keepers.ticket(is_urgent, overlay, out)
+        if self.keepers.epochs().installed().next().is_none() {
+            let first = self.founders.choose(is_urgent, overlay, out);
+            self.keepers.found(first.map_err(|why| Reply::Unavailable(why.into()))?, out);
+        }
+        self.keepers.ticket(overlay, out)
     }
 
     /// The client gets its reply by the waiter's deadline.
@@ -146,9 +156,5 @@ impl Answers {
             .foundings_with(jobs)
             .into_iter()
             .all(|one| self.keepers.epochs().has_quorums(one, is_among))
-    }
-
-    pub fn is_nameless(&self, out: &Outbox) -> bool {
-        self.keepers.is_nameless(out)
     }
 }

@@ -56,8 +56,6 @@ pub struct Roster {
     booted: Time,
     /// Whether this peer has failed to load a running job, so that others should take its roles.
     is_unfit: bool,
-    /// Whether its disk has refused its identity. That makes it unfit too.
-    is_nameless: bool,
 }
 
 impl Roster {
@@ -125,14 +123,6 @@ impl Roster {
         self.is_unfit = is_unfit;
     }
 
-    pub fn set_nameless(&mut self, is_nameless: bool) {
-        self.is_nameless = is_nameless;
-    }
-
-    pub fn is_unfit(&self, peer: PeerId) -> bool {
-        self.get(peer).is_some_and(|member| member.is_unfit)
-    }
-
     pub fn refresh_me(&mut self, out: &Outbox) {
         let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
         let (threads, busy) = (count(out.threads()), count(out.stats.busy));
@@ -144,7 +134,7 @@ impl Roster {
             is_alive: true,
             threads,
             busy,
-            is_unfit: self.is_unfit || self.is_nameless,
+            is_unfit: self.is_unfit,
             memory: out.config().memory,
             version: out.config().version,
         };
@@ -223,15 +213,6 @@ impl Roster {
 
     pub fn get(&self, peer: PeerId) -> Option<&Member> {
         Some(&self.members[self.index_of((peer.site, peer.rank()))?])
-    }
-
-    /// What was last heard of at this address.
-    pub fn process(&self, peer: PeerId) -> Option<Process> {
-        self.get(peer).map(|&Member { peer, identity, incarnation, .. }| Process {
-            peer,
-            identity,
-            incarnation,
-        })
     }
 
     pub fn is_running(&self, process: &Process, out: &Outbox) -> bool {

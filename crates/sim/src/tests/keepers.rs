@@ -275,3 +275,43 @@ fn peers_whose_disks_were_full_from_the_start_are_not_missed_after_a_blackout() 
     trial.fleet.wait(CALM);
     trial.is_soon_readable_everywhere();
 }
+
+#[test]
+fn a_peer_whose_identity_never_reached_its_disk_is_not_missed_after_a_blackout() {
+    for is_full in [true, false] {
+        let mut fleet = Stage::new(1, 2, Duration::from_millis(200), vec![job(1 << 20, 0)]);
+        fleet.world.crash(1, Damage::Wiped);
+        if is_full {
+            fleet.world.machines[1].disk.full_until = fleet.world.now() + Duration::from_secs(10);
+        } else {
+            fleet.world.machines[1].slowdown = 1_000_000;
+        }
+        fleet.world.boot(1);
+        fleet.wait(2.0);
+        let mut trial = Trial::begin(fleet);
+        assert!(trial.fleet.world.machines[1].disk.get(Key::Keepers).is_none());
+        (0..2).for_each(|machine| trial.fleet.world.crash(machine, Damage::None));
+        trial.fleet.world.restore_speed(1);
+        // At their old addresses, half of the keepers would do.
+        trial.fleet.world.relocate(&[0], false);
+        (0..2).for_each(|machine| trial.fleet.world.boot(machine));
+        trial.fleet.wait(CALM);
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn a_ticket_from_any_peer_outlives_a_blackout_that_comes_before_the_founding_is_on_a_disk() {
+    let mut fleet = fleet(1);
+    fleet.world.machines.iter_mut().for_each(|machine| machine.disk.full_until = Time::MAX);
+    fleet.ask(0, Request::Ticket);
+    fleet.wait(0.2);
+    let Reply::Ticket(ticket) = fleet.ask(1, Request::Ticket) else { panic!("no ticket") };
+    (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
+    fleet.world.machines.iter_mut().for_each(|machine| machine.disk.full_until = Time::ZERO);
+    (0..3).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(CALM);
+    let job = fleet.submit_with(ticket, 1, 0..1)[0];
+    fleet.wait(CALM);
+    Trial { fleet, job, shown: Cost::MAX }.is_soon_readable_everywhere();
+}

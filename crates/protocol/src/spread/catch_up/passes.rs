@@ -38,6 +38,7 @@ struct Pass {
     /// The open question about that span, and when it is given up.
     asked: Option<(u32, Time)>,
     is_catching_up: bool,
+    began: Time,
     /// From the first answer on.
     so_far: Option<Outcome>,
 }
@@ -55,8 +56,9 @@ impl Passes {
         self.under_way.values().any(Pass::is_long)
     }
 
-    pub fn begin(&mut self, with: PeerId, is_catching_up: bool) {
-        let pass = || Pass { spans: vec![Span::ALL], asked: None, is_catching_up, so_far: None };
+    pub fn begin(&mut self, with: PeerId, is_catching_up: bool, out: &Outbox) {
+        let pass =
+            || Pass { spans: vec![Span::ALL], asked: None, is_catching_up, began: out.now(), so_far: None };
         self.under_way.entry(with).or_insert_with(pass);
     }
 
@@ -139,7 +141,7 @@ impl Passes {
         self.under_way.retain(|&peer, pass| {
             overlay.is_linked(peer) && pass.asked.is_none_or(|(_, deadline)| out.now() < deadline)
         });
-        let turn = self.next_to_refill_from(out);
+        let turn = self.next_to_refill_from(overlay, out);
         for (&peer, pass) in &mut self.under_way {
             if let (None, Some(&span)) = (pass.asked, pass.spans.last())
                 && (!pass.is_long() || turn == Some(peer))
@@ -153,10 +155,13 @@ impl Passes {
     }
 
     /// A long history comes from one neighbour, at home if possible, and enters a site through one gateway.
-    fn next_to_refill_from(&self, out: &Outbox) -> Option<PeerId> {
+    fn next_to_refill_from(&self, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
         let long = self.under_way.iter().filter(|(_, pass)| pass.is_long()).map(|(&peer, _)| peer);
         let nearest = long.min_by_key(|&peer| out.is_abroad(peer))?;
-        let is_coming = out.is_abroad(nearest) && out.since(self.parent_refilled) < out.timing.silence();
+        // A parent that has only just begun has yet to say so.
+        let began = if overlay.place() == 0 { Time::ZERO } else { self.under_way[&nearest].began };
+        let is_coming =
+            out.is_abroad(nearest) && out.since(self.parent_refilled.max(began)) < out.timing.silence();
         (self.fetching.len() < PASS_WINDOW && !is_coming).then_some(nearest)
     }
 }
