@@ -1,6 +1,7 @@
 //! Small certificates that ask for much memory or time. Each is refused or stays cheap, and honest ones never suffer.
 
-use gridwise_proof::format::{Case, Claim, Dual, Literal, Move, Record, Step};
+use gridwise_proof::format::{Argument, Case, Claim, Dual, Literal, Method, Move, Record, Region, Run, Step};
+use gridwise_proof::reduce::Graph;
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
 use std::sync::{Arc, Mutex};
@@ -8,12 +9,14 @@ use std::sync::{Arc, Mutex};
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
 
+/// The heap is measured for one test at a time.
+static ALONE: Mutex<()> = Mutex::new(());
+
 const VERTICES: u32 = 20_000;
 
 /// Checks the records behind a true claim about a long path, and returns the most megabytes that it took.
 /// They prove nothing, so at best the verdict is that something is missing.
 fn refusal(records: impl FnOnce() -> Vec<u8>) -> (String, usize) {
-    static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock();
     let edges = (1..VERTICES).map(|vertex| (vertex - 1, vertex, 1)).collect();
     let terminals = vec![0, VERTICES - 1];
@@ -109,6 +112,54 @@ fn refuted_nodes_that_are_listed_at_each_return() {
         moves.extend((0..2000).flat_map(|_| [assume(1, true), Move::Retract]));
         frame::encode(&Record::Fragment { piece: 0, moves }).unwrap()
     });
+}
+
+fn solve(work: u64, method: Method) -> Vec<Move> {
+    vec![Move::Solve(Arc::new(Argument { bound: 1, work, method }))]
+}
+
+#[test]
+fn arguments_within_arguments() {
+    let fragment = |moves| plain(&Record::Fragment { piece: 0, moves });
+    let within =
+        |moves| solve(0, Method::Steps(vec![Run { piece: 0, steps: vec![Step::Close { cap: 1, moves }] }]));
+    let nested = |levels| fragment((0..levels).fold(Vec::new(), |moves, _| within(moves)));
+    assert_refused("short of", 128, || forged(&nested(40), 10_000));
+    assert_refused("passes", 8, || [forged(&nested(0), 0), forged(&nested(40), 500)].concat());
+    assert_refused("passes", 8, || forged(&fragment(within(solve(1 << 40, Method::AllSubsets))), 10_000));
+    assert_refused("malformed", 16, || {
+        let (shallow, deep) = (nested(1), nested(2));
+        let level = &deep[shallow.len() - 1..deep.len() - 1];
+        forged(&[&shallow[..2], &level.repeat(100_000), &[0]].concat(), 200_000)
+    });
+}
+
+/// Each would take years. What is stated here costs a record 16 KB.
+#[test]
+fn programs_that_take_more_than_they_state() {
+    let _alone = ALONE.lock();
+    let pairs = (0..64).flat_map(|b| (b - 14..b).filter(|&a| a >= 0).map(move |a: i32| [a as u32, b as u32]));
+    let band = |terminals| {
+        Graph::simplified(64, pairs.clone().map(|ends| (ends, 1)), (0..64).step_by(2).take(terminals))
+    };
+    let order: Vec<u32> = (0..64).collect();
+    let region = Region { edges: pairs.clone().filter(|ends| ends[1] < 20).collect(), cases: Vec::new() };
+    let methods = [
+        Method::AllSubsets,
+        Method::Subsets { root: 0, depths: vec![0; 64 * 31] },
+        Method::Tables { regions: Vec::new(), order: order.clone() },
+        Method::Tables { regions: vec![region], order },
+    ];
+    for method in methods {
+        HEAP.reset_peak_usage();
+        let before = HEAP.current_usage();
+        let why = Argument { bound: 100, work: 1 << 28, method }.check(band(32)).unwrap_err().0;
+        let taken = (HEAP.peak_usage() - before) >> 20;
+        assert!(
+            (why.contains("more work") || why.contains("too much memory")) && taken <= 32,
+            "{taken} MB: {why}"
+        );
+    }
 }
 
 #[test]
