@@ -7,6 +7,7 @@
 
 use super::ascent_cursor::decide;
 use super::position::Position;
+use super::trial::Winner;
 use super::{DepthFirst, Part, Searcher};
 use crate::aside::Aside;
 use crate::evidence::Notes;
@@ -14,6 +15,7 @@ use crate::graph::{Graph, TOO_DEAR};
 use crate::reduce::Solver;
 use crate::{Assurance, bitmap, heuristic};
 use search::Context;
+use std::sync::Arc;
 
 /// After a win, the next restart may take this many times the work.
 const GROWTH: u64 = 4;
@@ -46,6 +48,13 @@ impl Restart {
         let solver = Solver::proving(&graph, position.cutoff(), part.settings, depth as u64);
         let notes = Notes::new(part.settings.assurance != Assurance::Plain);
         Some(Self::new(Means::Presolve(Box::new((graph, Some(solver)))), notes, depth, allowance))
+    }
+
+    /// Of the current node, by the winner of a trial. Its searcher is warm, but takes no notes.
+    pub fn by_winner(part: &Arc<Part>, (engine, warm): Winner, position: &Position) -> Self {
+        let notes = Notes::new(part.settings.assurance != Assurance::Plain);
+        let searcher = if notes.are_wanted() { engine.searcher(part.clone(), notes.clone()) } else { warm };
+        Self::by_search(searcher, notes, position, position.code().len(), position.work() / 2)
     }
 
     /// The searcher must leave its witnesses in `notes`.

@@ -11,7 +11,7 @@ use search::{Code, Context};
 use std::sync::Arc;
 
 /// With the searcher that won, which is warm.
-type Winner = (Engine, Box<dyn Searcher>);
+pub(super) type Winner = (Engine, Box<dyn Searcher>);
 
 pub(super) struct Trial {
     leader: Engine,

@@ -75,22 +75,22 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Settings;
-    use crate::evidence::{Notes, Trail};
+    use crate::evidence::{Notes, Trail, argument::Inner};
     use crate::graph::Graph;
     use crate::race::{Form, Race};
     use crate::reduce::{history::History, network::Network, reduction::Reduction};
     use crate::separator::districts::districts;
+    use crate::{Assurance, Settings};
     use std::sync::OnceLock;
     use std::sync::atomic::{AtomicBool, AtomicU64};
 
-    fn start(graph: &Graph, seed: u64) -> Piece {
-        Piece::new(Network::new(graph, History::new(graph.edges().len()).into(), Trail::default()), seed)
+    fn start(graph: &Graph, trail: Trail, seed: u64) -> Piece {
+        Piece::new(Network::new(graph, History::new(graph.edges().len()).into(), trail), seed)
     }
 
-    fn with_run(act: impl FnOnce(Run)) {
+    fn with_run(assurance: Assurance, act: impl FnOnce(Run)) {
         act(Run {
-            settings: Settings::default().without([Technique::Degree]),
+            settings: Settings::default().without([Technique::Degree]).with_assurance(assurance),
             may_share: false,
             patience: f64::INFINITY,
             stop: &AtomicBool::new(false),
@@ -103,11 +103,11 @@ mod tests {
     #[test]
     fn a_race_that_goes_on_keeps_its_network() {
         let (_, graph) = districts(2, 4, 1..=3, 0);
-        let mut piece = start(&graph, 0);
+        let mut piece = start(&graph, Trail::default(), 0);
         let (graph, tree) = piece.snapshot().unwrap();
         let race = Race::new(graph.clone(), tree, 0, Form::default(), Settings::default(), &Notes::default());
         piece.race = Some(Box::new(race));
-        with_run(|run| Reduction::SmallSides.run(&mut piece, run));
+        with_run(Assurance::Plain, |run| Reduction::SmallSides.run(&mut piece, run));
         assert!(piece.race.is_some());
         assert_eq!(piece.network.snapshot().edges(), graph.edges());
     }
@@ -118,8 +118,14 @@ mod tests {
         for seed in 0..800 {
             let (mut case, graph) = districts(3 + seed as u32 % 2, 8 - seed as u32 % 2, 1..=3, seed);
             let optimum = case.optimum().unwrap();
-            let mut piece = start(&graph, seed);
-            with_run(|run| {
+            let assurance = [Assurance::Plain, Assurance::Verify, Assurance::Certify][seed as usize % 3];
+            let (_, trail) = Inner::open(
+                &graph,
+                if assurance == Assurance::Plain { assurance } else { Assurance::Verify },
+            )
+            .unzip();
+            let mut piece = start(&graph, trail.unwrap_or_default(), seed);
+            with_run(assurance, |run| {
                 reduce(
                     &mut piece,
                     SideSize { edges: graph.edges().len() / 2, cases: 52, least_edges: 0 },
@@ -127,6 +133,11 @@ mod tests {
                 )
             });
             let network = &piece.network;
+            assert_eq!(
+                network.trail.notes().are_wanted(),
+                assurance != Assurance::Plain,
+                "seed {seed} is rejected"
+            );
             case.edges = network.edges().map(|(_, wire)| (wire.ends[0], wire.ends[1], wire.cost)).collect();
             case.terminals = network.terminals().collect();
             assert_eq!(case.optimum(), Some(optimum - network.fixed_cost), "seed {seed}");

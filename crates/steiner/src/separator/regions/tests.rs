@@ -1,9 +1,10 @@
 use super::*;
+use crate::evidence::problem_of;
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
 use crate::separator::districts::districts;
 use crate::separator::halves::halves;
-use crate::{Settings, Technique};
+use crate::{Assurance, Settings, Technique};
 use search::{Problem, Solution};
 use std::cell::Cell;
 use std::ops::RangeInclusive;
@@ -35,17 +36,23 @@ impl Context for Holder {
     }
 }
 
-fn start(graph: Graph) -> (Regions, Holder) {
-    let part = Arc::new(Part::new(graph, Vec::new(), &Settings::default()));
+fn start(graph: Graph, seed: u64) -> (Regions, Holder) {
+    let assurance = [Assurance::Plain, Assurance::Verify, Assurance::Certify][seed as usize / 4 % 3];
+    let part = Arc::new(Part::new(graph, Vec::new(), &Settings::default().with_assurance(assurance)));
     let holder = Holder { best: Arc::new(part.first_solution()), bound: 0 };
     (Regions::new(part).unwrap(), holder)
 }
 
-/// In short turns, on a pool of this many threads.
+/// In short turns, on a pool of this many threads. The checker must pass any evidence.
 fn finish(mut regions: Regions, mut holder: Holder, threads: usize) -> Cost {
-    share::pool(threads).unwrap().install(|| {
-        assert!((0..10_000).any(|_| matches!(regions.run(300_000, &mut holder), Turn::Proved(_))))
-    });
+    let turn = |_| match regions.run(300_000, &mut holder) {
+        Turn::Proved(notes) => Some(notes),
+        _ => None,
+    };
+    let notes = share::pool(threads).unwrap().install(|| (0..10_000).find_map(turn).unwrap());
+    let mut checker = proof::search::Search::new(problem_of(regions.part.graph()).into(), holder.best.cost);
+    checker.play(&notes.take()).unwrap();
+    assert_eq!(checker.is_refuted(), regions.part.settings().assurance != Assurance::Plain);
     assert_eq!(holder.bound, holder.best.cost);
     holder.best.cost
 }
@@ -71,7 +78,7 @@ fn any_cuts_agree_with_brute_force() {
     let mut leaves = [0; 5];
     for seed in 0..600 {
         let (case, graph) = districts(2 + seed as u32 % 3, 5 + seed as u32 % 2, 1..=3, seed);
-        let (mut regions, holder) = start(graph.clone());
+        let (mut regions, holder) = start(graph.clone(), seed);
         regions.best = vec![true; graph.vertex_count()];
         if !cut_anywhere(&mut regions, 0, &whole(&graph), 1..=203) {
             continue;
@@ -100,7 +107,7 @@ fn wide_cuts_agree_with_the_other_methods() {
     let mut wide = 0;
     for seed in 0..40 {
         let (_, graph) = districts(2, 40, 7..=9, seed);
-        let (mut regions, holder) = start(graph.clone());
+        let (mut regions, holder) = start(graph.clone(), seed);
         regions.best = vec![true; graph.vertex_count()];
         if cut_anywhere(&mut regions, 0, &whole(&graph), 877..=21_147) {
             wide += 1;
@@ -116,7 +123,7 @@ fn it_finds_the_cuts_between_larger_districts() {
     for seed in 0..30 {
         let (_, graph) = districts(4, 50, 1..=3, seed);
         let optimum = plain_optimum(&graph);
-        let (mut regions, mut holder) = start(graph);
+        let (mut regions, mut holder) = start(graph, seed);
         if let Turn::Paused = regions.run(1, &mut holder) {
             cut += 1;
             assert_eq!(finish(regions, holder, 1 + seed as usize % 2), optimum, "seed {seed}");

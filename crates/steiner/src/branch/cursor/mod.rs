@@ -73,20 +73,7 @@ impl PartCursor {
                 self.part.set_leader(engine);
                 (self.leader, self.jumped_at) =
                     (engine.searcher(self.part.clone(), self.notes.clone()), None);
-                let (position, depth) = (&self.position, self.position.code().len());
-                let climb = || {
-                    // The trial's searcher is warm, but takes no notes.
-                    let notes = Notes::new(self.notes.are_wanted());
-                    let noting =
-                        notes.are_wanted().then(|| engine.searcher(self.part.clone(), notes.clone()));
-                    Restart::by_search(
-                        noting.unwrap_or(searcher),
-                        notes,
-                        position,
-                        depth,
-                        position.work() / 2,
-                    )
-                };
+                let climb = || Restart::by_winner(&self.part, (engine, searcher), &self.position);
                 self.restart = self.part.settings.uses(Technique::Restarts).then(climb);
             }
         } else if let Some(mut restart) = self.restart.take() {
@@ -168,48 +155,4 @@ impl Cursor for PartCursor {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::branch::Engine;
-    use crate::graph::{Edge, Graph};
-    use crate::{Settings, heuristic};
-    use search::{Cost, Problem, Solution, Step, Walk};
-
-    struct Best(Arc<Solution>);
-
-    impl Context for Best {
-        fn cutoff(&self) -> Cost {
-            self.0.cost
-        }
-
-        fn best(&self) -> Option<Arc<Solution>> {
-            Some(self.0.clone())
-        }
-
-        fn offer(&mut self, solution: Solution) {
-            self.0 = Arc::new(solution);
-        }
-
-        fn raise_bound(&mut self, _bound: Cost) {}
-
-        fn interrupted(&self) -> bool {
-            false
-        }
-    }
-
-    /// The even corners of a hypercube are a cover, on which the cut LP is hundreds of times slower than it need be.
-    #[test]
-    fn a_bad_choice_of_bound_is_mended_below_the_root() {
-        let ends = (0..64u32).flat_map(|from| (0..6).map(move |bit| [from, from | 1 << bit]));
-        let edge = |ends: [u32; 2]| Edge { ends, cost: 100 + Cost::from(ends[0] * 7 + ends[1] * 3) % 11 };
-        let edges = ends.filter(|ends| ends[0] != ends[1]).map(edge).collect();
-        let graph = Graph::new(64, edges, (0..64u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
-        let tree = heuristic::random_start(&graph, 0, &|| false).unwrap();
-        let part = Part::new(graph, tree.edges, &Settings::default().without([Technique::Restarts]));
-        let part = Arc::new(part.after_race(Some(Engine::Cuts), 0));
-        let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
-        let mut walk = Walk::new(Vec::new());
-        while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {}
-        assert_ne!(part.leader(), Engine::Cuts);
-    }
-}
+mod tests;
