@@ -109,7 +109,9 @@ fn for_moves(moves: &[Move]) -> u64 {
         match next {
             Move::Assume(_) => depth += 1,
             Move::Retract => depth = depth.saturating_sub(1),
-            Move::Bound(_) | Move::Parents(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
+            Move::Bound(_) | Move::Parents(_) | Move::Cover(_) | Move::Narrow | Move::Multipliers(_) => {
+                bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE
+            }
             Move::Leaves(leaves) => bytes += for_leaves(leaves),
             Move::Solve(argument) => bytes += for_argument(argument) + depth / LEVELS_PER_BYTE,
         }

@@ -146,6 +146,12 @@ pub enum Move {
     Parents(Offers),
     /// Bounds the current node by an argument about the graph that its assumptions leave.
     Solve(Arc<Argument>),
+    /// States the cover that the next two kinds of move work on, from now on.
+    Cover(Arc<Cover>),
+    /// Takes what is decided at the current node out of the cover, and decides the vertices that this forces.
+    Narrow,
+    /// Bounds the current node by the cover, and decides the vertices that this settles.
+    Multipliers(Multipliers),
 }
 
 /// Amounts in `unit`s of cost over `scale`, for trees that grow from `root`. Any values give a valid bound.
@@ -158,6 +164,50 @@ pub struct Offers {
     pub bonus: u64,
     /// What each vertex offers for a parent.
     pub prices: Vec<u64>,
+}
+
+/// A covering problem that bounds the trees which grow from `root`. It charges what a [`Dual`] with these layers and
+/// feeds leaves of the arcs' costs, in the same units.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    pub root: Vertex,
+    pub scale: u64,
+    #[serde(with = "items")]
+    pub layers: Vec<Layer>,
+    pub feeds: Vec<(Ends, u64)>,
+    #[serde(with = "items")]
+    pub rows: Vec<Row>,
+    #[serde(with = "items")]
+    pub bundles: Vec<Bundle>,
+}
+
+/// A tree that has the first member enters the members from a choice, or by a bundle, or else pays the penalty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub members: Vec<Vertex>,
+    pub choices: Vec<Vertex>,
+    pub bundles: Vec<u32>,
+    /// `None` if there is no other way in.
+    pub penalty: Option<u64>,
+}
+
+/// Some arcs into one vertex. A tree that has any of them pays the price.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    pub head: Vertex,
+    /// Sorted.
+    pub tails: Vec<Vertex>,
+    pub price: u64,
+}
+
+/// Amounts in `unit`s of the cover's own. Any values give a valid bound.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Multipliers {
+    pub unit: u64,
+    /// A price on having fewer non-terminals than [`crate::search::Problem::least_non_terminals`], as no tree does.
+    pub count: u64,
+    /// By their places in the cover. The other rows have 0.
+    pub rows: Vec<(u32, u64)>,
 }
 
 /// Multipliers for the flow relaxation of trees that grow from `root`, in units of cost over `scale`.
@@ -175,8 +225,6 @@ pub struct Dual {
     pub balances: Vec<(Vertex, u64)>,
     /// Prices on an arc's being used while its tail is entered by no other edge, which never happens.
     pub feeds: Vec<(Ends, u64)>,
-    /// A price on having fewer non-terminals than [`crate::search::Problem::least_non_terminals`], as no tree does.
-    pub count: u64,
 }
 
 /// A potential for each vertex, which the way from the root to `sink` must climb if the tree has that. It is 0

@@ -16,28 +16,23 @@ use std::collections::BinaryHeap;
 const MAX_UNIT: u64 = 1 << 48;
 
 /// The tree costs at least `bound` plus the reduced costs of its arcs.
-struct Prices {
-    bound: Scaled,
-    reduced: Vec<Scaled>,
+pub(super) struct Prices {
+    pub bound: Scaled,
+    pub reduced: Vec<Scaled>,
     /// For each vertex, what the bound gains if the tree does without it.
-    absence: Vec<Scaled>,
+    pub absence: Vec<Scaled>,
 }
 
 /// Returns the node's bound, which is `Cost::MAX` if it holds no tree below the target.
-/// The root and the table's sinks must be required. Every tree has at `least` so many non-terminals.
+/// The root and the table's sinks must be required.
 pub(super) fn apply(
     problem: &Problem,
     node: &mut Node,
     dual: &Dual,
     is_leaf: &[bool],
-    least: u64,
     target: Cost,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
-    ensure!(
-        dual.count == 0 || problem.is_terminal[dual.root as usize],
-        "nothing enters the root, so it is not counted"
-    );
     node.direct_from(dual.root);
     node.close_arcs_out_of(|vertex| vertex != dual.root && is_leaf.get(vertex as usize) == Some(&true));
     let entries = node.drop_dead_ends(problem);
@@ -46,7 +41,7 @@ pub(super) fn apply(
     if node.vertices().any(|vertex| node.is_required[vertex as usize] && unreachable(vertex)) {
         return Ok(Cost::MAX);
     }
-    let prices = Prices::new(problem, node, &entries, dual, least)?;
+    let prices = Prices::new(problem, node, &entries, dual)?;
     Ok(match problem.slack(prices.bound, dual.scale, target) {
         Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
             problem.round_up(prices.bound, dual.scale)
@@ -56,7 +51,7 @@ pub(super) fn apply(
 }
 
 impl Prices {
-    fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual, least: u64) -> Checked<Self> {
+    pub fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
         let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
@@ -83,12 +78,6 @@ impl Prices {
                 let others = entries.of(tail).filter(|&(arc, _)| arc != back);
                 others.for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(price));
             }
-        }
-        prices.bound += Scaled::from(dual.count) * Scaled::from(least);
-        for vertex in
-            node.vertices().filter(|&vertex| dual.count > 0 && !problem.is_terminal[vertex as usize])
-        {
-            entries.of(vertex).for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(dual.count));
         }
         let mut tolls = vec![0; vertex_count];
         for &(vertex, toll) in &dual.tolls {

@@ -4,21 +4,24 @@
 //! deduction about that one tree, and no tie is ever broken, so deductions from different runs combine.
 
 mod count;
+mod cover;
 mod coverage;
 mod dual;
 mod known;
 mod node;
 mod parents;
+mod residual;
 
 pub use coverage::Coverage;
 
-use crate::format::{Argument, Dual, Ends, Leaf, Literal, Move};
+use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move};
 use crate::leaves;
 use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
-use crate::{Checked, Cost, Vertex};
+use crate::{Checked, Cost, Rejection, Vertex};
 use known::Known;
 use node::{Node, Packed};
+use residual::Residual;
 use std::sync::{Arc, OnceLock};
 
 pub const MAX_DEPTH: usize = 1 << 14;
@@ -82,6 +85,10 @@ fn common_divisor(a: Cost, b: Cost) -> Cost {
     if b == 0 { a } else { common_divisor(b, a % b) }
 }
 
+fn no_cover() -> Rejection {
+    rejection!("no cover has been stated")
+}
+
 pub struct Search {
     problem: Arc<Problem>,
     target: Cost,
@@ -94,8 +101,8 @@ pub struct Search {
     known: Known,
     /// For each vertex, whether it is a terminal with one edge in the tree. Empty until one is.
     is_leaf: Vec<bool>,
-    /// Worked out when a dual first needs it.
-    least_non_terminals: Option<u64>,
+    /// Of the last cover that was stated.
+    residual: Option<Residual>,
 }
 
 #[derive(Default)]
@@ -120,7 +127,7 @@ impl Search {
             current: Frame::default(),
             facts: Vec::new(),
             is_leaf: Vec::new(),
-            least_non_terminals: None,
+            residual: None,
         }
     }
 
@@ -156,6 +163,15 @@ impl Search {
             }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
             Move::Solve(argument) => self.raise_bound(|search| search.solve(argument)),
+            Move::Cover(cover) => self.state(cover),
+            Move::Narrow => self.raise_bound(|search| {
+                let residual = search.residual.as_mut().ok_or_else(no_cover)?;
+                Ok(residual.narrow(&mut search.known, search.above.len()))
+            }),
+            Move::Multipliers(given) => self.raise_bound(|search| {
+                let residual = search.residual.as_mut().ok_or_else(no_cover)?;
+                residual.bound(&search.problem, &mut search.known, given, search.target)
+            }),
         }
     }
 
@@ -217,6 +233,7 @@ impl Search {
         let assumption = self.facts[child.first_fact];
         self.facts.truncate(child.first_fact);
         self.known.undo(child.checkpoint);
+        self.residual.iter_mut().for_each(|residual| residual.return_to(self.above.len()));
         if child.bound >= self.target && !self.is_refuted() {
             if self.facts[self.current.first_fact..].contains(&assumption) {
                 self.current.bound = Cost::MAX;
@@ -242,6 +259,13 @@ impl Search {
         Ok(())
     }
 
+    fn state(&mut self, cover: &Arc<Cover>) -> Checked {
+        if self.residual.as_ref().is_none_or(|residual| residual.cover != *cover) {
+            self.residual = Some(Residual::new(&self.problem, cover.clone())?);
+        }
+        Ok(())
+    }
+
     fn raise_bound(&mut self, rule: impl FnOnce(&mut Self) -> Checked<Cost>) -> Checked {
         if !self.is_refuted() {
             let bound = if self.known.is_contradictory() { Cost::MAX } else { rule(self)? };
@@ -254,11 +278,7 @@ impl Search {
         self.known.ensure_required(dual.root)?;
         dual.table.sinks.iter().try_for_each(|&sink| self.known.ensure_required(sink))?;
         let mut node = self.node();
-        if dual.count > 0 && self.least_non_terminals.is_none() {
-            self.least_non_terminals = Some(self.problem.least_non_terminals());
-        }
-        let least = self.least_non_terminals.unwrap_or(0);
-        let bound = dual::apply(&self.problem, &mut node, dual, &self.is_leaf, least, self.target)?;
+        let bound = dual::apply(&self.problem, &mut node, dual, &self.is_leaf, self.target)?;
         for vertex in node.vertices().filter(|&vertex| node.is_required[vertex as usize]) {
             self.known.learn(Literal { vertex, inside: true });
         }

@@ -105,7 +105,8 @@ impl Notes {
         self.list().map(|mut list| std::mem::take(&mut *list)).unwrap_or_default()
     }
 
-    fn push(&self, make: impl FnOnce() -> Move) {
+    /// Notes any other move.
+    pub fn push(&self, make: impl FnOnce() -> Move) {
         if let Some(list) = &self.0 {
             let next = make();
             lock(list).push(next);

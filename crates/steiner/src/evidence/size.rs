@@ -10,7 +10,9 @@ pub(super) fn numbers(next: &Move) -> usize {
         Move::Parents(offers) => return offers.prices.len(),
         Move::Leaves(leaves) => return 3 * leaves.len(),
         Move::Solve(argument) => return numbers_of_argument(argument),
-        Move::Assume(_) | Move::Retract => return 1,
+        Move::Cover(cover) => return cover.rows.iter().map(|row| 2 + row.choices.len()).sum(),
+        Move::Multipliers(multipliers) => return 2 + 2 * multipliers.rows.len(),
+        Move::Assume(_) | Move::Retract | Move::Narrow => return 1,
     };
     let in_layers: usize =
         dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();

@@ -1,6 +1,8 @@
 //! Random changes to a proof that keep it well formed, so that they reach the rules and not just the decoder.
 
-use proof::format::{Argument, Case, Dual, Ends, Leaf, Literal, Method, Move, Record, Region, Step, Table};
+use proof::format::{
+    Argument, Case, Cover, Dual, Ends, Leaf, Literal, Method, Move, Record, Region, Step, Table,
+};
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
 use rand_pcg::Pcg64Mcg as Random;
@@ -159,10 +161,29 @@ fn mutate_moves(moves: &mut Vec<Move>, random: &mut Random) {
         },
         Some(Move::Solve(argument)) => mutate_argument(Arc::make_mut(argument), random),
         Some(Move::Leaves(leaves)) => mutate_leaves(leaves, random),
+        Some(Move::Cover(cover)) => mutate_cover(Arc::make_mut(cover), random),
+        Some(Move::Multipliers(given)) => match given.rows.choose_mut(random) {
+            Some((row, _)) if random.random_ratio(1, 4) => *row = vertex(random),
+            Some((_, amount)) if random.random() => inflate(amount, random),
+            _ => inflate(if random.random() { &mut given.count } else { &mut given.unit }, random),
+        },
         Some(Move::Assume(literal)) if random.random() => {
             *literal = Literal { vertex: vertex(random), inside: random.random() };
         }
         _ => disorder(moves, random),
+    }
+}
+
+fn mutate_cover(cover: &mut Cover, random: &mut Random) {
+    match (random.random_range(0..8), cover.rows.choose_mut(random), cover.bundles.choose_mut(random)) {
+        (0, Some(row), _) => mutate_list(&mut row.members, random),
+        (1, Some(row), _) => mutate_list(&mut row.choices, random),
+        (2, Some(row), _) => mutate_list(&mut row.bundles, random),
+        (3, Some(row), _) => row.penalty = random.random::<bool>().then(|| random.random()),
+        (4, _, Some(bundle)) => mutate_list(&mut bundle.tails, random),
+        (5, _, Some(bundle)) => inflate(&mut bundle.price, random),
+        (6, ..) => cover.root = vertex(random),
+        _ => inflate(&mut cover.scale, random),
     }
 }
 
@@ -187,7 +208,6 @@ fn mutate_dual(dual: &mut Dual, random: &mut Random) {
             .choose_mut(random)
             .into_iter()
             .for_each(|value| *value = value.wrapping_add(price as u32)),
-        8 => dual.count = price,
         _ => match dual.layers.choose_mut(random) {
             Some(layer) if random.random_ratio(1, 5) => layer.sink = vertex(random),
             Some(layer) if random.random_ratio(1, 4) => mutate_list(&mut layer.vertices, random),

@@ -93,15 +93,20 @@ impl Model {
             self.settled.clear();
         }
         self.settled.insert(set.hash);
-        let mut ways_in: Vec<_> =
-            crossing.into_iter().map(|(head, from)| self.dear_arc(graph, head, from)).collect();
-        ways_in.sort_unstable_by_key(|arc| arc.ends);
-        ways_in.dedup_by_key(|arc| arc.ends);
+        let stand_in = |(head, from)| {
+            (
+                head,
+                self.arcs_like(graph, head, from).min_by_key(|other| self.spare(head, other)).unwrap_or(from),
+            )
+        };
+        let mut ways_in: Vec<_> = crossing.into_iter().map(stand_in).collect();
+        ways_in.sort_unstable_by_key(|&(head, from)| [from.vertex, head]);
+        ways_in.dedup_by_key(|(head, from)| [from.vertex, *head]);
         let least_price = self.typical_price * PRICE_PER_ARC * ways_in.len() as f32;
         let is_known =
             self.rows[self.first_cut..].iter().any(|row| row.members == members && row.choices == rim);
-        if !is_known && ways_in.iter().all(|arc| arc.price as f32 >= least_price) {
-            let arcs = ways_in.into_iter().map(|arc| self.column_of(arc)).collect();
+        if !is_known && ways_in.iter().all(|(head, from)| self.spare(*head, from) as f32 >= least_price) {
+            let arcs = ways_in.into_iter().map(|(head, from)| self.column_of(graph, head, from)).collect();
             self.rows.push(Row { members, choices: rim, arcs, penalty: HARD });
         }
     }
@@ -110,27 +115,26 @@ impl Model {
         self.spare[arc(from.edge, from.vertex, head)]
     }
 
-    fn dear_arc(&self, graph: &Graph, head: Vertex, mut from: Neighbour) -> DearArc {
-        // A non-terminal's arcs from terminals mostly cross the same rows, so the cheapest of like ones stands for all.
-        if !graph.is_terminal(head) && graph.is_terminal(from.vertex) {
-            let size = |from: &Neighbour| self.spare(head, from).checked_ilog2();
-            let alike = graph
-                .neighbours(head)
-                .iter()
-                .filter(|other| graph.is_terminal(other.vertex) && size(other) == size(&from));
-            from = alike.copied().min_by_key(|other| self.spare(head, other)).unwrap_or(from);
-        }
-        DearArc { ends: [from.vertex, head], price: self.spare(head, &from) }
+    /// A non-terminal's arcs from terminals mostly cross the same rows, so the cheapest of like ones stands for all.
+    fn arcs_like(&self, graph: &Graph, head: Vertex, from: Neighbour) -> impl Iterator<Item = Neighbour> {
+        let size = move |from: &Neighbour| self.spare(head, from).checked_ilog2();
+        let has_likes = !graph.is_terminal(head) && graph.is_terminal(from.vertex);
+        let around = if has_likes { graph.neighbours(head) } else { &[] };
+        let is_like = move |other: &Neighbour| graph.is_terminal(other.vertex) && size(other) == size(&from);
+        around.iter().copied().filter(is_like).chain((!has_likes).then_some(from))
     }
 
-    fn column_of(&mut self, arc: DearArc) -> u32 {
-        let [tail, head] = arc.ends;
+    fn column_of(&mut self, graph: &Graph, head: Vertex, from: Neighbour) -> u32 {
+        let tail = from.vertex;
         self.work += self.dear_arcs.len() as u64;
         if let Some(known) = self.dear_arcs.iter().position(|known| known.ends == [tail, head]) {
             return known as u32;
         }
         let column = self.dear_arcs.len() as u32;
-        self.dear_arcs.push(arc);
+        let mut tails: Vec<Vertex> = self.arcs_like(graph, head, from).map(|like| like.vertex).collect();
+        tails.sort_unstable();
+        self.tails_of_dear_arcs.push(tails);
+        self.dear_arcs.push(DearArc { ends: [tail, head], price: self.spare(head, &from) });
         for row in self.rows[..self.first_cut].iter_mut().filter(|row| !row.choices.is_empty()) {
             if row.members.contains(&head) && !row.members.contains(&tail) && !row.choices.contains(&tail) {
                 row.arcs.push(column);

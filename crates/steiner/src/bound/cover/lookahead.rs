@@ -2,11 +2,11 @@
 //!
 //! Floats suggest the multipliers, and integers price them.
 
-use super::model::HARD;
+use super::grain::Grain;
+use super::model::{HARD, Model};
 use super::residual::{NONE, Residual};
 use super::sweep::{Mask, Sweeper, has};
 use crate::bound::lanes::{LANES, Lanes, Simd, vectorise};
-use crate::bound::prices::whole;
 use search::Decision;
 
 /// A column's score counts its rows, times this plus how far its share is from whole.
@@ -18,6 +18,7 @@ type Exact = [i64; LANES];
 #[derive(Default)]
 pub struct Lookahead {
     typical_price: f32,
+    grain: Grain,
     tried: Vec<Child>,
     scores: Vec<(f32, u32)>,
     /// For each column, the lanes in which it is out, and those in which it is in.
@@ -49,8 +50,8 @@ pub struct Probe {
 impl Lookahead {
     pub const CANDIDATES: usize = LANES / 2;
 
-    pub fn new(typical_price: f32) -> Self {
-        Self { typical_price, ..Self::default() }
+    pub fn new(model: &Model) -> Self {
+        Self { typical_price: model.typical_price, grain: model.grain, ..Self::default() }
     }
 
     /// Tries up to `count` vertices. The other lanes work on the node itself.
@@ -143,7 +144,7 @@ impl Lookahead {
     fn price(&mut self, residual: &Residual) -> Exact {
         self.reduced.resize(residual.columns.len(), [0; LANES]);
         let reduced = &mut self.reduced[..];
-        let count = wholes(&self.sweeper.count_multiplier, HARD);
+        let count = wholes(&self.sweeper.count_multiplier, self.grain, HARD);
         let mut bounds = [residual.constant; LANES];
         add(&mut bounds, &count, residual.lacking.into());
         for (index, column) in residual.columns.iter().enumerate() {
@@ -153,7 +154,7 @@ impl Lookahead {
             }
         }
         for (index, row) in residual.rows.iter().enumerate() {
-            let multiplier = wholes(&self.sweeper.multipliers[index], row.penalty);
+            let multiplier = wholes(&self.sweeper.multipliers[index], self.grain, row.penalty);
             for &column in residual.choices(row) {
                 add(&mut reduced[column as usize], &multiplier, -1);
             }
@@ -205,10 +206,10 @@ fn add(sums: &mut Exact, terms: &Exact, factor: i64) {
 }
 
 #[inline(always)]
-fn wholes(multipliers: &Lanes, penalty: i64) -> Exact {
+fn wholes(multipliers: &Lanes, grain: Grain, penalty: i64) -> Exact {
     let mut exact = [0; LANES];
     for (lane, exact) in exact.iter_mut().enumerate() {
-        *exact = whole(multipliers.0[lane], penalty);
+        *exact = grain.round(multipliers.0[lane], penalty);
     }
     exact
 }

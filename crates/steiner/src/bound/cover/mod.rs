@@ -8,6 +8,7 @@
 //! its LP for sixteen children at once.
 
 mod cuts;
+mod grain;
 mod lookahead;
 mod loose;
 mod model;

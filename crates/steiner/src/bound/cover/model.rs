@@ -8,6 +8,7 @@
 //! So far a non-terminal could be entered by the very edge by which it serves a terminal. To curb that, its edges
 //! to terminals are raised to a floor, and all that this adds is taken off its own price.
 
+use super::grain::Grain;
 use crate::bound::arc;
 use crate::bound::dual_ascent::ascend_from;
 use crate::bound::prices::Scale;
@@ -15,9 +16,10 @@ use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Notes;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::Tree;
-use proof::format::{Layer, Move};
+use proof::format::{Cover, Layer, Move};
 use search::Cost;
 use std::collections::HashSet;
+use std::sync::Arc;
 
 /// The bits of the dearest edge, once it is scaled.
 const COST_BITS: u32 = 36;
@@ -54,12 +56,15 @@ pub struct Model {
     pub scale: Scale,
     /// The median price of a non-terminal, counting each once for every terminal that it can serve.
     pub typical_price: f32,
+    pub(super) grain: Grain,
     /// From `first_cut` on they were found in the search.
     pub(super) rows: Vec<Row>,
     pub(super) first_cut: usize,
     /// The hashes of the sets that have their cut, or can have none.
     pub(super) settled: HashSet<u64>,
     pub(super) dear_arcs: Vec<DearArc>,
+    /// For each, those of the arcs that it stands for.
+    pub(super) tails_of_dear_arcs: Vec<Vec<Vertex>>,
     /// The raised cost of each edge, and the price that each arc would have as a dear one.
     pub(super) costs: Vec<i64>,
     pub(super) spare: Vec<i64>,
@@ -70,6 +75,8 @@ pub struct Model {
     /// The bound of dual ascent, and its cuts if notes are wanted.
     pub(super) ascent: i64,
     pub(super) layers: Vec<Layer>,
+    /// What the checker was last told.
+    pub(super) stated: Option<Arc<Cover>>,
     pub work: u64,
 }
 
@@ -124,16 +131,19 @@ impl Model {
             root: root.unwrap_or_default(),
             scale: Scale::fitting(dearest as f32, COST_BITS),
             typical_price: 1.0,
+            grain: Grain::default(),
             rows: Vec::new(),
             first_cut: 0,
             settled: HashSet::new(),
             dear_arcs: Vec::new(),
+            tails_of_dear_arcs: Vec::new(),
             costs: Vec::new(),
             spare: Vec::new(),
             prices: vec![0; graph.vertex_count()],
             raises: Vec::new(),
             ascent: 0,
             layers: Vec::new(),
+            stated: None,
             work: 300 * graph.edges().len() as u64,
         };
         let costs = model.raise_edges(graph, floor);
@@ -159,7 +169,7 @@ impl Model {
         let mut prices: Vec<i64> = serving.map(|next| model.prices[next.vertex as usize].abs()).collect();
         prices.sort_unstable();
         model.typical_price = prices.get(prices.len() / 2).map_or(1, |&median| median.max(1)) as f32;
-        Self { first_cut: model.rows.len(), costs, ..model }
+        Self { first_cut: model.rows.len(), grain: Grain::of(model.typical_price), costs, ..model }
     }
 
     /// Its bound for the trees on these vertices.

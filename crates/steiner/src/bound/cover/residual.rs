@@ -3,7 +3,6 @@
 use super::model::{DearArc, HARD, Model};
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
-use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use search::Decision;
 
@@ -142,7 +141,7 @@ impl Residual {
     }
 
     /// Drops what is decided, and decides what the hard rows then force. False if one of them fails.
-    pub fn shrink(&mut self, model: &Model, places: &mut Vec<u32>, notes: &Notes) -> bool {
+    pub fn shrink(&mut self, model: &Model, places: &mut Vec<u32>) -> bool {
         let mut is_stale = true;
         while std::mem::take(&mut is_stale) {
             self.shrink_columns(model, places);
@@ -172,7 +171,6 @@ impl Residual {
                     continue;
                 }
                 let forced = Decision::new(column.name, is_choice);
-                notes.refute(forced.complement(), || notes.cut_off(model.root));
                 is_stale = true;
                 if !self.decide(forced) {
                     return false;

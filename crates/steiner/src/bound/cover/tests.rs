@@ -5,6 +5,7 @@ use crate::bound::subgraph::Status;
 use crate::evidence::{Notes, problem_of};
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
+use proof::format::Move;
 use proof::search::Search;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -89,12 +90,14 @@ fn dive(seed: u64, seen: &mut Seen) {
     let (graph, notes) = (district(random), Notes::new(true));
     let mut trees = trees(&graph);
     let &(guide, cutoff) = trees.choose(random).unwrap();
-    let model = model_with_cuts(&graph, guide, random, seen);
+    let mut model = model_with_cuts(&graph, guide, random, seen);
+    model.state(&notes);
+    notes.push(|| Move::Narrow);
     let problem = problem_of(&graph);
     let mut residual = Residual::new(&model, &graph, problem.least_non_terminals() as u32);
-    let (mut lookahead, mut probe) = (Lookahead::new(model.typical_price), Probe::default());
+    let (mut lookahead, mut probe) = (Lookahead::new(&model), Probe::default());
     let mut checker = Search::new(problem.into(), cutoff);
-    let mut is_open = residual.shrink(&model, &mut Vec::new(), &notes);
+    let mut is_open = residual.shrink(&model, &mut Vec::new());
     while is_open && residual.vertices > 0 {
         lookahead.run(&residual, Lookahead::CANDIDATES);
         for child in lookahead.tried() {
@@ -116,7 +119,8 @@ fn dive(seed: u64, seen: &mut Seen) {
 
         is_open = residual.decide(child.decision)
             && residual.follow(&probe)
-            && residual.shrink(&model, &mut Vec::new(), &notes);
+            && residual.shrink(&model, &mut Vec::new());
+        notes.push(|| Move::Narrow);
         trees.retain(|tree| obeys(tree.0, child.decision) && tree.1 < cutoff);
         for &(hubs, _) in &trees {
             let wrong = |hub: u32| if hubs >> hub & 1 == 1 { Status::Out } else { Status::In };
@@ -143,8 +147,8 @@ fn counting_closes_the_gap_on_a_large_hypercube() {
     let graph = Graph::new(1024, edges, (0..1024u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
     let model = Model::fitted(&graph, &[true; 1024], &Notes::default(), &|| false);
     let mut residual = Residual::new(&model, &graph, problem_of(&graph).least_non_terminals() as u32);
-    assert!(residual.shrink(&model, &mut Vec::new(), &Notes::default()));
-    let (mut lookahead, mut probe) = (Lookahead::new(model.typical_price), Probe::default());
+    assert!(residual.shrink(&model, &mut Vec::new()));
+    let (mut lookahead, mut probe) = (Lookahead::new(&model), Probe::default());
     for _ in 0..8 {
         // The lanes after the candidate's work on the node itself.
         lookahead.run(&residual, 1);

@@ -8,6 +8,7 @@ use crate::branch::hints::Hints;
 use crate::evidence::{Notes, problem_of};
 use crate::graph::Vertex;
 use crate::settings::Technique;
+use proof::format::Move;
 use search::{Context, Cost, Decision};
 use std::sync::Arc;
 
@@ -82,7 +83,7 @@ impl Node {
             } else {
                 0
             },
-            lookahead: Lookahead::new(model.typical_price),
+            lookahead: Lookahead::new(&model),
             residual: Residual::default(),
             ancestors: Hints::default(),
             parent: Parent::default(),
@@ -108,6 +109,7 @@ impl Node {
     pub fn rebuild(&mut self, code: &[Decision], context: &dyn Context) -> bool {
         self.residual = Residual::new(&self.model, &self.part.graph, self.least_non_terminals);
         self.other_work += 20 * self.residual.size();
+        self.model.state(&self.notes);
         let is_open = code.iter().all(|&decision| self.residual.decide(decision));
         if !self.shrink(is_open) {
             return false;
@@ -141,11 +143,8 @@ impl Node {
 
     /// Follows up new decisions, unless they contradicted each other. False if no tree is left.
     fn shrink(&mut self, is_open: bool) -> bool {
-        let is_open = is_open && self.residual.shrink(&self.model, &mut self.places, &self.notes);
-        if !is_open {
-            self.notes.cut_off(self.model.root);
-        }
-        is_open
+        self.notes.push(|| Move::Narrow);
+        is_open && self.residual.shrink(&self.model, &mut self.places)
     }
 
     pub fn look(&mut self, depth: usize, context: &mut dyn Context) -> Progress {

@@ -1,0 +1,33 @@
+//! Multipliers are rounded to multiples of a power of two, so that a proof's numbers are short.
+
+use super::model::HARD;
+use crate::bound::prices::whole;
+
+/// About how many bits a typical price keeps.
+const PRICE_BITS: i32 = 15;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Grain {
+    bits: u32,
+}
+
+impl Grain {
+    pub fn of(typical_price: f32) -> Self {
+        Self { bits: (typical_price.log2() as i32 - PRICE_BITS).max(0) as u32 }
+    }
+
+    pub fn size(self) -> u64 {
+        1 << self.bits
+    }
+
+    #[inline(always)]
+    pub fn count(self, multiplier: f32) -> u64 {
+        whole(multiplier / self.size() as f32, HARD >> self.bits) as u64
+    }
+
+    /// What the checker makes of that count, for a row with this penalty.
+    #[inline(always)]
+    pub fn round(self, multiplier: f32, penalty: i64) -> i64 {
+        ((self.count(multiplier) << self.bits) as i64).min(penalty)
+    }
+}
