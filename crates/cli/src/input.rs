@@ -1,5 +1,6 @@
 //! Instance files, and the flags that say how to solve them.
 
+use crate::layers::Opened;
 use anyhow::{Context, Result, ensure};
 use api::{Assurance, MAX_FILE_BYTES, Upload};
 use peer::loader::{JobSettings, Loaded};
@@ -32,10 +33,11 @@ pub struct Solving {
     #[arg(long, value_name = "DECIMALS")]
     pub round: Option<String>,
 
-    /// Start from the tree of an earlier answer. The new answer is no worse
+    /// Start from the tree of an earlier answer, or from a plan's --gpkg or --geojson. The new answer is no worse
     ///
-    /// Only its edges' ends are read, so it may be from an older version of the file. Edges that are gone are replaced.
-    #[arg(long, value_name = "ANSWER.json")]
+    /// A plan is matched by place, and an answer by its edges' ends, so either may be from an older version of the file.
+    /// Edges that are gone are replaced.
+    #[arg(long, value_name = "ANSWER.json|PLAN")]
     pub start: Option<PathBuf>,
 
     /// Check every step of the search as it goes
@@ -85,9 +87,7 @@ impl Input {
     /// The tree of `answer` takes the place of any that the file has in front.
     pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Path>) -> Result<Self> {
         let name = api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy());
-        let given = answer
-            .map(|answer| read_start(answer, &name).with_context(|| answer.display().to_string()))
-            .transpose()?;
+        let given = answer.map(|answer| read_start(answer, path, &name)).transpose()?;
         let read = || {
             let mut bytes = Vec::new();
             std::fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
@@ -104,7 +104,19 @@ impl Input {
     }
 }
 
-fn read_start(path: &Path, name: &str) -> Result<Vec<u8>> {
+/// By place, unless it is an answer that has no places or is about this very file.
+fn read_start(path: &Path, file: &Path, name: &str) -> Result<Vec<u8>> {
+    let by_numbers = || start_of_answer(path, name).with_context(|| path.display().to_string());
+    let Some(plan) = Opened::plan(path)? else { return by_numbers() };
+    let Input { bytes, loaded, .. } = Input::read(file, any_rounding())?;
+    let atlas = loaded.atlas(&bytes)?;
+    if plan.was_drawn_from(&bytes) || (plan.was_answer() && !atlas.is_geographic()) {
+        return by_numbers();
+    }
+    Ok(start::write(atlas.edges_along(&plan.drawing()?)?.into_iter()))
+}
+
+fn start_of_answer(path: &Path, name: &str) -> Result<Vec<u8>> {
     #[derive(serde::Deserialize)]
     struct Tree {
         name: Option<String>,

@@ -5,6 +5,7 @@ mod commands;
 mod exit;
 mod flags;
 mod input;
+mod layers;
 mod logging;
 mod output;
 mod plan_files;

@@ -2,6 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use std::collections::HashSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +21,11 @@ pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs:
         ensure!(places.insert((folder, output.file_name())), "{} is named for two outputs", output.display());
     }
     Ok(())
+}
+
+pub fn write(path: &Path, fill: impl FnOnce(&mut dyn Write) -> std::io::Result<()>) -> Result<()> {
+    let written = File::create(path).map(BufWriter::new).and_then(|mut out| fill(&mut out).and(out.flush()));
+    written.with_context(|| path.display().to_string())
 }
 
 /// The same for every name of one file.

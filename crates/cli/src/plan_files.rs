@@ -1,33 +1,45 @@
 //! A plan as files for QGIS and for spreadsheets.
 
-use crate::show;
+use crate::{output, show};
 use anyhow::{Context, Result, ensure};
 use api::Answer;
 use maps::Atlas;
+use maps::gis::write;
+use maps::plan::Plan;
 use peer::loader::Loaded;
-use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// What `solve` and `result` share.
 #[derive(clap::Args)]
 pub struct PlanFiles {
-    /// Write the plan as GeoJSON: one line a cable, and one named point a town
+    /// Write the plan as a GeoPackage, with the layers cables, sites, report, bill and about
+    #[arg(long, value_name = "OUT")]
+    gpkg: Option<PathBuf>,
+
+    /// Write the plan as one GeoJSON file: a line a cable, and a named point a site
     #[arg(long, value_name = "OUT")]
     geojson: Option<PathBuf>,
+
+    /// Write cables.geojson, sites.geojson, report.geojson and bill.csv into this folder
+    #[arg(long, value_name = "DIR")]
+    layers: Option<PathBuf>,
 
     /// Write the plan as CSV: one row a cable
     #[arg(long, value_name = "OUT")]
     csv: Option<PathBuf>,
+
+    /// Write the bill of materials as CSV: metres and cost by class, new and existing
+    #[arg(long, visible_alias = "bom", value_name = "OUT")]
+    bill: Option<PathBuf>,
 }
 
 impl PlanFiles {
     pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
-        self.geojson.iter().chain(&self.csv)
+        [&self.gpkg, &self.geojson, &self.csv, &self.bill].into_iter().flatten()
     }
 
     pub fn are_wanted(&self) -> bool {
-        self.paths().next().is_some()
+        self.paths().next().is_some() || self.layers.is_some()
     }
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
@@ -36,36 +48,55 @@ impl PlanFiles {
             return Ok(None);
         }
         let atlas = loaded.atlas(file)?;
-        ensure!(
-            self.geojson.is_none() || atlas.has_coordinates(),
-            "--geojson needs an instance with coordinates"
-        );
+        for (flag, path) in [("gpkg", &self.gpkg), ("geojson", &self.geojson), ("layers", &self.layers)] {
+            ensure!(path.is_none() || atlas.has_coordinates(), "--{flag} needs an instance with coordinates");
+        }
+        if let Some(folder) = &self.layers {
+            std::fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
+        }
         Ok(Some(atlas))
     }
 
     /// Writes the files and prints the answer. A file that cannot be written does not cost the answer.
     pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
-        let written = self.write(atlas, answer);
-        if as_json { show::json(answer) } else { show::answer(answer) }?;
+        let plan = atlas.map(|atlas| atlas.plan(answer));
+        let written = plan.as_ref().map_or(Ok(()), |plan| self.write(plan));
+        if let Some(atlas) = atlas {
+            if answer.edges.is_none() {
+                eprintln!("{} has no tree, so the plan has no cables.", answer.name);
+            }
+            let is_news = |note: &&String| as_json || !answer.notes.contains(note);
+            atlas
+                .notes()
+                .iter()
+                .filter(is_news)
+                .for_each(|note| eprintln!("{}", note.replace(char::is_control, " ")));
+        }
+        match plan.filter(|_| atlas.is_some_and(Atlas::is_of_roads)) {
+            _ if as_json => show::json(answer)?,
+            // Along roads, vertex numbers tell a planner nothing.
+            Some(plan) => {
+                show::layer::<4>(&plan.bill.layer(), 2)?;
+                show::answer(&Answer { edges: None, ..answer.clone() })?;
+            }
+            None => show::answer(answer)?,
+        }
         written
     }
 
-    fn write(&self, atlas: Option<&Atlas>, answer: &Answer) -> Result<()> {
-        let Some(atlas) = atlas else { return Ok(()) };
-        write(self.geojson.as_deref(), |out| atlas.write_geojson(answer, out))?;
-        write(self.csv.as_deref(), |out| atlas.write_csv(answer, out))?;
-        if answer.edges.is_none() {
-            eprintln!("{} has no tree, so the plan has no cables.", answer.name);
+    fn write(&self, plan: &Plan) -> Result<()> {
+        self.gpkg.iter().try_for_each(|path| output::write(path, |out| plan.write_geopackage(out)))?;
+        self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
+        self.csv.iter().try_for_each(|path| output::write(path, |out| plan.write_csv(out)))?;
+        for path in self.bill.iter().cloned().chain(self.layers.iter().map(|folder| folder.join("bill.csv")))
+        {
+            output::write(&path, |out| write::csv(&plan.bill.layer(), out))?;
         }
-        for note in atlas.notes() {
-            eprintln!("{}", note.replace(char::is_control, " "));
-        }
-        Ok(())
+        let Some(folder) = &self.layers else { return Ok(()) };
+        [&plan.cables, &plan.sites, &plan.report].into_iter().try_for_each(|layer| {
+            output::write(&folder.join(layer.name).with_extension("geojson"), |out| {
+                plan.write_layer(layer, out)
+            })
+        })
     }
-}
-
-fn write(path: Option<&Path>, fill: impl FnOnce(&mut dyn Write) -> std::io::Result<()>) -> Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    let written = File::create(path).map(BufWriter::new).and_then(|mut out| fill(&mut out).and(out.flush()));
-    written.with_context(|| path.display().to_string())
 }

@@ -1,6 +1,7 @@
 //! Answers on standard output, for people or as JSON.
 
 use api::{Acknowledged, Answer, Assurance, Decimal, Fleet, Keepers, Status};
+use maps::gis::write::{Layer, Row};
 use std::collections::BTreeSet;
 use std::io::{Result, Write, stdout};
 
@@ -115,6 +116,14 @@ pub fn keepers(keepers: &Keepers) -> Result<()> {
         (true, false) => "",
     };
     line(format_args!("{} keepers in epoch {}{state}", keepers.addresses.len(), keepers.epoch))
+}
+
+/// Its first columns hold words, and the rest numbers.
+pub fn layer<const COLUMNS: usize>(layer: &Layer, words: usize) -> Result<()> {
+    let names: [&str; COLUMNS] = std::array::from_fn(|column| layer.columns[column]);
+    let cell = |row: &Row, name| row.fields.text(&[name]).unwrap_or_default().replace(char::is_control, " ");
+    let rows = layer.rows.iter().map(|row| names.map(|name| cell(row, name)));
+    table(names.map(|name| name.replace('_', " ")).each_ref().map(String::as_str), words..COLUMNS, rows)
 }
 
 pub fn table<const COLUMNS: usize>(

@@ -1,22 +1,67 @@
-//! Positions on a spherical Earth.
+//! Positions on the Earth.
+
+use geo::{Distance, Geodesic, Haversine, LineLocatePoint};
 
 /// Longitude and latitude in degrees, in GeoJSON's order.
 pub type Position = [f64; 2];
 
 type Vector = [f64; 3];
 
-const MEAN_RADIUS_KM: f64 = 6371.0088;
+/// Positions along roads are kept to about a centimetre, as OpenStreetMap keeps them.
+const STEPS_PER_DEGREE: f64 = 1e7;
 
-/// Along the great circle.
+/// On a sphere, which is quick and up to 0.5% off.
 pub fn kilometres(from: Position, to: Position) -> f64 {
-    let (from, to) = (vector(from), vector(to));
-    let normal = cross(from, to);
-    MEAN_RADIUS_KM * dot(normal, normal).sqrt().atan2(dot(from, to))
+    Haversine.distance(geo::Point::from(from), to.into()) / 1e3
 }
 
-/// For a degree of longitude, and one of latitude.
+/// On the ellipsoid, as a GIS measures.
+pub fn metres(from: Position, to: Position) -> f64 {
+    Geodesic.distance(geo::Point::from(from), to.into())
+}
+
+pub fn length(course: &[Position]) -> f64 {
+    course.windows(2).fold(0.0, |sum, leg| sum + metres(leg[0], leg[1]))
+}
+
+pub fn to_centimetres(position: Position) -> Position {
+    position.map(|degrees| (degrees * STEPS_PER_DEGREE).round() / STEPS_PER_DEGREE + 0.0)
+}
+
+/// As GeoJSON has it, a segment is straight in longitude and latitude.
+pub fn between([from, to]: [Position; 2], share: f64) -> Position {
+    [0, 1].map(|axis| from[axis] + share * (to[axis] - from[axis]))
+}
+
+/// Metres east and north of a centre, for what is near it.
+pub struct Plane {
+    centre: Position,
+    metres_per_degree: [f64; 2],
+}
+
+impl Plane {
+    pub fn at(centre @ [_, latitude]: Position) -> Self {
+        const STEP: f64 = 1e-3;
+        let steps = [[STEP, latitude], [0.0, latitude - STEP.copysign(latitude)]];
+        Self { centre, metres_per_degree: steps.map(|step| metres([0.0, latitude], step) / STEP) }
+    }
+
+    pub fn flat(&self, position: Position) -> geo::Coord {
+        [0, 1].map(|axis| (position[axis] - self.centre[axis]) * self.metres_per_degree[axis]).into()
+    }
+
+    /// How far along a segment it comes nearest to the centre, as a share, and how near.
+    pub fn foot(&self, segment: [Position; 2]) -> (f64, f64) {
+        let line = geo::Line::new(self.flat(segment[0]), self.flat(segment[1]));
+        let share = line.line_locate_point(&geo::Point::new(0.0, 0.0)).unwrap_or(0.0);
+        let foot = self.flat(between(segment, share));
+        (share, foot.x.hypot(foot.y))
+    }
+}
+
+/// Roughly, for a degree of longitude and one of latitude.
 pub fn metres_per_degree([_, latitude]: Position) -> [f64; 2] {
-    let north = 1e3 * MEAN_RADIUS_KM.to_radians();
+    let north = Haversine.radius().to_radians();
     [north * latitude.to_radians().cos(), north]
 }
 
@@ -28,8 +73,8 @@ pub fn meeting_point(places: [Position; 3]) -> Option<Position> {
     let mut sum = [0.0; 3];
     for (index, &corner) in corners.iter().enumerate() {
         let [left, right] = [1, 2].map(|step| add(corners[(index + step) % 3], corner, -1.0));
-        let angle = (dot(left, right) / (length(left) * length(right))).acos();
-        let weight = length(add(left, right, -1.0)) / (angle + 60f64.to_radians()).sin();
+        let angle = (dot(left, right) / (norm(left) * norm(right))).acos();
+        let weight = norm(add(left, right, -1.0)) / (angle + 60f64.to_radians()).sin();
         // At 120 degrees the point reaches the corner, and the weight turns negative.
         if !(weight.is_finite() && weight > 0.0) {
             return None;
@@ -73,6 +118,6 @@ fn cross(left: Vector, right: Vector) -> Vector {
     [(1, 2), (2, 0), (0, 1)].map(|(first, second)| left[first] * right[second] - left[second] * right[first])
 }
 
-fn length(vector: Vector) -> f64 {
+fn norm(vector: Vector) -> f64 {
     dot(vector, vector).sqrt()
 }

@@ -1,6 +1,8 @@
 //! What an instance file says about its map. Each entry is one comment line of JSON, which other solvers skip.
 
 use crate::earth::Position;
+use crate::gis::Attributes;
+use api::Decimal;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -8,6 +10,8 @@ const PREFIX: &str = "#map ";
 /// Brief notes travel with every read of a job, and a file may hold any number.
 const MOST_BRIEF_NOTES: usize = 8;
 const BRIEF_CHARACTERS: usize = 200;
+/// As JSON. They must fit in a job's settings.
+const MOST_BRIEF_BYTES: usize = 720;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -20,6 +24,52 @@ pub enum Entry {
     Town(u32, String, String),
     /// An edge's place in the file, counted from 1, and the points that it passes between its ends.
     Bends(usize, Vec<Position>),
+    Stretch(Stretch),
+    Site(Site),
+    /// The first and the count of the edges that each stand for leaving a site unserved.
+    Forgone(usize, usize),
+    Finding(Finding),
+}
+
+/// Edges that cable can be laid along, all of one kind.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stretch(pub Edges, pub Role, pub Class, pub Attributes);
+
+/// The first edge's place in the file, counted from 1, and how many there are.
+pub type Edges = (usize, usize);
+pub type Class = String;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Road,
+    /// From a site to a road.
+    Drop,
+    /// Across a small gap.
+    Link,
+    Existing,
+    ExistingDrop,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Site {
+    /// `None` if it is no part of the problem.
+    pub vertex: Option<u32>,
+    pub id: String,
+    pub name: String,
+    pub at: Position,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revenue: Option<Decimal>,
+    pub attributes: Attributes,
+}
+
+/// Something that an import skipped, joined, left apart or could not reach.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Finding {
+    pub kind: String,
+    pub feature: String,
+    pub detail: String,
+    pub at: Option<Position>,
 }
 
 /// A line that makes no sense is just a comment.
@@ -37,7 +87,13 @@ pub fn brief_notes(file: &[u8]) -> Vec<String> {
         let head = note.split_once(" (").filter(is_count).map_or(&*note, |(head, _)| head);
         Some(head.chars().take(BRIEF_CHARACTERS).collect::<String>().replace(char::is_control, " "))
     };
-    read(file).filter_map(brief).take(MOST_BRIEF_NOTES).collect()
+    let mut bytes = 0;
+    let fits = |note: &String| {
+        bytes += serde_json::to_string(note).map_or(0, |json| json.len() + 1);
+        bytes <= MOST_BRIEF_BYTES
+    };
+    let lines = file.split(|&byte| byte == b'\n').filter(|line| line.starts_with(b"#map {\"note\""));
+    lines.flat_map(read).filter_map(brief).take(MOST_BRIEF_NOTES).take_while(fits).collect()
 }
 
 impl fmt::Display for Entry {

@@ -1,14 +1,21 @@
-//! From a planner's towns and routes to an instance, and from an answer back to a map.
+//! From a planner's files to an instance, and from an answer back to a plan that can be built.
 //!
 //! An imported instance is a plain SteinLib file. What the solver has no use for, such as names, rides in
 //! its comments as a `legend`, so it reaches every peer with the job. This crate knows nothing of peers.
 
+mod budget;
 mod earth;
-mod export;
+mod error;
 pub mod generate;
+pub mod gis;
 pub mod import;
 mod join;
 mod legend;
+pub mod plan;
+pub mod roads;
+mod stp;
 
-pub use export::Atlas;
+pub use budget::Budget;
+pub use error::ImportError;
 pub use legend::brief_notes;
+pub use plan::Atlas;

@@ -1,6 +1,8 @@
 //! Lines are joined wherever they meet, and the plan says so.
 
-use gridwise_maps::import::{Import, Imported, Routes, Source};
+use gridwise_maps::Budget;
+use gridwise_maps::gis::Source;
+use gridwise_maps::import::{Import, Imported, Routes};
 use pathfinding::prelude::dijkstra;
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -27,9 +29,11 @@ fn import(towns: &[Spot], lines: &[Value]) -> Result<Imported, String> {
     let rows = towns.iter().copied().map(degrees).enumerate();
     let rows: String = rows.map(|(id, [east, north])| format!("\nt{id},{north},{east}")).collect();
     let (towns, routes) = (format!("id,lat,lon{rows}"), json!({"features": lines}).to_string());
-    let routes = Routes::Given(Source { name: "routes", bytes: routes.as_bytes() });
-    let towns = Source { name: "towns", bytes: towns.as_bytes() };
-    Import { name: "test", towns, routes, attribution: None }.run().map_err(|error| error.to_string())
+    let routes = Routes::Given(Source { name: "routes", bytes: routes.as_bytes() }.into());
+    let towns = Source { name: "towns", bytes: towns.as_bytes() }.into();
+    Import { name: "test", towns, routes, attribution: None }
+        .run(&Budget::unlimited())
+        .map_err(|error| error.to_string())
 }
 
 fn parse(imported: &Imported) -> Instance {

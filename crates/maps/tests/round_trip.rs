@@ -1,8 +1,9 @@
 //! From a planner's files to an instance, and from that instance's edges back to a map.
 
 use api::Answer;
-use gridwise_maps::Atlas;
-use gridwise_maps::import::{Import, Imported, Routes, Source};
+use gridwise_maps::gis::Source;
+use gridwise_maps::import::{Import, Imported, Routes};
+use gridwise_maps::{Atlas, Budget};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -13,14 +14,14 @@ const TOWNS: &str = "id,name,lat,lon,serve\nb,Berlin,52.52,13.405,1\nk,\"Köln, 
 const ROUTES: &str = "from,to,cost\nb,k,0.1\nm,k,1234567890.123456\n";
 
 fn import(towns: &[u8], routes: Routes) -> Result<Imported, String> {
-    let towns = Source { name: "towns", bytes: towns };
+    let towns = Source { name: "towns", bytes: towns }.into();
     Import { name: "test", towns, routes, attribution: Some("By us") }
-        .run()
+        .run(&Budget::unlimited())
         .map_err(|error| error.to_string())
 }
 
 fn given(routes: &str) -> Routes<'_> {
-    Routes::Given(Source { name: "routes", bytes: routes.as_bytes() })
+    Routes::Given(Source { name: "routes", bytes: routes.as_bytes() }.into())
 }
 
 fn parse(file: &str) -> Instance {
@@ -41,8 +42,8 @@ fn export(file: &str) -> (Value, String) {
     let answer: Answer =
         serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
     let (atlas, mut geojson, mut csv) = (Atlas::new(file.as_bytes(), instance), Vec::new(), Vec::new());
-    atlas.write_geojson(&answer, &mut geojson).unwrap();
-    atlas.write_csv(&answer, &mut csv).unwrap();
+    atlas.plan(&answer).write_geojson(&mut geojson).unwrap();
+    atlas.plan(&answer).write_csv(&mut csv).unwrap();
     (serde_json::from_slice(&geojson).unwrap(), String::from_utf8(csv).unwrap())
 }
 

@@ -1,55 +1,178 @@
 use crate::exit::Exit;
+use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
-use maps::import::{Import, Routes, Source};
+use maps::Budget;
+use maps::gis::{Crs, Fields, write};
+use maps::import::{Import, Imported, Routes};
+use maps::roads::{RoadImport, Rules};
 use std::path::{Path, PathBuf};
 
-/// Turn towns and candidate routes into an instance that keeps their names and coordinates
+/// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
 ///
-/// Each file is CSV or GeoJSON. Without --routes, straight routes between neighbouring towns are
-/// proposed, costed in kilometres, and the optimum is over those routes.
+/// A layer is a GeoPackage, a Shapefile (.shp or .zip) or GeoJSON, in any EPSG system. FILE:LAYER picks one of several.
+/// With --towns and no --routes, straight routes between neighbours are proposed, and the optimum is over those.
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("network").args(["roads", "towns"]).required(true)))]
 pub struct Args {
-    /// Columns id,name,lat,lon,serve, or GeoJSON points. Without `serve`, every town is served
-    #[arg(long, value_name = "FILE")]
-    towns: PathBuf,
+    /// The instance file to write
+    #[arg(short, long, value_name = "FILE")]
+    output: PathBuf,
 
-    /// Columns from,to,cost, or GeoJSON lines with a cost, which are joined where they meet
+    /// Where the data is from. Every plan carries it
+    #[arg(long, value_name = "TEXT")]
+    attribution: Option<String>,
+
+    #[command(flatten)]
+    roads: Roads,
+
+    #[command(flatten)]
+    towns: Towns,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Along roads")]
+#[group(id = "along_roads", conflicts_with = "between_towns")]
+struct Roads {
+    /// An .osm.pbf, or a layer of lines. They are joined where they meet, but not at bridges
+    #[arg(long, value_name = "FILE", requires = "sites")]
+    roads: Option<PathBuf>,
+
+    /// Columns id,name,lat,lon, a layer of points or buildings, or an .osm.pbf's buildings. A site with a `revenue` is
+    /// served only if that pays
+    #[arg(long, value_name = "FILE")]
+    sites: Option<PathBuf>,
+
+    /// Columns class,price and any attributes of the roads. The classes `drop`, `existing` and `*` are special, and the
+    /// price `never` forbids a road [default: a metre costs 1]
+    #[arg(long, value_name = "FILE")]
+    tariffs: Option<PathBuf>,
+
+    /// Cable that is already there, and free to use: a layer of lines, or an earlier plan
+    #[arg(long, value_name = "FILE")]
+    existing: Option<PathBuf>,
+
+    /// A layer of areas where nothing new may be laid
+    #[arg(long, value_name = "FILE")]
+    avoid: Option<PathBuf>,
+
+    /// Serve a site, at no cost, from any cable that comes this near
+    #[arg(long, value_name = "METRES")]
+    reach: Option<f64>,
+
+    /// To how many roads each site gets a drop
+    #[arg(long, value_name = "N", default_value_t = Rules::default().drops)]
+    drops: usize,
+
+    /// A site further than this from the roads is left out, and reported
+    #[arg(long, value_name = "METRES", default_value_t = Rules::default().longest_drop)]
+    longest_drop: f64,
+
+    /// Link a road's loose end to another road that is this near, up to 10
+    #[arg(long, value_name = "METRES", default_value_t = Rules::default().snap)]
+    snap: f64,
+
+    /// Let no cable come into a site by one drop and leave by another. At a building none ever does
+    #[arg(long)]
+    no_transit: bool,
+
+    /// The coordinate system of files that do not name their own, and of columns x,y. Such as EPSG:25832
+    #[arg(long)]
+    crs: Option<String>,
+
+    /// Where to write what was skipped, joined or out of reach, as .geojson or .gpkg [default: beside the instance]
+    #[arg(long, value_name = "OUT")]
+    report: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Between towns")]
+#[group(id = "between_towns")]
+struct Towns {
+    /// Columns id,name,lat,lon,serve, or a layer of points. Without `serve`, every town is served
+    #[arg(long, value_name = "FILE")]
+    towns: Option<PathBuf>,
+
+    /// Columns from,to,cost, or a layer of lines with a cost, which are joined where they meet
     #[arg(long, value_name = "FILE")]
     routes: Option<PathBuf>,
 
     /// Also propose junctions between the towns, where they save cable
     #[arg(long, conflicts_with = "routes")]
     junctions: bool,
-
-    /// Where the data is from. Every plan carries it
-    #[arg(long, value_name = "TEXT")]
-    attribution: Option<String>,
-
-    /// The instance file to write
-    #[arg(short, long, value_name = "FILE")]
-    output: PathBuf,
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let inputs: Vec<_> = [&args.towns].into_iter().chain(&args.routes).collect();
-    output::ensure_usable([&args.output], &inputs)?;
-    let towns = read(&args.towns)?;
-    let routes = args.routes.as_deref().map(read).transpose()?;
-    let import = Import {
-        name: &args.output.file_stem().unwrap_or_default().to_string_lossy(),
-        towns: Source { name: &towns.0, bytes: &towns.1 },
-        routes: Routes::new(routes.as_ref().map(|(name, bytes)| Source { name, bytes }), args.junctions),
-        attribution: args.attribution.as_deref(),
+    let Args { roads, towns, output, .. } = &args;
+    let report = roads.report.clone().unwrap_or_else(|| output.with_extension("report.geojson"));
+    let inputs = [
+        &towns.towns,
+        &towns.routes,
+        &roads.roads,
+        &roads.sites,
+        &roads.tariffs,
+        &roads.existing,
+        &roads.avoid,
+    ];
+    let inputs: Vec<_> = inputs.into_iter().flatten().map(|path| layers::split(path).0).collect();
+    output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
+    let name = output.file_stem().unwrap_or_default().to_string_lossy();
+    let imported = match roads.roads {
+        Some(_) => roads.import(&name, args.attribution.as_deref())?,
+        None => towns.import(&name, args.attribution.as_deref())?,
     };
-    let imported = import.run()?;
-    std::fs::write(&args.output, imported.file).with_context(|| args.output.display().to_string())?;
-    eprintln!("{}: {}", args.output.display(), imported.remarks.join("\n"));
+    output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
+    eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
+    if let Some(layer) = &imported.report {
+        output::write(&report, |out| {
+            match report.extension().is_some_and(|extension| extension == "gpkg") {
+                true => write::geopackage(&[layer], true, out),
+                false => write::geojson(&Fields::default().with("name", layer.name), &[layer], out),
+            }
+        })?;
+        eprintln!("{}: {} findings, each with its place.", report.display(), layer.rows.len());
+    }
     imported.obstacle.iter().for_each(|obstacle| eprintln!("warning: {obstacle}"));
+    if imported.file.len() > api::MAX_FILE_BYTES {
+        eprintln!("warning: {}. Take a smaller area, or fewer attributes", api::Upload::too_large());
+    }
     Ok(Exit::Done)
 }
 
-fn read(path: &Path) -> Result<(String, Vec<u8>)> {
-    let name = path.display().to_string();
-    std::fs::read(path).context(name.clone()).map(|bytes| (name, bytes))
+fn open(path: &Option<PathBuf>) -> Result<Option<Opened>> {
+    path.as_deref().map(Opened::new).transpose()
+}
+
+impl Roads {
+    fn import(&self, name: &str, attribution: Option<&str>) -> Result<Imported> {
+        let (roads, sites) = open(&self.roads)?.zip(open(&self.sites)?).context("--roads needs --sites")?;
+        let (tariffs, avoid) = (open(&self.tariffs)?, open(&self.avoid)?);
+        let plan = |path: &Path| {
+            Opened::plan(path)?.with_context(|| {
+                format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
+            })
+        };
+        let existing = self.existing.as_deref().map(plan).transpose()?;
+        let &Self { reach, drops, longest_drop, snap, no_transit, .. } = self;
+        let import = RoadImport {
+            name,
+            roads: roads.dataset(),
+            sites: sites.dataset(),
+            tariffs: tariffs.as_ref().map(Opened::source),
+            existing: existing.as_ref().map(Opened::dataset),
+            avoid: avoid.as_ref().map(Opened::dataset),
+            rules: Rules { reach, drops, longest_drop, snap, transit: !no_transit },
+            crs: self.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?,
+            attribution,
+        };
+        Ok(import.run(&Budget::unlimited())?)
+    }
+}
+
+impl Towns {
+    fn import(&self, name: &str, attribution: Option<&str>) -> Result<Imported> {
+        let (towns, routes) = (open(&self.towns)?.context("--towns is missing")?, open(&self.routes)?);
+        let routes = Routes::new(routes.as_ref().map(Opened::dataset), self.junctions);
+        Ok(Import { name, towns: towns.dataset(), routes, attribution }.run(&Budget::unlimited())?)
+    }
 }

@@ -23,6 +23,7 @@ macro_rules! commands {
 mod bench;
 mod cancel;
 mod check;
+mod compare;
 mod completions;
 mod estimate;
 mod forget;
@@ -47,6 +48,7 @@ commands! {
     Saves => saves,
     Estimate => estimate,
     Check => check,
+    Compare => compare,
     Init => init,
     Peer => peer,
     Submit => submit,

@@ -1,8 +1,8 @@
 //! Routes that are drawn as lines: joined where they meet, with each cost shared out among a line's pieces.
 
 use super::network::{Network, Route};
-use super::table::quote;
 use crate::earth::Position;
+use crate::error::quote;
 use crate::join::{self, Crowded, Gap, Joined, Line};
 use steiner::graph::TOO_DEAR;
 
@@ -26,6 +26,8 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
     let line = |drawn: &mut Drawn| Line {
         positions: std::mem::take(&mut drawn.course),
         may_snap: drawn.towns.map(|town| town.is_none()),
+        level: 0,
+        is_noded: true,
     };
     let lines: Vec<_> = drawn.iter_mut().map(line).collect();
     let towns: Vec<_> = network.positions().collect();

@@ -1,8 +1,9 @@
 //! What has been read or proposed, and its instance file.
 
-use super::table::quote;
 use crate::earth::Position;
+use crate::error::quote;
 use crate::legend::Entry;
+use crate::stp::Outline;
 use disjoint::DisjointSet;
 use steiner::format::Scale;
 
@@ -68,27 +69,11 @@ impl Network {
     }
 
     pub fn file(&self, name: &str, notes: &[String]) -> String {
-        let name: String = name.chars().filter(|&letter| letter != '"' && !letter.is_control()).collect();
-        let mut file = "33D32945 STP File, STP Format Version 1.0\n".to_owned();
-        let mut section = |title: &str, head: &[String], body: &mut dyn Iterator<Item = String>| {
-            file += &format!("\nSECTION {title}\n");
-            file.extend(head.iter().cloned().chain(body).map(|line| line + "\n"));
-            file += "END\n";
-        };
-        let comment = [format!("Name \"{name}\""), "Creator \"gridwise\"".into()];
-        section("Comment", &comment, &mut self.legend(notes).map(|entry| entry.to_string()));
-        let sizes = [format!("Nodes {}", self.positions().count()), format!("Edges {}", self.routes.len())];
-        let edge = |Route { ends: [from, to], cost, .. }: &Route| {
-            format!("E {} {} {}", from + 1, to + 1, self.scale.format(*cost))
-        };
-        section("Graph", &sizes, &mut self.routes.iter().map(edge));
-        let count = [format!("Terminals {}", self.served().count())];
-        section("Terminals", &count, &mut self.served().map(|town| format!("T {}", town + 1)));
-        let place = |([longitude, latitude], vertex): (Position, usize)| {
-            format!("DD {vertex} {longitude} {latitude}")
-        };
-        section("Coordinates", &[], &mut self.positions().zip(1..).map(place));
-        file + "\nEOF\n"
+        let edges = self.routes.iter().map(|route| (route.ends, route.cost));
+        let terminals: Vec<_> = self.served().collect();
+        let outline =
+            Outline { name, vertices: self.positions().count(), scale: self.scale, terminals: &terminals };
+        outline.file(self.legend(notes).map(|entry| entry.to_string()), edges, self.positions())
     }
 
     fn legend(&self, notes: &[String]) -> impl Iterator<Item = Entry> {

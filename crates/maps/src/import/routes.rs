@@ -2,8 +2,9 @@
 
 use super::lines::{self, Drawn};
 use super::network::{Network, Route};
-use super::table::{Cell, Column, Dialect, ImportError, Row, Table, quote};
+use super::table::{Cell, Column, Dialect, Row, Table};
 use crate::earth::{Position, kilometres};
+use crate::error::{ImportError, quote};
 use std::collections::HashMap;
 use steiner::format::Scale;
 

@@ -1,17 +1,10 @@
 //! Rows of named cells, whichever format they came in, and errors that point at one cell.
 
-use super::features::{self, Shape};
-use super::{Source, sheet};
+use super::{features, sheet};
+use crate::Budget;
 use crate::earth::Position;
-
-const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
-/// An error quotes no more of a cell than this.
-const QUOTED_LETTERS: usize = 40;
-
-/// Names the file, the row and the column, or the feature and the property.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct ImportError(pub(super) String);
+use crate::error::{ImportError, quote};
+use crate::gis::{BYTE_ORDER_MARK, Dataset, Format, Shape, Source};
 
 /// A column's name, then the other headings that it is known by.
 pub type Column = &'static [&'static str];
@@ -23,7 +16,7 @@ pub enum Dialect {
     SemicolonCsv,
     /// Spreadsheets write semicolons between cells where the comma is the decimal mark.
     DecimalCommaCsv,
-    GeoJson,
+    Features,
 }
 
 pub struct Table<'a> {
@@ -40,6 +33,8 @@ pub struct Row {
     pub cells: Vec<String>,
     /// A feature's line. It is empty in a CSV file.
     pub line: Vec<Position>,
+    /// Why it cannot be read. Its cells are then the best guess.
+    pub fault: Option<ImportError>,
 }
 
 pub struct Cell<'a> {
@@ -51,15 +46,22 @@ pub struct Cell<'a> {
 }
 
 impl<'a> Table<'a> {
-    /// Of a GeoJSON file, only the features of this shape are read.
-    pub fn read(source: Source<'a>, shape: Shape) -> Result<Self, ImportError> {
-        let bytes = source.bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(source.bytes);
-        let source = Source { bytes, ..source };
-        if bytes.trim_ascii_start().starts_with(b"{") {
-            features::read(source, shape)
+    /// Of a GIS file, only the features of this shape are read.
+    pub fn read(dataset: &Dataset<'a>, shape: Shape, budget: &Budget) -> Result<Self, ImportError> {
+        if Format::of(dataset.file.bytes).is_some() {
+            features::read(dataset, shape, budget)
         } else {
-            sheet::read(source)
+            Self::sheet(dataset.file, budget)
         }
+    }
+
+    pub fn sheet(source: Source<'a>, budget: &Budget) -> Result<Self, ImportError> {
+        let count = |marks: &[u8]| source.bytes.iter().filter(|byte| marks.contains(byte)).count();
+        budget.spend(6 * source.bytes.len() + 64 * count(b",;\t") + 500 * count(b"\n").max(count(b"\r")))?;
+        sheet::read(Source {
+            bytes: source.bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(source.bytes),
+            ..source
+        })
     }
 
     fn find(&self, column: Column) -> Option<usize> {
@@ -70,9 +72,13 @@ impl<'a> Table<'a> {
         self.find(column).is_some()
     }
 
+    pub fn refuse_bad_rows(mut self) -> Result<Self, ImportError> {
+        self.rows.iter_mut().find_map(|row| row.fault.take()).map_or(Ok(self), Err)
+    }
+
     /// A feature that lacks a property is caught at its cell instead.
     pub fn require(&self, columns: &[Column]) -> Result<(), ImportError> {
-        match columns.iter().find(|column| self.dialect != Dialect::GeoJson && !self.has(column)) {
+        match columns.iter().find(|column| self.dialect != Dialect::Features && !self.has(column)) {
             Some(column) => {
                 let found = quote(&self.headings.join(","));
                 Err(self.fault(1, column[0], &format!("there is no such heading, only {found}")))
@@ -92,11 +98,11 @@ impl<'a> Table<'a> {
     }
 
     pub fn row_name(&self, row: usize) -> String {
-        format!("{} {row}", if self.dialect == Dialect::GeoJson { "feature" } else { "row" })
+        format!("{} {row}", if self.dialect == Dialect::Features { "feature" } else { "row" })
     }
 
     pub fn fault(&self, row: usize, heading: &str, fault: &str) -> ImportError {
-        let column = if self.dialect == Dialect::GeoJson { "property" } else { "column" };
+        let column = if self.dialect == Dialect::Features { "property" } else { "column" };
         ImportError(format!("{}: {}, {column} {}: {fault}", self.file, self.row_name(row), quote(heading)))
     }
 }
@@ -119,12 +125,7 @@ impl Cell<'_> {
                 Err(self.expected("a decimal comma and no point, like the file's other numbers"))
             }
             Dialect::DecimalCommaCsv => Ok(self.text.replace(',', ".")),
-            Dialect::Csv | Dialect::SemicolonCsv | Dialect::GeoJson => Ok(self.text.to_owned()),
+            Dialect::Csv | Dialect::SemicolonCsv | Dialect::Features => Ok(self.text.to_owned()),
         }
     }
-}
-
-pub fn quote(text: &str) -> String {
-    let letters = text.chars().map(|letter| if letter.is_control() { ' ' } else { letter });
-    format!("`{}`", letters.take(QUOTED_LETTERS).collect::<String>())
 }

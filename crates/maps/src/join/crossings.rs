@@ -6,8 +6,9 @@ use crate::earth::Position;
 use geo::line_intersection::{LineIntersection, line_intersection};
 use std::collections::HashSet;
 
-/// Every line may cross every other.
+/// Every line may cross every other. So no more are listed than this, and one for every few segments.
 const MOST: usize = 10_000;
+const SEGMENTS_PER_CROSSING: usize = 20;
 
 #[derive(Default)]
 pub struct Crossings {
@@ -36,7 +37,7 @@ pub fn find(joined: &Joined) -> Crossings {
             crossings
                 .found
                 .extend(crossing(ends, other_ends).filter(is_new).map(|at| ([line, other_line], at)));
-            if crossings.found.len() == MOST {
+            if crossings.found.len() >= MOST.max(segments.len() / SEGMENTS_PER_CROSSING) {
                 return crossings;
             }
         }

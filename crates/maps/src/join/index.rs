@@ -15,11 +15,20 @@ const VISITS_PER_SEARCH: usize = 500;
 #[derive(Debug)]
 pub struct Crowded(pub Position);
 
+impl From<Crowded> for crate::ImportError {
+    fn from(Crowded([longitude, latitude]): Crowded) -> Self {
+        Self(format!(
+            "too many lines lie on one another near lat {latitude:.6}, lon {longitude:.6}; remove those that are repeated"
+        ))
+    }
+}
+
 type Entry<T> = GeomWithData<Rectangle<Position>, T>;
 
 pub struct Index<T> {
     tree: RTree<Entry<T>>,
     visits_left: Cell<usize>,
+    visits_per_search: usize,
 }
 
 struct Search<'a> {
@@ -32,18 +41,34 @@ impl<T: Copy> Index<T> {
     pub fn new(segments: impl Iterator<Item = ([Position; 2], T)>) -> Self {
         let segments = segments.filter(|&(ends, _)| !spans_date_line(ends));
         let entries = segments.map(|([from, to], item)| Entry::new(Rectangle::from_corners(from, to), item));
-        Self { tree: RTree::bulk_load(entries.collect()), visits_left: Cell::new(FREE_VISITS) }
+        Self {
+            tree: RTree::bulk_load(entries.collect()),
+            visits_left: Cell::new(FREE_VISITS),
+            visits_per_search: VISITS_PER_SEARCH,
+        }
+    }
+
+    /// For searches that span whole districts.
+    pub fn for_wide_searches(self) -> Self {
+        Self { visits_per_search: 40 * VISITS_PER_SEARCH, ..self }
     }
 
     /// At least everything within so many metres.
     pub fn around(&self, centre: Position, metres: f64) -> Result<Vec<T>, Crowded> {
-        let steps = earth::metres_per_degree(centre).map(|per_degree| metres / per_degree);
-        self.within([-1.0, 1.0].map(|sign| [0, 1].map(|axis| centre[axis] + sign * steps[axis])))
+        self.along([centre; 2], metres)
+    }
+
+    /// The same, from a segment.
+    pub fn along(&self, [from, to]: [Position; 2], metres: f64) -> Result<Vec<T>, Crowded> {
+        // The ellipsoid's degrees are up to 0.6% shorter.
+        let steps = earth::metres_per_degree(from).map(|per_degree| 1.01 * metres / per_degree);
+        let low = [0, 1].map(|axis| from[axis].min(to[axis]) - steps[axis]);
+        self.within([low, [0, 1].map(|axis| from[axis].max(to[axis]) + steps[axis])])
     }
 
     /// Everything whose box meets the box with these corners.
     pub fn within(&self, [from, to]: [Position; 2]) -> Result<Vec<T>, Crowded> {
-        self.visits_left.update(|left| left.saturating_add(VISITS_PER_SEARCH));
+        self.visits_left.update(|left| left.saturating_add(self.visits_per_search));
         let search = Search { area: AABB::from_corners(from, to), visits_left: &self.visits_left };
         let found = self.tree.locate_with_selection_function(search).map(|entry| entry.data).collect();
         if self.visits_left.get() == 0 { Err(Crowded(from)) } else { Ok(found) }

@@ -5,11 +5,18 @@ use super::{Gap, Line, NEAR_METRES, TOUCH_METRES};
 use crate::earth::{self, Position};
 use disjoint::DisjointSet;
 use geo::LineLocatePoint;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// Lines that lie on one another are all cut by all that lies on them. Beyond this many cuts, and one for each
 /// position given, the graph would outgrow its file.
 const FREE_CUTS: usize = 100_000;
+
+const BYTES_PER_CUT: usize = 300;
+
+/// The most memory that cuts take, beyond what is reckoned for each position.
+pub fn bytes_of_cuts(positions: usize, points: usize) -> usize {
+    BYTES_PER_CUT * FREE_CUTS.min(positions.saturating_mul(positions + points))
+}
 
 /// A distinct position, by its number. Those of the points come first.
 pub type Place = usize;
@@ -30,6 +37,8 @@ pub struct Meetings {
     pub sets: DisjointSet,
     /// Vertices to be added to each line.
     pub cuts: Vec<Vec<Vertex>>,
+    pub touches: Vec<Gap>,
+    pub partings: Vec<(usize, Position)>,
     pub snaps: Vec<Gap>,
     pub misses: Vec<Gap>,
     /// The first point at each place that has one.
@@ -67,7 +76,7 @@ pub fn find(lines: &[Line], points: &[Position], reach: f64) -> Result<Meetings,
     probes.dedup();
     let mut misses = Vec::new();
     for place in probes {
-        misses.extend(meetings.touch(place, &segments)?.map(|foot| (place, foot)));
+        misses.extend(meetings.touch(place, lines, &segments)?.map(|foot| (place, foot)));
     }
     let mut snapped = meetings.snap_ends(lines, reach)?;
     for place in 0..meetings.point_at.len() {
@@ -92,23 +101,49 @@ fn ends(line: &[Vertex]) -> [Place; 2] {
     [line[0].place, line[line.len() - 1].place]
 }
 
+/// Adding zero makes -0 equal to 0.
+fn key(position: Position) -> [u64; 2] {
+    position.map(|degrees| (degrees + 0.0).to_bits())
+}
+
+/// Where a level other than the ground passes through a position, and so does another. Some layers have a vertex at
+/// every crossing, bridges included.
+fn flyovers(lines: &[Line]) -> HashSet<([u64; 2], i8)> {
+    let lines = || lines.iter().filter(|line| !line.is_noded);
+    let raised = lines().filter(|line| line.level != 0).flat_map(|line| &line.positions);
+    let mut arms: HashMap<_, BTreeMap<i8, usize>> = raised.map(|&at| (key(at), BTreeMap::new())).collect();
+    for line in lines() {
+        for &at in line.positions.windows(2).filter(|leg| leg[0] != leg[1]).flatten() {
+            arms.entry(key(at)).and_modify(|arms| *arms.entry(line.level).or_default() += 1);
+        }
+    }
+    arms.values_mut().for_each(|arms| arms.retain(|_, arms| *arms > 1));
+    let shared = arms.iter().filter(|(_, levels)| levels.len() > 1);
+    shared
+        .flat_map(|(&at, levels)| levels.keys().filter(|&&level| level != 0).map(move |&level| (at, level)))
+        .collect()
+}
+
 impl Meetings {
     fn new(lines: &[Line], points: &[Position]) -> Self {
         let (mut this, mut places) = (Self::default(), HashMap::new());
-        let mut place_of = |this: &mut Self, position: Position| {
-            // Adding zero makes -0 equal to 0.
-            let key = position.map(|degrees| (degrees + 0.0).to_bits());
-            *places.entry(key).or_insert_with(|| this.add_place(position))
+        let flyovers = flyovers(lines);
+        let mut place_of = |this: &mut Self, position: Position, level: i8| {
+            let is_apart = level != 0 && flyovers.contains(&(key(position), level));
+            *places.entry((key(position), if is_apart { level } else { 0 })).or_insert_with(|| {
+                this.partings.extend(is_apart.then_some((this.lines.len(), position)));
+                this.add_place(position)
+            })
         };
         for (point, &position) in points.iter().enumerate() {
-            let place = place_of(&mut this, position);
+            let place = place_of(&mut this, position, 0);
             this.place_of_point.push(place);
             this.point_at.resize(this.positions.len(), point);
         }
         for line in lines {
             let mut vertices: Vec<Vertex> = Vec::with_capacity(line.positions.len());
             for &position in &line.positions {
-                let place = place_of(&mut this, position);
+                let place = place_of(&mut this, position, line.level);
                 let along = match vertices.last() {
                     Some(last) if last.place == place => continue,
                     Some(last) => last.along + 1e3 * earth::kilometres(this.positions[last.place], position),
@@ -131,7 +166,12 @@ impl Meetings {
     }
 
     /// Joins a place to each line that it lies on. Returns the nearest line that it just misses.
-    fn touch(&mut self, place: Place, segments: &Index<Segment>) -> Result<Option<Foot>, Crowded> {
+    fn touch(
+        &mut self,
+        place: Place,
+        lines: &[Line],
+        segments: &Index<Segment>,
+    ) -> Result<Option<Foot>, Crowded> {
         let (mut own, mut neighbours, mut feet) = (HashMap::new(), HashSet::new(), Vec::new());
         for segment in segments.around(self.positions[place], NEAR_METRES)? {
             match self.vertices(segment) {
@@ -142,9 +182,13 @@ impl Meetings {
                 _ => feet.push(self.foot(place, segment)),
             }
         }
+        let levels: HashSet<_> = own.keys().map(|&line| lines[line].level).collect();
+        let is_level =
+            |level| levels.is_empty() || levels.contains(&level) || (level == 0 && self.uses[place] == 1);
         // What a place leads to anyway is no meeting, or a short line would be bypassed.
         feet.retain(|foot| {
             foot.metres <= NEAR_METRES
+                && is_level(lines[foot.line].level)
                 && !foot.vertex.is_some_and(|vertex| neighbours.contains(&vertex))
                 && own.get(&foot.line).is_none_or(|along| (along - foot.along).abs() > 2.0 * NEAR_METRES)
         });
@@ -156,7 +200,10 @@ impl Meetings {
             let lines = own.into_keys().chain(touched.iter().map(|foot| foot.line));
             self.lies_on.extend(lines.map(|line| (place, line)));
         }
-        touched.iter().try_for_each(|foot| self.attach(place, foot))?;
+        for foot in &touched {
+            self.attach(place, foot)?;
+            self.touches.push(self.gap(place, foot));
+        }
         Ok(nearest(missed, |foot| foot.metres))
     }
 

@@ -1,8 +1,8 @@
 //! Lines and points on a map become a graph. This knows nothing of files, names or costs.
 //!
 //! In this order:
-//! 1. Whatever shares a position is joined.
-//! 2. A point or a line's end that lies on a line is joined to it there.
+//! 1. Whatever shares a position is joined, unless two levels both pass through it.
+//! 2. A point or a line's end that lies on a line is joined to it there, if it is on that level or comes down to it.
 //! 3. An end is joined to the nearest point within reach, unless both are joined to something already. This is
 //!    only for lines that have no dead ends. Among roads, an end near a point need not lead to it.
 //! 4. A point that is still alone is joined to the nearest line within reach.
@@ -15,20 +15,25 @@ mod meetings;
 mod pieces;
 
 pub use crossings::Crossings;
-pub use index::Crowded;
+pub use index::{Crowded, Index, spans_date_line};
+pub use meetings::bytes_of_cuts;
 
 use crate::earth::Position;
 
 /// What is this close to a line lies on it. Six decimals of a degree can be off by almost as much.
-const TOUCH_METRES: f64 = 0.2;
+pub const TOUCH_METRES: f64 = 0.2;
 /// What is this close to a line may have been meant to lie on it.
-const NEAR_METRES: f64 = 10.0;
+pub const NEAR_METRES: f64 = 10.0;
 
 pub struct Line {
     /// At least one.
     pub positions: Vec<Position>,
     /// Whether each end may be drawn to a point within reach.
     pub may_snap: [bool; 2],
+    /// Above the ground or below it.
+    pub level: i8,
+    /// Whether it meets all that shares a position with it, on whatever level.
+    pub is_noded: bool,
 }
 
 pub struct Joined {
@@ -37,6 +42,10 @@ pub struct Joined {
     pub node_of_point: Vec<usize>,
     /// In the order of the lines, and along each. Every line has at least one.
     pub pieces: Vec<Piece>,
+    /// Joined by step 2.
+    pub touches: Vec<Gap>,
+    /// Where a line was left apart from another level, although they share the position.
+    pub partings: Vec<(usize, Position)>,
     /// Joined by steps 3 and 4.
     pub snaps: Vec<Gap>,
     /// Left apart, although they are near.

@@ -5,7 +5,9 @@ use super::{Crossings, Joined, Piece, TOUCH_METRES};
 use crate::earth;
 
 pub fn cut(meetings: Meetings) -> Joined {
-    let Meetings { positions, place_of_point, mut lines, sets, cuts, snaps, misses, .. } = meetings;
+    let Meetings {
+        positions, place_of_point, mut lines, sets, cuts, touches, partings, snaps, misses, ..
+    } = meetings;
     for (line, cuts) in lines.iter_mut().zip(cuts) {
         line.extend(cuts);
         line.sort_by(|one, other| one.along.total_cmp(&other.along));
@@ -46,5 +48,5 @@ pub fn cut(meetings: Meetings) -> Joined {
             start = end;
         }
     }
-    Joined { nodes, node_of_point, pieces, snaps, misses, crossings: Crossings::default() }
+    Joined { nodes, node_of_point, pieces, touches, partings, snaps, misses, crossings: Crossings::default() }
 }

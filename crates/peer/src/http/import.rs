@@ -1,51 +1,163 @@
 //! `gridwise import`, for planners who have only the page.
 
 use super::{Outcome, Shared, bad_input, submit};
-use crate::memory::mebibytes;
+use crate::memory::{Memory, mebibytes};
 use api::ErrorKind;
 use axum::Json;
 use axum::body::Body;
-use maps::import::{Import, Routes, Source};
-use serde::{Deserialize, Serialize};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use maps::gis::{Dataset, Source};
+use maps::import::{Import, Imported, Routes};
+use maps::roads::{RoadImport, Rules};
+use maps::{Budget, ImportError};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::cell::RefCell;
+use std::sync::Arc;
 use utoipa::ToSchema;
 
 /// The command has no such limit.
 const MOST_BYTES: usize = 32 << 20;
 
+/// Either `roads` and `sites`, or `towns`. The fields are the flags of `gridwise import`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportRequest {
     name: String,
-    towns: TextFile,
+    attribution: Option<String>,
+    roads: Option<File>,
+    sites: Option<File>,
+    tariffs: Option<File>,
+    existing: Option<File>,
+    avoid: Option<File>,
+    reach: Option<f64>,
+    drops: Option<usize>,
+    longest_drop: Option<f64>,
+    snap: Option<f64>,
+    #[serde(default)]
+    no_transit: bool,
+    crs: Option<String>,
+    towns: Option<File>,
     /// Without it, routes between neighbours are proposed.
-    routes: Option<TextFile>,
+    routes: Option<File>,
     /// Whether proposed routes may meet between towns.
     #[serde(default)]
     junctions: bool,
 }
 
-/// CSV or GeoJSON.
-#[derive(Deserialize, ToSchema)]
-pub struct TextFile {
+/// Its content is `text` or `base64`.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct File {
     name: String,
     text: String,
+    #[serde(deserialize_with = "from_base64")]
+    #[schema(value_type = String)]
+    base64: Vec<u8>,
+    /// Needed only if several would do.
+    layer: Option<String>,
+    /// A Shapefile's companions, each in base64.
+    #[serde(deserialize_with = "from_base64")]
+    #[schema(value_type = String)]
+    dbf: Vec<u8>,
+    #[serde(deserialize_with = "from_base64")]
+    #[schema(value_type = String)]
+    prj: Vec<u8>,
+    #[serde(deserialize_with = "from_base64")]
+    #[schema(value_type = String)]
+    cpg: Vec<u8>,
+}
+
+fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(<&str>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct ImportReply {
     /// An instance file, ready to submit.
     file: String,
+    /// What was read, skipped and joined.
+    remarks: Vec<String>,
     /// Why the towns cannot all be joined.
     obstacle: Option<String>,
 }
 
-impl TextFile {
-    fn source(&self) -> Source<'_> {
-        Source { name: &self.name, bytes: self.text.as_bytes() }
+impl File {
+    fn dataset(&self) -> Dataset<'_> {
+        let bytes = if self.base64.is_empty() { self.text.as_bytes() } else { &self.base64 };
+        let companions = [(".dbf", &self.dbf), (".prj", &self.prj), (".cpg", &self.cpg)].into_iter();
+        let companions =
+            companions.filter(|(_, bytes)| !bytes.is_empty()).map(|(name, bytes)| Source { name, bytes });
+        Dataset {
+            file: Source { name: &self.name, bytes },
+            companions: companions.collect(),
+            layer: self.layer.as_deref(),
+        }
     }
 }
 
-/// Turn towns and routes into an instance file. Nothing is stored
+impl ImportRequest {
+    fn run(&self, memory: &Arc<Memory>) -> Result<Imported, api::Error> {
+        let (name, attribution) = (&*self.name, self.attribution.as_deref());
+        match (&self.roads, &self.sites, &self.towns) {
+            (Some(roads), Some(sites), None) => {
+                let usual = Rules::default();
+                let import = RoadImport {
+                    name,
+                    roads: roads.dataset(),
+                    sites: sites.dataset(),
+                    tariffs: self.tariffs.as_ref().map(|file| file.dataset().file),
+                    existing: self.existing.as_ref().map(File::dataset),
+                    avoid: self.avoid.as_ref().map(File::dataset),
+                    rules: Rules {
+                        reach: self.reach,
+                        drops: self.drops.unwrap_or(usual.drops),
+                        longest_drop: self.longest_drop.unwrap_or(usual.longest_drop),
+                        snap: self.snap.unwrap_or(usual.snap),
+                        transit: !self.no_transit,
+                    },
+                    crs: self
+                        .crs
+                        .as_deref()
+                        .map(str::parse)
+                        .transpose()
+                        .map_err(|error: String| bad_input(error).0)?,
+                    attribution,
+                };
+                within(memory, |budget| import.run(budget))
+            }
+            (None, None, Some(towns))
+                if [&self.tariffs, &self.existing, &self.avoid].iter().all(|file| file.is_none())
+                    && self.reach.is_none() =>
+            {
+                let routes = Routes::new(self.routes.as_ref().map(File::dataset), self.junctions);
+                within(memory, |budget| {
+                    Import { name, towns: towns.dataset(), routes, attribution }.run(budget)
+                })
+            }
+            _ => Err(bad_input("give either `roads` and `sites` with their options, or `towns`").0),
+        }
+    }
+}
+
+/// Runs work that asks for its memory as it goes.
+pub fn within<T>(
+    memory: &Arc<Memory>,
+    work: impl FnOnce(&Budget) -> Result<T, ImportError>,
+) -> Result<T, api::Error> {
+    let (room, refusal) = (RefCell::new(memory.take(0)?), RefCell::new(None));
+    let grant = |bytes| {
+        let granted = match mebibytes(bytes) {
+            wanted if wanted > memory.for_jobs() => Err(ErrorKind::TooLarge.because(format!(
+                "this takes over {wanted} MiB of memory, more than this peer has. Use the command `gridwise`"
+            ))),
+            _ => room.borrow_mut().grow_to(bytes),
+        };
+        granted.map_err(|error| refusal.replace(Some(error))).is_ok()
+    };
+    work(&Budget::new(&grant)).map_err(|error| refusal.take().unwrap_or_else(|| bad_input(error).0))
+}
+
+/// Turn roads and sites, or towns and routes, into an instance file. Nothing is stored
 #[utoipa::path(
     post, path = "/v1/import", request_body = ImportRequest,
     responses((status = 200, body = ImportReply), (status = "default", body = api::Error)),
@@ -58,17 +170,9 @@ pub async fn import(state: Shared, body: Body) -> Outcome<Json<ImportReply>> {
     let memory = state.memory.clone();
     let convert = move || {
         let request: ImportRequest = serde_json::from_slice(&body).map_err(|error| bad_input(error).0)?;
-        let routes = Routes::new(request.routes.as_ref().map(TextFile::source), request.junctions);
-        let import = Import { name: &request.name, towns: request.towns.source(), routes, attribution: None };
-        let bytes = import.most_bytes();
-        if mebibytes(bytes) > memory.for_jobs() {
-            let advice = "more than this peer has. Use `gridwise import`";
-            return Err(ErrorKind::TooLarge
-                .because(format!("this takes {} MiB of memory, {advice}", mebibytes(bytes))));
-        }
-        let _room = memory.take(bytes)?;
-        let imported = import.run().map_err(|error| bad_input(error).0)?;
-        Ok(Json(ImportReply { file: imported.file, obstacle: imported.obstacle }))
+        drop(body);
+        let Imported { file, remarks, obstacle, .. } = request.run(&memory)?;
+        Ok(Json(ImportReply { file, remarks, obstacle }))
     };
     state.offload(convert).await
 }

@@ -133,6 +133,7 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(watch::overview))
         .routes(routes!(watch::history))
         .routes(routes!(watch::plan::plan))
+        .routes(routes!(watch::plan::compare))
         .routes(routes!(operations::fleet))
         .routes(routes!(operations::recover))
         .routes(routes!(operations::metrics))

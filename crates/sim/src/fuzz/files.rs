@@ -4,8 +4,9 @@ use super::mutate::{VARINTS, mutate};
 use crate::dice::Dice;
 use crate::workload::reference::{part_size, presolve};
 use crate::workload::weak_settings;
-use maps::Atlas;
-use maps::import::{Import, Imported, Routes, Source};
+use maps::gis::Source;
+use maps::import::{Import, Imported, Routes};
+use maps::{Atlas, Budget};
 use oracle::Case;
 use proof::{Proved, frame};
 use search::synthetic::Synthetic;
@@ -81,9 +82,11 @@ pub(super) fn maps(dice: &mut Dice) -> u64 {
         let mut files = dice.pick(&[[TOWNS, ROUTES], [GEOJSON, GEOJSON], [GEOJSON, ROUTES]]).map(Vec::from);
         let which = dice.below(2);
         files[which] = mutate(&files[which], &files[which], &words, dice);
-        let [towns, routes] = files.each_ref().map(|bytes| Source { name: "file", bytes });
+        let [towns, routes] = files.each_ref().map(|bytes| Source { name: "file", bytes }.into());
         let routes = Routes::new((which == 1 || dice.percent(50)).then_some(routes), dice.percent(50));
-        if let Ok(Imported { file, .. }) = (Import { name: "map", towns, routes, attribution: None }).run() {
+        if let Ok(Imported { file, .. }) =
+            (Import { name: "map", towns, routes, attribution: None }).run(&Budget::unlimited())
+        {
             let loaded = steiner::Instance::parse(file.as_bytes(), Settings::default());
             Atlas::new(file.as_bytes(), loaded.unwrap_or_else(|error| panic!("{error}:\n{file}")).into());
         }

@@ -50,7 +50,9 @@ fn a_leaf_whose_first_relay_has_died_gets_each_solution_from_the_second_a_moment
         Sighting::Noted(Note::Solution { cost, found: true, .. }) => Some((*time, *cost)),
         _ => None,
     });
-    let millis = |(found_at, cost)| reached_all_leaves(&site, cost).map(|time| (time - found_at).as_millis());
+    let millis = |(found_at, cost): (std::time::Duration, _)| {
+        reached_all_leaves(&site, cost).map(|time| (time - found_at).as_millis())
+    };
     let spreads: Vec<_> = finds.take(3).map(millis).collect();
     assert_eq!(spreads, [Some(20); 3]);
 }

@@ -104,6 +104,11 @@ impl Amount {
         if whole == 0 { self } else { Self(self.0 - BigDecimal::from(whole)).max(Self::default()) }
     }
 
+    /// As a JSON number, which may be negative.
+    pub fn change_from(&self, earlier: &Self) -> String {
+        (&self.0 - &earlier.0).normalized().to_plain_string()
+    }
+
     /// By what share of itself it exceeds `bound`.
     pub fn share_above(&self, bound: &Self) -> f64 {
         let share = (self > bound).then(|| (&self.0 - &bound.0) / &self.0);

@@ -2,11 +2,14 @@
 
 use super::readings;
 use crate::http::answer::{describe, packed_file, settings};
-use crate::http::{JobPath, Outcome, Parameters, Shared, State};
+use crate::http::import::within;
+use crate::http::{JobPath, Outcome, Parameters, Shared, State, bad_input};
 use api::{Edges, ErrorKind};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use maps::gis::Source;
+use maps::plan::{Comparison, Drawing};
 use protocol::{JobId, JobView, Status};
 use search::Cost;
 use serde::Deserialize;
@@ -16,8 +19,8 @@ use utoipa::{IntoParams, ToSchema};
 /// The newest is always kept.
 const KEPT_BYTES: usize = 32 << 20;
 
-/// A file's towns and bends take up to this many times its size, with the text.
-const ATLAS_GROWTH: u64 = 6;
+/// A file's legend and its plan take up to this many times its size, with the text.
+const ATLAS_GROWTH: u64 = 12;
 
 /// Newest first.
 pub type Recent = VecDeque<((JobId, Format), (Status, Option<Cost>), Bytes)>;
@@ -26,7 +29,27 @@ pub type Recent = VecDeque<((JobId, Format), (Status, Option<Cost>), Bytes)>;
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     Geojson,
+    Gpkg,
+    /// One row a cable.
     Csv,
+    /// The bill of materials, as CSV.
+    Bill,
+    /// What its import skipped, joined or could not reach, as GeoJSON.
+    Report,
+    /// All its roads, as one GeoJSON MultiLineString.
+    Roads,
+}
+
+const GEOJSON: &str = "application/geo+json";
+
+impl Format {
+    fn content_type(self) -> &'static str {
+        match self {
+            Self::Geojson | Self::Report | Self::Roads => GEOJSON,
+            Self::Gpkg => "application/geopackage+sqlite3",
+            Self::Csv | Self::Bill => "text/csv; charset=utf-8",
+        }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -36,11 +59,18 @@ pub struct PlanParameters {
     format: Format,
 }
 
-/// A watched job's best tree, as GeoJSON or CSV
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CompareParameters {
+    /// The earlier job.
+    with: String,
+}
+
+/// A watched job's best tree, as a plan
 #[utoipa::path(
     get, path = "/v1/watch/{job}/plan", params(("job" = String, Path), PlanParameters),
     responses(
-        (status = 200, content((Object = "application/geo+json"), (String = "text/csv"))),
+        (status = 200, content((Object = "application/geo+json"), (String = "text/csv"), (String = "application/geopackage+sqlite3"))),
         (status = "default", body = api::Error),
     ),
 )]
@@ -49,23 +79,48 @@ pub async fn plan(
     JobPath(job): JobPath,
     Parameters(PlanParameters { format }): Parameters<PlanParameters>,
 ) -> Outcome<impl IntoResponse> {
-    let kind = [(
-        CONTENT_TYPE,
-        if format == Format::Csv { "text/csv; charset=utf-8" } else { "application/geo+json" },
-    )];
+    Ok(([(CONTENT_TYPE, format.content_type())], written(&state, job, format).await?))
+}
+
+/// What a watched job's best tree adds to an earlier job's, and drops from it, as `gridwise compare --geojson` writes
+#[utoipa::path(
+    get, path = "/v1/watch/{job}/compare", params(("job" = String, Path), CompareParameters),
+    responses((status = 200, body = Object, content_type = GEOJSON), (status = "default", body = api::Error)),
+)]
+pub async fn compare(
+    state: Shared,
+    JobPath(job): JobPath,
+    Parameters(CompareParameters { with }): Parameters<CompareParameters>,
+) -> Outcome<impl IntoResponse> {
+    let earlier = written(&state, with.parse().map_err(bad_input)?, Format::Geojson).await?;
+    let (plans, memory) = ([earlier, written(&state, job, Format::Geojson).await?], state.memory.clone());
+    let compare = move || {
+        within(&memory, |budget| {
+            let [a, b] = plans
+                .each_ref()
+                .map(|bytes| Drawing::read(&Source { name: "the plan", bytes }.into(), budget));
+            let mut changes = Vec::new();
+            Ok(Comparison::new(&a?, &b?, budget)?.write_geojson(&mut changes).map(|()| changes))
+        })?
+        .map_err(|error| ErrorKind::Unavailable.because(error))
+    };
+    Ok(([(CONTENT_TYPE, GEOJSON)], state.offload(compare).await?))
+}
+
+async fn written(state: &Shared, job: JobId, format: Format) -> Outcome<Bytes> {
     let mut recent = state.watch.plans.lock().await;
-    let view = readings::require(&state, job)?;
+    let view = readings::require(state, job)?;
     let (key, version) = ((job, format), (view.status, view.best.as_ref().map(|best| best.cost)));
     if let Some((.., plan)) = recent.iter().find(|kept| (kept.0, kept.1) == (key, version)) {
-        return Ok((kind, plan.clone()));
+        return Ok(plan.clone());
     }
-    let plan = write(&state, &view, format).await?;
+    let plan = write(state, &view, format).await?;
     recent.retain(|kept| kept.0 != key);
     recent.push_front((key, version, plan.clone()));
     while recent.len() > 1 && recent.iter().map(|(.., plan)| plan.len()).sum::<usize>() > KEPT_BYTES {
         recent.pop_back();
     }
-    Ok((kind, plan))
+    Ok(plan)
 }
 
 async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> {
@@ -79,8 +134,15 @@ async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> 
         let atlas = atlas.map_err(|failure| ErrorKind::Refused.because(failure))?;
         let mut plan = Vec::new();
         let written = match format {
-            Format::Geojson => atlas.write_geojson(&answer, &mut plan),
-            Format::Csv => atlas.write_csv(&answer, &mut plan),
+            Format::Geojson => atlas.plan(&answer).write_geojson(&mut plan),
+            Format::Gpkg => atlas.plan(&answer).write_geopackage(&mut plan),
+            Format::Csv => atlas.plan(&answer).write_csv(&mut plan),
+            Format::Bill => maps::gis::write::csv(&atlas.plan(&answer).bill.layer(), &mut plan),
+            Format::Report => {
+                let whole = atlas.plan(&answer);
+                whole.write_layer(&whole.report, &mut plan)
+            }
+            Format::Roads => atlas.write_roads(&mut plan),
         };
         written.map(|()| plan.into()).map_err(|error| ErrorKind::Unavailable.because(error))
     };

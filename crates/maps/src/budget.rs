@@ -1,0 +1,43 @@
+//! Memory that is asked for before it is taken. A packed file's size says nothing of what it unpacks to.
+
+use crate::ImportError;
+use std::cell::Cell;
+
+const STEP_BYTES: u64 = 1 << 20;
+
+pub struct Budget<'a> {
+    /// Says whether so many bytes may be held in all.
+    grant: &'a dyn Fn(u64) -> bool,
+    spent: Cell<u64>,
+    granted: Cell<u64>,
+}
+
+impl<'a> Budget<'a> {
+    pub fn new(grant: &'a dyn Fn(u64) -> bool) -> Self {
+        Self { grant, spent: Cell::new(0), granted: Cell::new(0) }
+    }
+
+    pub fn unlimited() -> Self {
+        Self::new(&|_| true)
+    }
+
+    /// For what is held until the end.
+    pub(crate) fn spend(&self, bytes: usize) -> Result<(), ImportError> {
+        self.borrow(bytes)?;
+        self.spent.update(|spent| spent + bytes as u64);
+        Ok(())
+    }
+
+    /// For what is let go before much more is spent.
+    pub(crate) fn borrow(&self, bytes: usize) -> Result<(), ImportError> {
+        let wanted = self.spent.get().saturating_add(bytes as u64);
+        if wanted > self.granted.get() {
+            let wanted = wanted.saturating_add(STEP_BYTES);
+            if !(self.grant)(wanted) {
+                return Err(ImportError("there is too little memory for these files".into()));
+            }
+            self.granted.set(wanted);
+        }
+        Ok(())
+    }
+}

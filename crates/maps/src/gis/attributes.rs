@@ -1,0 +1,80 @@
+//! A feature's attributes. Numbers stay text, so that costs stay exact.
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+
+/// One line of JSON, which is how a million features can be held, and how an instance carries them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Attributes(Box<RawValue>);
+
+/// The same, by name, with no nulls.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Fields(IndexMap<String, Box<RawValue>>);
+
+impl Attributes {
+    pub fn json(&self) -> &str {
+        self.0.get()
+    }
+
+    pub fn fields(&self) -> Fields {
+        serde_json::from_str(self.json()).unwrap_or_default()
+    }
+}
+
+impl Default for Attributes {
+    fn default() -> Self {
+        Fields::default().into()
+    }
+}
+
+impl From<Fields> for Attributes {
+    fn from(mut fields: Fields) -> Self {
+        fields.0.retain(|_, value| value.get() != "null");
+        // JSON has line breaks only between its tokens.
+        let json = serde_json::to_string(&fields).unwrap_or_default().replace(['\n', '\r'], " ");
+        Self(RawValue::from_string(json).unwrap_or_default())
+    }
+}
+
+impl Fields {
+    /// `None` and numbers that are not finite are left out.
+    pub fn set(&mut self, name: &str, value: impl Serialize) {
+        if let Some(value) = to_raw_value(&value).ok().filter(|value| value.get() != "null") {
+            self.0.insert(name.to_owned(), value);
+        }
+    }
+
+    #[must_use]
+    pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
+        self.set(name, value);
+        self
+    }
+
+    /// Whatever the case of its name.
+    pub fn remove(&mut self, name: &str) {
+        self.0.retain(|own, _| !own.eq_ignore_ascii_case(name));
+    }
+
+    pub fn get(&self, name: &str) -> Option<&RawValue> {
+        self.0.get(name).map(|value| &**value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &RawValue)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), &**value))
+    }
+
+    /// The first of these that is filled in, whatever the case of its name.
+    pub fn text(&self, names: &[&str]) -> Option<String> {
+        let named = |wanted: &&str| {
+            let (_, value) = self.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted))?;
+            Some(Self::plain(value).trim().to_owned()).filter(|text| !text.is_empty())
+        };
+        names.iter().find_map(named)
+    }
+
+    /// A string without its quotes, and anything else as JSON has it.
+    pub fn plain(value: &RawValue) -> String {
+        serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned())
+    }
+}

@@ -1,0 +1,98 @@
+//! GeoJSON, one feature at a time, so that a bad one does not fail the rest.
+
+use super::{BYTE_ORDER_MARK, Fault, Feature, Fields, Found, Geometry, Shape};
+use geojson::{GeometryValue, Position};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+/// The most that parsing takes for each byte of a whole file, and of one feature.
+const LIST_GROWTH: usize = 16;
+const FEATURE_GROWTH: usize = 100;
+
+#[derive(Deserialize)]
+struct Object<'a> {
+    #[serde(borrow)]
+    features: Option<Vec<&'a RawValue>>,
+    /// From before RFC 7946. GDAL and QGIS still write it for a projected layer.
+    crs: Option<NamedCrs>,
+    #[serde(borrow)]
+    geometry: Option<&'a RawValue>,
+    #[serde(borrow)]
+    coordinates: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct NamedCrs {
+    properties: CrsName,
+}
+
+#[derive(Deserialize)]
+struct CrsName {
+    #[serde(default)]
+    name: String,
+}
+
+#[derive(Default, Deserialize)]
+struct Unparsed<'a> {
+    #[serde(borrow)]
+    id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    geometry: Option<&'a RawValue>,
+    properties: Option<Fields>,
+}
+
+pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
+    let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+    found.reader.budget.borrow(LIST_GROWTH * 2 * bytes.iter().filter(|&&byte| byte == b',').count())?;
+    let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
+    let object: Object = serde_json::from_slice(bytes).map_err(not_geojson)?;
+    found.set_crs(object.crs.map(|crs| crs.properties.name.parse()))?;
+    let whole = || serde_json::from_slice::<&RawValue>(bytes);
+    let features = match object.features {
+        Some(features) => features,
+        None if object.geometry.is_some() => vec![whole()?],
+        None if object.coordinates.is_some() => {
+            found.reader.budget.borrow(FEATURE_GROWTH * bytes.len())?;
+            return found.add(feature(1, Ok(Unparsed { geometry: Some(whole()?), ..Unparsed::default() })));
+        }
+        None => Err("not a GeoJSON FeatureCollection: it has no `features`")?,
+    };
+    found.reader.budget.spend(LIST_GROWTH * features.capacity())?;
+    for (text, number) in features.into_iter().zip(1..) {
+        found.reader.budget.borrow(FEATURE_GROWTH * text.get().len())?;
+        found.add(feature(number, serde_json::from_str(text.get())))?;
+    }
+    Ok(())
+}
+
+fn feature(number: i64, parsed: serde_json::Result<Unparsed>) -> Feature {
+    let fault = parsed.as_ref().err().map(ToString::to_string);
+    let Unparsed { id, geometry, properties } = parsed.unwrap_or_default();
+    let geometry = geometry.map(|text| {
+        let geometry: geojson::Geometry =
+            serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
+        parts(geometry.value)
+    });
+    Feature {
+        number,
+        id: id.map(Fields::plain),
+        geometry: fault.map_or(geometry.transpose(), Err),
+        attributes: properties.unwrap_or_default().into(),
+    }
+}
+
+fn parts(value: GeometryValue) -> Result<Geometry, String> {
+    let (shape, parts) = match value {
+        GeometryValue::Point { coordinates } => (Shape::Point, vec![vec![coordinates]]),
+        GeometryValue::MultiPoint { coordinates } => (Shape::Point, vec![coordinates]),
+        GeometryValue::LineString { coordinates } => (Shape::Line, vec![coordinates]),
+        GeometryValue::MultiLineString { coordinates } => (Shape::Line, coordinates),
+        GeometryValue::Polygon { coordinates } => (Shape::Area, coordinates),
+        GeometryValue::MultiPolygon { coordinates } => (Shape::Area, coordinates.concat()),
+        GeometryValue::GeometryCollection { .. } => return Err("a collection of shapes is not read".into()),
+    };
+    // A height may follow.
+    let flat = |at: Position| at.as_slice().first_chunk().copied().ok_or("a position needs two numbers");
+    let parts = parts.into_iter().map(|part| part.into_iter().map(flat).collect());
+    Ok(Geometry { shape, parts: parts.collect::<Result<_, _>>()? })
+}

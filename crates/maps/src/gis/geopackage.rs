@@ -1,0 +1,162 @@
+//! GeoPackage, read by an SQLite that is compiled in, from memory.
+
+use super::{Crs, Fault, Feature, Fields, Found, Geometry, Shape};
+use geozero::GeomProcessor;
+use geozero::error::{GeozeroError, Result as Processed};
+use rusqlite::limits::Limit;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Row};
+use std::io::Read;
+
+/// A table may be a view that never ends. Reading a real one takes under one step for each byte.
+const STEPS_PER_BYTE: usize = 20;
+const STEPS_PER_LOOK: usize = 1000;
+/// A database, with its schema parsed, over its size.
+const GROWTH: usize = 3;
+const MOST_LAYERS: usize = 1000;
+
+struct Layer {
+    table: String,
+    column: String,
+    crs: Option<Result<Crs, String>>,
+}
+
+pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
+    found.reader.budget.spend(GROWTH * bytes.len())?;
+    let database = open(bytes)?;
+    let Layer { table, column, crs } = layer(&database, found)?;
+    found.set_crs(crs)?;
+    // A view or a computed column could make any amount of anything.
+    let columns = "SELECT name, pk FROM pragma_table_xinfo(?1) WHERE NOT hidden \
+                   AND EXISTS (SELECT 1 FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type = 'table')";
+    let mut columns = database.prepare(columns)?;
+    let columns = columns.query_map([&table], |row| Ok((row.get(0)?, row.get(1)?)))?;
+    let columns: Vec<(String, bool)> = columns.collect::<Result<_, _>>()?;
+    if columns.is_empty() {
+        Err("the layer is not a plain table; export it as one")?;
+    }
+    let names: Vec<_> = columns.iter().map(|(name, _)| identifier(name)).collect();
+    let mut query = database.prepare(&format!("SELECT {} FROM {}", names.join(","), identifier(&table)))?;
+    let (mut rows, mut number) = (query.query([])?, 0);
+    while let Some(row) = rows.next()? {
+        number += 1;
+        let size = |index| row.get_ref(index).ok()?.as_bytes().ok().map(<[u8]>::len);
+        found.reader.budget.borrow(20 * (0..columns.len()).filter_map(size).sum::<usize>())?;
+        found.add(feature(row, number, &columns, &column)?)?;
+    }
+    Ok(())
+}
+
+fn open(bytes: &[u8]) -> Result<Connection, Fault> {
+    // A database in memory cannot have a write-ahead log, which these two bytes would ask for.
+    let (head, tail) = (bytes.get(..18), bytes.get(20..));
+    let patched = head.zip(tail).map(|(head, tail)| head.chain(&[1, 1][..]).chain(tail));
+    let mut database = Connection::open_in_memory()?;
+    database.deserialize_read_exact("main", patched.ok_or("the file is cut short")?, bytes.len(), true)?;
+    database.set_limit(Limit::SQLITE_LIMIT_LENGTH, bytes.len().try_into().unwrap_or(i32::MAX))?;
+    database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, 100_000)?;
+    let mut looks_left = STEPS_PER_BYTE * bytes.len() / STEPS_PER_LOOK;
+    let is_spent = move || {
+        looks_left = looks_left.saturating_sub(1);
+        looks_left == 0
+    };
+    database.progress_handler(STEPS_PER_LOOK as i32, Some(is_spent))?;
+    database.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
+    database.pragma_update(None, "trusted_schema", false)?;
+    Ok(database)
+}
+
+fn layer(database: &Connection, found: &Found) -> Result<Layer, Fault> {
+    let not_one = |error| format!("not a GeoPackage: {error}");
+    let listing =
+        "SELECT table_name, column_name, upper(geometry_type_name), srs_id FROM gpkg_geometry_columns";
+    let mut listing = database.prepare(listing).map_err(not_one)?;
+    let mut rows = listing.query([])?;
+    let (mut tables, mut details) = (Vec::new(), Vec::new());
+    while let Some(row) = rows.next()?.filter(|_| tables.len() < MOST_LAYERS) {
+        let (table, column, kind): (String, String, String) = (row.get(0)?, row.get(1)?, row.get(2)?);
+        found.reader.budget.spend(table.len() + column.len())?;
+        let kinds = [("POINT", Shape::Point), ("LINE", Shape::Line), ("POLYGON", Shape::Area)];
+        if kinds.iter().all(|&(word, shape)| !kind.contains(word) || found.purpose.takes(shape)) {
+            tables.push(table);
+            details.push((column, row.get::<_, i64>(3)?));
+        }
+    }
+    let chosen = found.choose(&tables)?;
+    let (column, system) = details.swap_remove(chosen);
+    let lookup = "SELECT organization || ':' || organization_coordsys_id, definition \
+                  FROM gpkg_spatial_ref_sys WHERE srs_id = ?1";
+    let (code, text): (String, String) =
+        database.query_row(lookup, [system], |row| Ok((row.get(0)?, row.get(1)?))).map_err(not_one)?;
+    let by_code = code.to_uppercase().starts_with("EPSG:").then(|| code.parse().ok()).flatten();
+    let is_stated = system > 0 && !text.contains("Undefined SRS");
+    let crs = is_stated.then(|| by_code.map_or_else(|| text.parse(), Ok));
+    Ok(Layer { table: tables.swap_remove(chosen), column, crs })
+}
+
+pub fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\"").replace('\0', ""))
+}
+
+/// Each column comes with whether it is the key.
+fn feature(row: &Row, mut number: i64, columns: &[(String, bool)], shapes: &str) -> Result<Feature, Fault> {
+    let (mut geometry, mut fields) = (Ok(None), Fields::default());
+    for (index, (name, is_key)) in columns.iter().enumerate() {
+        match row.get_ref(index)? {
+            ValueRef::Blob(blob) if name.eq_ignore_ascii_case(shapes) => geometry = decode(blob),
+            ValueRef::Integer(key) if *is_key => number = key,
+            ValueRef::Integer(value) => fields.set(name, value),
+            ValueRef::Real(value) => fields.set(name, value),
+            ValueRef::Text(text) => fields.set(name, String::from_utf8_lossy(text)),
+            ValueRef::Null | ValueRef::Blob(_) => {}
+        }
+    }
+    Ok(Feature { number, id: None, geometry, attributes: fields.into() })
+}
+
+fn decode(mut blob: &[u8]) -> Result<Option<Geometry>, String> {
+    let mut parts = Parts(None);
+    geozero::wkb::process_gpkg_geom(&mut blob, &mut parts).map_err(|error| error.to_string())?;
+    Ok(parts.0)
+}
+
+/// The library's own builder reserves whatever a damaged count asks for.
+struct Parts(Option<Geometry>);
+
+impl Parts {
+    fn begin(&mut self, shape: Shape) -> &mut Vec<Vec<[f64; 2]>> {
+        &mut self.0.get_or_insert(Geometry { shape, parts: Vec::new() }).parts
+    }
+}
+
+fn refuse(what: &str) -> Processed<()> {
+    Err(GeozeroError::Geometry(format!("{what} is not read")))
+}
+
+impl GeomProcessor for Parts {
+    fn xy(&mut self, x: f64, y: f64, _: usize) -> Processed<()> {
+        match self.begin(Shape::Point) {
+            parts if parts.is_empty() => parts.push(vec![[x, y]]),
+            parts => parts.iter_mut().rev().take(1).for_each(|part| part.push([x, y])),
+        }
+        Ok(())
+    }
+
+    fn linestring_begin(&mut self, _: bool, _: usize, _: usize) -> Processed<()> {
+        self.begin(Shape::Line).push(Vec::new());
+        Ok(())
+    }
+
+    fn polygon_begin(&mut self, _: bool, _: usize, _: usize) -> Processed<()> {
+        self.begin(Shape::Area);
+        Ok(())
+    }
+
+    fn circularstring_begin(&mut self, _: usize, _: usize) -> Processed<()> {
+        refuse("an arc")
+    }
+
+    fn geometrycollection_begin(&mut self, _: usize, _: usize) -> Processed<()> {
+        refuse("a collection of shapes")
+    }
+}

@@ -1,0 +1,220 @@
+//! GIS files of every format, as features in longitude and latitude. This knows nothing of roads or plans.
+
+mod attributes;
+mod crs;
+mod geojson;
+mod geopackage;
+mod osm;
+mod shapefile;
+pub mod write;
+
+pub use attributes::{Attributes, Fields};
+pub use crs::Crs;
+
+use crate::earth::Position;
+use crate::{Budget, ImportError};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+pub const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
+
+/// What an import takes for each, from reading it to writing the instance. A test holds a peer to these.
+const BYTES_PER_FEATURE: usize = 600;
+const BYTES_PER_POSITION: usize = 400;
+const BYTES_PER_LETTER: usize = 4;
+
+/// An input file. Its format is told from its content, and its name is for error messages.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub name: &'a str,
+    pub bytes: &'a [u8],
+}
+
+/// One layer of a file.
+#[derive(Clone)]
+pub struct Dataset<'a> {
+    pub file: Source<'a>,
+    /// A Shapefile's `.dbf`, `.prj` and `.cpg`.
+    pub companions: Vec<Source<'a>>,
+    /// Needed only if several would do.
+    pub layer: Option<&'a str>,
+}
+
+impl<'a> From<Source<'a>> for Dataset<'a> {
+    fn from(file: Source<'a>) -> Self {
+        Self { file, companions: Vec::new(), layer: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    Point,
+    Line,
+    /// Its parts are rings. What lies inside an odd number of them is inside it.
+    Area,
+}
+
+#[derive(Clone)]
+pub struct Geometry {
+    pub shape: Shape,
+    pub parts: Vec<Vec<Position>>,
+}
+
+pub struct Feature {
+    /// From 1, or as the file numbers it.
+    pub number: i64,
+    pub id: Option<String>,
+    /// Or why it cannot be read.
+    pub geometry: Result<Option<Geometry>, String>,
+    pub attributes: Attributes,
+}
+
+/// What a layer is read for, which picks it from a file of several.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Roads,
+    Cables,
+    Sites,
+    Areas,
+}
+
+impl Purpose {
+    pub fn takes(self, shape: Shape) -> bool {
+        match self {
+            Self::Roads | Self::Cables => shape == Shape::Line,
+            Self::Sites => shape != Shape::Line,
+            Self::Areas => shape == Shape::Area,
+        }
+    }
+
+    pub fn noun(self) -> &'static str {
+        match self {
+            Self::Roads => "road",
+            Self::Cables => "cable",
+            Self::Sites => "site",
+            Self::Areas => "area",
+        }
+    }
+
+    fn usual_layer(self) -> &'static str {
+        match self {
+            Self::Roads => "roads",
+            Self::Cables => "cables",
+            Self::Sites => "sites",
+            Self::Areas => "avoid",
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    GeoJson,
+    GeoPackage,
+    Osm,
+    Shapefile,
+    Zip,
+    Xml,
+}
+
+impl Format {
+    /// `None` for anything else, such as a sheet.
+    pub fn of(bytes: &[u8]) -> Option<Self> {
+        let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start();
+        let signs = [
+            (Self::GeoPackage, bytes.starts_with(b"SQLite format 3\0")),
+            (Self::Osm, bytes.get(6..15) == Some(b"OSMHeader")),
+            (Self::Shapefile, bytes.starts_with(&[0, 0, 0x27, 0x0a])),
+            (Self::Zip, bytes.starts_with(b"PK\x03\x04")),
+            (Self::GeoJson, text.starts_with(b"{")),
+            (Self::Xml, text.starts_with(b"<?xml") || text.starts_with(b"<osm")),
+        ];
+        signs.into_iter().find_map(|(format, fits)| fits.then_some(format))
+    }
+}
+
+/// What all the files of one import share.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    /// For a file that does not say, or whose word is not understood.
+    pub crs: Option<&'a Crs>,
+    pub budget: &'a Budget<'a>,
+}
+
+impl Reader<'_> {
+    /// A feature that cannot be read is still listed, with the reason.
+    pub fn read(self, dataset: &Dataset, purpose: Purpose) -> Result<Vec<Feature>, ImportError> {
+        let mut found =
+            Found { reader: self, purpose, layer: dataset.layer, crs: None, features: Vec::new() };
+        let bytes = dataset.file.bytes;
+        let read = || match Format::of(bytes) {
+            Some(Format::GeoJson) => geojson::read(bytes, &mut found),
+            Some(Format::GeoPackage) => geopackage::read(bytes, &mut found),
+            Some(Format::Osm) => osm::read(bytes, &mut found),
+            Some(Format::Shapefile) => shapefile::read(dataset.file, &dataset.companions, &mut found),
+            Some(Format::Zip) => shapefile::read_zipped(bytes, &mut found),
+            Some(Format::Xml) => {
+                Err("this is XML. For OpenStreetMap, `osmium cat` makes an .osm.pbf of it".into())
+            }
+            None => Err("expected an .osm.pbf, a GeoPackage, a Shapefile (.shp or .zip) or GeoJSON".into()),
+        };
+        // The decoders are other people's, and none of them promises never to panic.
+        let outcome =
+            catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
+        outcome.map_err(|fault| ImportError::in_file(dataset.file.name, fault))?;
+        Ok(found.features)
+    }
+}
+
+/// Why a whole file cannot be read.
+type Fault = Box<dyn std::error::Error>;
+
+/// What a format's reader fills.
+struct Found<'a> {
+    reader: Reader<'a>,
+    purpose: Purpose,
+    layer: Option<&'a str>,
+    /// `None` for longitudes and latitudes.
+    crs: Option<Crs>,
+    features: Vec<Feature>,
+}
+
+impl Found<'_> {
+    /// `stated` is `None` if the file does not say.
+    fn set_crs(&mut self, stated: Option<Result<Crs, String>>) -> Result<(), Fault> {
+        self.crs = match (stated, self.reader.crs) {
+            (Some(Ok(stated)), _) => Some(stated),
+            (Some(Err(fault)), None) => Err(format!("{fault}; name its system with --crs"))?,
+            (_, given) => given.cloned(),
+        };
+        Ok(())
+    }
+
+    /// The one that was asked for, or the only one, or the one with the usual name.
+    fn choose(&self, layers: &[String]) -> Result<usize, Fault> {
+        let named = |name: &str| layers.iter().position(|layer| layer.eq_ignore_ascii_case(name));
+        let unasked = || (layers.len() == 1).then_some(0).or_else(|| named(self.purpose.usual_layer()));
+        let names: Vec<_> = layers.iter().take(20).map(|layer| crate::error::quote(layer)).collect();
+        Ok(self.layer.map_or_else(unasked, named).ok_or_else(|| match layers {
+            [] => format!("no layer has the right shapes for {}", self.purpose.usual_layer()),
+            _ => format!("choose a layer, as FILE:LAYER, from {}", names.join(", ")),
+        })?)
+    }
+
+    fn add(&mut self, mut feature: Feature) -> Result<(), Fault> {
+        let parts = feature.geometry.iter().flatten().flat_map(|geometry| &geometry.parts);
+        let size: usize = parts.map(|part| BYTES_PER_FEATURE + BYTES_PER_POSITION * part.len()).sum();
+        let letters = feature.attributes.json().len() + feature.id.as_ref().map_or(0, String::len);
+        self.reader.budget.spend(size.max(BYTES_PER_FEATURE) + BYTES_PER_LETTER * letters)?;
+        if let Ok(Some(geometry)) = &mut feature.geometry {
+            geometry.parts.retain(|part| !part.is_empty());
+            let to_degrees =
+                |at: &mut Position| crs::degrees(self.crs.as_ref(), *at).map(|degrees| *at = degrees);
+            match geometry.parts.iter_mut().flatten().try_for_each(to_degrees) {
+                Ok(()) if geometry.parts.is_empty() => feature.geometry = Ok(None),
+                Ok(()) => {}
+                Err(fault) => feature.geometry = Err(fault),
+            }
+        }
+        self.features.push(feature);
+        Ok(())
+    }
+}

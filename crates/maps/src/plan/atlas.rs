@@ -1,0 +1,153 @@
+//! An instance with its legend: what each vertex and edge is on the ground.
+
+use crate::earth::Position;
+use crate::legend::{self, Entry, Finding, Role, Site, Stretch};
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
+use steiner::Instance;
+use steiner::format::Amount;
+
+/// A file that was not imported has its terminals as towns, named by number.
+pub struct Atlas {
+    pub(super) instance: Arc<Instance>,
+    pub(super) is_geographic: bool,
+    notes: Vec<String>,
+    pub(super) towns: BTreeMap<u32, Town>,
+    /// Only an import of roads has these. Edges are counted from 1, as in the legend.
+    pub(super) sites: Vec<Site>,
+    pub(super) findings: Vec<Finding>,
+    pub(super) forgone: Range<usize>,
+    stretches: Vec<Stretch>,
+    bends: HashMap<usize, Vec<Position>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Town {
+    pub id: String,
+    pub name: String,
+    pub serve: bool,
+}
+
+impl Town {
+    pub fn numbered(kind: &str, vertex: u32) -> Self {
+        Self { id: format!("#{vertex}"), name: format!("{kind} {vertex}"), serve: false }
+    }
+}
+
+/// An edge of an answer, found in the file.
+pub(super) struct Laid {
+    pub edge: usize,
+    pub ends: [u32; 2],
+    pub cost: Amount,
+}
+
+impl Atlas {
+    /// `instance` is what `file` was parsed to.
+    pub fn new(file: &[u8], instance: Arc<Instance>) -> Self {
+        let (notes, towns, sites, findings, forgone, stretches, bends) = Default::default();
+        let mut atlas =
+            Self { instance, is_geographic: false, notes, towns, sites, findings, forgone, stretches, bends };
+        legend::read(file).for_each(|entry| atlas.learn(entry));
+        atlas.stretches.sort_by_key(|stretch| stretch.0);
+        for &terminal in atlas.instance.graph().terminals().iter().filter(|_| atlas.sites.is_empty()) {
+            let vertex = atlas.instance.number_of(terminal);
+            atlas.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex)).serve = true;
+        }
+        atlas
+    }
+
+    fn learn(&mut self, entry: Entry) {
+        match entry {
+            Entry::Geographic => self.is_geographic = true,
+            Entry::Note(note) => self.notes.push(note),
+            Entry::Town(vertex, id, name) => drop(self.towns.insert(vertex, Town { id, name, serve: false })),
+            Entry::Bends(edge, bends) => drop(self.bends.insert(edge, bends)),
+            Entry::Stretch(stretch) => self.stretches.push(stretch),
+            Entry::Site(site) => self.sites.push(site),
+            Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),
+            Entry::Finding(finding) => self.findings.push(finding),
+        }
+    }
+
+    /// What a reader of any plan should know, such as that the routes were only proposed.
+    pub fn notes(&self) -> &[String] {
+        &self.notes
+    }
+
+    pub fn is_geographic(&self) -> bool {
+        self.is_geographic
+    }
+
+    pub fn is_of_roads(&self) -> bool {
+        !self.sites.is_empty()
+    }
+
+    pub fn has_coordinates(&self) -> bool {
+        self.is_of_roads() || self.towns.keys().any(|&vertex| self.instance.coordinates(vertex).is_some())
+    }
+
+    /// Each edge, and its ends in the file's own numbers.
+    pub(super) fn edges(&self) -> impl Iterator<Item = (usize, [u32; 2])> {
+        (1..).zip(
+            self.instance
+                .graph()
+                .edges()
+                .iter()
+                .map(|edge| edge.ends.map(|end| self.instance.number_of(end))),
+        )
+    }
+
+    /// In the answer's order. An edge that the file has not is left out.
+    pub(super) fn find(&self, edges: &[api::Edge]) -> Vec<Laid> {
+        let mut parallel: HashMap<_, Vec<usize>> =
+            edges.iter().map(|&(from, to, _)| ([from, to], Vec::new())).collect();
+        for (edge, ends @ [from, to]) in self.edges() {
+            for ends in [ends, [to, from]] {
+                parallel.entry(ends).and_modify(|edges| edges.push(edge));
+            }
+        }
+        let laid = |&(from, to, ref cost): &api::Edge| {
+            let cost = Amount::parse(cost.as_str())?;
+            let stated = cost.plus(self.instance.tolls().between(from, to));
+            let is_it = |edge: &&usize| self.instance.stated_cost(**edge as u32 - 1) == stated;
+            let edge = *parallel[&[from, to]].iter().find(is_it)?;
+            let ends = self.instance.graph().edges()[edge - 1].ends.map(|end| self.instance.number_of(end));
+            Some(Laid { edge, ends, cost })
+        };
+        edges.iter().filter_map(laid).collect()
+    }
+
+    /// `None` for an edge that is no cable, such as one that says that a site is within reach.
+    pub(super) fn stretch(&self, edge: usize) -> Option<&Stretch> {
+        let stretch =
+            &self.stretches[self.stretches.partition_point(|stretch| stretch.0.0 <= edge).checked_sub(1)?];
+        (edge - stretch.0.0 < stretch.0.1).then_some(stretch)
+    }
+
+    /// Empty if an end has no coordinates.
+    pub(super) fn course(&self, edge: usize, ends: [u32; 2]) -> Vec<Position> {
+        let [Some(from), Some(to)] = ends.map(|end| self.instance.coordinates(end)) else {
+            return Vec::new();
+        };
+        [from].into_iter().chain(self.bends.get(&edge).into_iter().flatten().copied()).chain([to]).collect()
+    }
+
+    /// Every road and existing cable, as one MultiLineString to draw beneath a plan. Empty unless it is of roads.
+    pub fn write_roads(&self, out: impl std::io::Write) -> std::io::Result<()> {
+        let mut lines: Vec<Vec<Position>> = Vec::new();
+        for (edge, ends) in self.edges() {
+            if self.stretch(edge).is_some_and(|stretch| !matches!(stretch.1, Role::Drop | Role::Link)) {
+                let course = self.course(edge, ends);
+                match lines.last_mut() {
+                    Some(line) if line.last() == course.first() => line.extend(course.into_iter().skip(1)),
+                    _ => lines.push(course),
+                }
+            }
+        }
+        Ok(serde_json::to_writer(
+            out,
+            &geojson::Geometry::new(geojson::GeometryValue::new_multi_line_string(lines)),
+        )?)
+    }
+}

@@ -1,0 +1,235 @@
+//! What one plan adds to another, and drops from it.
+
+use super::bill::{self, Item};
+use super::cover::Cover;
+use super::{decimal, to_centimetres};
+use crate::earth::{self, Position};
+use crate::gis::write::{self, Layer, Row};
+use crate::gis::{Dataset, Fields, Format, Purpose, Reader, Shape};
+use crate::{Budget, ImportError};
+use std::collections::{BTreeMap, HashSet};
+use std::io::{self, Write};
+use steiner::format::Amount;
+
+/// Two cables are the same where they run this close. Two surveys of one road differ by about as much.
+const SAME_METRES: f64 = 3.0;
+const TABLE_COLUMNS: &[&str] = &[
+    "class",
+    "metres_a",
+    "metres_b",
+    "added_metres",
+    "dropped_metres",
+    "cost_a",
+    "cost_b",
+    "added_cost",
+    "dropped_cost",
+    "cost_change",
+];
+
+/// A plan as its file has it.
+pub struct Drawing {
+    pub(super) cables: Vec<Row>,
+    sites: Vec<Row>,
+}
+
+impl Drawing {
+    /// Half a plan would mislead, so a feature that cannot be read fails it.
+    pub fn read(dataset: &Dataset, budget: &Budget) -> Result<Self, ImportError> {
+        let rows = |purpose: Purpose| {
+            let mut rows = Vec::new();
+            for feature in (Reader { crs: None, budget }).read(dataset, purpose)? {
+                let fault = |fault| {
+                    ImportError::in_file(dataset.file.name, format!("feature {}: {fault}", feature.number))
+                };
+                let Some(geometry) =
+                    feature.geometry.map_err(fault)?.filter(|geometry| purpose.takes(geometry.shape))
+                else {
+                    continue;
+                };
+                let mut fields = feature.attributes.fields();
+                for course in geometry.parts {
+                    budget.spend(
+                        fields.iter().map(|(name, value)| 150 + name.len() + value.get().len()).sum(),
+                    )?;
+                    rows.push(Row { course, fields: fields.clone() });
+                    // The first part bears it all.
+                    fields.remove("cost");
+                }
+            }
+            Ok::<_, ImportError>(rows)
+        };
+        let cables = rows(Purpose::Cables)?;
+        // A file of cables alone has no such layer.
+        let sites = rows(Purpose::Sites).or_else(|error| match Format::of(dataset.file.bytes) {
+            Some(Format::GeoJson) => Err(error),
+            _ => Ok(Vec::new()),
+        })?;
+        Ok(Self { cables, sites })
+    }
+
+    /// Of its drops, or of the rest. A drop may run beside a road without being that road.
+    pub(super) fn cover(&self, of_drops: bool) -> Cover {
+        Cover::new(
+            self.cables.iter().filter(|cable| is_drop(cable) == of_drops).map(|cable| &cable.course[..]),
+        )
+    }
+
+    fn served(&self) -> impl Iterator<Item = (String, &Row)> {
+        let is_served = |site: &&Row| {
+            site.fields.text(&["served", "connected"]).is_none_or(|text| text == "true" || text == "1")
+        };
+        self.sites
+            .iter()
+            .filter(is_served)
+            .filter_map(|site| Some((site.fields.text(&["site", "town", "id"])?, site)))
+    }
+}
+
+pub(super) fn is_drop(cable: &Row) -> bool {
+    bill::class(&cable.fields) == "drop"
+}
+
+/// For each of the two plans: all of it, and what the other has not.
+#[derive(Default)]
+struct Totals {
+    all: [Item; 2],
+    own: [Item; 2],
+}
+
+pub struct Comparison {
+    /// Each feature has a `change`: `added`, `dropped` or `kept`.
+    pub cables: Layer,
+    pub sites: Layer,
+    /// By class, with the total last.
+    pub table: Layer,
+}
+
+impl Comparison {
+    /// From `a` to `b`. A cable's cost is shared out by length among its parts.
+    pub fn new(a: &Drawing, b: &Drawing, budget: &Budget) -> Result<Self, ImportError> {
+        let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::<String, Totals>::new());
+        for (side, (plan, other, change)) in [(a, b, "dropped"), (b, a, "added")].into_iter().enumerate() {
+            let covers = [false, true].map(|of_drops| other.cover(of_drops));
+            for cable in &plan.cables {
+                let whole = Item { metres: earth::length(&cable.course), ..Item::of(&cable.fields) };
+                let totals = totals.entry(bill::class(&cable.fields)).or_default();
+                totals.all[side].add(&whole);
+                for part in covers[usize::from(is_drop(cable))].split(&cable.course, SAME_METRES)? {
+                    budget.spend(
+                        3 * cable
+                            .fields
+                            .iter()
+                            .map(|(name, value)| 100 + name.len() + value.get().len())
+                            .sum::<usize>(),
+                    )?;
+                    let share = share_of(&whole, &part.course);
+                    if !part.is_covered {
+                        totals.own[side].add(&share);
+                    }
+                    if !part.is_covered || side == 1 {
+                        let fields = cable
+                            .fields
+                            .clone()
+                            .with("metres", to_centimetres(share.metres))
+                            .with("cost", decimal(&share.cost));
+                        cables.push(Row {
+                            course: part.course,
+                            fields: fields.with("change", if part.is_covered { "kept" } else { change }),
+                        });
+                    }
+                }
+            }
+            let others: HashSet<_> = other.served().map(|(id, _)| id).collect();
+            for (id, Row { course, fields }) in
+                plan.served().filter(|(id, _)| side == 1 || !others.contains(id))
+            {
+                let fields =
+                    fields.clone().with("change", if others.contains(&id) { "kept" } else { change });
+                sites.push(Row { course: course.clone(), fields });
+            }
+        }
+        let mut totals = Vec::from_iter(totals);
+        if let forgone @ ([Some(_), _] | [_, Some(_)]) =
+            [a, b].map(|plan| bill::forgone(plan.sites.iter().map(|site| &site.fields)))
+        {
+            let all = forgone.map(|cost| Item { metres: 0.0, cost: cost.unwrap_or_default() });
+            totals.push(("revenue forgone".into(), Totals { all, ..Totals::default() }));
+        }
+        Ok(Self {
+            cables: Layer { name: "cables", shape: Some(Shape::Line), columns: &["change"], rows: cables },
+            sites: Layer { name: "sites", shape: Some(Shape::Point), columns: &["change"], rows: sites },
+            table: table(totals),
+        })
+    }
+
+    pub fn sites_that_are(&self, change: &str) -> Vec<String> {
+        let changed =
+            self.sites.rows.iter().filter(|site| site.fields.text(&["change"]).as_deref() == Some(change));
+        changed.filter_map(|site| site.fields.text(&["site", "town", "id"])).collect()
+    }
+
+    /// The table, and the ids of the sites that only one plan serves.
+    pub fn summary(&self) -> Fields {
+        let table: Vec<_> = self.table.rows.iter().map(|row| &row.fields).collect();
+        let summary = Fields::default().with("total", table.last()).with("table", table);
+        summary
+            .with("added_sites", self.sites_that_are("added"))
+            .with("dropped_sites", self.sites_that_are("dropped"))
+    }
+
+    pub fn write_geojson(&self, out: impl Write) -> io::Result<()> {
+        write::geojson(
+            &self.summary().with("name", "changes").with("geographic", true),
+            &[&self.cables, &self.sites],
+            out,
+        )
+    }
+
+    pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
+        write::geopackage(&[&self.cables, &self.sites, &self.table], true, out)
+    }
+}
+
+fn share_of(whole: &Item, course: &[Position]) -> Item {
+    let metres = earth::length(course);
+    if metres >= whole.metres - 1e-6 {
+        return whole.clone();
+    }
+    let cost = whole.cost.to_string();
+    let places = cost.split_once('.').map_or(0, |(_, decimals)| decimals.len()).max(2);
+    let cost = cost.parse::<f64>().unwrap_or(0.0) * metres / whole.metres;
+    Item { metres, cost: Amount::parse(&format!("{cost:.places$}")).unwrap_or_default() }
+}
+
+fn table(mut classes: Vec<(String, Totals)>) -> Layer {
+    let mut total = Totals::default();
+    for (_, class) in &classes {
+        total
+            .all
+            .iter_mut()
+            .chain(&mut total.own)
+            .zip(class.all.iter().chain(&class.own))
+            .for_each(|(sum, item)| sum.add(item));
+    }
+    classes.push(("total".into(), total));
+    let row = |(class, Totals { all: [a, b], own: [dropped, added] })| {
+        let (mut fields, items) = (Fields::default().with("class", class), [&a, &b, &added, &dropped]);
+        TABLE_COLUMNS[1..]
+            .iter()
+            .zip(items)
+            .for_each(|(name, item)| fields.set(name, to_centimetres(item.metres)));
+        TABLE_COLUMNS[5..].iter().zip(items).for_each(|(name, item)| fields.set(name, decimal(&item.cost)));
+        Row::plain(
+            fields.with(
+                "cost_change",
+                serde_json::value::RawValue::from_string(b.cost.change_from(&a.cost)).ok(),
+            ),
+        )
+    };
+    Layer {
+        name: "changes",
+        shape: None,
+        columns: TABLE_COLUMNS,
+        rows: classes.into_iter().map::<Row, _>(row).collect(),
+    }
+}

@@ -1,0 +1,206 @@
+//! An answer as a plan: layers for a GIS, a bill of materials, and what it changes from another.
+
+mod atlas;
+mod bill;
+mod compare;
+mod cover;
+mod runs;
+mod start;
+
+pub use atlas::Atlas;
+pub use bill::Bill;
+pub use compare::{Comparison, Drawing};
+
+use crate::earth;
+use crate::gis::write::{self, Layer, Row};
+use crate::gis::{Fields, Shape};
+use crate::legend::Finding;
+use api::{Answer, Decimal};
+use atlas::{Laid, Town};
+use std::collections::HashSet;
+use std::io::{self, Write};
+use steiner::format::Amount;
+
+/// QGIS takes a property called `id` for the feature's own, so a town's is called `town`, and a site's `site`.
+const ROUTE_COLUMNS: &[&str] = &["from", "to", "cost", "from_name", "to_name", "km"];
+const TOWN_COLUMNS: &[&str] = &["town", "name", "serve", "connected"];
+const CABLE_COLUMNS: &[&str] = &["kind", "class", "status", "metres", "cost"];
+const SITE_COLUMNS: &[&str] = &["kind", "site", "name", "served", "status", "revenue"];
+
+pub struct Plan {
+    /// The answer's name, status and costs.
+    head: Fields,
+    is_geographic: bool,
+    notes: Vec<String>,
+    pub cables: Layer,
+    pub sites: Layer,
+    pub report: Layer,
+    pub bill: Bill,
+}
+
+/// Whether a feature is one of a plan's.
+pub(crate) fn is_own(fields: &Fields) -> bool {
+    fields.text(&["kind"]).is_some_and(|kind| ["cable", "site", "town"].contains(&kind.as_str()))
+}
+
+/// Leaves of a plan's feature only what it had from its road or its site.
+pub(crate) fn strip_own(fields: &mut Fields) {
+    if is_own(fields) {
+        let own = ["kind", "class", "status", "metres", "cost", "served", "connected"];
+        own.into_iter().for_each(|name| fields.remove(name));
+    }
+}
+
+/// A feature's own attributes go after ours. One that would clash with those gets a prefix.
+fn with_attributes(mut fields: Fields, attributes: &Fields, ours: &[&str], prefix: &str) -> Fields {
+    for (name, value) in attributes.iter() {
+        match ours.iter().chain(&["id", "fid", "geom"]).any(|ours| ours.eq_ignore_ascii_case(name)) {
+            true => fields.set(&format!("{prefix}_{name}"), value),
+            false => fields.set(name, value),
+        }
+    }
+    fields
+}
+
+fn decimal(amount: &Amount) -> Option<Decimal> {
+    amount.to_string().parse().ok()
+}
+
+fn to_centimetres(metres: f64) -> f64 {
+    (metres * 100.0).round() / 100.0 + 0.0
+}
+
+pub(crate) fn report_layer(findings: &[Finding]) -> Layer {
+    let row = |Finding { kind, feature, detail, at }: &Finding| Row {
+        course: at.iter().copied().collect(),
+        fields: Fields::default().with("finding", kind).with("feature", feature).with("detail", detail),
+    };
+    let rows = findings.iter().map(row).collect();
+    Layer { name: "report", shape: Some(Shape::Point), columns: &["finding", "feature", "detail"], rows }
+}
+
+impl Atlas {
+    pub fn plan(&self, answer: &Answer) -> Plan {
+        let laid = self.find(answer.edges.as_deref().unwrap_or_default());
+        let ((cable_columns, cables), (site_columns, sites)) = match self.is_of_roads() {
+            true => (
+                (CABLE_COLUMNS, runs::merge(self, &laid)),
+                (SITE_COLUMNS, self.site_rows(&laid, answer.edges.is_some())),
+            ),
+            false => (
+                (ROUTE_COLUMNS, laid.iter().map(|laid| self.route_row(laid)).collect()),
+                (TOWN_COLUMNS, self.town_rows(&laid)),
+            ),
+        };
+        let head = Fields::default()
+            .with("name", &answer.name)
+            .with("status", answer.status)
+            .with("cost", &answer.cost);
+        Plan {
+            head: head.with("lower_bound", &answer.lower_bound).with("rounded", &answer.rounded),
+            is_geographic: self.is_geographic,
+            notes: self.notes().to_vec(),
+            bill: Bill::of(&cables, &sites),
+            cables: Layer { name: "cables", shape: Some(Shape::Line), columns: cable_columns, rows: cables },
+            sites: Layer { name: "sites", shape: Some(Shape::Point), columns: site_columns, rows: sites },
+            report: report_layer(&self.findings),
+        }
+    }
+
+    fn route_row(&self, laid: &Laid) -> Row {
+        let town =
+            |vertex| self.towns.get(&vertex).cloned().unwrap_or_else(|| Town::numbered("junction", vertex));
+        let ([from, to], course) = (laid.ends.map(town), self.course(laid.edge, laid.ends));
+        let km = course.windows(2).map(|leg| earth::kilometres(leg[0], leg[1])).sum::<f64>();
+        let km = (self.is_geographic && !course.is_empty()).then(|| (km * 1e3).round() / 1e3);
+        let fields = Fields::default()
+            .with("kind", "cable")
+            .with("from", from.id)
+            .with("to", to.id)
+            .with("cost", decimal(&laid.cost));
+        Row { course, fields: fields.with("from_name", from.name).with("to_name", to.name).with("km", km) }
+    }
+
+    fn town_rows(&self, laid: &[Laid]) -> Vec<Row> {
+        let connected: HashSet<u32> = laid.iter().flat_map(|laid| laid.ends).collect();
+        let row = |(vertex, Town { id, name, serve }): (&u32, &Town)| {
+            let fields = Fields::default()
+                .with("kind", "town")
+                .with("town", id)
+                .with("name", name)
+                .with("serve", serve);
+            let course = self.instance.coordinates(*vertex).into_iter().collect();
+            Row { course, fields: fields.with("connected", connected.contains(vertex)) }
+        };
+        self.towns.iter().map(row).collect()
+    }
+
+    fn site_rows(&self, laid: &[Laid], has_tree: bool) -> Vec<Row> {
+        let forgone = laid.iter().filter(|laid| self.forgone.contains(&laid.edge));
+        let forgone: HashSet<u32> = forgone.map(|laid| laid.ends[0]).collect();
+        let row = |site: &crate::legend::Site| {
+            let status = match site.vertex {
+                None => "left_out",
+                Some(_) if !has_tree => "unplanned",
+                Some(vertex) if forgone.contains(&vertex) => bill::DOES_NOT_PAY,
+                Some(_) => "served",
+            };
+            let fields =
+                Fields::default().with("kind", "site").with("site", &site.id).with("name", &site.name);
+            let fields = fields
+                .with("served", status == "served")
+                .with("status", status)
+                .with("revenue", &site.revenue);
+            Row {
+                course: vec![site.at],
+                fields: with_attributes(fields, &site.attributes.fields(), SITE_COLUMNS, "site"),
+            }
+        };
+        self.sites.iter().map(row).collect()
+    }
+}
+
+impl Plan {
+    fn geojson(&self, head: Fields, layers: &[&Layer], out: impl Write) -> io::Result<()> {
+        let bill: Vec<_> = self.bill.layer().rows.into_iter().map(|row| row.fields).collect();
+        write::geojson(
+            &head.with("geographic", self.is_geographic).with("notes", &self.notes).with("bill", bill),
+            layers,
+            out,
+        )
+    }
+
+    /// Its cables and its sites in one collection. What has no coordinates has a null geometry.
+    pub fn write_geojson(&self, out: impl Write) -> io::Result<()> {
+        self.geojson(self.head.clone(), &[&self.cables, &self.sites], out)
+    }
+
+    /// One of its layers alone.
+    pub fn write_layer(&self, layer: &Layer, out: impl Write) -> io::Result<()> {
+        self.geojson(self.head.clone().with("name", layer.name), &[layer], out)
+    }
+
+    pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
+        let facts = self.head.iter().map(|(name, value)| (name, Fields::plain(value)));
+        let facts = facts.chain(self.notes.iter().map(|note| ("note", note.clone())));
+        let rows =
+            facts.map(|(name, value)| Row::plain(Fields::default().with("about", name).with("value", value)));
+        let about = Layer { name: "about", shape: None, columns: &["about", "value"], rows: rows.collect() };
+        write::geopackage(
+            &[&self.cables, &self.sites, &self.report, &self.bill.layer(), &about],
+            self.is_geographic,
+            out,
+        )
+    }
+
+    /// One row a cable. Between towns, the first three columns are those of a routes file.
+    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
+        let row = |row: &Row| {
+            let mut fields = row.fields.clone();
+            fields.remove("kind");
+            Row::plain(fields)
+        };
+        let columns = self.cables.columns.strip_prefix(&["kind"]).unwrap_or(self.cables.columns);
+        write::csv(&Layer { rows: self.cables.rows.iter().map(row).collect(), columns, ..self.cables }, out)
+    }
+}

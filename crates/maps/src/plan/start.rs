@@ -1,0 +1,58 @@
+//! An earlier plan as a starting tree. Vertex numbers change with the roads, so it is matched by place.
+
+use super::compare::Drawing;
+use super::{Atlas, bill};
+use crate::ImportError;
+use crate::earth;
+use crate::legend::Role;
+use std::collections::HashSet;
+
+/// The first is for roads that have not moved, where the second would also take in their neighbours.
+const BESIDE_METRES: [f64; 2] = [0.2, 5.0];
+const ENOUGH_SHARE: f64 = 0.9;
+
+impl Atlas {
+    /// The ends of the edges that lie along a plan's cables. They need not be a tree.
+    pub fn edges_along(&self, plan: &Drawing) -> Result<Vec<[u32; 2]>, ImportError> {
+        if !self.is_geographic {
+            return Err(ImportError(
+                "a plan can only start an instance that was imported, with its places".into(),
+            ));
+        }
+        let covers = [false, true].map(|of_drops| plan.cover(of_drops));
+        let wanted: f64 = plan.cables.iter().map(|cable| bill::Item::of(&cable.fields).metres).sum();
+        let mut edges = Vec::new();
+        for beside in BESIDE_METRES {
+            let (mut found, mut leaves) = (0.0, HashSet::new());
+            edges.clear();
+            for (edge, ends) in self.edges() {
+                let role = self.stretch(edge).map(|stretch| stretch.1);
+                if role.is_none() && self.is_of_roads() {
+                    continue;
+                }
+                let is_drop = matches!(role, Some(Role::Drop | Role::ExistingDrop));
+                let parts = covers[usize::from(is_drop)].split(&self.course(edge, ends), beside)?;
+                if !parts.iter().any(|part| part.is_covered) {
+                    continue;
+                }
+                let metres = |is_covered| {
+                    parts
+                        .iter()
+                        .filter(|part| part.is_covered == is_covered)
+                        .map(|part| earth::length(&part.course))
+                        .sum::<f64>()
+                };
+                // A second drop would lead cable through a leaf.
+                let is_leaf = self.instance.tolls().between(ends[0], ends[1]) > 0;
+                if metres(true) > metres(false) && (!is_leaf || leaves.insert(ends[0])) {
+                    found += metres(true);
+                    edges.push(ends);
+                }
+            }
+            if found >= ENOUGH_SHARE * wanted {
+                break;
+            }
+        }
+        Ok(edges)
+    }
+}

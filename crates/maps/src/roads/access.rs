@@ -1,0 +1,238 @@
+//! Where each site can be served from: by a drop from a road, or by cable that comes within reach.
+
+use super::Rules;
+use super::avoid::Areas;
+use super::report::{Kind, Report};
+use super::sites::Site;
+use super::streets::{Piece, Segment, Spot, Streets};
+use crate::earth::{self, Plane, Position};
+use crate::join::{Crowded, TOUCH_METRES};
+use crate::legend::Role;
+use crate::{Budget, ImportError};
+use geo::line_intersection::line_intersection;
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+
+/// No drop is this much longer than a site's shortest, or the plan would leave the roads for the fields.
+pub const SPARE_METRES: f64 = 100.0;
+const FIRST_SEARCH_METRES: f64 = 50.0;
+/// Each is held against every segment nearby.
+const MOST_CANDIDATES: usize = 60;
+/// An existing drop is a site's own if it ends this near.
+const OWN_METRES: f64 = 1.0;
+const BYTES_PER_TAP: usize = 500;
+
+/// Nodes of the streets, each once. None, for a site that is no part of the problem.
+pub enum Access {
+    Drops(Vec<usize>),
+    Reach(Vec<usize>),
+}
+
+impl Access {
+    pub fn nodes(&self) -> &[usize] {
+        let (Self::Drops(nodes) | Self::Reach(nodes)) = self;
+        nodes
+    }
+}
+
+pub fn find(
+    sites: &[Site],
+    streets: &mut Streets,
+    areas: &Areas,
+    rules: Rules,
+    budget: &Budget,
+    report: &mut Report,
+) -> Result<Vec<Access>, ImportError> {
+    let most = rules.longest_drop.max(rules.reach.unwrap_or(0.0));
+    let mut wanted = Vec::new();
+    for site in sites.iter().filter(|site| site.serve) {
+        let nearest = |metres| Ok(streets.feet(site.at, metres, |_| true)?.first().map(|foot| foot.0.piece));
+        wanted.extend(widening(most, nearest)?);
+    }
+    streets.keep_mainland(&wanted, report);
+    let mut found = Vec::new();
+    for site in sites {
+        let access = match rules.reach {
+            _ if !site.serve => Access::Drops(Vec::new()),
+            Some(reach) if !spans(streets, site.at, reach)?.is_empty() => {
+                Access::Reach(rim(streets, site.at, reach)?)
+            }
+            _ => Access::Drops(drops(site, streets, areas, rules, report)?),
+        };
+        budget.spend(BYTES_PER_TAP * access.nodes().len())?;
+        found.push(access);
+    }
+    if let Some(reach) = rules.reach {
+        add_insides(sites, &mut found, streets, reach, budget)?;
+    }
+    for Access::Drops(nodes) | Access::Reach(nodes) in &mut found {
+        nodes.sort_unstable();
+        nodes.dedup();
+    }
+    Ok(found)
+}
+
+/// Looks ever further, since most of what is sought is near.
+fn widening<T>(
+    most: f64,
+    mut look: impl FnMut(f64) -> Result<Option<T>, Crowded>,
+) -> Result<Option<T>, Crowded> {
+    let mut metres = FIRST_SEARCH_METRES;
+    loop {
+        match look(metres.min(most))? {
+            None if metres < most => metres *= 2.0,
+            found => return Ok(found),
+        }
+    }
+}
+
+fn drops(
+    site: &Site,
+    streets: &mut Streets,
+    areas: &Areas,
+    rules: Rules,
+    report: &mut Report,
+) -> Result<Vec<usize>, Crowded> {
+    let within =
+        |metres: f64| candidates(streets, areas, site.at, metres.min(rules.longest_drop), rules.drops);
+    let shortest = widening(rules.longest_drop, |metres| Ok(within(metres)?.first().map(|foot| foot.1)))?;
+    let mut feet = shortest.map_or(Ok(Vec::new()), |metres| within(metres + SPARE_METRES))?;
+    let own =
+        streets.feet(site.at, OWN_METRES, |piece| streets.ways[piece.way].role == Role::ExistingDrop)?;
+    let name = format!("site {}", site.id);
+    match shortest.filter(|_| own.is_empty()) {
+        None if own.is_empty() => {
+            let detail = format!(
+                "no drop of up to {} m leads from {} to a usable road",
+                rules.longest_drop, site.name
+            );
+            report.add(Kind::Unreachable, &name, detail, Some(site.at));
+        }
+        Some(metres) if metres > rules.reach.unwrap_or(2.0 * SPARE_METRES) => {
+            report.add(Kind::LongDrop, &name, format!("its shortest drop is {metres:.0} m"), Some(site.at));
+        }
+        _ => {}
+    }
+    feet.extend(own);
+    Ok(feet.into_iter().map(|(spot, _)| streets.cut(spot)).collect())
+}
+
+/// The nearest few roads, and as many existing cables, that a straight drop can lead to. Nearest first.
+fn candidates(
+    streets: &Streets,
+    areas: &Areas,
+    at: Position,
+    metres: f64,
+    few: usize,
+) -> Result<Vec<(Spot, f64)>, Crowded> {
+    let way = |piece: &Piece| &streets.ways[piece.way];
+    let is_on_ground = |piece: &Piece| way(piece).level == 0 && way(piece).role != Role::ExistingDrop;
+    let mut roads = streets.segments(at, metres)?;
+    roads.retain(|&(piece, _)| {
+        is_on_ground(&streets.pieces[piece]) && way(&streets.pieces[piece]).role == Role::Road
+    });
+    let (mut chosen, mut counts, mut passed) = (Vec::new(), [0; 2], HashSet::new());
+    for (spot, metres) in streets.feet(at, metres, is_on_ground)?.into_iter().take(MOST_CANDIDATES) {
+        let piece = &streets.pieces[spot.piece];
+        // A road that only leads on from a nearer one is not another road.
+        let is_sequel = streets.end_at(spot).is_some_and(|end| passed.contains(&end));
+        passed.extend(piece.ends);
+        let count = &mut counts[usize::from(way(piece).role == Role::Road)];
+        if is_sequel || *count == few || areas.blocks([at, spot.at])? {
+            continue;
+        }
+        // It stops short at both ends, where it may touch a road.
+        let [from, to] =
+            [TOUCH_METRES, metres - TOUCH_METRES].map(|along| earth::between([at, spot.at], along / metres));
+        let crosses = |&segment: &_| {
+            let [one, other] = streets.ends(segment);
+            line_intersection(geo::Line::new(from, to), geo::Line::new(one, other)).is_some()
+        };
+        if *count == 0 || metres <= 2.0 * TOUCH_METRES || !roads.iter().any(crosses) {
+            *count += 1;
+            chosen.push((spot, metres));
+        }
+    }
+    Ok(chosen)
+}
+
+/// Each segment that comes within reach, and the shares of it where its line enters and leaves the circle.
+fn spans(
+    streets: &Streets,
+    centre: Position,
+    reach: f64,
+) -> Result<Vec<(Segment, RangeInclusive<f64>)>, Crowded> {
+    let plane = Plane::at(centre);
+    let span = |segment: Segment| {
+        let [from, to] = streets.ends(segment).map(|end| plane.flat(end));
+        let (step, dot) = (to - from, |one: geo::Coord, other: geo::Coord| one.x * other.x + one.y * other.y);
+        let middle = -dot(from, step) / dot(step, step);
+        let half = (middle * middle - (dot(from, from) - reach * reach) / dot(step, step)).sqrt();
+        let is_trunk = streets.ways[streets.pieces[segment.0].way].role != Role::ExistingDrop;
+        (is_trunk && middle - half <= 1.0 && middle + half >= 0.0)
+            .then_some((segment, middle - half..=middle + half))
+    };
+    Ok(streets.segments(centre, reach)?.into_iter().filter_map(span).collect())
+}
+
+/// Cuts the roads where they come within reach. Cable from outside passes one of these nodes, and need go no further.
+fn rim(streets: &mut Streets, centre: Position, reach: f64) -> Result<Vec<usize>, Crowded> {
+    let mut nodes = Vec::new();
+    for (segment, span) in spans(streets, centre, reach)? {
+        for share in
+            [*span.start(), *span.end()].into_iter().filter(|share| (-1e-9..=1.0 + 1e-9).contains(share))
+        {
+            nodes.push(streets.cut(streets.spot(segment, share.clamp(0.0, 1.0))));
+        }
+    }
+    // Cable may also come in by a link.
+    let plane = Plane::at(centre);
+    let is_inside = |node: usize| {
+        let flat = plane.flat(streets.nodes[node]);
+        flat.x.hypot(flat.y) <= reach
+    };
+    let crossing = streets.links.iter().filter(|link| is_inside(link[0]) != is_inside(link[1]));
+    nodes.extend(crossing.flatten().filter(|&&node| is_inside(node)));
+    Ok(nodes)
+}
+
+/// A plan that lies wholly within reach of a site never meets its rim. Unless some site that must be served is too far
+/// away for that, every node inside serves it too.
+fn add_insides(
+    sites: &[Site],
+    found: &mut [Access],
+    streets: &Streets,
+    reach: f64,
+    budget: &Budget,
+) -> Result<(), ImportError> {
+    let is_required = |&site: &usize| sites[site].revenue.is_none() && !found[site].nodes().is_empty();
+    let required: Vec<_> = (0..sites.len()).filter(is_required).collect();
+    let apart = |one: usize, other: usize| earth::metres(sites[one].at, sites[other].at);
+    let farthest = |&from: &usize| required.iter().copied().max_by_key(|&site| apart(from, site) as u64);
+    // Two that are far from each other, and how far from each a plan must come.
+    let outposts = std::iter::successors(required.first().copied(), farthest).skip(1).take(2);
+    let radius = |site: usize| {
+        found[site]
+            .nodes()
+            .iter()
+            .map(|&node| earth::metres(sites[site].at, streets.nodes[node]))
+            .fold(reach, f64::max)
+    };
+    let outposts: Vec<_> = outposts.map(|site| (site, radius(site))).collect();
+    for (site, access) in found.iter_mut().enumerate() {
+        let is_left =
+            outposts.iter().any(|&(outpost, radius)| apart(site, outpost) > 1.01 * (reach + radius));
+        let Access::Reach(nodes) = access else { continue };
+        if is_left && !nodes.is_empty() {
+            continue;
+        }
+        for (segment, span) in spans(streets, sites[site].at, reach)? {
+            let [from, to] =
+                [span.start(), span.end()].map(|share| streets.spot(segment, share.clamp(0.0, 1.0)).along);
+            let before = nodes.len();
+            nodes.extend(streets.stops(segment.0, from..=to).map(|(node, _)| node));
+            budget.spend(BYTES_PER_TAP * (nodes.len() - before))?;
+        }
+    }
+    Ok(())
+}
