@@ -28,11 +28,12 @@ of the code at the time. Where it names a commit, that is where to find a versio
 
 | The solver | |
 |---|---|
-| [presolve-ablation](presolve-ablation.md) | What each reduction buys, and the order that they run in |
+| [scheduler](scheduler.md) | Effort follows measured progress, and no choice of method is final |
+| [presolve-ablation](presolve-ablation.md) | What each reduction buys |
 | [first-tree](first-tree.md) | A good tree in the first tenth of the time |
 | [presolve-threads](presolve-threads.md) | What presolve shares among threads, and what stays serial |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
-| [exact-methods](exact-methods.md) | Which dynamic program or LP gets a piece, and what each buys on `pace` |
+| [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |
 | [separators](separators.md) | Coupled districts cost the sum of their searches, and small sides shrink to their optima |
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |

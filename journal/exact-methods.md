@@ -1,16 +1,10 @@
-# Which exact method, and for how long
+# The exact methods, and what each buys
 
 **Problem.** `pace` mixes grids with ten terminals, group problems with huge costs, rectilinear trees with a thousand
 terminals and graphs built to defeat LPs. No one method suits them all, and nothing may key on a name or a size.
 
-**Decision.** Each method gets a budget in counted work, in proportion to what the next one would cost (`exact/mod.rs`).
-
-1. With at most 64 terminals in a sparse graph, the pruned dynamic program, before the dearer reductions.
-   In a dense graph with about ten, the plain one.
-2. After the reductions, a very short try of the two programs that need no bound: all sets of terminals, or the width.
-3. The [cut LP](cut-lp.md), if the graph is sparse or spread out like a map, and a search of eight times the root's work.
-4. A long try of the programs of step 2, since the alternative is an exponential search.
-5. The fleet's search, with the LP on those same graphs and the flow bound on the others.
+**Decision.** Keep four: the [cut LP](cut-lp.md) with a search, a pruned program over sets of terminals, the plain one, and a
+program over a tree decomposition. They once ran in a fixed order with fixed budgets. Now they [race](scheduler.md).
 
 ## What each buys
 
@@ -31,7 +25,6 @@ SCIP-Jack's times are from the suite's table, on another machine.
 | SCIP-Jack | 190 | 0.577 s |
 
 Differences under 0.01 s are noise. At 60 s a file it is 200 and 0.11 s, against 191 and 0.66 s.
-The three programs have no rule in the checker, so `--verify` does without them.
 
 ## Few terminals
 
@@ -40,8 +33,8 @@ ascent, in which each terminal's share of the costs is paid by the farthest vert
 
 - It first ran after the reductions, and bought almost nothing: on the grids they had already spent 3 s. Run before them, it
   takes track1-151 from 3.0 s to 0.11 s.
-- A failure must be cheap. The work for each size of set rises and then levels off, so the program stops as soon as
-  that level, carried forward, exceeds the budget.
+- A failure must be cheap. The work for each size of set rises and then levels off, and that level, carried forward,
+  is the program's forecast.
 - With up to 129 terminals it sometimes won (track2-161, 80 terminals, 1.8 s) but more often lost 1 to 3 s. So it stops at 64.
 - On dense graphs it took up to 500 MB and failed, where the flow bound needs under a second.
 - A second try on what the LP had left (7fe044e) bought nothing: 0.124 s with it and 0.119 s without, on 119 files.
@@ -62,8 +55,8 @@ The order is by least fill, and the decompositions in PACE's files are not read.
 ## Dense maps
 
 The LP was first used only below 2.9 edges a vertex. A geometric graph with 6 then stayed 0.17% from proof after 30 s. What
-makes the LP good is that cuts are local, not that edges are few. So it is also used when crossing the graph takes many
-more edges than in a random graph. That file now takes 0.4 s.
+makes the LP good is that cuts are local, not that edges are few. With the LP that file takes 0.4 s. It was the first sign that
+such rules were wrong in kind.
 
 ## Checks
 

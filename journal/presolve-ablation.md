@@ -1,4 +1,4 @@
-# What each reduction buys, and the order that they run in
+# What each reduction buys
 
 **Problem.** The first presolve had the classic tests: degree, bottleneck distance, short links, reduced costs and
 cut vertices. It left about 14,000 vertices of a `fibre` network, and none of 13 was proved in 2 s. Dual ascent was
@@ -36,20 +36,17 @@ The last two bought nothing and were removed; 2fb61b3 still has them. `root-boun
 comes straight after it. It stays because dense graphs get no LP, and it is what finds a good tree and a first bound
 for a run that is stopped early.
 
-## The order
+## The passes
 
-Each stage repeats while a step removes enough edges (`reduce/schedule.rs`).
+[The scheduler](scheduler.md) chooses which pass comes next. What each pass does was settled here.
 
-- **No bounds at first.** Four dual ascents with local search took about 0.3 s a round on 25,000 edges.
+- **No bounds in the first passes.** Four dual ascents with local search took about 0.3 s a round on 25,000 edges.
 - **Short extensions before long ones.** Every replaced vertex brings the rest within fewer hops, so the first
   passes look at 8 neighbours and one step. Wider or deeper first passes were no better.
 - **Skimming.** For every 200 tests in a row that fail, a sweep skips one more item between two that it tries, and a
   success resets that. PACE track2-079, where no extension ever succeeds, went from 9.0 to 4.5 s.
-- **The LP early.** Leaving the deep stage when a step removes under 20% rather than 2%, with two roots rather than
-  four, took 22 `fibre` files from 1.36 s to 1.13 s. Every other threshold and width that was tried made no difference
-  beyond the noise. A second sweep on the same distances was no better either.
-- **But no early end.** A piece that the LP does not close goes back to the deep stage for as long as that removes 2%,
-  since the search that follows may take exponential time.
+- **Two roots, not four**, and the LP soon after: 22 `fibre` files went from 1.36 s to 1.13 s. Every other width that was
+  tried made no difference beyond the noise. A second sweep on the same distances was no better either.
 
 The first tree and the use of threads have pages of their own: [first-tree.md](first-tree.md) and
 [presolve-threads.md](presolve-threads.md).

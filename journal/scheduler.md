@@ -1,0 +1,61 @@
+# Effort follows measured progress
+
+**Problem.** Round 1 chose once. Fixed budgets went to the dynamic programs, thresholds on a part's shape picked one bound, and
+nothing was looked at again. On the families that it was tuned on, that was fast. On a map with one small flat-rate district it
+fell off cliffs: 17 of the 30 `tariffs` files were proved in a minute. Three findings showed that the choices were at fault, and not the methods.
+
+- `lease` maps that were unproved in ten minutes took 1 to 22 s with the star bound forced.
+- track2-052 was unproved in 600 s, and took 0.25 s with a larger budget for one dynamic program.
+- On the 2R files, 90% of the time went to a reduction that removed nothing.
+
+More thresholds would only have moved the cliffs.
+
+## The design
+
+Every method can be stopped and continued, and counts its work in one unit, about a nanosecond (`effort.rs`). No clock is
+read, so one thread repeats itself. Each method forecasts the work that it needs to *finish the piece*, and the least forecast gets the next turn.
+
+| Method | Its forecast |
+|---|---|
+| A reduction | Its work, over the share of the edges that it is expected to remove. It finds something new only where the piece has changed since it last ran |
+| A dynamic program | Its work so far, carried forward over what is left |
+| Regions | The cases that are left, at the mean work of those that are solved |
+| A search at its root | Twice its work so far, times how far its gap trails the best bound's |
+| A search below its root | An estimate of its tree, believed up to 12 times its work so far |
+
+Two rules bound the loss from a wrong forecast. A turn is an eighth of the forecast, and at most doubles the method's work. And no
+forecast counts for less than half the work already done, so a method that is always nearly finished lets the others in.
+
+A change to the graph ends the race, so a reduction is also charged with the roots that would have to be solved again.
+The next race remembers the last one's forecasts, by less the more the graph has shrunk.
+
+**Below the root** the leading bound is doubted each time its work has grown fourfold (`branch/cursor.rs`). The other bounds get a
+subtree that the leader has searched, and must finish it in half the work. Presolve gets an open subtree, since the decisions may have
+opened a separator. A winner climbs one level, then two, then four. This costs about a tenth of the work when nothing wins.
+
+## Comparing bounds
+
+This was the hard part. A tree's size is known only to within several orders of magnitude, so two bounds' estimates cannot be compared.
+
+| Tried | What happened |
+|---|---|
+| The smallest gap at the root wins | Wrong on `lease`. The cut LP has the smaller gap, and the star bound's nodes are hundreds of times cheaper |
+| The smallest estimated tree wins | The estimates' errors came between the bounds. A weak bound's first dive looked short, and the cover bound took `blocks` and `towers`, where it is hopeless |
+| **One estimate serves all.** The logarithm of a tree's size goes by the gap at its root, at one rate. Only the gaps and the work of a node differ, and both are soon known | Kept (`race/prospect.rs`). A dual ascent is always run, so that a bound that does not suit the graph has something to lose to |
+| A trial on a finished subtree | Kept, below the root. It needs no estimate, but comes only after the search has begun |
+
+## Wrong guesses
+
+- **Handing over early.** A search that looked long went to the workers before its first dive had ended. track2-052 and -070 then lost
+  the dynamic program that would have finished in a moment.
+- **The program over subsets forecast its present level.** Its work for each size of set first grows fast, so it won turns that it
+  could not use. The forecast now carries that growth forward.
+- **Believing estimates up to 32 or 128 times the work done.** Every method with an honest, small forecast then ran to that limit
+  beside a search that was nearly finished. With 12, a wrong guess costs less.
+- **Judging a new root by an inherited bound.** After a small reduction the cut LP starts again, far below the bound that it had itself
+  just shown. On one relabelling of fnl4461fst it was taken for a thousand times weaker than the best, and got no turn for 150 s. The race now
+  remembers how near each bound came, and that file takes 60 s.
+- **Presolving what the LP has left of a node**, and not only what the decisions have left. On the files where restarts matter, the LP had
+  ruled out only 2% to 9% of the edges, and nothing was won.
+- **Rounding bounds to the costs that an optimum can have.** In `blocks` a drop costs 1,000 and a street 400, so trees whose premises are
+  leaves are 400 apart and not 200. But presolve leaves a few premises that cannot be shown to be leaves, and one is enough to spoil it.
