@@ -68,6 +68,11 @@
 | A peer that held a stopped job's ledgers without their plan, of which every copy was lost, threw away the ledgers of a lesser plan that the others kept, and asked for them again for ever | sim: seeds 10018644 and 10223977 (`progress_kept`) | A greater plan is waited for only while a neighbour offers it |
 | Two jobs that had to run apart after a death used one thread of that peer between them, for as long as both ran. The waiting job's queued work counted as enough for the free threads, and blocked the running job too | sim: seeds 10111742 and 10417950 (`recovery`) | The job whose turn it is fills the peer, and its workers stop together |
 | `gridwise recover` never ended in a fleet with one founding lost and another well. The gateway answered its proposal with a rival for the second alone, and installed that first, which made the recovery begin again: 63 times | sim: seed 10318968 (`no_subtree_lost`) | A recovery goes on when a rival leaves it fewer epochs to take over from |
-| Peers whose disks were full from their first boot were made founders. A restart gave them new identities, so the quorum was gone with no disk lost | sim: seed 10417066 (`no_subtree_lost`) | A peer whose disk refuses its identity says so in the roster, and founders are chosen among the others. One that is chosen before that news arrives can still be missed, and then it takes `gridwise recover` |
+| Peers whose identities were not yet on their disks were made founders. A restart gave them new ones, so the quorum was gone with no disk lost. The first fix covered only disks that were known to be full, and its test passed without it | sim: seed 10417066 at 4015327, then 21027204, 21243078, 21252636, 21266155, 21512809, 21596776 and 21919957 (`no_subtree_lost`) | [Founders are those that answer a ping](keepers.md). sim: `a_peer_whose_identity_never_reached_its_disk_is_not_missed_after_a_blackout` |
 | Five tests of proof fragments were wrong once presolve proved their hypercube: three failed, and two passed without a fragment to lose | End to end: `certificates`, `saves` | The same graph, with presolve and the stronger bounds off, so that it is searched as before: 757 nodes against 834 |
 | The checker rejected a right answer. The LP drops an edge between two leaves at once, and presolve deleted it, but the checker applied leaves only with a dual, and none had been noted | The solver's fuzzer: seed 753214, 1 run in 102,000 | Leaves are noted with an empty dual that names the root |
+| Only the founding peer's tickets carried the first keepers. After a blackout that came before any disk had the founding, a job with another peer's ticket was refused for good | sim: seeds 21297767 and 21575012 (`no_subtree_lost`) | A peer's tickets carry them until its own disk has the founding. sim: `a_ticket_from_any_peer_outlives_a_blackout_that_comes_before_the_founding_is_on_a_disk` |
+| A restarted peer that got a neighbour's plan before it had read its own ledgers wrote a blank checkpoint over them. If the job stopped just then, it took the old read for what its disk held, and never mended it | sim: seeds 21654731 and 21776684 (`progress_kept`) | No checkpoint until the read is back. sim: `a_restarted_peer_reads_its_ledgers_before_it_writes_over_them` |
+| A job's first claim was dropped if it overtook the news of the job, so one ticket at two peers still made two roots: in 3%, 6% and 44% of about 190 simulated trials each, with 3, 6 and 20 peers a site | sim: `a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root`, when a change reshuffled its runs | The claim is asked for again, and whoever sees a dispute tells the loser. That leaves 0%, 1% and 9%, which repeat a few nodes |
+| A wiped site's second gateway fetched the history from abroad until the first had said that it was refilling, so a third of it crossed twice | sim: `catching_up_costs_what_is_missing`, when a change reshuffled its runs | It gives the first time to say so |
+| The lab recorded a kill once the process had gone, which on a busy disk is up to 10 s after the signal. The peer seemed to fall silent, and its recovery seemed shorter | lab: `tessera-900-batch`, in every run | [It records the signal](overload.md#traces-that-fell-silent) |

@@ -40,8 +40,16 @@ after each blackout. This is the limit that rule 9 states.
 for as long as dropping it would not let the fleet survive one more loss. A silent site likewise, and it then keeps a tenth of its weight, which
 tips the balance if it returns just as another is lost.
 
-**Founding.** A peer that knows of no keepers founds a fleet at its first ticket, with no round trip, and tickets name that founding. Wiped peers
+**Founding.** A peer that knows of no keepers founds a fleet at its first ticket, and tickets name that founding. Wiped peers
 that are cut off may well found a rival. It takes new jobs, but cannot answer for the old ones. When the two meet, one epoch takes over both.
+
+The founders are those that answer a ping, which a peer does only once its identity is on its disk. That costs a fleet's first ticket one
+round trip, or 1.5 s if a candidate has just died. Two cheaper ways lost:
+
+| Founders from | Why not |
+|---|---|
+| The roster, without peers whose disks have refused a write (79250f9) | The roster names a peer before its first sync has ended. In 7 of 1,000,000 seeds founders restarted under new identities, and the fleet refused for good with no disk lost |
+| The roster, with every peer unfit until that sync | Roles change twice at each start. `a_calm_fleet_never_doubts_a_live_peer` and two tests of pace failed. It was not committed |
 
 **Who.** The first gateway of each site pings the keepers, since the roster takes 7 s to doubt a peer and a replacement should be done in 3.
 In a large site the keepers are leaves: they were the gateways and relays, which one fault can take together.
