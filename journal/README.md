@@ -59,6 +59,8 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | The peer and its users | |
 |---|---|
 | [transport](transport.md) | A QUIC stream for each message |
+| [credentials](credentials.md) | Credentials are signed, so that no peer keeps a list of users |
+| [revocations](revocations.md) | No news overtakes a revocation |
 | [store](store.md) | One file a key, against an embedded database |
 | [joining-lines](joining-lines.md) | Where drawn routes meet, and what a piece of one costs |
 | [saved-runs](saved-runs.md) | A local solve is always saved, and continued only on request |

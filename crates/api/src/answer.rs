@@ -9,6 +9,9 @@ use utoipa::ToSchema;
 pub struct Answer {
     pub job: String,
     pub name: String,
+    /// The user who submitted it to a fleet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
     pub status: Status,
     /// Null until a solution is acknowledged.
     pub cost: Option<Decimal>,
@@ -120,6 +123,7 @@ pub struct JobList {
 pub struct JobEntry {
     pub job: String,
     pub name: String,
+    pub owner: Option<String>,
     pub priority: i8,
     /// The stopped job that this one carries on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]

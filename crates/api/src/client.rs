@@ -4,7 +4,7 @@
 use crate::connection::{Call, Connections};
 use crate::{
     Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters,
-    Recovery, ResumeParameters, SubmitParameters, Ticket, Upload,
+    Recovery, ResumeParameters, Revoked, SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -64,7 +64,8 @@ impl Client {
         }
         let expected = Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
         let target = format!("/v1/jobs?{}", query(&parameters)?);
-        self.json(Call { method: Method::POST, target, body: file.0.clone(), expected }).await
+        self.json(Call { method: Method::POST, target, body: file.0.clone(), is_packed: true, expected })
+            .await
     }
 
     pub async fn status(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
@@ -128,6 +129,13 @@ impl Client {
         self.fleet().await?;
         self.json(Call { expected: Duration::from_secs(20), ..call(Method::POST, "/v1/recover".into()) })
             .await
+    }
+
+    /// Returns once every peer that answers has stored it.
+    pub async fn revoke(&self, revocation: &str) -> Result<Revoked, Error> {
+        // A large fleet takes seconds, and a second peer would only ask everyone again.
+        let (body, expected) = (revocation.to_owned().into(), Duration::from_secs(10));
+        self.json(Call { body, expected, ..call(Method::POST, "/v1/revocations".into()) }).await
     }
 
     async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
@@ -194,7 +202,7 @@ fn summarise(failures: &[(&str, Error)]) -> Error {
 }
 
 fn call(method: Method, target: String) -> Call {
-    Call { method, target, body: Bytes::new(), expected: Duration::ZERO }
+    Call { method, target, body: Bytes::new(), is_packed: false, expected: Duration::ZERO }
 }
 
 fn query(parameters: &impl Serialize) -> Result<String, Error> {

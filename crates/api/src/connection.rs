@@ -1,6 +1,6 @@
 //! One request to one peer, over TLS connections that are kept for the next.
 
-use crate::{Credential, CredentialError, Error, ErrorKind, SERVER_NAME};
+use crate::{Credential, CredentialError, Error, ErrorKind, SERVER_NAME, Serial};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{SendRequest, handshake};
@@ -20,8 +20,9 @@ const KEEP_IDLE: Duration = Duration::from_secs(5);
 pub struct Call {
     pub method: Method,
     pub target: String,
-    /// Compressed with zstd, unless it is empty.
     pub body: Bytes,
+    /// With zstd.
+    pub is_packed: bool,
     /// How long a healthy peer may take, apart from round trips.
     pub expected: Duration,
 }
@@ -29,6 +30,7 @@ pub struct Call {
 pub struct Connections {
     tls: TlsConnector,
     authorization: HeaderValue,
+    distrusted: Vec<Serial>,
     idle: Mutex<Vec<Idle>>,
 }
 
@@ -45,13 +47,13 @@ impl Connections {
         let mut authorization =
             HeaderValue::try_from(format!("Bearer {}", credential.token)).map_err(|_| damaged("token"))?;
         authorization.set_sensitive(true);
-        Ok(Self { tls, authorization, idle: Mutex::default() })
+        Ok(Self { tls, authorization, distrusted: credential.distrusted.clone(), idle: Mutex::default() })
     }
 
     pub async fn send(&self, peer: &str, call: &Call) -> Result<Bytes, Error> {
         let mut request = Request::builder().method(&call.method).uri(&call.target);
         request = request.header(HOST, SERVER_NAME).header(AUTHORIZATION, &self.authorization);
-        if !call.body.is_empty() {
+        if call.is_packed {
             request = request.header(CONTENT_ENCODING, "zstd");
         }
         let request = request.body(Full::new(call.body.clone()));
@@ -93,6 +95,11 @@ impl Connections {
                 _ => unreachable(error),
             }
         })?;
+        let serial =
+            stream.get_ref().1.peer_certificates().and_then(|chain| Serial::of_certificate(chain.first()?));
+        if serial.is_some_and(|serial| self.distrusted.contains(&serial)) {
+            return Err(ErrorKind::Unauthorized.because("that machine is revoked"));
+        }
         let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(unreachable)?;
         tokio::spawn(connection);
         Ok(sender)
@@ -111,13 +118,20 @@ pub fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::CryptoProvider { kx_groups, ..default_provider() })
 }
 
-fn trusting(authority: &str) -> Option<TlsConnector> {
+/// `None` unless the text holds certificates in PEM, all of them sound.
+pub fn roots(authorities: &str) -> Option<rustls::RootCertStore> {
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).ok()?).ok()?;
+    for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+        roots.add(certificate.ok()?).ok()?;
+    }
+    (!roots.is_empty()).then_some(roots)
+}
+
+fn trusting(authority: &str) -> Option<TlsConnector> {
     let config = rustls::ClientConfig::builder_with_provider(cryptography())
         .with_safe_default_protocol_versions()
         .ok()?
-        .with_root_certificates(roots)
+        .with_root_certificates(roots(authority)?)
         .with_no_client_auth();
     Some(Arc::new(config).into())
 }

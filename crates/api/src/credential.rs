@@ -1,7 +1,9 @@
 //! `client.toml`: what a planner needs to use a fleet, and no more.
 
+use crate::Serial;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// Every peer's API certificate holds this name, so that a client may reach it at any address.
@@ -11,8 +13,11 @@ pub const SERVER_NAME: &str = "gridwise";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credential {
     pub token: String,
-    /// The certificate, in PEM, that peers' API certificates are checked against.
+    /// The certificates, in PEM, that peers' API certificates are checked against.
     pub authority: String,
+    /// Machines that are revoked, and so are never shown the token.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub distrusted: Vec<Serial>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +28,14 @@ impl Credential {
     pub fn read(path: &Path) -> Result<Self, CredentialError> {
         parse_secret_toml(path, "a client.toml")
     }
+}
+
+/// A warning, if other users can read this secret. systemd and Kubernetes hand one over as root's, with mode 0440.
+pub fn exposure(path: &Path) -> Option<String> {
+    let file = std::fs::metadata(path).ok().filter(|file| file.is_file() || file.is_dir())?;
+    let others = if file.uid() == 0 && file.mode() & 0o777 == 0o440 { 0o004 } else { 0o044 };
+    let (path, mode) = (path.display(), file.mode() & 0o777);
+    (mode & others != 0).then(|| format!("other users can read {path} (mode {mode:o}): chmod go-rwx {path}"))
 }
 
 /// The parser's own errors quote the file, so they are not passed on.

@@ -29,6 +29,8 @@ pub enum Reason {
 pub enum ErrorKind {
     BadInput = 400,
     Unauthorized = 401,
+    /// The user lacks the role, or does not own the job.
+    Forbidden = 403,
     NotFound = 404,
     TooSlow = 408,
     /// The request cannot succeed as it stands.

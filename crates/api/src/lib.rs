@@ -1,6 +1,7 @@
 //! The HTTP API of `docs/api.md`: its JSON, and a [`Client`] that fails over between peers.
 //! This crate knows nothing of the protocol or the solver.
 
+mod access;
 mod answer;
 mod certificate;
 mod client;
@@ -11,11 +12,12 @@ mod error;
 mod fleet;
 mod request;
 
+pub use access::{Revoked, Role, Serial};
 pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Rounded, Start, Status};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
-pub use connection::cryptography;
-pub use credential::{Credential, CredentialError, SERVER_NAME, parse_secret_toml};
+pub use connection::{cryptography, roots};
+pub use credential::{Credential, CredentialError, SERVER_NAME, exposure, parse_secret_toml};
 pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};
 pub use fleet::{Fleet, Keepers, Member, Recovery, Site};

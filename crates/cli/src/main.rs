@@ -5,6 +5,7 @@ mod commands;
 mod exit;
 mod flags;
 mod input;
+mod keys;
 mod layers;
 mod logging;
 mod output;

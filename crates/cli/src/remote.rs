@@ -4,7 +4,7 @@ use crate::progress::Line;
 use crate::{input, seen, show};
 use anyhow::{Result, bail};
 use api::{Answer, Client, Credential, Edges, ErrorKind, ReadParameters};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
@@ -17,7 +17,7 @@ const POLLS_AT_ONCE: usize = 128;
 
 #[derive(clap::Args)]
 pub struct Remote {
-    /// The planners' credential, from `gridwise init`
+    /// A credential, from `gridwise init` or `gridwise user add`
     #[arg(long, value_name = "FILE", env = "GRIDWISE_CLIENT")]
     pub client: PathBuf,
 
@@ -48,6 +48,7 @@ pub struct Session {
 impl Remote {
     pub fn session<T>(&self, body: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
         let client = Client::new(&Credential::read(&self.client)?, self.peer.clone())?;
+        warn_if_exposed(&self.client);
         let session = Session {
             client: client.patience(self.patience.unwrap_or(PATIENCE)),
             patience_while_waiting: self.patience.unwrap_or(PATIENCE_WHILE_WAITING),
@@ -128,6 +129,10 @@ impl Session {
             }
         }
     }
+}
+
+pub fn warn_if_exposed(secret: &Path) {
+    api::exposure(secret).inspect(|warning| eprintln!("warning: {warning}"));
 }
 
 pub fn reading(job: &str, edges: Edges) -> ReadParameters {

@@ -82,6 +82,7 @@ pub fn jobs<'a>(answers: impl IntoIterator<Item = &'a Answer>) -> Result<()> {
         [
             answer.job.chars().take(SHORT_ID).collect(),
             answer.name.clone(),
+            answer.owner.clone().unwrap_or_default(),
             answer.status.to_string(),
             cost(&answer.cost),
             cost(&answer.lower_bound),
@@ -91,7 +92,11 @@ pub fn jobs<'a>(answers: impl IntoIterator<Item = &'a Answer>) -> Result<()> {
             caveat(answer).unwrap_or_default(),
         ]
     });
-    table(["job", "name", "status", "cost", "lower bound", "gap", "nodes", "seconds", ""], 3..8, rows)
+    table(
+        ["job", "name", "owner", "status", "cost", "lower bound", "gap", "nodes", "seconds", ""],
+        4..9,
+        rows,
+    )
 }
 
 pub fn sites(fleet: &Fleet) -> Result<()> {

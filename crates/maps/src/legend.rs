@@ -11,7 +11,7 @@ const PREFIX: &str = "#map ";
 const MOST_BRIEF_NOTES: usize = 8;
 const BRIEF_CHARACTERS: usize = 200;
 /// As JSON. They must fit in a job's settings.
-const MOST_BRIEF_BYTES: usize = 720;
+const MOST_BRIEF_BYTES: usize = 560;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -9,15 +9,15 @@ use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Effect, Event, JobId, JobSample, Load, NotReady, Note, Peer, Reply, Report, Request, RequestId, Stats,
-    Time,
+    Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, Reply, Report, Request,
+    RequestId, Stats, Time,
 };
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 /// The longest that a peer takes to hand its work on, once it is told to stop.
@@ -27,6 +27,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 pub enum Question {
     Request(Request, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
+    Options(JobId, oneshot::Sender<Option<JobOptions>>),
     Samples { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, JobSample)>> },
 }
 
@@ -52,6 +53,8 @@ pub struct Host {
     pub events: mpsc::Sender<Event>,
     /// Carries the id of each job that ends, to wake the clients that wait for it.
     pub endings: broadcast::Sender<String>,
+    /// See [`Peer::is_in_touch`].
+    pub is_in_touch: watch::Sender<bool>,
     pub callers: Callers,
     pub leaving_since: Option<Instant>,
 }
@@ -82,6 +85,8 @@ impl Host {
                 _ = samples.tick(), if self.trace.is_some() => self.sample(),
             }
             self.carry_out();
+            let is_in_touch = self.peer.is_in_touch();
+            self.is_in_touch.send_if_modified(|was| std::mem::replace(was, is_in_touch) != is_in_touch);
         }
         self.sample();
         self.network.close(Duration::from_millis(500)).await;
@@ -119,6 +124,7 @@ impl Host {
                 self.callers.waiting.insert(self.callers.last, caller);
                 self.handle(Event::Request(self.callers.last, request));
             }
+            Question::Options(job, caller) => drop(caller.send(self.peer.options(job).cloned())),
             Question::Samples { except, caller } => drop(caller.send(self.peer.samples(&except))),
             Question::Health(caller) => {
                 let counters = &self.network.counters;

@@ -4,11 +4,11 @@
 //! One thread runs the `host` loop and the `network`. Another serves `http`. Searching, parsing and
 //! syncing happen on other threads, so that neither of the two ever waits.
 
+pub mod access;
 mod address;
 mod autopsy;
 mod background;
 mod contacts;
-mod fleet_file;
 mod host;
 mod http;
 mod library;
@@ -22,7 +22,8 @@ pub mod store;
 mod trace;
 mod workers;
 
-pub use fleet_file::FleetFile;
+pub use access::FleetFile;
+pub use http::CompanyCertificate;
 pub use memory::LEAST_BUDGET;
 pub use process::{Options, run};
 pub use protocol::{PREVIOUS_VERSION, VERSION, Version};

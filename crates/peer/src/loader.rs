@@ -211,6 +211,8 @@ pub struct JobSettings {
     /// See [`Answer::start`]. The tree itself is in front of the job's file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start: Option<Start>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
 }
 
 impl JobSettings {

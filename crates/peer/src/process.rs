@@ -1,18 +1,19 @@
 //! Starts a peer's threads, and stops them on a signal.
 
+use crate::access::Revocations;
 use crate::address::{advertised, resolve};
 use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::host::{Callers, Host};
 use crate::library::Library;
 use crate::memory::{self, Memory};
-use crate::network::Network;
+use crate::network::{Network, Topic};
 use crate::proofs::{Desk, Shelf};
 use crate::sickness::Sickness;
 use crate::store::{Queue, Store};
 use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
-use crate::{FleetFile, contacts, http};
+use crate::{CompanyCertificate, FleetFile, contacts, http};
 use anyhow::{Context, Result, anyhow};
 use protocol::{Config, Event, PREVIOUS_VERSION, Peer, PeerId, Site, Timing, Version};
 use search::local::WORKER_STACK_BYTES;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
 /// When a queue is full, its senders wait.
 const QUEUE_LENGTH: usize = 1024;
@@ -37,6 +38,8 @@ pub struct Options {
     /// Where other peers reach this one. The default is `listen`.
     pub advertise: Option<String>,
     pub api: String,
+    /// For clients that do not ask for the fleet's own.
+    pub company_certificate: Option<CompanyCertificate>,
     pub data: PathBuf,
     pub join: Vec<String>,
     pub threads: usize,
@@ -49,6 +52,7 @@ pub struct Options {
     /// The newest version of the protocol that it speaks, and the one that its disk is kept in.
     pub version: Version,
     pub trace: Option<PathBuf>,
+    pub audit: Option<PathBuf>,
     /// Where the lab says that this peer is sick.
     pub fault_file: Option<PathBuf>,
 }
@@ -71,19 +75,24 @@ pub fn run(options: Options) -> Result<()> {
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
     let network = join_network(&options, socket, me, &events, shelf.clone(), &host_runtime)?;
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
-    let state = http::State::new(
-        &options.fleet,
+    let is_in_touch = watch::Sender::new(false);
+    let state = http::State::new(http::Wiring {
+        fleet: options.fleet.clone(),
         me,
         questions,
-        endings.clone(),
-        library.clone(),
-        desk.clone(),
-        options.allow_synthetic,
-    );
+        endings: endings.clone(),
+        is_in_touch: is_in_touch.subscribe(),
+        network: network.clone(),
+        library: library.clone(),
+        desk: desk.clone(),
+        audit: options.audit.as_deref().map(Trace::open).transpose()?,
+        allow_synthetic: options.allow_synthetic,
+    });
+    api_runtime.spawn(network.revocations.clone().keep_saved());
     api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::keep_timelines(state.clone()));
-    let server = api_runtime.block_on(http::Server::bind(&options, me, state))?;
-    tracing::info!(site = options.site, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
+    let server = api_runtime.block_on(http::Server::bind(&options, state))?;
+    tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
 
     let config = config(&options, me, &memory);
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
@@ -123,6 +132,7 @@ pub fn run(options: Options) -> Result<()> {
             trace,
             events,
             endings,
+            is_in_touch,
             callers: Callers::default(),
             leaving_since: None,
         };
@@ -162,12 +172,13 @@ fn join_network(
     }
     let network = Network::open(
         &options.fleet,
+        Revocations::open(&options.fleet, Some(&options.data)),
         PREVIOUS_VERSION..=options.version,
         socket,
         me.address,
         events.clone(),
     )?;
-    network.answer_with(Arc::new(move |question| shelf.answer(question)));
+    network.answer_with(Topic::Proofs, move |question| shelf.answer(question));
     Ok(network)
 }
 

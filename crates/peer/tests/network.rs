@@ -1,6 +1,7 @@
 //! The transport, over real sockets on loopback.
 
 use gridwise_peer::FleetFile;
+use gridwise_peer::access::{Authority, Kind, Revocations};
 use gridwise_peer::network::Network;
 use protocol::{Bytes, Event, Lane};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -35,7 +36,15 @@ impl Node {
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (sender, events) = mpsc::channel(16);
         let network = runtime.block_on(async {
-            Network::open(fleet, version - 1..=version, socket, address, sender).unwrap()
+            Network::open(
+                fleet,
+                Revocations::open(fleet, None),
+                version - 1..=version,
+                socket,
+                address,
+                sender,
+            )
+            .unwrap()
         });
         Self { runtime, network, address, events }
     }
@@ -66,7 +75,12 @@ impl Node {
 }
 
 fn fleet() -> FleetFile {
-    FleetFile::generate(vec!["a".into(), "b".into()]).unwrap()
+    keys(None).1
+}
+
+fn keys(id: Option<String>) -> (Authority, FleetFile) {
+    let (authority, shared, _) = Authority::generate(id, vec!["a".into(), "b".into()], &[]).unwrap();
+    (authority, shared)
 }
 
 fn eventually(mut holds: impl FnMut() -> bool) {
@@ -158,7 +172,7 @@ fn another_fleet_version_or_list_of_sites_is_refused() {
     let mut reordered = ours.clone();
     reordered.sites.reverse();
     for (theirs, version) in
-        [(fleet(), 1), (ours.clone(), 3), (reordered, 1), (ours.clone().rekeyed().unwrap(), 1)]
+        [(fleet(), 1), (ours.clone(), 3), (reordered, 1), (keys(Some(ours.id.clone())).1, 1)]
     {
         let (stranger, mut peer) = (Node::at(&theirs, version, "127.0.0.1:0"), Node::new(&ours));
         stranger.send(peer.address, Lane::Urgent, b"stranger");
@@ -174,6 +188,39 @@ fn neighbouring_versions_meet() {
         caller.send(callee.address, Lane::Urgent, b"neighbour");
         assert_eq!(*callee.receive(), *b"neighbour");
     }
+}
+
+#[test]
+fn no_message_overtakes_a_revocation() {
+    let (mut authority, fleet) = keys(None);
+    let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
+    for count in 1..20 {
+        authority.add_user(&format!("user{count}"), api::Role::Reader).unwrap();
+        sender.network.revocations.learn(&authority.revoke(Kind::User, &format!("user{count}")).unwrap()[0]);
+        sender.send(receiver.address, Lane::Urgent, b"news");
+        assert_eq!(*receiver.receive(), *b"news");
+        assert_eq!(receiver.network.revocations.count(), count);
+    }
+}
+
+/// The stolen machine runs no check of its own: it never hears of its revocation.
+#[test]
+fn a_revoked_machine_is_cut_off_in_both_directions_by_a_peer_that_only_heard_of_it() {
+    let mut authority = keys(None).0;
+    let [told, mut other, mut stolen] =
+        ["told", "other", "stolen"].map(|name| Node::new(&authority.add_machine(name, Vec::new()).unwrap()));
+    for node in [&told, &stolen] {
+        node.send(other.address, Lane::Urgent, b"hello");
+        other.receive();
+    }
+    told.network.revocations.learn(&authority.revoke(Kind::Machine, "stolen").unwrap()[0]);
+    eventually(|| stolen.network.counters.connections.load(Ordering::Relaxed) == 0);
+    other.send(stolen.address, Lane::Urgent, b"secret");
+    stolen.send(other.address, Lane::Urgent, b"lie");
+    eventually(|| other.network.counters.messages_dropped.load(Ordering::Relaxed) > 0);
+    told.send(other.address, Lane::Bulk, b"friend");
+    assert_eq!(*other.receive(), *b"friend");
+    assert!(stolen.events.try_recv().is_err());
 }
 
 /// An attacker does not check whom it calls, so here the callee alone has to refuse.

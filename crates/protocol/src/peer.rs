@@ -164,6 +164,10 @@ impl Peer {
         Some((search.offer().id, search.ledgers().collect()))
     }
 
+    pub fn options(&self, job: JobId) -> Option<&crate::JobOptions> {
+        self.jobs.get(job).map(|job| &job.spec.options)
+    }
+
     pub fn identity(&self) -> Identity {
         self.out.identity()
     }
@@ -177,15 +181,26 @@ impl Peer {
         self.answers.would_suffice(identities, &self.jobs)
     }
 
+    /// Whether this peer has lately heard from a second site, or in a fleet of one site from a quorum of any keepers.
+    pub fn is_in_touch(&self) -> bool {
+        match self.out.config().sites {
+            1 => self.keepers().is_none_or(|keepers| keepers.has_quorum),
+            _ => self.live_sites() >= self.out.sites_to_store(),
+        }
+    }
+
+    fn live_sites(&self) -> usize {
+        (0..self.out.config().sites).filter(|&site| !self.overlay.usable(site).is_empty()).count()
+    }
+
     /// Whether the fleet can rely on this peer, so that another may be taken down.
     pub fn readiness(&self) -> Result<(), NotReady> {
         let Self { out, overlay, jobs, .. } = self;
-        let live_sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty()).count();
         if let Some(error) = out.disk_error() {
             return Err(NotReady::Disk(error.clone()));
         } else if self.schedule.is_leaving() {
             return Err(NotReady::Leaving);
-        } else if live_sites < out.sites_to_store() {
+        } else if self.live_sites() < out.sites_to_store() {
             return Err(NotReady::OneSite);
         } else if self.passes.is_refilling() {
             return Err(NotReady::Fetching(jobs.all().count()));

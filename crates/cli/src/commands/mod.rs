@@ -31,6 +31,7 @@ mod generate;
 mod import;
 mod init;
 mod lab;
+mod machine;
 mod peer;
 mod recover;
 mod result;
@@ -40,6 +41,7 @@ mod sim;
 mod solve;
 mod status;
 mod submit;
+mod user;
 
 commands! {
     Import => import,
@@ -50,6 +52,8 @@ commands! {
     Check => check,
     Compare => compare,
     Init => init,
+    User => user,
+    Machine => machine,
     Peer => peer,
     Submit => submit,
     Status => status,

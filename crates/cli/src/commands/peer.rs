@@ -4,13 +4,13 @@ use crate::input::Threads;
 use crate::logging::Logging;
 use crate::remote::address;
 use anyhow::Result;
-use peer::{FleetFile, LEAST_BUDGET, Options, PREVIOUS_VERSION, VERSION, Version};
+use peer::{CompanyCertificate, FleetFile, LEAST_BUDGET, Options, PREVIOUS_VERSION, VERSION, Version};
 use std::path::PathBuf;
 
 /// Run one peer of a fleet, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
 pub struct Args {
-    /// The peers' secret, from `gridwise init`
+    /// The peer's secret, from `gridwise init` or `gridwise machine add`
     #[arg(long, value_name = "FILE", env = "GRIDWISE_FLEET")]
     fleet: PathBuf,
 
@@ -29,6 +29,14 @@ pub struct Args {
     /// The TCP address for clients
     #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_API", value_parser = address)]
     api: String,
+
+    /// A company's certificate chain for the API, in PEM. It is read again when it is renewed
+    #[arg(long, value_name = "FILE", env = "GRIDWISE_TLS_CERT", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+
+    /// That certificate's key, in PEM
+    #[arg(long, value_name = "FILE", env = "GRIDWISE_TLS_KEY", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
 
     /// This peer's own directory
     #[arg(long, value_name = "DIR", env = "GRIDWISE_DATA")]
@@ -60,6 +68,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE", env = "GRIDWISE_TRACE")]
     trace: Option<PathBuf>,
 
+    /// Append clients' changes and refusals to this file too, as JSON lines, whatever --log says
+    #[arg(long, value_name = "FILE", env = "GRIDWISE_AUDIT")]
+    audit: Option<PathBuf>,
+
     /// For the lab: workers fail for as long as this file says `panics` or `memory`
     #[arg(long, value_name = "FILE", env = "GRIDWISE_FAULT_FILE", hide = true)]
     fault_file: Option<PathBuf>,
@@ -81,12 +93,19 @@ fn memory(text: &str) -> Result<u64, String> {
 
 pub fn run(args: Args) -> Result<Exit> {
     let _flush = args.logging.start();
+    for secret in [&args.fleet, &args.data].into_iter().chain(&args.tls_key) {
+        api::exposure(secret).inspect(|warning| tracing::warn!("{warning}"));
+    }
     peer::run(Options {
         fleet: FleetFile::read(&args.fleet)?,
         site: args.site,
         listen: args.listen,
         advertise: args.advertise,
         api: args.api,
+        company_certificate: args
+            .tls_cert
+            .zip(args.tls_key)
+            .map(|(chain, key)| CompanyCertificate { chain, key }),
         data: args.data,
         join: args.join,
         threads: args.threads.count(),
@@ -95,6 +114,7 @@ pub fn run(args: Args) -> Result<Exit> {
         allow_synthetic: args.allow_synthetic,
         version: args.protocol,
         trace: args.trace,
+        audit: args.audit,
         fault_file: args.fault_file,
     })?;
     Ok(Exit::Done)

@@ -220,6 +220,7 @@ impl Job {
         Answer {
             job: self.id.clone(),
             name: self.input.name.clone(),
+            owner: None,
             status,
             cost: progress.best.map(|cost| units.format(cost)),
             lower_bound: Some(units.format(progress.lower_bound)),

@@ -128,7 +128,7 @@ impl Fleet {
         format!("{}:{}", self.host, 18000 + peer)
     }
 
-    fn every(&self, address: impl Fn(&Self, usize) -> String) -> String {
+    pub fn every(&self, address: impl Fn(&Self, usize) -> String) -> String {
         (0..self.peers.len()).map(|peer| address(self, peer)).collect::<Vec<_>>().join(",")
     }
 
@@ -146,7 +146,9 @@ impl Fleet {
     }
 
     pub fn spawn(&mut self, peer: usize, words: &str) {
-        let words = format!("{words} --fleet fleet.toml --trace trace-{peer}");
+        let own = Some(format!("machine-{peer}.toml")).filter(|own| self.desk.path(own).exists());
+        let fleet = own.as_deref().unwrap_or("fleet.toml");
+        let words = format!("{words} --fleet {fleet} --trace trace-{peer} --audit audit-{peer}");
         let log = fs::File::options().create(true).append(true).open(self.desk.path(format!("log-{peer}")));
         let mut command = self.desk.command(&words);
         command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
@@ -192,7 +194,11 @@ impl Fleet {
     }
 
     pub fn ask_at(&self, peers: &str, words: &str) -> Ran {
-        let mut command = self.desk.command(&format!("{words} --json --client client.toml --peer {peers}"));
+        self.ask_as("client", peers, words)
+    }
+
+    pub fn ask_as(&self, user: &str, peers: &str, words: &str) -> Ran {
+        let mut command = self.desk.command(&format!("{words} --json --client {user}.toml --peer {peers}"));
         command.env("GRIDWISE_PATIENCE", PATIENCE.as_secs().to_string());
         let mut child = command.stdout(self.scratch("out")).stderr(self.scratch("err")).spawn().unwrap();
         let started = Instant::now();
@@ -227,12 +233,21 @@ impl Fleet {
     }
 
     pub fn token(&self) -> String {
-        api::Credential::read(&self.desk.path("client.toml")).unwrap().token
+        self.token_of("client")
+    }
+
+    pub fn token_of(&self, user: &str) -> String {
+        api::Credential::read(&self.desk.path(format!("{user}.toml"))).unwrap().token
     }
 
     /// Plain HTTP with the right token. `line` is a method and a target.
     pub fn http(&self, peer: usize, line: &str, body: &[u8]) -> (u16, String) {
-        let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", self.token(), body.len());
+        self.http_as("client", peer, line, body)
+    }
+
+    pub fn http_as(&self, user: &str, peer: usize, line: &str, body: &[u8]) -> (u16, String) {
+        let headers =
+            format!("Authorization: Bearer {}\r\nContent-Length: {}", self.token_of(user), body.len());
         reply(request(&self.api(peer), line, &headers, body))
     }
 }

@@ -1,5 +1,6 @@
 //! The real binary, in real processes, over real sockets and disks.
 
+mod access;
 mod answers;
 mod certificates;
 mod crashes;
@@ -15,4 +16,5 @@ mod saves;
 mod sick;
 mod solve;
 mod starting;
+mod tls;
 mod upgrades;

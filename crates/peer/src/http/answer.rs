@@ -33,6 +33,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     let mut answer = Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
+        owner: settings.owner.clone(),
         status: status(view.status),
         cost: cost.map(|cost| units.format(cost)),
         lower_bound: (view.status != Status::Infeasible).then(|| units.format(view.lower_bound)),
@@ -76,6 +77,10 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     };
     let answer = state.offload(add_tree).await?;
     Ok(Json(Answer { edges: answer.edges.filter(|_| with_edges), ..answer }))
+}
+
+pub fn owner(options: &JobOptions) -> Option<String> {
+    settings(options).ok()?.owner
 }
 
 pub fn resumes(options: &JobOptions) -> Option<String> {

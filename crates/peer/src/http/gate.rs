@@ -1,18 +1,29 @@
-//! Who may ask.
+//! Who may ask for what.
 
-use super::{Outcome, Shared};
-use api::ErrorKind;
+use super::answer::{owner, view};
+use super::audit::Entry;
+use super::{Outcome, Refusal, Shared, State};
+use crate::access::{SHARED, User};
+use api::{ErrorKind, Reason, Role};
 use axum::Extension;
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request};
+use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
+use protocol::JobId;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A peer that has just started needs a moment to find the others.
+const WAIT_FOR_FLEET: Duration = Duration::from_secs(3);
 
 /// What is known of one connection.
 pub struct Caller {
+    pub address: SocketAddr,
     /// It uses TLS, or comes from this machine.
     pub is_private: AtomicBool,
     pub has_shown_token: AtomicBool,
@@ -21,7 +32,7 @@ pub struct Caller {
 impl Caller {
     pub fn at(address: SocketAddr) -> Arc<Self> {
         let is_private = address.ip().to_canonical().is_loopback().into();
-        Arc::new(Self { is_private, has_shown_token: false.into() })
+        Arc::new(Self { address, is_private, has_shown_token: false.into() })
     }
 }
 
@@ -36,20 +47,101 @@ pub async fn require_privacy(
     Ok(next.run(request).await)
 }
 
+/// A route that is not named here is for readers if it only reads, and otherwise for planners.
+fn least_role(method: &Method, route: &str) -> Role {
+    match (method.as_str(), route) {
+        ("GET" | "HEAD", _) | ("POST", "/v1/jobs/{job}/certificate") => Role::Reader,
+        ("DELETE", _) | (_, "/v1/recover" | "/v1/restore") => Role::Admin,
+        _ => Role::Planner,
+    }
+}
+
+/// What an operator needs of a peer just when it is cut off.
+fn is_for_emergencies(route: &str) -> bool {
+    matches!(route, "/v1/fleet" | "/v1/targets" | "/metrics")
+}
+
+/// Gives the handler the [`User`].
 pub async fn require_token(
-    State(state): Shared,
+    state: Shared,
     Extension(caller): Extension<Arc<Caller>>,
-    request: Request,
+    Extension(entry): Extension<Arc<Entry>>,
+    route: MatchedPath,
+    mut request: Request,
     next: Next,
 ) -> Outcome<Response> {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = header
+    let user = header
         .and_then(|value| value.split_once(' '))
-        .filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
-    // Hashes compare in constant time.
-    if token.is_none_or(|(_, token)| blake3::hash(token.as_bytes()) != state.token) {
-        return Err(ErrorKind::Unauthorized.because("the client token is missing or wrong").into());
-    }
+        .filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"))
+        .and_then(|(_, token)| state.fleet.user(token))
+        .ok_or_else(|| ErrorKind::Unauthorized.because("the client token is missing or wrong"))?;
+    entry.set_user(&user);
+    require_unrevoked(&state, &user)
+        .inspect_err(|_| caller.has_shown_token.store(false, Ordering::Relaxed))?;
     caller.has_shown_token.store(true, Ordering::Relaxed);
-    Ok(next.run(request).await)
+    let least = least_role(request.method(), route.as_str());
+    if user.role < least {
+        let fault = format!("this takes the role {least}, and {} has the role {}", user.name, user.role);
+        return Err(ErrorKind::Forbidden.because(fault).into());
+    }
+    // One site alone has no other way out of a lost quorum.
+    let is_last_resort = route.as_str() == "/v1/recover" && state.sites.len() == 1;
+    if !is_for_emergencies(route.as_str()) && !is_last_resort {
+        require_news(&state, &user).await?;
+    }
+    request.extensions_mut().insert(user.clone());
+    // A long poll or an upload ends with its credential.
+    let response = tokio::select! {
+        biased;
+        () = state.revocations.until_revoked(user.serial) => return Err(revoked(&user)),
+        response = next.run(request) => response,
+    };
+    require_unrevoked(&state, &user).map(|()| response)
+}
+
+fn require_unrevoked(state: &State, user: &User) -> Outcome<()> {
+    state.revocations.holder(user.serial).map_or(Ok(()), |_| Err(revoked(user)))
+}
+
+fn revoked(user: &User) -> Refusal {
+    ErrorKind::Unauthorized.because(format!("this credential of {} is revoked", user.name)).into()
+}
+
+/// A peer that hears from the fleet has its revocations too (`network/admission.rs`). One that does not cannot be sure.
+/// The shared token is excused, as it is of a fleet that has never needed any.
+pub fn has_news(state: &State, user: &User) -> bool {
+    user.name == SHARED || *state.is_in_touch.borrow()
+}
+
+async fn require_news(state: &State, user: &User) -> Outcome<()> {
+    if !has_news(state, user) {
+        let _ = timeout(WAIT_FOR_FLEET, state.is_in_touch.clone().wait_for(|&is| is)).await;
+    }
+    let message = "this peer is cut off from the fleet, so it cannot know whether the credential is revoked";
+    let cut_off = || api::Error { reason: Some(Reason::NoQuorum), ..ErrorKind::Unavailable.because(message) };
+    if has_news(state, user) { Ok(()) } else { Err(cut_off().into()) }
+}
+
+/// Only its owner or an admin may stop a job, or carry it on.
+pub async fn require_owner(state: &State, user: &User, job: JobId) -> Outcome<()> {
+    if user.name == SHARED {
+        return Ok(());
+    }
+    // A job's owner never changes, so any copy will do. A read is needed only to wait for one.
+    let options = match state.question(|caller| crate::host::Question::Options(job, caller)).await? {
+        Some(options) => options,
+        None => view(state, protocol::Request::Status { job, seen: None }).await?.options,
+    };
+    // A revocation may have come with the job.
+    require_unrevoked(state, user)?;
+    match owner(&options) {
+        owner if user.role == Role::Admin || owner.as_ref() == Some(&user.name) => Ok(()),
+        owner => {
+            let owner = owner.as_deref().unwrap_or("nobody");
+            Err(ErrorKind::Forbidden
+                .because(format!("the job belongs to {owner}, not to {}", user.name))
+                .into())
+        }
+    }
 }

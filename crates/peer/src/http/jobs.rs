@@ -1,11 +1,15 @@
 //! Reading, waiting for, cancelling and forgetting jobs.
 
-use super::answer::{describe, packed_file, resumes, settings, view};
+use super::answer::{describe, owner, packed_file, resumes, settings, view};
+use super::audit::Entry;
+use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
+use crate::access::User;
 use crate::loader::JobSettings;
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters};
-use axum::Json;
+use axum::{Extension, Json};
 use protocol::{JobId, JobView, Request, Status};
+use std::sync::Arc;
 use std::time::Duration;
 use steiner::format::Amount;
 use tokio::sync::broadcast::Receiver;
@@ -23,6 +27,7 @@ pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
     let jobs = jobs.map(|(job, options)| JobEntry {
         job: job.to_string(),
         resumes: resumes(&options),
+        owner: owner(&options),
         name: options.name,
         priority: options.priority,
     });
@@ -113,9 +118,13 @@ fn behind() -> Refusal {
 )]
 pub async fn cancel(
     state: Shared,
+    Extension(user): Extension<User>,
+    Extension(entry): Extension<Arc<Entry>>,
     JobPath(job): JobPath,
     Parameters(parameters): Parameters<ReadParameters>,
 ) -> Outcome<Json<Answer>> {
+    require_owner(&state, &user, job).await?;
+    entry.begin();
     let view = view(&state, Request::Cancel { job }).await?;
     reply(&state, view, &parameters).await
 }
@@ -125,7 +134,14 @@ pub async fn cancel(
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
     responses((status = 200, body = Answer), (status = "default", body = api::Error)),
 )]
-pub async fn forget(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Answer>> {
+pub async fn forget(
+    state: Shared,
+    Extension(user): Extension<User>,
+    Extension(entry): Extension<Arc<Entry>>,
+    JobPath(job): JobPath,
+) -> Outcome<Json<Answer>> {
+    require_owner(&state, &user, job).await?;
+    entry.begin();
     let view = view(&state, Request::Forget { job }).await?;
     describe(&state, &view, Edges::Never).await
 }

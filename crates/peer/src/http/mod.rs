@@ -1,32 +1,39 @@
 //! The HTTP API of `docs/api.md`.
 
 mod answer;
+mod audit;
 mod certificate;
 mod gate;
 mod import;
 mod jobs;
 mod operations;
 mod page;
+mod revoke;
 mod server;
 mod submit;
 mod ticket;
+mod tls;
 mod watch;
 
 pub use server::Server;
+pub use tls::CompanyCertificate;
 pub use watch::keep_timelines;
 
 use crate::FleetFile;
+use crate::access::Revocations;
 use crate::background::Background;
 use crate::host::{Health, Question};
 use crate::library::Library;
 use crate::memory::Memory;
+use crate::network::Network;
 use crate::proofs::Desk;
+use crate::trace::Trace;
 use api::ErrorKind;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
 use protocol::{JobId, JobOptions, KeepersView, MemberView, Obstacle, PeerId, Reply, Request};
 use std::sync::Arc;
 use tokio::sync::{broadcast, mpsc, oneshot};
@@ -38,7 +45,12 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub struct State {
     me: PeerId,
     sites: Vec<String>,
-    token: blake3::Hash,
+    fleet: FleetFile,
+    revocations: Arc<Revocations>,
+    revoking: tokio::sync::Mutex<()>,
+    is_in_touch: tokio::sync::watch::Receiver<bool>,
+    audit: Arc<audit::Audit>,
+    network: Arc<Network>,
     ticket_key: [u8; 32],
     questions: mpsc::Sender<Question>,
     endings: broadcast::Sender<String>,
@@ -52,21 +64,44 @@ pub struct State {
 
 type Shared = axum::extract::State<Arc<State>>;
 
+/// What the API needs of the rest of the peer.
+pub struct Wiring {
+    pub fleet: FleetFile,
+    pub me: PeerId,
+    pub questions: mpsc::Sender<Question>,
+    pub endings: broadcast::Sender<String>,
+    pub is_in_touch: tokio::sync::watch::Receiver<bool>,
+    pub network: Arc<Network>,
+    pub library: Arc<Library>,
+    pub desk: Arc<Desk>,
+    pub audit: Option<Trace>,
+    pub allow_synthetic: bool,
+}
+
 impl State {
-    pub fn new(
-        fleet: &FleetFile,
-        me: PeerId,
-        questions: mpsc::Sender<Question>,
-        endings: broadcast::Sender<String>,
-        library: Arc<Library>,
-        desk: Arc<Desk>,
-        allow_synthetic: bool,
-    ) -> Arc<Self> {
+    pub fn new(wiring: Wiring) -> Arc<Self> {
+        let Wiring {
+            fleet,
+            me,
+            questions,
+            endings,
+            is_in_touch,
+            network,
+            library,
+            desk,
+            audit,
+            allow_synthetic,
+        } = wiring;
         Arc::new(Self {
             me,
             sites: fleet.sites.clone(),
-            token: blake3::hash(fleet.credential().token.as_bytes()),
             ticket_key: fleet.key("tickets"),
+            fleet,
+            revocations: network.revocations.clone(),
+            revoking: Default::default(),
+            is_in_touch,
+            audit: audit::Audit::new(audit),
+            network,
             questions,
             endings,
             memory: library.memory().clone(),
@@ -141,6 +176,7 @@ fn router(state: Arc<State>) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(operations::health))
         .routes(routes!(operations::readiness))
+        .routes(routes!(revoke::revoke))
         .merge(closed)
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -154,6 +190,7 @@ fn router(state: Arc<State>) -> Router {
             Refusal(ErrorKind::NotFound.because("the route has no such method"))
         })
         .layer(middleware::from_fn(gate::require_privacy))
+        .layer(middleware::from_fn_with_state(state.clone(), audit::record))
         .with_state(state)
 }
 
@@ -190,7 +227,8 @@ impl From<Reply> for Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.kind as u16).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
-        (status, Json(self.0)).into_response()
+        // The extension is for the audit log.
+        (status, Extension(self.0.clone()), Json(self.0)).into_response()
     }
 }
 

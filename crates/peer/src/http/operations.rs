@@ -1,14 +1,16 @@
 //! For operators: the fleet, health, readiness and metrics.
 
+use super::audit::Entry;
 use super::{Outcome, Shared};
 use api::{ErrorKind, Fleet, Keepers, Member, Recovery, Site};
-use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::{counter::ConstCounter, family::Family};
 use prometheus_client::registry::Registry;
 use protocol::{KeepersView, Reply, Request};
+use std::sync::Arc;
 
 /// This peer's view of the fleet, some seconds old
 #[utoipa::path(get, path = "/v1/fleet", responses((status = 200, body = Fleet), (status = "default", body = api::Error)))]
@@ -45,7 +47,8 @@ fn describe(view: KeepersView) -> Keepers {
 
 /// Declare that the keepers which do not answer are gone for good. It changes nothing while a quorum answers
 #[utoipa::path(post, path = "/v1/recover", responses((status = 200, body = Recovery), (status = "default", body = api::Error)))]
-pub async fn recover(state: Shared) -> Outcome<Json<Recovery>> {
+pub async fn recover(state: Shared, Extension(entry): Extension<Arc<Entry>>) -> Outcome<Json<Recovery>> {
+    entry.begin();
     tracing::warn!("an operator declares the missing keepers gone");
     match state.ask(Request::Recover).await? {
         Reply::Recovered { was_needed, keepers } => {

@@ -1,13 +1,13 @@
 //! The API's port: TLS or plain HTTP, with limits that a stranger cannot use up.
 
 use super::gate::Caller;
+use super::tls::acceptor;
 use super::{State, router};
-use crate::{FleetFile, Options};
+use crate::Options;
 use anyhow::{Context, Result};
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use protocol::PeerId;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -33,15 +33,12 @@ pub struct Server {
 }
 
 impl Server {
-    pub async fn bind(options: &Options, me: PeerId, state: Arc<State>) -> Result<Self> {
+    pub async fn bind(options: &Options, state: Arc<State>) -> Result<Self> {
         let listener = listen(crate::address::resolve(&options.api)?);
         let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
-
-        let hosts = [&options.api].into_iter().chain(&options.advertise);
-        let hosts = hosts.filter_map(|address| Some(address.rsplit_once(':')?.0.trim_matches(['[', ']'])));
-        let names = [api::SERVER_NAME, "localhost", "127.0.0.1", "::1"].into_iter().chain(hosts);
-        let names = names.map(str::to_owned).chain([me.address.ip().to_string()]).collect();
-        Ok(Self { listener, tls: acceptor(&options.fleet, names)?, router: router(state) })
+        let tls = acceptor(&options.fleet, options.company_certificate.clone())?;
+        tokio::spawn(state.audit.clone().keep_counting());
+        Ok(Self { listener, tls, router: router(state) })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -69,15 +66,6 @@ impl Server {
             open.push((caller, task));
         }
     }
-}
-
-fn acceptor(fleet: &FleetFile, names: Vec<String>) -> Result<TlsAcceptor> {
-    let (certificate, key) = fleet.api_identity(names)?;
-    let tls = rustls::ServerConfig::builder_with_provider(api::cryptography())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(vec![certificate], key)?;
-    Ok(Arc::new(tls).into())
 }
 
 /// With a backlog that takes a burst of clients. One that overflows it loses a second.
@@ -114,29 +102,50 @@ async fn converse(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::access::{Authority, Revocations};
     use crate::network::Network;
     use crate::proofs::{Desk, Shelf};
+    use protocol::PeerId;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::sync::{broadcast, mpsc};
 
     #[tokio::test]
     async fn plain_http_is_for_loopback_only() {
-        let fleet = FleetFile::generate(vec!["a".into()]).unwrap();
+        let fleet = Authority::generate(None, vec!["a".into()], &[]).unwrap().1;
         let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
         let me = PeerId { site: 0, address: listener.local_addr().unwrap() };
         let (socket, data) =
             (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
-        let network = Network::open(&fleet, 0..=0, socket, me.address, mpsc::channel(1).0).unwrap();
-        let desk = Desk::new(me, Arc::new(Shelf::open(data.path(), 0)), network, 1);
+        let network = Network::open(
+            &fleet,
+            Revocations::open(&fleet, None),
+            0..=0,
+            socket,
+            me.address,
+            mpsc::channel(1).0,
+        )
+        .unwrap();
+        let desk = Desk::new(me, Arc::new(Shelf::open(data.path(), 0)), network.clone(), 1);
         let library = Arc::new(crate::library::Library::new(crate::memory::Memory::new(u64::MAX)));
-        let state = State::new(&fleet, me, mpsc::channel(1).0, broadcast::channel(1).0, library, desk, false);
+        let state = State::new(crate::http::Wiring {
+            fleet: fleet.clone(),
+            me,
+            questions: mpsc::channel(1).0,
+            endings: broadcast::channel(1).0,
+            is_in_touch: tokio::sync::watch::channel(true).1,
+            network,
+            library,
+            desk,
+            audit: None,
+            allow_synthetic: false,
+        });
         for (from, status) in
             [("127.0.0.9:1", "200"), ("[::ffff:127.0.0.1]:1", "200"), ("192.0.2.1:1", "401")]
         {
             let mut client = TcpStream::connect(me.address).await.unwrap();
             client.write_all(b"GET /openapi.json HTTP/1.0\r\n\r\n").await.unwrap();
             let (socket, _) = listener.accept().await.unwrap();
-            let (tls, caller) = (acceptor(&fleet, Vec::new()).unwrap(), Caller::at(from.parse().unwrap()));
+            let (tls, caller) = (acceptor(&fleet, None).unwrap(), Caller::at(from.parse().unwrap()));
             tokio::spawn(greet(socket, tls, router(state.clone()), caller));
             let mut reply = String::new();
             client.read_to_string(&mut reply).await.unwrap();

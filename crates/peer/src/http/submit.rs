@@ -1,6 +1,9 @@
 //! From an upload, or a stopped job, to an acknowledged job. A file that does not load never becomes one.
 
+use super::audit::Entry;
+use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Shared, State, answer, bad_input, ticket};
+use crate::access::User;
 use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded};
 use crate::memory::{MIB, Room, mebibytes};
@@ -8,11 +11,12 @@ use api::{
     Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters, Upload,
     job_name,
 };
-use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_ENCODING};
+use axum::{Extension, Json};
 use http_body_util::BodyExt;
-use protocol::{Bytes, JobOptions, Needs, Request, Status};
+use protocol::{BlobId, Bytes, JobOptions, Needs, Request, Spec, Status};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -29,6 +33,8 @@ const MOST_PRIORITY: i8 = 8;
 )]
 pub async fn submit(
     state: Shared,
+    Extension(user): Extension<User>,
+    Extension(entry): Extension<Arc<Entry>>,
     Parameters(parameters): Parameters<SubmitParameters>,
     headers: HeaderMap,
     body: Body,
@@ -75,20 +81,23 @@ pub async fn submit(
             rounded_to: loaded.rounded_to(),
             start: loaded.start(),
             notes,
+            owner: Some(user.name),
             ..settings
         }
         .encode();
         if options.name.is_empty() {
             options.name = job_name(loaded.name().unwrap_or("unnamed"));
         }
-        Ok((options, file))
+        Ok((options, BlobId::of(&file), file))
     };
-    let (options, file) = state.offload(check).await?;
+    let (options, blob, file) = state.offload(check).await?;
 
     let ticket = match ticket {
         Some(ticket) => ticket,
         None => ticket::fresh(&state).await?,
     };
+    entry.set_job(Spec { ticket: ticket.clone(), options: options.clone(), file: blob }.id());
+    entry.begin();
     let view = answer::view(&state, Request::Submit { ticket, options, file }).await?;
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
     answer::describe(&state, &view, Edges::Always).await
@@ -101,12 +110,16 @@ pub async fn submit(
 )]
 pub async fn resume(
     state: Shared,
+    Extension(user): Extension<User>,
+    Extension(entry): Extension<Arc<Entry>>,
     JobPath(job): JobPath,
     Parameters(parameters): Parameters<ResumeParameters>,
 ) -> Outcome<Json<Answer>> {
     let (time_limit, gap_ppm) = limits(parameters.time_limit, parameters.gap)?;
+    require_owner(&state, &user, job).await?;
     let mut view = answer::view(&state, Request::Status { job, seen: None }).await?;
     if matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed) {
+        entry.begin();
         view = answer::view(&state, Request::Resume { job, time_limit, gap_ppm }).await?;
         tracing::info!(job = %view.job, resumes = %job, "job acknowledged");
     }

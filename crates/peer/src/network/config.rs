@@ -1,4 +1,4 @@
-//! QUIC's settings. Every peer derives the same key pair from the fleet's secret, and trusts only that.
+//! QUIC's settings. Each end shows a certificate from the fleet's authority, and trusts no other.
 
 use super::link::MOST_STREAMS;
 use super::window::FlooredCubic;
@@ -8,20 +8,14 @@ use protocol::Version;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{Endpoint, EndpointConfig, TransportConfig};
 use quinn_proto::HashedConnectionIdGenerator;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const PEER_NAME: &str = "peer.gridwise";
-
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SOCKET_BUFFER_BYTES: usize = 2 << 20;
-
-/// What comes before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
-const ED25519_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
 pub fn endpoint(
     fleet: &FleetFile,
@@ -29,12 +23,7 @@ pub fn endpoint(
     socket: UdpSocket,
     advertised: SocketAddr,
 ) -> Result<Endpoint> {
-    let key = PrivateKeyDer::Pkcs8([&ED25519_PREFIX[..], &fleet.key("peer identity")].concat().into());
-    let parameters = rcgen::CertificateParams::new([PEER_NAME.to_owned()])?;
-    let certificate: CertificateDer = parameters.self_signed(&rcgen::KeyPair::try_from(&key)?)?.into();
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(certificate.clone())?;
-    let roots = Arc::new(roots);
+    let ((certificate, key), roots) = (fleet.identity()?, fleet.roots()?);
     let crypto = api::cryptography();
     let protocols =
         versions.rev().map(|version| format!("gridwise/{version}").into_bytes()).collect::<Vec<_>>();
@@ -70,8 +59,9 @@ pub fn endpoint(
 
 /// With keys that outlive a boot, a restarted peer can tell others at once that their connections are gone.
 fn resetting(fleet: &FleetFile, address: SocketAddr) -> EndpointConfig {
-    let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &fleet.key(&format!("reset {address}")));
-    let id_key = fleet.key(&format!("connection ids {address}"));
+    let reset_key =
+        ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &fleet.own_key(&format!("reset {address}")));
+    let id_key = fleet.own_key(&format!("connection ids {address}"));
     let id_key = u64::from_le_bytes(std::array::from_fn(|index| id_key[index]));
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)));

@@ -1,6 +1,7 @@
 //! Everything on its way to one address.
 
 use super::{HANDSHAKE_TIMEOUT, Network};
+use crate::access::Fingerprint;
 use protocol::{Bytes, Lane};
 use quinn::Connection;
 use std::net::SocketAddr;
@@ -38,15 +39,21 @@ pub struct Link {
 /// A message, and the room that it takes until it is acknowledged.
 pub struct Parcel {
     lane: Lane,
+    revocations: Fingerprint,
     message: bytes::Bytes,
     _room: OwnedSemaphorePermit,
 }
 
 impl Parcel {
-    pub fn admit(room: &Arc<Semaphore>, lane: Lane, message: Bytes) -> Option<Self> {
+    pub fn admit(
+        room: &Arc<Semaphore>,
+        lane: Lane,
+        revocations: Fingerprint,
+        message: Bytes,
+    ) -> Option<Self> {
         let length = u32::try_from(message.len()).ok()?;
         let room = room.clone().try_acquire_many_owned(length.max(4096)).ok()?;
-        Some(Self { lane, message: bytes::Bytes::from_owner(message), _room: room })
+        Some(Self { lane, revocations, message: bytes::Bytes::from_owner(message), _room: room })
     }
 
     fn bytes_in_lane(&self) -> u32 {
@@ -60,7 +67,7 @@ impl Parcel {
         // fairness off would do that too, but then a solution could not interrupt a ledger that has begun.
         let place = self.lane as u32 * PRIORITIES_A_LANE + number % PRIORITIES_A_LANE;
         stream.set_priority(-(place as i32)).ok()?;
-        stream.write_chunk(self.message.clone()).await.ok()?;
+        stream.write_all_chunks(&mut [self.revocations.to_vec().into(), self.message.clone()]).await.ok()?;
         stream.finish().ok()?;
         stream.stopped().await.ok().map(drop)
     }

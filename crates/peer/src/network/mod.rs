@@ -3,12 +3,17 @@
 //! Each message is a stream of its own, so that a lost packet of a file never holds up a solution.
 //! Connections are dialled when a message needs one, used in both directions, and left to time out.
 
+mod admission;
 mod config;
 mod link;
 mod questions;
 mod window;
 
+pub use questions::Topic;
+
+use crate::access::{Fingerprint, Revocations};
 use crate::{FleetFile, lock};
+use admission::Machine;
 use anyhow::{Context, Result};
 use link::{Link, Parcel};
 use protocol::{Bytes, Event, Lane, MAX_MESSAGE_BYTES, Version};
@@ -17,7 +22,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -42,7 +47,9 @@ pub struct Network {
     room: Arc<Semaphore>,
     next_dial: Mutex<Instant>,
     events: mpsc::Sender<Event>,
-    answerer: OnceLock<questions::Answerer>,
+    answerers: Mutex<Vec<(Topic, questions::Answerer)>>,
+    peer_name: String,
+    pub revocations: Arc<Revocations>,
     /// For threads that ask questions.
     pub runtime: tokio::runtime::Handle,
     pub counters: Counters,
@@ -53,12 +60,16 @@ pub struct Counters {
     pub connections: AtomicU64,
     pub handshakes_refused: AtomicU64,
     pub messages_dropped: AtomicU64,
+    /// With machines that are revoked, and with those that say so of this one.
+    pub revoked_connections: AtomicU64,
+    rejections: AtomicU64,
 }
 
 impl Network {
     /// Starts to deliver what arrives as [`Event::Received`]. Peers that speak none of the `versions` are refused.
     pub fn open(
         fleet: &FleetFile,
+        revocations: Arc<Revocations>,
         versions: RangeInclusive<Version>,
         socket: std::net::UdpSocket,
         advertised: SocketAddr,
@@ -73,10 +84,13 @@ impl Network {
             room: Arc::new(Semaphore::new(MOST_BYTES_IN_FLIGHT)),
             next_dial: Mutex::new(Instant::now()),
             events,
-            answerer: OnceLock::new(),
+            answerers: Mutex::default(),
+            peer_name: fleet.peer_name(),
+            revocations,
             runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),
         });
+        network.answer_about_revocations();
         tokio::spawn(network.clone().accept());
         Ok(network)
     }
@@ -84,7 +98,7 @@ impl Network {
     /// Never waits. The message is dropped if it finds no room or no connection within seconds.
     pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
         let (network, link) = (self.clone(), self.link(to));
-        let parcel = Parcel::admit(&self.room, lane, message);
+        let parcel = Parcel::admit(&self.room, lane, self.revocations.fingerprint(), message);
         tokio::spawn(async move {
             let delivered = match parcel {
                 Some(parcel) => link.deliver(&network, parcel).await,
@@ -123,8 +137,8 @@ impl Network {
         if let Some(turn) = turn.filter(|&turn| turn > Instant::now()) {
             sleep_until(turn).await;
         }
-        match self.endpoint.connect(address, config::PEER_NAME).ok()?.await {
-            Ok(connection) => Some(self.adopt(connection)),
+        match self.endpoint.connect(address, &self.peer_name).ok()?.await {
+            Ok(connection) => self.adopt(connection),
             Err(error) => {
                 self.note_refusal(address, &error);
                 None
@@ -180,36 +194,42 @@ impl Network {
     }
 
     /// The newest connection is the one to send on, since a peer that dials again has likely restarted.
-    fn adopt(self: &Arc<Self>, connection: Connection) -> Connection {
+    fn adopt(self: &Arc<Self>, connection: Connection) -> Option<Connection> {
+        let machine = Some(Machine::at(connection.clone())).filter(|machine| self.admits(machine))?;
         let remote = connection.remote_address();
         let link = self.link(SocketAddr::new(remote.ip().to_canonical(), remote.port()));
         link.prefer(connection.clone());
-        tokio::spawn(self.clone().receive(link, connection.clone()));
-        connection
+        let network = self.clone();
+        tokio::spawn(async move {
+            network.counters.connections.fetch_add(1, Ordering::Relaxed);
+            tokio::join!(network.receive(&machine), network.watch_over(&machine, link.address));
+            network.counters.connections.fetch_sub(1, Ordering::Relaxed);
+            network.release(link);
+        });
+        Some(connection)
     }
 
-    async fn receive(self: Arc<Self>, link: Arc<Link>, connection: Connection) {
-        self.counters.connections.fetch_add(1, Ordering::Relaxed);
+    async fn receive(self: &Arc<Self>, machine: &Arc<Machine>) {
         loop {
             let mut stream = tokio::select! {
-                Ok(stream) = connection.accept_uni() => stream,
-                Ok(streams) = connection.accept_bi() => {
+                Ok(stream) = machine.connection.accept_uni() => stream,
+                Ok(streams) = machine.connection.accept_bi() => {
                     tokio::spawn(self.clone().answer(streams));
                     continue;
                 }
                 else => break,
             };
-            let events = self.events.clone();
+            let (network, machine) = (self.clone(), machine.clone());
             // The stream stays open until the host has room, which holds the sender back.
             tokio::spawn(async move {
-                if events.reserve().await.is_ok()
-                    && let Ok(message) = stream.read_to_end(MAX_MESSAGE_BYTES).await
+                if network.events.reserve().await.is_ok()
+                    && let Ok(message) =
+                        stream.read_to_end(size_of::<Fingerprint>() + MAX_MESSAGE_BYTES).await
+                    && let Some(message) = network.clear(&machine, &message).await
                 {
-                    let _ = events.send(Event::Received(message.into())).await;
+                    let _ = network.events.send(Event::Received(message)).await;
                 }
             });
         }
-        self.counters.connections.fetch_sub(1, Ordering::Relaxed);
-        self.release(link);
     }
 }

@@ -1,7 +1,9 @@
-//! Questions from one host to another, which the protocol never sees. They yield to all of its messages.
+//! Questions from one host to another, which the protocol never sees.
 
 use super::Network;
-use quinn::{RecvStream, SendStream};
+use crate::lock;
+use protocol::MAX_MESSAGE_BYTES;
+use quinn::{Connection, RecvStream, SendStream};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,26 +12,47 @@ use tokio::time::timeout;
 const PATIENCE: Duration = Duration::from_secs(5);
 const MOST_BYTES: usize = 1 << 20;
 
-/// It may block.
+/// A question's first byte.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Topic {
+    Proofs,
+    /// All that the other holds.
+    Revocations,
+    /// One to store.
+    Revoke,
+}
+
+impl Topic {
+    /// Proofs yield to all of the protocol's messages. The rest are small, and messages may be waiting for them.
+    fn priority(self) -> i32 {
+        if self == Self::Proofs { i32::MIN } else { i32::MAX }
+    }
+}
+
 pub type Answerer = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
 
 impl Network {
-    /// Until this is called, questions get no answer.
-    pub fn answer_with(&self, answerer: Answerer) {
-        self.answerer.get_or_init(|| answerer);
+    /// Until this is called, such questions get no answer. The answerer may block.
+    pub fn answer_with(&self, topic: Topic, answerer: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) {
+        lock(&self.answerers).push((topic, Arc::new(answerer)));
     }
 
-    /// `None` if the peer is out of reach.
-    pub async fn ask(self: &Arc<Self>, address: SocketAddr, question: &[u8]) -> Option<Vec<u8>> {
-        let link = self.link(address);
-        let exchange = async {
-            let (sender, mut receiver) = link.connection(self).await.open_bi().await.ok()?;
-            say(sender, question).await?;
-            receiver.read_to_end(MOST_BYTES).await.ok()
+    /// `None` if the peer is out of reach. Any runtime may await it.
+    pub async fn ask(
+        self: &Arc<Self>,
+        address: SocketAddr,
+        topic: Topic,
+        question: &[u8],
+    ) -> Option<Vec<u8>> {
+        let (network, question) = (self.clone(), question.to_vec());
+        let ask = async move {
+            let link = network.link(address);
+            let ask = async { exchange(&link.connection(&network).await, topic, &question).await };
+            let answer = timeout(PATIENCE, ask).await.ok().flatten();
+            network.release(link);
+            answer
         };
-        let answer = timeout(PATIENCE, exchange).await.ok().flatten();
-        self.release(link);
-        answer
+        self.runtime.spawn(ask).await.ok()?
     }
 
     pub(super) async fn answer(
@@ -37,13 +60,27 @@ impl Network {
         (sender, mut receiver): (SendStream, RecvStream),
     ) -> Option<()> {
         let question = receiver.read_to_end(MOST_BYTES).await.ok()?;
-        let answerer = self.answerer.get()?.clone();
-        say(sender, &tokio::task::spawn_blocking(move || answerer(&question)).await.ok()?).await
+        let asked = *question.first()?;
+        let (topic, answerer) =
+            lock(&self.answerers).iter().find(|(topic, _)| *topic as u8 == asked)?.clone();
+        say(sender, topic, &tokio::task::spawn_blocking(move || answerer(&question[1..])).await.ok()?).await
     }
 }
 
-async fn say(mut stream: SendStream, bytes: &[u8]) -> Option<()> {
-    stream.set_priority(i32::MIN).ok()?;
+pub async fn exchange(connection: &Connection, topic: Topic, question: &[u8]) -> Option<Vec<u8>> {
+    let exchange = async {
+        let (sender, mut receiver) = connection.open_bi().await.ok()?;
+        say(sender, topic, &[&[topic as u8], question].concat()).await?;
+        receiver
+            .read_to_end(if topic == Topic::Revocations { MAX_MESSAGE_BYTES } else { MOST_BYTES })
+            .await
+            .ok()
+    };
+    timeout(PATIENCE, exchange).await.ok()?
+}
+
+async fn say(mut stream: SendStream, topic: Topic, bytes: &[u8]) -> Option<()> {
+    stream.set_priority(topic.priority()).ok()?;
     stream.write_all(bytes).await.ok()?;
     stream.finish().ok()
 }

@@ -3,7 +3,7 @@
 use super::entry::Entry;
 use super::shelf::{CHUNK_BYTES, Name, Question, Shelf};
 use crate::lock;
-use crate::network::Network;
+use crate::network::{Network, Topic};
 use futures_util::{StreamExt, stream};
 use protocol::{Digest, JobId, PeerId};
 use search::local::{self, WORKER_STACK_BYTES};
@@ -187,7 +187,7 @@ impl Collector<'_> {
         if peer == self.me {
             return Some(self.shelf.answer(&question));
         }
-        self.network.ask(peer.address, &question).await
+        self.network.ask(peer.address, Topic::Proofs, &question).await
     }
 }
 

@@ -1,0 +1,256 @@
+//! Users, machines and their revocation, as `docs/access.md` describes them.
+
+use crate::harness::{Desk, ENDLESS, Fleet, eventually, reply, request};
+use crate::solve::PATH_OF_THREE;
+use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+/// Each machine has its own credential, issued before any revocation, so that only the fleet can tell it of one.
+fn fleet(sites: &str, users: &[(&str, &str)]) -> Fleet {
+    let mut fleet = Fleet::stopped(sites);
+    for peer in 0..sites.len() {
+        fleet.desk.run(&format!("machine add m{peer} --keys . -o machine-{peer}.toml")).exits(0);
+    }
+    fleet.start_all();
+    eventually("all are ready", || {
+        (0..sites.len()).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200)
+    });
+    for (name, role) in users {
+        fleet.desk.run(&format!("user add {name} --role {role} --keys . -o {name}.toml")).exits(0);
+    }
+    fleet
+}
+
+fn submit(fleet: &Fleet, user: &str, file: &str) -> String {
+    fleet.desk.write("job.stp", file);
+    let answer = fleet.ask_as(user, &fleet.every(Fleet::api), "submit job.stp").exits(0).answer();
+    assert_eq!(answer["owner"], user);
+    answer["job"].as_str().unwrap().to_owned()
+}
+
+fn revoke(fleet: &Fleet, what: &str, peer: usize) -> Value {
+    let words = format!("{what} --keys . --json --peer {}", fleet.api(peer));
+    fleet.desk.run(&words).exits(0).answer()
+}
+
+fn audit(fleet: &Fleet, peer: usize) -> Vec<Value> {
+    fleet
+        .desk
+        .read(&format!("audit-{peer}"))
+        .lines()
+        .filter_map(|line| serde_json::from_str(line).ok())
+        .collect()
+}
+
+#[test]
+fn each_role_may_do_what_is_documented_and_no_more() {
+    let fleet = fleet("ab", &[("rita", "reader"), ("paul", "planner"), ("ada", "admin")]);
+    let routes: Value = serde_json::from_str(&fleet.http(0, "GET /openapi.json", b"").1).unwrap();
+    let documented = include_str!("../../../../docs/api.md");
+    for (path, methods) in routes["paths"].as_object().unwrap() {
+        for (method, _) in methods.as_object().unwrap().iter().filter(|(_, it)| it["security"].is_null()) {
+            let line = format!("{} {path}", method.to_uppercase());
+            let row = documented.lines().find(|row| row.starts_with(&format!("| `{line}`"))).unwrap();
+            let least = row.split('|').nth(2).unwrap().trim();
+            let least = ["reader", "planner", "admin"].iter().position(|&role| role == least).expect(row);
+            for (rank, user) in ["rita", "paul", "ada"].into_iter().enumerate() {
+                let status = fleet.http_as(user, 0, &line.replace("{job}", "0"), b"").0;
+                assert!(status != 401 && (status == 403) == (rank < least), "{user}: {line}: {status}");
+            }
+        }
+    }
+}
+
+#[test]
+fn only_its_owner_or_an_admin_stops_a_job_and_the_log_says_who_tried() {
+    let fleet = fleet("ab", &[("ann", "planner"), ("bob", "planner"), ("ada", "admin")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    let ask = |user, verb| fleet.ask_as(user, &fleet.api(1), &format!("{verb} {job}"));
+    ask("bob", "cancel").complains(4, "belongs to ann");
+    assert!(matches!(ask("bob", "status").exits(0).answer()["status"].as_str(), Some("queued" | "running")));
+    assert_eq!(ask("ann", "cancel").exits(0).answer()["status"], "cancelled");
+    ask("bob", "resume").complains(4, "belongs to ann");
+    assert_eq!(ask("ada", "resume").exits(0).answer()["owner"], "ann");
+    ask("ann", "forget").complains(4, "admin");
+    ask("ada", "forget").exits(0);
+    reply(request(&fleet.api(1), &format!("DELETE /v1/jobs/{job}"), "Accept: */*", b""));
+
+    let lines = |peer| {
+        let lines = audit(&fleet, peer)
+            .into_iter()
+            .filter(|line| line["status"] != 503 && line["job"] == job.as_str());
+        let lines = lines.inspect(|line| assert!(line["from"].as_str().unwrap().starts_with("127.")));
+        lines
+            .map(|line| format!("{} {} {}", line["user"], line["action"], line["status"]).replace('"', ""))
+            .collect::<Vec<_>>()
+    };
+    let expected = [
+        "bob cancel 403",
+        "ann cancel 200",
+        "bob resume 403",
+        "ada resume 200",
+        "ann forget 403",
+        "ada forget 200",
+        "null forget 401",
+    ];
+    eventually("all is logged", || lines(1).ends_with(&expected.map(String::from)));
+    assert!([lines(0), lines(1)].concat().contains(&"ann submit 200".into()));
+    eventually("in the log too", || fleet.desk.read("log-1").contains("audit: refused"));
+    assert!(!(fleet.desk.read("log-1") + &fleet.desk.read("audit-1")).contains(&fleet.token_of("bob")));
+}
+
+#[test]
+fn a_client_that_hangs_up_is_logged_all_the_same() {
+    let mut fleet = fleet("ab", &[]);
+    let job = fleet.submit(ENDLESS);
+    fleet.kill(1);
+    let token = format!("Authorization: Bearer {}", fleet.token());
+    let socket = request(&fleet.api(0), &format!("POST /v1/jobs/{job}/cancel"), &token, b"");
+    eventually("it takes effect", || fleet.desk.read("log-0").contains("job ended"));
+    drop(socket);
+    eventually("it is logged", || audit(&fleet, 0).iter().any(|line| line["action"] == "cancel"));
+}
+
+#[test]
+fn a_revocation_holds_everywhere_once_it_is_acknowledged_and_ends_a_long_poll() {
+    let fleet = fleet("abc", &[("ann", "planner"), ("bob", "planner")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    fleet.ask_as("ann", &fleet.api(2), &format!("status {job}")).exits(0);
+    let token = format!("Authorization: Bearer {}", fleet.token_of("ann"));
+    let poll = request(&fleet.api(2), &format!("GET /v1/jobs/{job}?wait=60"), &token, b"");
+    assert_eq!(revoke(&fleet, "user revoke ann", 0)["peers"], 3);
+    for peer in 0..3 {
+        assert_eq!(["ann", "bob"].map(|user| fleet.http_as(user, peer, "GET /v1/jobs", b"").0), [401, 200]);
+    }
+    assert_eq!(reply(poll).0, 401);
+
+    fleet.desk.run("user add ann --role planner --keys . -o new.toml").exits(0);
+    fleet.ask_as("new", &fleet.api(1), &format!("cancel {job}")).exits(0);
+    assert_eq!(fleet.http_as("ann", 1, "GET /v1/jobs", b"").0, 401);
+    revoke(&fleet, "user revoke shared", 1);
+    assert_eq!(fleet.http(2, "GET /v1/jobs", b"").0, 401);
+}
+
+#[test]
+fn a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it() {
+    let mut fleet = fleet("abc", &[("ann", "admin"), ("bob", "reader")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    fleet.ask_at(&fleet.api(2), &format!("status {job}")).exits(0);
+    fleet.kill(2);
+    assert_eq!(revoke(&fleet, "user revoke ann", 0)["missing"][0], fleet.address(2));
+    fleet.kill(0);
+    fleet.wipe(1);
+    let cancel =
+        |fleet: &Fleet, peer| fleet.http_as("ann", peer, &format!("POST /v1/jobs/{job}/cancel"), b"").0;
+
+    // Each alone, like a site that is cut off.
+    for (peer, status) in [(2, 503), (1, 503), (0, 401)] {
+        fleet.start(peer);
+        assert_eq!(cancel(&fleet, peer), status, "peer {peer}");
+        assert_eq!(fleet.http_as("bob", peer, "GET /metrics", b"").0, 200);
+        fleet.kill(peer);
+    }
+    fleet.start(0);
+    for peer in [1, 2] {
+        fleet.start(peer);
+        eventually("it learns", || {
+            let status = cancel(&fleet, peer);
+            assert!(matches!(status, 401 | 503), "{status}");
+            status == 401
+        });
+    }
+    let answer = fleet.ask_as("bob", &fleet.every(Fleet::api), &format!("status {job}")).exits(0).answer();
+    assert_ne!(answer["status"], "cancelled");
+}
+
+#[test]
+fn a_revocation_is_not_acknowledged_by_one_site_and_cannot_be_forged() {
+    let fleet = fleet("ab", &[("ann", "admin")]);
+    let forged = fleet.token_of("ann").replacen("admin", "revoked-user", 1);
+    for body in [&forged, &fleet.token_of("ann"), ""] {
+        assert_eq!(fleet.http(0, "POST /v1/revocations", body.as_bytes()).0, 403);
+    }
+    assert_eq!(fleet.http_as("ann", 0, "GET /v1/jobs", b"").0, 200);
+    fleet.signal(1, Signal::STOP);
+    fleet
+        .desk
+        .run(&format!("user revoke ann --keys . --peer {}", fleet.api(0)))
+        .complains(4, "too few sites");
+    fleet.signal(1, Signal::CONT);
+    eventually("it spreads all the same", || fleet.http_as("ann", 1, "GET /v1/jobs", b"").0 == 401);
+}
+
+#[test]
+fn a_revoked_machine_gets_no_more_jobs_while_the_rest_run_on() {
+    let mut fleet = fleet("aabc", &[]);
+    let endless = fleet.submit(ENDLESS);
+    assert_eq!(revoke(&fleet, "machine revoke m0", 1)["peers"], 3);
+    // An empty disk must not let it back in, at either end.
+    for peer in [0, 1] {
+        fleet.wipe(peer);
+        fleet.start(peer);
+    }
+    fleet.desk.run("user add ann --role planner --keys . -o ann.toml").exits(0);
+    fleet.ask_as("ann", &fleet.api(0), "status").complains(4, "that machine is revoked");
+    eventually("it is told", || fleet.desk.read("log-0").contains("credential is revoked"));
+    eventually("its neighbour is ready", || fleet.http(1, "GET /readyz", b"").0 == 200);
+
+    let job = submit(&fleet, "ann", PATH_OF_THREE);
+    let ask = |words: String| fleet.ask_as("ann", &fleet.api(1), &words).exits(0).answer();
+    assert_eq!(ask(format!("result {job} --wait"))["status"], "optimal");
+    assert_eq!(ask(format!("status {endless}"))["status"], "running");
+    assert_eq!(fleet.http(0, "GET /v1/jobs", b"").1, r#"{"jobs":[]}"#);
+}
+
+#[test]
+fn a_fleet_moves_from_the_shared_file_to_one_for_each_machine_without_stopping() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(PATH_OF_THREE);
+    for peer in [1, 2] {
+        fleet.desk.run(&format!("machine add m{peer} --keys . -o machine-{peer}.toml")).exits(0);
+        fleet.end(peer, Signal::TERM);
+        fleet.start(peer);
+        eventually("all are ready", || (0..3).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    }
+    assert_eq!(revoke(&fleet, "machine revoke shared", 1)["missing"][0], fleet.address(0));
+    fleet.ask_at(&fleet.api(2), &format!("result {job} --wait")).exits(0);
+    let listed = fleet.desk.run("machine list --keys . --json").exits(0).answers();
+    assert_eq!(
+        listed.iter().map(|machine| machine["revoked"] == true).collect::<Vec<_>>(),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn secrets_that_others_can_read_are_warned_of() {
+    let mut fleet = Fleet::stopped("a");
+    fleet.start(0);
+    assert_eq!(fleet.ask("status").exits(0).stderr, "");
+    fleet.end(0, Signal::TERM);
+    assert!(!fleet.desk.read("log-0").contains("can read"));
+    for secret in ["fleet.toml", "client.toml", "authority.toml"] {
+        fs::set_permissions(fleet.desk.path(secret), fs::Permissions::from_mode(0o644)).unwrap();
+    }
+    fleet.start(0);
+    fleet.ask("status").complains(0, "other users can read client.toml");
+    fleet
+        .desk
+        .run("user add ann --role reader --keys . -o ann.toml")
+        .complains(0, "can read ./authority.toml");
+    eventually("the peer warns", || fleet.desk.read("log-0").contains("other users can read fleet.toml"));
+}
+
+#[test]
+fn bad_names_and_files_that_exist_are_refused() {
+    let desk = Desk::new();
+    desk.run("init . --sites a --names grid.example.org").exits(0);
+    desk.run("user add shared --role reader --keys . -o x").complains(2, "shared");
+    desk.run("user add a/b --role reader --keys . -o x").complains(2, "a name is");
+    desk.run("user add ann --role reader --keys . -o fleet.toml").complains(2, "exists");
+    desk.run("user revoke ann --keys . --peer 127.0.0.1:1").complains(2, "no user");
+    desk.run("machine add n1 --hosts bank.example.org --keys . -o x").complains(2, "--names");
+    desk.run("machine add n1 --hosts n1.grid.example.org --keys . -o x").exits(0);
+    assert_eq!(desk.path("x").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}

@@ -1,0 +1,20 @@
+//! Who belongs to a fleet, and who may use it. `docs/access.md` says what that promises.
+//!
+//! The [`Authority`] stays with the operator. It signs machines' certificates, users' tokens and revocations,
+//! and peers hold only what it takes to check those.
+
+mod authority;
+mod certificates;
+mod files;
+mod fleet_file;
+mod revocations;
+mod statement;
+
+pub use authority::{Authority, Issued};
+pub use certificates::Name;
+pub use fleet_file::FleetFile;
+pub use revocations::{Fingerprint, Revocations};
+pub use statement::{Holder, Kind, User};
+
+/// What the machine of `fleet.toml` and the user of `client.toml` are called.
+pub const SHARED: &str = "shared";

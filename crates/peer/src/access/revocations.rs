@@ -1,0 +1,184 @@
+//! The revocations that a peer holds. The set only grows, and each is signed, so they can be taken from anyone.
+
+use super::statement::{Holder, Verifier};
+use super::{FleetFile, files};
+use crate::lock;
+use api::Serial;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::watch;
+
+const FILE: &str = "revocations";
+const AFTER_FAILED_WRITE: Duration = Duration::from_secs(1);
+/// Forgetting that a set is held costs only a question.
+const MOST_SUBSETS: usize = 1024;
+
+/// Of a set of revocations.
+pub type Fingerprint = [u8; 8];
+
+pub struct Revocations {
+    verifier: Verifier,
+    held: watch::Sender<Held>,
+    path: Option<PathBuf>,
+    /// How many are on the disk. It is locked for the whole of a write.
+    saved: Mutex<usize>,
+}
+
+#[derive(Default)]
+struct Held {
+    lines: BTreeSet<String>,
+    holders: HashMap<Serial, Holder>,
+    fingerprint: Fingerprint,
+    /// Sets that these are known to include.
+    subsets: HashSet<Fingerprint>,
+}
+
+impl Revocations {
+    /// Starts from the file's and the disk's. A damaged line is left out, and comes back from other peers.
+    pub fn open(fleet: &FleetFile, data: Option<&Path>) -> Arc<Self> {
+        let path = data.map(|data| data.join(FILE));
+        let stored = path.as_ref().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
+        let held = watch::Sender::default();
+        let revocations = Self { verifier: fleet.verifier.clone(), held, path, saved: Mutex::new(0) };
+        revocations.merge("");
+        *lock(&revocations.saved) = revocations.merge(&String::from_utf8_lossy(&stored)).len();
+        revocations.merge(&fleet.revocations.join("\n"));
+        Arc::new(revocations)
+    }
+
+    pub fn holder(&self, serial: Serial) -> Option<Holder> {
+        self.held.borrow().holders.get(&serial).cloned()
+    }
+
+    pub fn count(&self) -> usize {
+        self.held.borrow().lines.len()
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.held.borrow().fingerprint
+    }
+
+    pub fn includes(&self, set: Fingerprint) -> bool {
+        let held = self.held.borrow();
+        held.fingerprint == set || held.subsets.contains(&set)
+    }
+
+    /// One a line.
+    pub fn text(&self) -> String {
+        self.held.borrow().lines.iter().flat_map(|line| [line, "\n"]).collect()
+    }
+
+    pub fn verify(&self, line: &str) -> Option<Holder> {
+        self.verifier.revoked(line)
+    }
+
+    /// Takes those that the authority has signed. They hold at once, before they are on the disk.
+    pub fn learn(&self, text: &str) {
+        for Holder { kind, name, serial } in self.merge(text) {
+            tracing::info!(kind = kind.word(), name, %serial, "credential revoked");
+        }
+    }
+
+    /// Returns those that are new.
+    fn merge(&self, text: &str) -> Vec<Holder> {
+        let (mut offered, mut new): (BTreeSet<&str>, Vec<_>) = (text.lines().collect(), Vec::new());
+        offered.retain(|&line| {
+            let is_held = self.held.borrow().lines.contains(line);
+            is_held || self.verify(line).map(|holder| new.push((line, holder))).is_some()
+        });
+        self.held.send_if_modified(|held| {
+            new.retain(|(line, _)| held.lines.insert((*line).to_owned()));
+            held.holders.extend(new.iter().map(|(_, holder)| (holder.serial, holder.clone())));
+            if held.subsets.len() >= MOST_SUBSETS {
+                held.subsets.clear();
+            }
+            // Never on the sender's word, or it could pass an empty set off as one that this peer still lacks.
+            held.subsets.insert(fingerprint(offered.iter().copied()));
+            held.fingerprint = fingerprint(held.lines.iter().map(String::as_str));
+            held.subsets.insert(held.fingerprint);
+            !new.is_empty()
+        });
+        new.into_iter().map(|(_, holder)| holder).collect()
+    }
+
+    /// Returns once there are more than so many.
+    pub async fn more_than(&self, count: usize) {
+        let _ = self.held.subscribe().wait_for(|held| held.lines.len() > count).await;
+    }
+
+    /// Returns once that credential is revoked.
+    pub async fn until_revoked(&self, serial: Serial) {
+        let _ = self.held.subscribe().wait_for(|held| held.holders.contains_key(&serial)).await;
+    }
+
+    /// Blocks until all that are held are synced.
+    pub fn save(&self) -> io::Result<()> {
+        let (mut saved, count) = (lock(&self.saved), self.count());
+        if let Some(path) = self.path.as_ref().filter(|_| *saved < count) {
+            files::replace(path, &self.text(), files::PRIVATE)?;
+        }
+        *saved = count;
+        Ok(())
+    }
+
+    pub async fn keep_saved(self: Arc<Self>) {
+        loop {
+            let (count, revocations) = (self.count(), self.clone());
+            match tokio::task::spawn_blocking(move || revocations.save()).await {
+                Ok(Ok(())) => self.more_than(count).await,
+                _ => tokio::time::sleep(AFTER_FAILED_WRITE).await,
+            }
+        }
+    }
+}
+
+fn fingerprint<'a>(sorted: impl Iterator<Item = &'a str>) -> Fingerprint {
+    let (mut hasher, mut fingerprint) = (blake3::Hasher::new(), Fingerprint::default());
+    sorted.for_each(|line| _ = hasher.update(line.as_bytes()));
+    hasher.finalize_xof().fill(&mut fingerprint);
+    fingerprint
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::access::{Authority, Kind};
+
+    fn revoked(names: [&str; 2]) -> (FleetFile, [String; 2]) {
+        let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
+        let lines = names.map(|name| {
+            authority.add_user(name, api::Role::Reader).unwrap();
+            authority.revoke(Kind::User, name).unwrap().remove(0)
+        });
+        (fleet, lines)
+    }
+
+    #[test]
+    fn sets_merge_in_any_order_and_take_nothing_from_another_authority() {
+        let ((fleet, [ann, bob]), (_, [forged, _])) = (revoked(["ann", "bob"]), revoked(["cy", "di"]));
+        let [one, other] = [(); 2].map(|()| Revocations::open(&fleet, None));
+        one.learn(&ann);
+        other.learn(&format!("{bob}\n{forged}\n"));
+        assert!(other.count() == 1 && !one.includes(other.fingerprint()));
+        one.learn(&other.text());
+        assert!(one.includes(other.fingerprint()) && !other.includes(one.fingerprint()));
+        other.learn(&one.text());
+        assert_eq!((one.fingerprint(), one.count()), (other.fingerprint(), 2));
+    }
+
+    #[test]
+    fn damage_to_the_disk_costs_one_line() {
+        let ((fleet, lines), data) = (revoked(["ann", "bob"]), tempfile::tempdir().unwrap());
+        let open = || Revocations::open(&fleet, Some(data.path()));
+        let revocations = open();
+        revocations.learn(&lines.join("\n"));
+        revocations.save().unwrap();
+        assert_eq!(open().count(), 2);
+        std::fs::write(data.path().join(FILE), [b"\xff", &revocations.text().as_bytes()[1..]].concat())
+            .unwrap();
+        assert_eq!(open().text().trim(), lines[1]);
+    }
+}

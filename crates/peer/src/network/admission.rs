@@ -1,0 +1,105 @@
+//! Revocations on the network.
+//!
+//! Every message begins with a fingerprint of its sender's revocations, and is held back until the receiver has
+//! them all. So no news of the fleet ever overtakes a revocation: not at an empty disk, and not after a partition.
+
+use super::Network;
+use super::questions::{Topic, exchange};
+use crate::access::Fingerprint;
+use api::Serial;
+use protocol::{Bytes, Lane};
+use quinn::{Connection, ConnectionError, VarInt};
+use rustls::pki_types::CertificateDer;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use tokio::sync::Mutex;
+
+/// Why a connection was closed.
+const REVOKED: VarInt = VarInt::from_u32(1);
+
+/// The other end of a connection.
+pub struct Machine {
+    pub connection: Connection,
+    serial: Option<Serial>,
+    /// Held while its revocations are fetched, so that a burst of messages asks once.
+    fetching: Mutex<()>,
+}
+
+impl Machine {
+    pub fn at(connection: Connection) -> Arc<Self> {
+        let chain = connection.peer_identity().and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
+        let serial = chain.and_then(|chain| Serial::of_certificate(chain.first()?));
+        Arc::new(Self { connection, serial, fetching: Mutex::new(()) })
+    }
+}
+
+impl Network {
+    /// Hangs up on a machine that is revoked.
+    pub(super) fn admits(&self, machine: &Machine) -> bool {
+        let revoked = machine.serial.map(|serial| self.revocations.holder(serial));
+        if revoked == Some(None) {
+            return true;
+        }
+        machine.connection.close(REVOKED, b"");
+        let count = self.counters.revoked_connections.fetch_add(1, Ordering::Relaxed) + 1;
+        if count.is_power_of_two() {
+            let (address, name) =
+                (machine.connection.remote_address(), revoked.flatten().map(|one| one.name));
+            tracing::warn!(%address, machine = name, count, "connection refused: that machine is revoked");
+        }
+        false
+    }
+
+    /// Returns when the connection is over. Until then it passes each revocation on at once, by an empty message.
+    pub(super) async fn watch_over(self: &Arc<Self>, machine: &Machine, address: SocketAddr) {
+        loop {
+            let count = self.revocations.count();
+            if !self.admits(machine) {
+                return;
+            }
+            tokio::select! {
+                () = self.revocations.more_than(count) => self.send(address, Lane::Urgent, Bytes::default()),
+                reason = machine.connection.closed() => return self.note_rejection(address, &reason),
+            }
+        }
+    }
+
+    fn note_rejection(&self, by: SocketAddr, reason: &ConnectionError) {
+        if matches!(reason, ConnectionError::ApplicationClosed(close) if close.error_code == REVOKED)
+            && (self.counters.rejections.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two()
+        {
+            tracing::error!(%by, "another peer says that this machine's credential is revoked");
+        }
+    }
+
+    /// What the protocol may see of a message, once this peer holds its sender's revocations.
+    pub(super) async fn clear(&self, machine: &Machine, message: &[u8]) -> Option<Bytes> {
+        let (&theirs, message): (&Fingerprint, _) = message.split_first_chunk()?;
+        if !self.revocations.includes(theirs) {
+            let _fetching = machine.fetching.lock().await;
+            if !self.revocations.includes(theirs) {
+                let text = exchange(&machine.connection, Topic::Revocations, &[]).await?;
+                let revocations = self.revocations.clone();
+                let learn = move || revocations.learn(&String::from_utf8_lossy(&text));
+                tokio::task::spawn_blocking(learn).await.ok()?;
+            }
+        }
+        (!message.is_empty() && self.admits(machine)).then(|| message.into())
+    }
+
+    /// Whether that peer now has the revocation on its disk.
+    pub async fn hand_over(self: &Arc<Self>, address: SocketAddr, revocation: &str) -> bool {
+        self.ask(address, Topic::Revoke, revocation.as_bytes()).await.is_some_and(|answer| answer == [1])
+    }
+
+    pub(super) fn answer_about_revocations(&self) {
+        let revocations = self.revocations.clone();
+        self.answer_with(Topic::Revocations, move |_| revocations.text().into_bytes());
+        let revocations = self.revocations.clone();
+        self.answer_with(Topic::Revoke, move |line| {
+            revocations.learn(&String::from_utf8_lossy(line));
+            vec![u8::from(revocations.save().is_ok())]
+        });
+    }
+}
