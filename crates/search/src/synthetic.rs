@@ -1,4 +1,4 @@
-//! A seeded, unbalanced tree of known size that no bound prunes, so lost and repeated nodes can be counted.
+//! A seeded, unbalanced tree of known size, so lost and repeated nodes can be counted. Unless asked, no bound prunes it.
 //!
 //! Its file is one line, such as `SYNTHETIC nodes=1000001 seed=7 pace_us=3000`.
 
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 const MAGIC: &str = "SYNTHETIC";
+const MOST_BOUNDED_LEAVES: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Synthetic {
@@ -25,6 +26,11 @@ pub struct Synthetic {
     /// Without `improvements`, about this many leaves each improve by 1 on what their finder knew, but never as far
     /// as the optimum. So solutions turn up at an even rate until the planted leaf is reached, on average halfway.
     pub lures: u64,
+    /// The percentage of nodes that have a bound, drawn evenly between the optimum and the first solution. Each lure
+    /// then closes more of them, so the search's size is not known beforehand. It is ignored with `improvements`.
+    pub prunes: u64,
+    /// The first child gets at most one part in `1 + lean` of the leaves. Real trees are such combs.
+    pub lean: u64,
     /// Solutions are padded to this size with bytes that do not compress.
     pub solution_bytes: u64,
     /// The plan is padded likewise.
@@ -41,6 +47,8 @@ impl Synthetic {
             pace_us: 0,
             improvements: 0,
             lures: 0,
+            prunes: 0,
+            lean: 0,
             solution_bytes: 8,
             plan_bytes: 0,
         }
@@ -64,6 +72,8 @@ impl Synthetic {
                 "pace_us" => (&mut tree.pace_us, 1_000_000),
                 "improvements" => (&mut tree.improvements, 1_000_000),
                 "lures" => (&mut tree.lures, 1_000_000),
+                "prunes" => (&mut tree.prunes, 100),
+                "lean" => (&mut tree.lean, 16),
                 "solution_bytes" => (&mut tree.solution_bytes, 1 << 20),
                 "plan_bytes" => (&mut tree.plan_bytes, 64 << 20),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
@@ -88,7 +98,7 @@ impl Synthetic {
 
     /// The subtree that `code` names, if it names one.
     pub fn subtree(&self, code: &[Decision]) -> Option<Subtree> {
-        let root = Subtree { first_leaf: 0, leaves: self.nodes / 2 + 1, key: mix(self.seed) };
+        let root = Subtree { first_leaf: 0, leaves: self.nodes / 2 + 1, key: mix(self.seed), lean: self.lean };
         code.iter().try_fold(root, |node, &decision| {
             (node.leaves > 1 && node.variable() == decision.variable())
                 .then(|| node.child(decision.included()))
@@ -105,18 +115,37 @@ impl Synthetic {
         if let Some(leaves_per_step) = (leaves / 4 * 3).checked_div(self.improvements) {
             return step(leaves_per_step, Self::OPTIMUM);
         }
-        let planted = mix(!self.seed) % leaves;
-        if (subtree.first_leaf..subtree.first_leaf + subtree.leaves).contains(&planted) {
+        if self.is_planted_in(subtree) {
             return Some(self.solution(Self::OPTIMUM));
         }
         step(leaves.checked_div(self.lures)?, Self::OPTIMUM + 1)
+    }
+
+    fn is_planted_in(&self, subtree: Subtree) -> bool {
+        let planted = mix(!self.seed) % (self.nodes / 2 + 1);
+        (subtree.first_leaf..subtree.first_leaf + subtree.leaves).contains(&planted)
+    }
+
+    pub fn is_pruned(&self) -> bool {
+        self.prunes > 0 && self.improvements == 0
+    }
+
+    /// Only small subtrees have one, as in a real search, or a few draws would decide the size of the whole.
+    fn bound(&self, subtree: Subtree) -> Option<Cost> {
+        let draw = mix(!subtree.key);
+        let is_bounded = self.is_pruned() && subtree.leaves <= MOST_BOUNDED_LEAVES && draw % 100 < self.prunes;
+        (is_bounded && !self.is_planted_in(subtree)).then(|| Self::OPTIMUM + draw / 100 % (2 * self.lures + 2))
     }
 }
 
 impl fmt::Display for Synthetic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, seed, pace_us, improvements, lures, solution_bytes, plan_bytes } = self;
+        let Self { nodes, seed, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes } = self;
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
+        // Version 8 knows neither.
+        if prunes + lean > 0 {
+            write!(f, "prunes={prunes} lean={lean} ")?;
+        }
         writeln!(f, "lures={lures} solution_bytes={solution_bytes} plan_bytes={plan_bytes}")
     }
 }
@@ -127,6 +156,7 @@ pub struct Subtree {
     first_leaf: u64,
     leaves: u64,
     key: u64,
+    lean: u64,
 }
 
 impl Subtree {
@@ -141,12 +171,12 @@ impl Subtree {
 
     /// The split is uniformly random, so sibling subtrees often differ tenfold.
     pub fn child(self, included: bool) -> Self {
-        let left = 1 + self.key % (self.leaves - 1);
+        let left = 1 + self.key % (self.leaves - 1) / (1 + self.lean);
         let key = mix(self.key ^ u64::from(included));
         if included {
-            Self { first_leaf: self.first_leaf, leaves: left, key }
+            Self { first_leaf: self.first_leaf, leaves: left, key, ..self }
         } else {
-            Self { first_leaf: self.first_leaf + left, leaves: self.leaves - left, key }
+            Self { first_leaf: self.first_leaf + left, leaves: self.leaves - left, key, ..self }
         }
     }
 }
@@ -233,6 +263,12 @@ impl Cursor for Position {
         let node = *self.path.last().ok_or_else(|| Failure("the code names no node of this tree".into()))?;
         if self.tree.pace_us > 0 {
             self.pace();
+        }
+        if let Some(bound) = self.tree.bound(node) {
+            context.raise_bound(bound);
+            if bound >= context.cutoff() {
+                return Ok(Expansion::Closed);
+            }
         }
         if node.leaves > 1 {
             return Ok(Expansion::Split(Decision::new(node.variable(), true)));

@@ -120,6 +120,11 @@ impl Walk {
         Step::Done
     }
 
+    /// What is known of the next node before it is expanded.
+    pub fn inherited_bound(&self) -> Cost {
+        self.bound
+    }
+
     /// The share of this walk's nodes that were expanded while its shallowest open node has been waiting.
     pub fn age_of_next_gift(&self) -> Option<f64> {
         let frame = &self.frames[self.shallowest_open()? - self.base()];

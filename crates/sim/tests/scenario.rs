@@ -14,7 +14,7 @@ const SCENARIO: &str = "
 
 #[test]
 fn a_thousand_times_the_nodes_cost_no_more_ledger_or_traffic() {
-    let reports = Scenario::parse(SCENARIO).unwrap().play(1, 2, &|_| {}, &|_| {});
+    let reports = Scenario::parse(SCENARIO).unwrap().play(1, 2, &|_| {}, &|_| {}).unwrap();
     let [small, large] = &reports[..] else { panic!("{} reports", reports.len()) };
     for report in &reports {
         assert!(report.promises_broken.is_empty(), "{:?}", report.promises_broken);

@@ -89,7 +89,7 @@ impl Args {
         for seed in self.seeds() {
             let reports = scenario.play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| {
                 drop(self.print(report))
-            });
+            })?;
             if !self.json {
                 reports.iter().flat_map(|report| &report.promises_broken).try_for_each(show::line)?;
             }

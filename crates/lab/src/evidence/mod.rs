@@ -48,6 +48,9 @@ pub struct Manifest {
     pub links: Vec<Measured>,
     /// Why the scenario was not played as written.
     pub failures: Vec<String>,
+    /// How long one core takes for each job, by its name without the suffix, where that is known.
+    #[serde(default)]
+    pub one_core_seconds: BTreeMap<String, Seconds>,
     pub at_most: BTreeMap<String, f64>,
     pub at_least: BTreeMap<String, f64>,
     pub samples: Vec<Sample>,

@@ -62,6 +62,7 @@ pub enum Note {
     Stats(Stats),
     Searched { worker: usize, job: String, part: u32, nodes: u64, cpu_micros: u64 },
     Solution { job: String, part: u32, cost: u64, found: bool },
+    Needless { job: String, part: u32, held: u64, ages: Vec<(u32, u32)> },
     Stole { job: String, across_sites: bool },
     Rescued { subtrees: usize, boots: Vec<u32> },
     Ended { job: String },

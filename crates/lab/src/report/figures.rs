@@ -4,9 +4,10 @@ use super::jobs::{self, JobSummary};
 use super::recovery::{self, Aftermath, Recovery};
 use super::samples::Samples;
 use super::sites::SiteTraffic;
+use super::spread::Among;
 use super::timeline::Timeline;
 use super::waits::{self, Wait};
-use super::{blind_spots, largest, percentile, ratio, spread};
+use super::{blind_spots, largest, percentile, ratio, spread, usefulness};
 use crate::evidence::{Boot, Evidence, Note};
 use crate::network::Measured;
 use history::{Event, History, Seconds};
@@ -32,6 +33,10 @@ pub struct Figures {
     pub recovery_seconds_max: Option<Seconds>,
     pub tail_seconds: Option<Seconds>,
 
+    pub efficiency: Option<f64>,
+    pub wasted_fraction: Option<f64>,
+    pub ramp_seconds: Option<Seconds>,
+    pub bound_spread_ms_searching: Option<f64>,
     pub nodes_estimated_at_deaths: Option<u64>,
     pub nodes_per_worker_second: Option<f64>,
     pub steals: Option<usize>,
@@ -74,7 +79,7 @@ impl Figures {
     /// Also returns the timeline, for the plots.
     pub fn new(evidence: &Evidence) -> (Self, Timeline) {
         let Evidence { manifest, history, boots, control } = evidence;
-        let mut jobs = jobs::summarise(history);
+        let mut jobs = jobs::summarise(history, manifest);
         let (distinct_nodes, all_jobs) = (jobs::distinct_nodes(&jobs), jobs.len());
         jobs.retain(|job| !job.load);
         let start = jobs.iter().map(|job| job.submitted).reduce(f64::min).unwrap_or(manifest.began);
@@ -105,6 +110,7 @@ impl Figures {
             figures.add_notes(boots);
             figures.add_waits(history, boots, &timeline.span);
             figures.add_counters(boots, &timeline, distinct_nodes.filter(|_| untraced.is_empty()));
+            figures.add_usefulness(boots, &timeline, untraced.is_empty());
         }
         (figures, timeline)
     }
@@ -139,6 +145,13 @@ impl Figures {
         self.nodes_per_worker_second = timeline.throughput(timeline.span.clone());
     }
 
+    fn add_usefulness(&mut self, boots: &[Boot], timeline: &Timeline, are_all_traced: bool) {
+        self.efficiency = usefulness::efficiency(&self.jobs, timeline).filter(|_| are_all_traced);
+        let wasted = usefulness::wasted_nodes(boots, &self.names());
+        self.wasted_fraction = self.nodes.and_then(|nodes| ratio(wasted as f64, nodes as f64));
+        self.ramp_seconds = usefulness::ramp_seconds(boots, &self.names(), timeline);
+    }
+
     fn add_notes(&mut self, boots: &[Boot]) {
         let ids: HashSet<_> = self.jobs.iter().filter_map(|job| job.id.as_deref()).collect();
         let (mut steals, mut across) = (0, 0);
@@ -162,7 +175,8 @@ impl Figures {
             |waits: &[Wait]| waits.iter().filter(|wait| !wait.meets(&cuts)).cloned().collect::<Vec<_>>();
         let millis = |waits: &[Wait], share| percentile(seconds(waits), share).map(|seconds| seconds * 1e3);
 
-        let spreads = spread::spreads(boots, &self.names());
+        self.bound_spread_ms_searching = millis(&spread::spreads(boots, &self.names(), Among::Searching), 0.99);
+        let spreads = spread::spreads(boots, &self.names(), Among::Live);
         self.solutions = Some(spreads.len());
         (self.bound_spread_ms, self.bound_spread_ms_median) = (millis(&spreads, 0.99), millis(&spreads, 0.5));
         self.bound_spread_ms_without_cuts = millis(&uncut(&spreads), 0.99);

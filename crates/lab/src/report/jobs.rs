@@ -1,6 +1,6 @@
 //! What the clients saw of each job, and how many nodes the fleet spent on them.
 
-use crate::evidence::Boot;
+use crate::evidence::{Boot, Manifest};
 use history::{Answer, Cost, Event, History, Job, Seconds, Status};
 use search::synthetic::Synthetic;
 use serde::Serialize;
@@ -16,8 +16,9 @@ pub struct JobSummary {
     pub seconds: Option<Seconds>,
     /// The size of the proof's tree, as the fleet reports it.
     pub tree_nodes: Option<u64>,
-    /// The size of a synthetic tree.
+    /// The size of a synthetic tree that does not prune.
     pub known_nodes: Option<u64>,
+    pub one_core_seconds: Option<Seconds>,
     #[serde(skip)]
     pub load: bool,
     #[serde(skip)]
@@ -27,13 +28,13 @@ pub struct JobSummary {
     pub bounds: Vec<(Seconds, Option<Cost>, Option<Cost>)>,
 }
 
-pub fn summarise(history: &History) -> Vec<JobSummary> {
+pub fn summarise(history: &History, manifest: &Manifest) -> Vec<JobSummary> {
     let (mut jobs, mut index_of) = (Vec::new(), HashMap::new());
     for record in &history.records {
         match &record.event {
             Event::Job(job) => {
                 index_of.insert(&job.name, jobs.len());
-                jobs.push(JobSummary::new(job, record.at));
+                jobs.push(JobSummary::new(job, record.at, manifest));
             }
             Event::Call(call) => {
                 if let (Some(&index), Some(Ok(answer))) = (index_of.get(&call.job), call.answer()) {
@@ -47,7 +48,8 @@ pub fn summarise(history: &History) -> Vec<JobSummary> {
 }
 
 impl JobSummary {
-    fn new(job: &Job, submitted: Seconds) -> Self {
+    fn new(job: &Job, submitted: Seconds, manifest: &Manifest) -> Self {
+        let name = job.name.strip_suffix(&manifest.suffix).unwrap_or(&job.name);
         Self {
             name: job.name.clone(),
             id: None,
@@ -55,7 +57,8 @@ impl JobSummary {
             cost: None,
             seconds: None,
             tree_nodes: None,
-            known_nodes: Synthetic::parse(job.file.as_bytes()).ok().map(|tree| tree.nodes),
+            known_nodes: Synthetic::parse(job.file.as_bytes()).ok().filter(|tree| !tree.is_pruned()).map(|tree| tree.nodes),
+            one_core_seconds: manifest.one_core_seconds.get(name).copied(),
             load: job.load,
             submitted,
             bounds: Vec::new(),

@@ -12,6 +12,7 @@ mod spread;
 mod tests;
 mod text;
 mod timeline;
+mod usefulness;
 mod waits;
 
 use crate::evidence::{Evidence, Manifest};

@@ -7,6 +7,16 @@ use std::collections::{BTreeMap, HashMap};
 
 const REACHED_SHARE: f64 = 0.99;
 const LATEST_NAMED: usize = 3;
+/// A worker traces its nodes about once a second.
+const TRACED_EVERY: Seconds = 1.25;
+
+/// The peers that a solution is waited for at.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Among {
+    Live,
+    /// Those that traced nodes of its job both just before its discovery and just after.
+    Searching,
+}
 
 /// A job and one of its parts.
 type PartKey<'a> = (&'a str, u32);
@@ -26,9 +36,9 @@ struct Discovery<'a> {
 /// A peer is waited for until it dies or is paused, or the job's search ends. Being cut off is no excuse.
 /// A find is no discovery if some live peer already held one as good: a peer that lags makes many such, and
 /// their waits of next to nothing would dilute the others. `jobs` gives each id's name.
-pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Vec<Wait> {
+pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>, among: Among) -> Vec<Wait> {
     let news = News::gather(boots, jobs);
-    let wait = |discovery: &Discovery| discovery.wait(jobs[discovery.part.0], news.arrivals(discovery)?);
+    let wait = |discovery: &Discovery| discovery.wait(jobs[discovery.part.0], news.arrivals(discovery, among)?);
     news.discoveries.iter().filter_map(wait).collect()
 }
 
@@ -70,7 +80,7 @@ impl<'a> News<'a> {
     }
 
     /// When each live peer held one as good, or was excused. `None` if it was no discovery after all.
-    fn arrivals(&self, discovery: &Discovery) -> Option<Vec<(Seconds, &'a Boot)>> {
+    fn arrivals(&self, discovery: &Discovery, among: Among) -> Option<Vec<(Seconds, &'a Boot)>> {
         let &Discovery { at: found, part, cost, .. } = discovery;
         let end = self.ends.get(part.0).copied().unwrap_or(f64::INFINITY);
         let is_repeat =
@@ -81,6 +91,7 @@ impl<'a> News<'a> {
             match learned.get(&part).and_then(|all| all.iter().find(|&&(_, other)| other <= cost)) {
                 // A neighbour may note this very solution before its finder does, or by a slower clock.
                 Some(&(at, held)) if at < found && (held < cost || is_repeat) => return None,
+                _ if among == Among::Searching && !was_searching(boot, part.0, found) => {}
                 first => arrivals.push((first.map_or(excused, |&(at, _)| at.min(excused)).max(found), boot)),
             }
         }
@@ -108,4 +119,11 @@ impl Discovery<'_> {
         );
         Some(Wait { time: self.at..reached, story })
     }
+}
+
+fn was_searching(boot: &Boot, wanted: &str, at: Seconds) -> bool {
+    let (before, after) = boot.notes.split_at(boot.notes.partition_point(|&(noted, _)| noted < at));
+    let is_near = |(noted, _): &&(Seconds, Note)| (noted - at).abs() < TRACED_EVERY;
+    let is_search = |(_, note): &(Seconds, Note)| matches!(note, Note::Searched { job, .. } if job == wanted);
+    before.iter().rev().take_while(is_near).any(is_search) && after.iter().take_while(is_near).any(is_search)
 }

@@ -22,6 +22,12 @@ pub struct Slot {
     pub ledger_bytes: u64,
 }
 
+impl Slot {
+    fn is_busy(&self) -> bool {
+        self.live > 0.0 && self.busy >= 0.9 * self.live
+    }
+}
+
 impl Timeline {
     pub fn new(boots: &[Boot], span: Range<Seconds>) -> Self {
         let count = ((span.end - span.start) / FINEST).ceil().clamp(1.0, MOST_SLOTS) as usize;
@@ -63,8 +69,14 @@ impl Timeline {
         per_live_second(&self.slots, |slot| slot.busy)
     }
 
+    /// The start of the first slot from then on in which 90% of the live workers were busy.
+    pub fn first_busy_after(&self, at: Seconds) -> Option<Seconds> {
+        let first = (self.index(at)..self.slots.len()).find(|&index| self.slots[index].is_busy())?;
+        Some(self.start_of(first).max(at))
+    }
+
     pub fn tail_seconds(&self) -> Option<Seconds> {
-        let last = self.slots.iter().rposition(|slot| slot.live > 0.0 && slot.busy >= 0.9 * slot.live)?;
+        let last = self.slots.iter().rposition(Slot::is_busy)?;
         Some(self.span.end - self.start_of(last + 1))
     }
 

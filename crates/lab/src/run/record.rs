@@ -31,7 +31,7 @@ impl Record {
         let mut sites: Vec<_> = self.peer.iter().map(|(site, _)| site.clone()).collect();
         sites.sort();
         sites.dedup();
-        let mut session = Session::open(&self.options, &scenario, &sites)?;
+        let mut session = Session::open(&self.options, &scenario, &submissions, &sites)?;
         // The checker pairs names with ids, and the fleet may still list an earlier recording's jobs.
         session.manifest.suffix = format!("@{:.0}", session.manifest.epoch * 1e3);
         for submission in &mut submissions {

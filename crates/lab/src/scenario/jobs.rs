@@ -6,6 +6,7 @@ use history::{Job, Optimum};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
+use search::local::{self, Outcome};
 use search::synthetic::Synthetic;
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
@@ -39,6 +40,8 @@ pub struct Jobs {
     file: Option<PathBuf>,
     synthetic: Option<Tree>,
     optimum: Option<u64>,
+    /// Of `gridwise solve --threads 1`. A paced tree's is worked out.
+    one_core_seconds: Option<f64>,
 }
 
 /// The fields of [`Synthetic`], and two more.
@@ -51,6 +54,8 @@ struct Tree {
     pace_us: u64,
     improvements: u64,
     lures: u64,
+    prunes: u64,
+    lean: u64,
     solution_bytes: u64,
     plan_bytes: u64,
     /// Pads the file so that it cannot be compressed below this size.
@@ -62,6 +67,7 @@ pub struct Submission {
     pub via: usize,
     pub job: Job,
     pub is_certified: bool,
+    pub one_core_seconds: Option<f64>,
 }
 
 pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Submission>> {
@@ -87,11 +93,24 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
                 job.parameters.push(("round".into(), "0".into()));
             }
             job.parameters.extend(group.certify.then(|| ("assurance".into(), "certify".into())));
-            submissions.push(Submission { at: group.at.0, via: group.via, job, is_certified: group.certify });
+            let one_core_seconds = group.one_core_seconds.or_else(|| paced_seconds(&job.file));
+            submissions.push(Submission { at: group.at.0, via: group.via, job, is_certified: group.certify, one_core_seconds });
         }
     }
     submissions.sort_by_key(|submission| submission.at);
     Ok(submissions)
+}
+
+/// A tree that prunes is searched once without its pace, to count one core's nodes.
+fn paced_seconds(file: &str) -> Option<f64> {
+    let tree = Synthetic::parse(file.as_bytes()).ok().filter(|tree| tree.pace_us > 0)?;
+    let unpaced = || local::solve(&Synthetic { pace_us: 0, ..tree }, &Default::default(), |_| true);
+    let nodes = match tree.is_pruned().then(unpaced) {
+        None => tree.nodes,
+        Some(Ok(Outcome::Optimal { nodes, .. })) => nodes,
+        Some(_) => return None,
+    };
+    Some(nodes as f64 * tree.pace_us as f64 / 1e6)
 }
 
 fn with_decimals(file: &str, random: &mut Pcg64) -> String {
@@ -122,7 +141,7 @@ impl Jobs {
 impl Tree {
     /// `rank` runs from 0, for a batch's largest tree, to 1.
     fn file(&self, rank: f64, random: &mut Pcg64) -> Result<String> {
-        let &Self { nodes, pace_us, improvements, lures, solution_bytes, plan_bytes, .. } = self;
+        let &Self { nodes, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes, .. } = self;
         ensure!(nodes > 0, "a synthetic tree needs `nodes`");
         let shrink = |fewest: u64| (nodes as f64 * (fewest as f64 / nodes as f64).powf(rank)).round() as u64;
         let nodes = self.fewest_nodes.map_or(nodes, shrink) | 1;
@@ -132,6 +151,8 @@ impl Tree {
             pace_us,
             improvements,
             lures,
+            prunes,
+            lean,
             solution_bytes,
             plan_bytes,
         };

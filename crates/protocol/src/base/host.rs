@@ -98,6 +98,8 @@ pub enum Lane {
 pub enum Note {
     /// The peer prunes with this solution from now on. `found` says that one of its own workers found it.
     Solution { job: String, part: u32, cost: Cost, found: bool },
+    /// A worker has a better solution than `held` now, which would have spared it so many nodes of each age in ms.
+    Needless { job: String, part: u32, held: Cost, ages: Vec<(u32, u32)> },
     /// The peer received work that it had asked for.
     Stole { job: String, from: PeerId, across_sites: bool, subtrees: usize },
     /// The peer queued orphaned work, last claimed by these peers. `boots` says in which of their lives, by

@@ -59,6 +59,7 @@ pub enum Report {
     /// A bound on the whole part, or during presolve on the whole instance.
     Bound(Cost),
     Progress(Progress),
+    Needless(Needless),
     /// The worker is in a long computation, and not wedged.
     Alive,
     /// The task is over, and this is its last report. A host whose worker panics reports a failure.
@@ -91,6 +92,15 @@ pub struct Progress {
     pub gift: Option<Code>,
     /// Expanded since the last report.
     pub nodes: u64,
+}
+
+/// Nodes that would not have been expanded with the solution that the worker holds now.
+#[derive(Debug, PartialEq)]
+pub struct Needless {
+    /// The cost of the one that it held then.
+    pub held: Cost,
+    /// Ages in milliseconds, rounded down, each with how many nodes began that long ago.
+    pub ages: Vec<(u32, u32)>,
 }
 
 /// Something towards a job's certificate. It goes straight to the host, and the peer never hears of it.

@@ -302,6 +302,8 @@ pub const MOST_OPERATORS: usize = 64;
 pub const MOST_QUEUED: usize = 50_000;
 /// Thieves that one victim remembers. The rest ask again.
 pub const MOST_WAITING_THIEVES: usize = 64;
+/// Gifts that wait for their plan. Any more are dropped, and so become orphans.
+pub const MOST_EARLY_GIFTS: usize = 16;
 /// Subtrees in one gift. A thief gets half of what is queued, up to this.
 pub const LARGEST_GIFT: usize = 128;
 /// A peer that leaves or rests hands its work on in gifts this small, so that it spreads over many.
@@ -332,6 +334,12 @@ pub const PRESOLVE_SLICES: f64 = 4.0;
 pub const MUCH_SMALLER: u32 = 4;
 /// Heuristic rounds for each thread and plan, while there is no node to search.
 pub const HEURISTIC_ROUNDS: usize = 2;
+/// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.
+pub const HINDSIGHT_NODES: usize = 1 << 16;
+/// It tells of none older than this. A solution that was lost comes with the ledgers by then.
+pub const HINDSIGHT_MILLIS: u32 = 10_000;
+/// And tells their ages in steps this long, which keeps a trace's lines short.
+pub const HINDSIGHT_STEP_MILLIS: u32 = 10;
 /// Parsed jobs beside the largest may fill this fraction of the memory. So may requests, before a shortage is laid to them.
 pub const HELD_FRACTION: u32 = 4;
 /// A rest doubles up to 32 beats, so a machine that is mended is back at work within promise 5's minute.

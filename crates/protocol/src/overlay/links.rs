@@ -116,6 +116,10 @@ impl Overlay {
         !out.is_abroad(peer) && self.chosen.contains_key(&peer)
     }
 
+    pub fn is_own_leaf(&self, peer: PeerId) -> bool {
+        self.attached.get(&peer).is_some_and(|link| link.is_leaf)
+    }
+
     /// Whether the peer is a leaf, and has another parent that comes first.
     pub fn is_backup_of_leaf(&self, peer: PeerId) -> bool {
         self.attached.get(&peer).is_some_and(|link| link.attachment == Attachment::Backup && link.is_leaf)

@@ -1,5 +1,6 @@
 //! Who searches what. All of it is hints, apart from what workers report as finished.
 
+mod hindsight;
 mod placement;
 mod pool;
 mod queue;
@@ -123,6 +124,8 @@ impl Schedule {
         pool.release_reserve_if_idle(thief.idle_since(), jobs, out);
         setbacks.advance(on_beat, pool, jobs, overlay, out);
         pool.review(jobs, out);
+        victim.push_new_plans(pool, jobs, overlay, out);
+        thief.take_early_gifts(pool, jobs, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
         pool.schedule(jobs, out);
         victim.serve(pool, jobs, out);

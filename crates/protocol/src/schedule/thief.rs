@@ -11,7 +11,7 @@ use crate::base::claims::Holder;
 use crate::base::message::{Body, Gift, Steal};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    ABROAD_AGE_FACTOR, CLAIMS_PER_DRAW, EARLY_THIEVES, HOME_AGE_FACTOR, IDLE_THIEVES_ABROAD, RANDOM_TRIES,
+    ABROAD_AGE_FACTOR, CLAIMS_PER_DRAW, EARLY_THIEVES, HOME_AGE_FACTOR, IDLE_THIEVES_ABROAD, MOST_EARLY_GIFTS, RANDOM_TRIES,
 };
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
@@ -24,6 +24,8 @@ use std::time::Duration;
 #[derive(Default)]
 pub struct Thief {
     idle: Option<Idle>,
+    /// Those that came before their plan, each with its giver and when it is dropped.
+    early_gifts: Vec<(PeerId, Gift, Time)>,
     next_early_steal: Time,
     /// How long stolen work has lately lasted: a measure of how rich this site is.
     task_time: Duration,
@@ -58,6 +60,9 @@ impl Thief {
             return;
         }
         let Some(job) = jobs.wake(gift.job).filter(|job| job.is_running() && job.plan() == gift.plan) else {
+            if gift.plan.is_some() && self.early_gifts.len() < MOST_EARLY_GIFTS {
+                self.early_gifts.push((from, gift, out.now() + out.timing.lease()));
+            }
             return;
         };
         let (across_sites, subtrees) = (out.is_abroad(from), gift.subtrees.len());
@@ -72,6 +77,13 @@ impl Thief {
         out.stats.steals_across_sites += u64::from(across_sites);
         out.note(Note::Stole { job: job.id.to_string(), from, across_sites, subtrees });
         self.stop(out);
+    }
+
+    pub fn take_early_gifts(&mut self, pool: &mut Pool, jobs: &mut Jobs, out: &mut Outbox) {
+        self.early_gifts.retain(|(.., until)| out.now() < *until);
+        let has_its_plan = |gift: &Gift| jobs.get(gift.job).is_some_and(|job| job.plan() == gift.plan);
+        let due: Vec<_> = self.early_gifts.extract_if(.., |(_, gift, _)| has_its_plan(gift)).collect();
+        due.into_iter().for_each(|(from, gift, _)| self.on_gift(from, gift, pool, jobs, out));
     }
 
     fn stop(&mut self, out: &mut Outbox) {
@@ -110,7 +122,7 @@ impl Thief {
         }
         let ready = ready_jobs(jobs);
         if ready.is_empty() {
-            *self = Self::default();
+            *self = Self { early_gifts: std::mem::take(&mut self.early_gifts), ..Self::default() };
             return;
         }
         let idle = self.idle.get_or_insert_with(|| Idle::new(overlay, out));

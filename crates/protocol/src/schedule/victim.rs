@@ -45,6 +45,25 @@ impl Victim {
         }
     }
 
+    /// The maker of a plan takes each other site's first gateway for a thief, before that has even heard of the plan.
+    /// If they had to ask, this site would have taken all the large subtrees by then.
+    pub fn push_new_plans(&mut self, pool: &Pool, jobs: &mut Jobs, overlay: &Overlay, out: &Outbox) {
+        let mut made = None;
+        jobs.for_each_running(|job| {
+            if job.hints.take_is_plan_new() && pool.holds(job.id) {
+                made = Some((job.id, job.plan()));
+            }
+        });
+        // Sites that have other searches are not idle.
+        let Some(made) = made.filter(|_| jobs.running().filter_map(Job::search).count() == 1 && std::env::var("NOPUSH").is_err()) else { return };
+        let abroad = (0..out.config().sites).filter(|&site| site != out.me().site);
+        for &thief in abroad.filter_map(|site| overlay.usable(site).first()) {
+            let steal = Steal { ready: vec![made], min_age: out.timing.least_age_at_home(), lifeline: true };
+            self.forget(thief);
+            self.waiting.insert(0, Waiting { thief, steal, until: out.now() + out.timing.lifeline() });
+        }
+    }
+
     pub fn forget(&mut self, thief: PeerId) {
         self.waiting.retain(|waiting| waiting.thief != thief);
     }

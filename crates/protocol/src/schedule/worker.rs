@@ -1,5 +1,6 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
+use super::hindsight::Hindsight;
 use crate::base::task::Work;
 use crate::{
     BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
@@ -16,6 +17,8 @@ pub struct Worker {
     cursor: Option<(Arc<dyn Problem>, Box<dyn Cursor>)>,
     /// Whether the cursor's last task took under a beat, which is a sign that the fleet is short of work.
     had_short_task: bool,
+    /// Of the cursor's nodes.
+    hindsight: Hindsight,
 }
 
 struct Running {
@@ -62,12 +65,17 @@ impl Worker {
             }
             Work::Search { problem, code, .. } => {
                 let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
-                self.had_short_task &= kept.is_some();
+                if kept.is_none() {
+                    (self.had_short_task, self.hindsight) = Default::default();
+                }
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
                 let started = *task.started.get_or_insert_with(|| line.now());
                 let begin = if self.had_short_task { Walk::spine_first } else { Walk::new };
                 let walk = task.walk.get_or_insert_with(|| begin(code.clone()));
+                let cutoff = task.inbox.cutoff();
+                let needless = self.hindsight.review(walk.inherited_bound(), cutoff, cutoff, line.now());
+                needless.into_iter().for_each(|needless| line.report(Report::Needless(needless)));
                 let mut context =
                     Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
                 match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, &mut **cursor, line))

@@ -43,7 +43,12 @@ impl Gossip {
         if on_beat {
             self.0.retain(|&job, _| jobs.get(job).is_some_and(Job::is_running));
         }
+        let has_rivals = jobs.running().nth(1).is_some();
         jobs.for_each_running(|job| {
+            job.hints.has_rivals = has_rivals;
+            if on_beat {
+                job.hints.leaves_at_work.retain(|&leaf, _| overlay.is_own_leaf(leaf));
+            }
             if job.hints.take_urgency() {
                 let hurry = &mut self.0.entry(job.id).or_default().hurry;
                 (hurry[Audience::Parents as usize], hurry[Audience::Abroad as usize]) = (true, true);
@@ -149,6 +154,9 @@ impl Gossip {
         match scope {
             Scope::Whole => job.plans.search_mut()?.set_totals(Totals::default()),
             Scope::Sample(totals) => job.plans.search_mut()?.set_totals(totals),
+            Scope::Paths if gossip.parts.iter().any(|part| !part.claims.is_empty()) => {
+                job.hints.leaves_at_work.insert(from, out.now());
+            }
             _ => {}
         }
         let merge = |part: PartGossip| merge_part(from, plan, scope, part, job, overlay, out);

@@ -2,6 +2,9 @@
 //!
 //! Each peer has two parents, so that a death delays no solution. A leaf's second copy follows a moment after the
 //! first, since leaves are most of the fleet and their copies would get in each other's way.
+//!
+//! While several jobs run, a leaf is sent only the solutions of those that it works on. It asks for the others' when
+//! the totals come, and is sent one as soon as it tells of work under a worse.
 
 use crate::base::message::{Body, PartId};
 use crate::base::outbox::Outbox;
@@ -34,7 +37,7 @@ pub fn flood_solution(
             || (from_abroad && out.is_abroad(peer))
     };
     let (later, mut now): (Vec<_>, Vec<_>) =
-        overlay.links().filter(|&peer| !has_it(peer)).partition(|&peer| overlay.is_backup_of_leaf(peer));
+        receivers(job, overlay, out).filter(|&peer| !has_it(peer)).partition(|&peer| overlay.is_backup_of_leaf(peer));
     now.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
     out.multicast(now, Body::Solution(id, solution.clone()));
     if !later.is_empty() {
@@ -45,12 +48,17 @@ pub fn flood_solution(
     true
 }
 
+fn receivers(job: &Job, overlay: &Overlay, out: &Outbox) -> impl Iterator<Item = PeerId> {
+    let is_at_work = |leaf| job.hints.leaves_at_work.get(&leaf).is_some_and(|&told| out.since(told) < out.timing.silence());
+    overlay.links().filter(move |&peer| !job.hints.has_rivals || !overlay.is_own_leaf(peer) || is_at_work(peer))
+}
+
 /// Of a burst of solutions only the last is copied.
 pub fn send_second_copies(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
     let Some(search) = job.plans.search() else { return };
     for (part, _) in job.hints.second_copies.extract_if(.., |_, due| out.is_due(*due)).collect::<Vec<_>>() {
         let id = PartId { job: job.id, plan: search.offer().id.digest, part };
-        let leaves = overlay.links().filter(|&peer| overlay.is_backup_of_leaf(peer));
+        let leaves: Vec<_> = receivers(job, overlay, out).filter(|&peer| overlay.is_backup_of_leaf(peer)).collect();
         if let Some(ledger) = search.ledger(part) {
             out.multicast(leaves, Body::Solution(id, ledger.best().clone()));
         }

@@ -12,6 +12,7 @@ pub struct Hints {
     /// For each part of the plan, or for `None`, the presolve, while there is no plan.
     claims: BTreeMap<Option<u32>, Claims>,
     watched_since: Time,
+    is_plan_new: bool,
     is_urgent: bool,
     is_disturbed: bool,
     /// When a worker here last started on it. Zero if none has.
@@ -20,6 +21,10 @@ pub struct Hints {
     pub heuristic_rounds: usize,
     /// For each part, when its best solution is due at the leaves whose second parent this peer is.
     pub second_copies: BTreeMap<u32, Time>,
+    /// When each of this peer's leaves last told of work on the job.
+    pub leaves_at_work: BTreeMap<PeerId, Time>,
+    /// Whether other jobs are running too.
+    pub has_rivals: bool,
     pub restrictions: Restrictions,
     /// It is said to have ended and nobody is waiting for it, so its file would only make one more copy.
     pub is_history: bool,
@@ -43,11 +48,14 @@ impl Hints {
         Self {
             claims: [(None, Claims::default())].into(),
             watched_since: out.now(),
+            is_plan_new: false,
             is_urgent: false,
             is_disturbed: false,
             last_served: Time::ZERO,
             heuristic_rounds: 0,
             second_copies: BTreeMap::new(),
+            leaves_at_work: BTreeMap::new(),
+            has_rivals: false,
             restrictions: Restrictions::default(),
             is_history: false,
             ended_at: None,
@@ -58,11 +66,13 @@ impl Hints {
         self.claims = (0..parts).map(|part| (Some(part), Claims::default())).collect();
         (self.watched_since, self.heuristic_rounds) = (out.now(), 0);
         self.second_copies.clear();
+        self.is_plan_new = true;
         self.hurry();
     }
 
     pub(super) fn on_end(&mut self) {
         self.claims.clear();
+        self.leaves_at_work.clear();
         self.second_copies.clear();
     }
 
@@ -92,6 +102,11 @@ impl Hints {
     /// When this peer first could have seen claims on the present plan, or on the presolve.
     pub fn watched_since(&self) -> Time {
         self.watched_since
+    }
+
+    /// True once for each plan.
+    pub fn take_is_plan_new(&mut self) -> bool {
+        std::mem::take(&mut self.is_plan_new)
     }
 
     /// Has this peer's news sent on without waiting for the beat.

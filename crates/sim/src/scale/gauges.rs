@@ -20,6 +20,12 @@ pub(super) struct Gauges<'a> {
     submitted: Time,
     answered: Option<Time>,
     searching: Duration,
+    first_node: Option<Time>,
+    /// Each machine's busy workers, and their sum. They are kept only until the ramp is measured.
+    busy: (Vec<usize>, usize),
+    /// When each part first had a solution of each cost.
+    found: BTreeMap<(u32, Cost), Time>,
+    wasted: u64,
     steals: usize,
     steals_across_sites: usize,
     /// The cost that each machine prunes with.
@@ -45,6 +51,7 @@ impl Onlooker for Gauges<'_> {
             _ if now < self.submitted => {}
             Sighting::Searched { time, .. } if !time.is_zero() => {
                 self.searching += *time;
+                self.first_node.get_or_insert(now - world.physics.node_time);
                 self.recovery = self.recovery.max(self.restarted.remove(&machine).map(|boot| now - boot));
             }
             Sighting::Stopped => {
@@ -61,7 +68,16 @@ impl Onlooker for Gauges<'_> {
                 self.steals += 1;
                 self.steals_across_sites += usize::from(*across_sites);
             }
-            &Sighting::Noted(Note::Solution { cost, found, .. }) => self.hear(machine, cost, found, world),
+            &Sighting::Noted(Note::Solution { part, cost, found, .. }) => {
+                self.found.entry((part, cost)).or_insert(now);
+                self.hear(machine, cost, found, world)
+            }
+            Sighting::Noted(Note::Needless { part, held, ages, .. }) => {
+                let beaten = self.found.range((*part, 0)..(*part, *held)).map(|(_, &found)| found).min();
+                let late = ages.iter().filter(|(age, _)| u128::from(*age) < (now - beaten.unwrap_or(now)).as_millis());
+                self.wasted += late.map(|&(_, nodes)| u64::from(nodes)).sum::<u64>();
+            }
+            Sighting::Acted if self.report.ramp_seconds.is_none() => self.count_busy(machine, world),
             Sighting::Replied(_, Reply::Job(view)) if view.status == Status::Optimal => {
                 self.answered = Some(now)
             }
@@ -116,6 +132,7 @@ impl<'a> Gauges<'a> {
         Self {
             submitted: setup.errands[0].submit_at,
             progress: Some(progress),
+            busy: (vec![0; report.peers], 0),
             held: vec![Cost::MAX; report.peers],
             report,
             ..Self::default()
@@ -131,6 +148,15 @@ impl<'a> Gauges<'a> {
         if world.now() >= self.submitted {
             *self.bytes_across_sites.entry(protocol::inspect::purpose(message)).or_default() += message.len();
         }
+    }
+
+    fn count_busy(&mut self, machine: usize, world: &World) {
+        let (each, all) = &mut self.busy;
+        let (Some(peer), Some(last)) = (world.peer(machine), each.get_mut(machine)) else { return };
+        let busy = peer.stats(world.time_at(machine)).busy;
+        *all = *all + busy - std::mem::replace(last, busy);
+        let is_up = *all * 10 >= self.report.peers * self.report.threads * 9;
+        self.report.ramp_seconds = self.first_node.filter(|_| is_up).map(|first| (world.now() - first).as_secs_f64());
     }
 
     fn hear(&mut self, machine: usize, cost: Cost, found: bool, world: &World) {
@@ -169,7 +195,12 @@ impl<'a> Gauges<'a> {
                 .zip(live_workers)
                 .and_then(|(time, live)| ratio(self.searching.as_secs_f64(), time * live)),
             repeated_fraction: seconds
+                .filter(|_| world.library.subjects[0].has_known_size())
                 .and(ratio(nodes.saturating_sub(self.report.tree_nodes) as f64, nodes as f64)),
+            efficiency: seconds.zip(live_workers).and_then(|(time, live)| {
+                ratio(world.physics.node_time.as_secs_f64() * self.report.tree_nodes as f64, time * live)
+            }),
+            wasted_fraction: ratio(self.wasted as f64, nodes as f64),
             cross_site_steal_fraction: ratio(self.steals_across_sites as f64, self.steals as f64),
             bound_spread_ms: self
                 .spreads

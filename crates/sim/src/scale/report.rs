@@ -20,6 +20,12 @@ pub struct Report {
     pub promises_broken: Vec<String>,
     pub busy_fraction: Option<f64>,
     pub repeated_fraction: Option<f64>,
+    /// One core's time over the live workers' time.
+    pub efficiency: Option<f64>,
+    /// Nodes that a solution would have closed, had it reached every worker as it was found.
+    pub wasted_fraction: Option<f64>,
+    /// From the first node until 90% of the workers were busy at once.
+    pub ramp_seconds: Option<f64>,
     pub cross_site_steal_fraction: Option<f64>,
     pub bound_spread_ms: Option<f64>,
     pub ledger_bytes_max: usize,

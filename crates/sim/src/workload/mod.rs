@@ -10,6 +10,7 @@ pub(crate) use watched::{Meter, WatchedPart};
 use crate::dice::Dice;
 use oracle::Case;
 use protocol::{Bytes, Loader};
+use search::local::{self, Outcome};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Problem, Solution};
 use std::sync::Arc;
@@ -41,7 +42,8 @@ pub(crate) struct Subject {
 #[derive(Clone)]
 enum Kind {
     Steiner(Case, Arc<steiner::Instance>, Settings),
-    Tables,
+    /// The instance prices its own solutions.
+    Plain,
     /// Subtrees of up to `grain` nodes are skipped through in one step.
     Synthetic {
         tree: Synthetic,
@@ -83,8 +85,17 @@ impl Subject {
             optimum: Some(tables.optimum()),
             nodes: reference::tree_size(&tables, u64::MAX).unwrap_or(1),
             instance: Arc::new(tables),
-            kind: Kind::Tables,
+            kind: Kind::Plain,
         }
+    }
+
+    /// For measurements. Its optimum and its size are what one thread finds, so they check only the fleet.
+    pub fn solved_alone(file: Vec<u8>, instance: Arc<dyn Instance>) -> Result<Self, Failure> {
+        let Outcome::Optimal { best, nodes } = local::solve(&*instance, &Default::default(), |_| true)? else {
+            return Err(Failure("it has no solution".into()));
+        };
+        let (file, optimum) = (file.into(), Some(best.cost));
+        Ok(Self { file, worker_memory: 0, is_rounded: false, optimum, nodes, instance, kind: Kind::Plain })
     }
 
     pub fn synthetic(tree: Synthetic, grain: u64, file_bytes: usize) -> Self {
@@ -103,7 +114,11 @@ impl Subject {
 
     /// A fleet's tree can be larger than the one searched alone, unless it is synthetic.
     pub fn tree_size(&self, nodes_in_ledger: u64) -> u64 {
-        if matches!(self.kind, Kind::Synthetic { .. }) { self.nodes } else { self.nodes.max(nodes_in_ledger) }
+        if self.has_known_size() { self.nodes } else { self.nodes.max(nodes_in_ledger) }
+    }
+
+    pub fn has_known_size(&self) -> bool {
+        matches!(self.kind, Kind::Synthetic { .. })
     }
 
     /// Every other job must reach its proof, however large its tree grows.

@@ -22,11 +22,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) struct Meter {
     nodes: AtomicU64,
     repeated: AtomicU64,
+    /// A new cursor takes as long as this many nodes before its first.
+    pub cold_start: AtomicU64,
+    cursors: AtomicU64,
 }
 
 impl Meter {
     pub fn nodes(&self) -> u64 {
         self.nodes.load(Relaxed)
+    }
+
+    /// The nodes, and the cold starts as so many more.
+    pub fn work(&self) -> u64 {
+        self.nodes() + self.cursors.load(Relaxed) * self.cold_start.load(Relaxed)
     }
 
     /// Nodes of synthetic trees below which some leaf had been visited already.
@@ -218,6 +226,7 @@ impl Problem for WatchedPart {
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        self.meter.cursors.fetch_add(1, Relaxed);
         match self.synthetic {
             Some((tree, grain)) => Box::new(Skipping { part: self, tree, grain, code: Vec::new() }),
             None => Box::new(Counting { inner: self.inner.clone().cursor(), part: self, last: None }),

@@ -272,11 +272,11 @@ impl World {
                 return self.deliver_reports(machine, index);
             }
             let (meter, local) = (self.library.meter.clone(), self.time_at(machine));
-            let (nodes, repeated) = (meter.nodes(), meter.repeated());
+            let (work, repeated) = (meter.work(), meter.repeated());
             let deaf_polls =
                 if self.physics.erratic && self.dice.percent(20) { self.dice.below(8) } else { 0 };
             self.threads(machine)[index].step(local, deaf_polls);
-            let time = self.physics.node_time * (meter.nodes() - nodes) as u32;
+            let time = self.physics.node_time * (meter.work() - work) as u32;
             self.sightings
                 .push((machine, Sighting::Searched { time, repeated: meter.repeated() > repeated }));
             if time > self.physics.node_time {

@@ -16,15 +16,19 @@ pub fn has_planted_optimum(synthetic: &str) -> bool {
 type Edge = (u32, u32, Cost);
 
 pub enum File {
-    Synthetic { nodes: u64 },
+    /// A tree that prunes has no known size.
+    Synthetic { nodes: Option<u64> },
     Graph { edges: HashSet<Edge>, terminals: Vec<u32> },
 }
 
 impl File {
     pub fn parse(text: &str) -> Result<Self, String> {
         if text.starts_with("SYNTHETIC") {
-            let size = text.split_whitespace().find_map(|word| word.strip_prefix("nodes="));
-            return Ok(Self::Synthetic { nodes: number(size.unwrap_or_default())? });
+            let words = text.lines().next().unwrap_or_default().split_whitespace();
+            let value = |key| words.clone().find_map(|word| word.strip_prefix(key));
+            let is_pruned = value("prunes=").is_some_and(|percent| percent != "0") && has_planted_optimum(text);
+            let nodes = number(value("nodes=").unwrap_or_default())?;
+            return Ok(Self::Synthetic { nodes: (!is_pruned).then_some(nodes) });
         }
         let (mut edges, mut terminals, mut section) = (HashSet::new(), vec![], String::new());
         for line in text.lines().map(str::to_ascii_lowercase) {

@@ -4,11 +4,12 @@ use super::{Pool, Slot, State};
 use crate::base::activity::Activity;
 use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
+use crate::base::task::Needless;
 use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
-use crate::{Effect, Ending, Order, PeerId, Progress, Report, WorkerId};
+use crate::{Effect, Ending, Note, Order, PeerId, Progress, Report, WorkerId};
 use search::{Code, Solution, Trie};
 use std::sync::Arc;
 
@@ -71,6 +72,9 @@ impl Pool {
             (Report::Bound(bound), Some(id)) => {
                 job.add_progress(id.part, &Trie::bounded(bound), search::Cost::MAX)
             }
+            (Report::Needless(Needless { held, ages }), Some(PartId { part, .. })) => {
+                out.note(Note::Needless { job: job.id.to_string(), part, held, ages })
+            }
             (Report::Progress(progress), _) => _ = self.on_progress(slot, progress, job, out),
             (Report::Ended(Ok(Ending::Searched(progress))), _) => {
                 if self.on_progress(slot, progress, job, out) && slot.state != State::Dismissed {
@@ -106,7 +110,7 @@ impl Pool {
                 };
                 job.set_back(activity, failure);
             }
-            (Report::Ended(Ok(Ending::Nothing)) | Report::Alive, _) => {}
+            (Report::Ended(Ok(Ending::Nothing)) | Report::Alive | Report::Needless(_), _) => {}
         }
     }
 
