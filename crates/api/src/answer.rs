@@ -24,8 +24,11 @@ pub struct Answer {
     pub seconds: f64,
     /// `(cost - lower_bound) / cost`.
     pub gap: Option<f64>,
-    /// An estimate.
+    /// An estimate, from samples of what is left. It is 0 until there are any.
     pub share_done: f64,
+    /// Only while the job runs, and once there is something to go on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_left: Option<TimeLeft>,
     pub priority: i8,
     pub acknowledged: Option<Acknowledged>,
     #[serde(default)]
@@ -47,6 +50,22 @@ pub struct Answer {
     /// The stopped job that this one carries on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resumes: Option<String>,
+}
+
+/// What is probable, in seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TimeLeft {
+    pub least: f64,
+    pub most: f64,
+}
+
+impl TimeLeft {
+    /// From the range that the search would take, if there is one, and the seconds until its time limit, if it has one.
+    pub fn new(search: Option<[f64; 2]>, limit: Option<f64>) -> Option<Self> {
+        let range = search.or(limit.map(|limit| [0.0, limit]))?;
+        let [least, most] = range.map(|seconds| seconds.min(limit.unwrap_or(seconds)));
+        Some(Self { least, most })
+    }
 }
 
 /// What a starting tree came to in this file, once it was mended.

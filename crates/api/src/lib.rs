@@ -13,7 +13,7 @@ mod fleet;
 mod request;
 
 pub use access::{Revoked, Role, Serial};
-pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Rounded, Start, Status};
+pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Rounded, Start, Status, TimeLeft};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
 pub use connection::{cryptography, roots};

@@ -39,9 +39,10 @@ pub fn summary(answer: &Answer) -> String {
         parts.extend(answer.lower_bound.as_ref().map(|bound| format!("lower bound {bound}")));
         parts.extend(answer.gap.map(|gap| format!("gap {}", percent(gap))));
     }
-    if !answer.status.is_proved() {
+    if !answer.status.is_proved() && answer.share_done > 0.0 {
         parts.push(format!("about {:.0}% done", (answer.share_done * 100.0).floor()));
     }
+    parts.extend(answer.time_left.map(|left| format!("{} to {} left", span(left.least), span(left.most))));
     parts.push(format!("{} node{}", answer.nodes, if answer.nodes == 1 { "" } else { "s" }));
     parts.push(format!("{:.2} s", answer.seconds));
     match answer.assurance {
@@ -69,6 +70,16 @@ fn caveat(answer: &Answer) -> Option<String> {
         }
     });
     rounded.into_iter().chain(start).chain(other).reduce(|first, second| format!("{first}, {second}"))
+}
+
+/// In the largest unit of which there are two.
+fn span(seconds: f64) -> String {
+    let units = [("years", 31_557_600.0), ("days", 86_400.0), ("h", 3600.0), ("min", 60.0)];
+    let (unit, size) = units.into_iter().find(|(_, size)| seconds >= 2.0 * size).unwrap_or(("s", 1.0));
+    match seconds / size {
+        count if count < 1e6 => format!("{count:.0} {unit}"),
+        count => format!("{count:.0e} {unit}"),
+    }
 }
 
 /// Rounded up, so that an open gap never reads as none.

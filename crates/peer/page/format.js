@@ -63,7 +63,7 @@ const A_YEAR = 365 * 86_400;
 export function timeLeft(range) {
   if (!range) return "Too early to tell the time left";
   const least = duration(range.least, Math.floor);
-  if (range.most === null || range.most > A_YEAR) return `Probably more than ${least} left`;
+  if (range.most > A_YEAR) return `Probably more than ${least} left`;
   const most = duration(range.most, Math.ceil);
   return range.least < 1 ? `Probably under ${most} left` : `Probably ${least} to ${most} left`;
 }

@@ -9,6 +9,12 @@ pub enum Flaw {
     BareBits,
     /// Rule 2: finished codes are merged without the solution that they rest on.
     CodesOutliveBound,
+    /// Rule 2: codes that were finished within a gap are stored as if they were exact.
+    GapIsStoredAsExact,
+    /// Rule 5: a search that was finished within a gap counts as a proof.
+    GapProves,
+    /// Rule 6: a lift claims the bound that it aimed at, though it found a cheaper solution or gave up.
+    LiftClaimsItsAim,
     /// Rule 3: each run breaks ties in an order of its own.
     PrivateTieBreaks,
     /// Rule 4: a decision of one task leaks into the next.

@@ -1,7 +1,7 @@
 //! The truth about one part: its best solution, and what is finished given that solution.
 
 use crate::flaws::{Flaw, is_planted};
-use crate::{Cost, Failure, Instance, Plan, Problem, Solution, Trie};
+use crate::{Cost, Failure, Instance, Plan, Problem, Solution, Tolerance, Trie};
 use std::sync::Arc;
 
 /// The fields are private so that rule 2 holds by construction: a finished code never outlives its bound.
@@ -10,6 +10,9 @@ pub struct Ledger {
     problem: Arc<dyn Problem>,
     best: Arc<Solution>,
     trie: Trie,
+    tolerance: Tolerance,
+    /// With a tolerance: what was stored by earlier searches. It may be exact, which `trie` would not remember.
+    restored: Trie,
 }
 
 /// The codes were finished against a better solution than this ledger holds.
@@ -18,7 +21,14 @@ pub struct NeedsSolution;
 
 impl Ledger {
     pub fn new(problem: Arc<dyn Problem>) -> Self {
-        Self { best: Arc::new(problem.first_solution()), problem, trie: Trie::default() }
+        let (trie, tolerance, restored) = Default::default();
+        Self { best: Arc::new(problem.first_solution()), problem, trie, tolerance, restored }
+    }
+
+    /// One for each part, for a search that may stop within a gap. See [`Tolerance::of_parts`].
+    pub fn of_parts(plan: &dyn Plan, gap_ppm: u32, offset: Cost) -> Vec<Self> {
+        let parts = plan.parts().iter().zip(Tolerance::of_parts(plan, gap_ppm, offset));
+        parts.map(|(part, tolerance)| Self { tolerance, ..Self::new(part.clone()) }).collect()
     }
 
     pub fn problem(&self) -> &Arc<dyn Problem> {
@@ -29,8 +39,53 @@ impl Ledger {
         &self.best
     }
 
+    /// Nothing that is finished in it costs less than the [cutoff](Self::cutoff).
     pub fn trie(&self) -> &Trie {
         &self.trie
+    }
+
+    pub fn tolerance(&self) -> Tolerance {
+        self.tolerance
+    }
+
+    /// What workers prune with. Without a tolerance it is the best solution's cost.
+    pub fn cutoff(&self) -> Cost {
+        self.tolerance.cutoff(self.best.cost)
+    }
+
+    fn is_exact(&self) -> bool {
+        self.cutoff() == self.best.cost
+    }
+
+    /// Whether the best solution is known to be optimal.
+    pub fn is_proved(&self) -> bool {
+        self.trie.is_finished() && (self.is_exact() || is_planted(Flaw::GapProves))
+    }
+
+    pub fn lower_bound(&self) -> Cost {
+        self.trie.lower_bound().min(self.cutoff()).max(self.problem.first_bound()).min(self.best.cost)
+    }
+
+    /// A trie that any search may take up along with the best solution, whatever its tolerance.
+    /// What was finished only within this one's is open in it, and has the cutoff for its bound.
+    pub fn to_store(&self) -> Trie {
+        if self.is_exact() || is_planted(Flaw::GapIsStoredAsExact) {
+            return self.trie.clone();
+        }
+        let mut trie = self.trie.reopened(self.cutoff());
+        trie.merge(&self.restored);
+        trie
+    }
+
+    /// Takes up what was [stored](Self::to_store) with a solution costing `best`. Returns whether it was news.
+    pub fn restore(&mut self, stored: &Trie, best: Cost) -> Result<bool, NeedsSolution> {
+        if self.is_exact() {
+            return self.merge(stored, best);
+        } else if best < self.best.cost {
+            return Err(NeedsSolution);
+        }
+        self.restored.merge(stored);
+        Ok(self.trie.merge(&stored.closed_at(self.cutoff())))
     }
 
     /// Keeps the solution if it is better and really costs what it says. Returns whether it did.
@@ -43,9 +98,9 @@ impl Ledger {
         better
     }
 
-    /// Merges codes whose author held a solution costing `cutoff`. Returns whether they were news.
+    /// Merges codes whose author pruned at `cutoff`. Returns whether they were news.
     pub fn merge(&mut self, trie: &Trie, cutoff: Cost) -> Result<bool, NeedsSolution> {
-        if cutoff < self.best.cost && !is_planted(Flaw::CodesOutliveBound) {
+        if cutoff < self.cutoff() && !is_planted(Flaw::CodesOutliveBound) {
             return Err(NeedsSolution);
         }
         Ok(self.trie.merge(trie))
@@ -59,19 +114,15 @@ pub struct Standing {
     pub upper_bound: Cost,
     pub lower_bound: Cost,
     pub nodes: u64,
-    /// An estimate, from the slowest part.
-    pub share_done: f64,
 }
 
 impl Standing {
     pub fn of<'a>(fixed_cost: Cost, ledgers: impl IntoIterator<Item = &'a Ledger>) -> Self {
-        let mut sum = Self { upper_bound: fixed_cost, lower_bound: fixed_cost, nodes: 0, share_done: 1.0 };
-        for Ledger { problem, best, trie } in ledgers {
-            sum.upper_bound = sum.upper_bound.saturating_add(best.cost);
-            let bound = trie.lower_bound().max(problem.first_bound());
-            sum.lower_bound = sum.lower_bound.saturating_add(bound.min(best.cost));
-            sum.nodes = sum.nodes.saturating_add(trie.nodes());
-            sum.share_done = sum.share_done.min(trie.share_done());
+        let mut sum = Self { upper_bound: fixed_cost, lower_bound: fixed_cost, nodes: 0 };
+        for ledger in ledgers {
+            sum.upper_bound = sum.upper_bound.saturating_add(ledger.best.cost);
+            sum.lower_bound = sum.lower_bound.saturating_add(ledger.lower_bound());
+            sum.nodes = sum.nodes.saturating_add(ledger.trie.nodes());
         }
         sum
     }
@@ -79,7 +130,7 @@ impl Standing {
 
 /// The whole solution made of each part's best, priced by the instance itself.
 ///
-/// If every part is finished it is the optimum, and then it must cost exactly what the plan says.
+/// If every part is proved it is the optimum, and then it must cost exactly what the plan says.
 pub fn assemble<'a>(
     instance: &dyn Instance,
     plan: &dyn Plan,
@@ -89,7 +140,7 @@ pub fn assemble<'a>(
     let parts: Vec<&[u8]> = ledgers.iter().map(|ledger| &ledger.best.bytes[..]).collect();
     let bytes = plan.assemble(&parts);
     let promised = ledgers.iter().fold(plan.fixed_cost(), |sum, ledger| sum.saturating_add(ledger.best.cost));
-    let proved = ledgers.iter().all(|ledger| ledger.trie.is_finished());
+    let proved = ledgers.iter().all(|ledger| ledger.is_proved());
     if proved {
         plan.confirm(&ledgers.iter().map(|ledger| ledger.best.cost).collect::<Vec<_>>(), promised)?;
     }

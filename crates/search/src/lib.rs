@@ -11,8 +11,10 @@ pub mod flaws;
 mod ledger;
 pub mod local;
 mod mix;
+pub mod outlook;
 mod problem;
 pub mod synthetic;
+mod tolerance;
 mod trie;
 mod trie_codec;
 mod walk;
@@ -25,5 +27,6 @@ pub use problem::{
     Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution, Unheeded,
     Unrounded,
 };
+pub use tolerance::Tolerance;
 pub use trie::{Split, Trie};
 pub use walk::{Step, Walk};

@@ -30,7 +30,8 @@ pub struct Failure(pub String);
 ///
 /// During presolve its costs and solutions are the whole instance's; otherwise they are one part's.
 pub trait Context {
-    /// The cost of the held solution. Only strictly cheaper ones are wanted. It can fall at any time.
+    /// Only strictly cheaper solutions must be found. It can fall at any time.
+    /// It is the cost of the held solution, or less if a gap will do or a bound is all that is wanted.
     fn cutoff(&self) -> Cost;
 
     /// The held solution.
@@ -146,6 +147,16 @@ pub trait Problem: Send + Sync {
     /// One thread's working state. It is reused from task to task.
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor>;
 
+    /// For short searches beside the real one. It searches as that does now, and spends nothing on finding better ways.
+    fn side_cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        self.cursor()
+    }
+
+    /// It changes when the search has found a better way, so that side cursors and their samples are out of date.
+    fn method(&self) -> u64 {
+        0
+    }
+
     /// One round of heuristics, run by threads that have no node to search yet.
     fn improve(&self, _seed: u64, _context: &mut dyn Context) {}
 }
@@ -177,7 +188,7 @@ pub trait Cursor: Send {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expansion {
-    /// Either the held solution is optimal, or the problem's first optimum is not in this node.
+    /// Either no solution beats the cutoff, or the problem's first optimum is not in this node.
     ///
     /// Different machines close different nodes and their results are merged, so every reduction must keep
     /// all optima, or cut only what cannot beat the cutoff, or break ties by one order shared by all.

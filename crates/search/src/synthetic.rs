@@ -98,7 +98,8 @@ impl Synthetic {
 
     /// The subtree that `code` names, if it names one.
     pub fn subtree(&self, code: &[Decision]) -> Option<Subtree> {
-        let root = Subtree { first_leaf: 0, leaves: self.nodes / 2 + 1, key: mix(self.seed), lean: self.lean };
+        let root =
+            Subtree { first_leaf: 0, leaves: self.nodes / 2 + 1, key: mix(self.seed), lean: self.lean };
         code.iter().try_fold(root, |node, &decision| {
             (node.leaves > 1 && node.variable() == decision.variable())
                 .then(|| node.child(decision.included()))
@@ -133,14 +134,17 @@ impl Synthetic {
     /// Only small subtrees have one, as in a real search, or a few draws would decide the size of the whole.
     fn bound(&self, subtree: Subtree) -> Option<Cost> {
         let draw = mix(!subtree.key);
-        let is_bounded = self.is_pruned() && subtree.leaves <= MOST_BOUNDED_LEAVES && draw % 100 < self.prunes;
-        (is_bounded && !self.is_planted_in(subtree)).then(|| Self::OPTIMUM + draw / 100 % (2 * self.lures + 2))
+        let is_bounded =
+            self.is_pruned() && subtree.leaves <= MOST_BOUNDED_LEAVES && draw % 100 < self.prunes;
+        (is_bounded && !self.is_planted_in(subtree))
+            .then(|| Self::OPTIMUM + draw / 100 % (2 * self.lures + 2))
     }
 }
 
 impl fmt::Display for Synthetic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, seed, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes } = self;
+        let Self { nodes, seed, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes } =
+            self;
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
         // Version 8 knows neither.
         if prunes + lean > 0 {

@@ -21,7 +21,7 @@ pub enum Trie {
 pub struct Split {
     pub variable: u32,
     pub children: [Trie; 2],
-    /// Stands for work that an [excerpt](Trie::excerpt) left out. Otherwise it is zero.
+    /// Stands for work that is not counted below, as in an [excerpt](Trie::excerpt). Otherwise it is zero.
     pub(crate) least_rank: u8,
 }
 
@@ -38,6 +38,15 @@ impl Split {
     /// The order of magnitude of the work behind it, so that two peers whose counts are a little out of date agree.
     pub(crate) fn rank(&self) -> u8 {
         self.least_rank.max(self.nodes().ilog(4) as u8)
+    }
+
+    /// It keeps its rank, whatever becomes of the counts of nodes.
+    fn map(&self, change: impl Fn(&Trie) -> Trie) -> Self {
+        Self {
+            variable: self.variable,
+            children: self.children.each_ref().map(change),
+            least_rank: self.rank(),
+        }
     }
 
     fn is_finished(&self) -> bool {
@@ -216,14 +225,32 @@ impl Trie {
         }
     }
 
-    /// The tree weight: an estimate of the share done, for display only.
-    pub fn share_done(&self) -> f64 {
-        match self {
-            Self::Finished { .. } => 1.0,
-            Self::Open { splits, .. } => splits
-                .iter()
-                .map(|split| (split.children[0].share_done() + split.children[1].share_done()) / 2.0)
-                .fold(0.0, f64::max),
-        }
+    /// The same for what is wanted below `code`.
+    pub(crate) fn lower_bound_at(&self, code: &[Decision]) -> Cost {
+        let (Self::Open { bound, .. }, Some((decision, rest))) = (self, code.split_first()) else {
+            return self.lower_bound();
+        };
+        let child = self.wanted(&[*decision]);
+        child.map_or(Cost::MAX, |child| child.lower_bound_at(rest).max(*bound))
+    }
+
+    /// The same with no bound above `cutoff`, and with what is finished open at that bound.
+    pub(crate) fn reopened(&self, cutoff: Cost) -> Self {
+        let Self::Open { bound, splits } = self else { return Self::bounded(cutoff) };
+        let splits = splits.iter().map(|split| split.map(|child| child.reopened(cutoff)));
+        Self::Open { bound: cutoff.min(*bound), splits: splits.collect() }
+    }
+
+    /// The same with whatever has a bound of `cutoff` finished.
+    pub(crate) fn closed_at(&self, cutoff: Cost) -> Self {
+        let mut closed = match self {
+            Self::Open { bound, splits } if *bound < cutoff => {
+                let splits = splits.iter().map(|split| split.map(|child| child.closed_at(cutoff)));
+                Self::Open { bound: *bound, splits: splits.collect() }
+            }
+            _ => Self::Finished { nodes: self.nodes().max(1) },
+        };
+        closed.settle();
+        closed
     }
 }

@@ -112,7 +112,8 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             .with_sick_peers(Dice::new(!seed))
             .with_turnover(Dice::new(mix(seed)))
             .with_rounding(Dice::new(mix(!seed)))
-            .with_mixed_versions(Dice::new(!mix(seed)));
+            .with_mixed_versions(Dice::new(!mix(seed)))
+            .with_eager_outlook(Dice::new(!mix(!seed)));
         let has_large_site = setup.has_large_site();
         let mut run = Run::new(setup, &mut counter, &mut dice);
         let checked = run.play();

@@ -68,6 +68,14 @@ impl Setup {
         self.machines.chunk_by(|(one, _), (other, _)| one == other).any(|site| site.len() > 16)
     }
 
+    /// Most trees are too small to earn a lift or a survey, so in one run in eight those get far more than their share.
+    pub fn with_eager_outlook(mut self, mut dice: Dice) -> Self {
+        if dice.percent(12) && self.errands.iter().all(|errand| !errand.endless) {
+            self.physics.timing.outlook_share = 0.5;
+        }
+        self
+    }
+
     pub fn random(dice: &mut Dice) -> Self {
         let theme =
             dice.pick(&[[Theme::Anything; 5].as_slice(), &[Theme::Keepers, Theme::SplitBrain]].concat());

@@ -32,10 +32,30 @@ fn a_thousand_times_the_nodes_cost_no_more_ledger_or_traffic() {
 
 #[test]
 fn the_repositorys_scenarios_read_and_bad_ones_do_not() {
-    for name in ["tessera-30h", "cost-against-size", "every-beat", "waves", "deaths-900"] {
+    for name in ["tessera-30h", "cost-against-size", "every-beat", "waves", "deaths-900", "short-jobs"] {
         Scenario::read(format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR")).as_ref())
             .unwrap();
     }
     assert!(Scenario::parse(&SCENARIO.replace("sites = 3", "sites = 0")).is_err());
     assert!(Scenario::parse(&SCENARIO.replace("deaths", "deths")).is_err());
+}
+
+#[test]
+fn late_solutions_waste_nodes_of_a_tree_that_prunes_and_far_sites_waste_more() {
+    let wasted = |sites: u32| {
+        let scenario = format!(
+            "fleets = [{{ sites = {sites}, peers_per_site = {}, threads = 1, most_beats = 200 }}]
+            nodes = [400_000]
+            node_micros = 100
+            tree = {{ lures = 60, prunes = 20 }}
+            deaths = 0",
+            6 / sites
+        );
+        let report = Scenario::parse(&scenario).unwrap().play(1, 1, &|_| {}, &|_| {}).unwrap().remove(0);
+        assert!(report.promises_broken.is_empty() && report.tree_nodes < 400_000, "{report:?}");
+        assert!(report.efficiency.is_some() && report.repeated_fraction.is_none());
+        report.wasted_fraction.unwrap()
+    };
+    let (near, far) = (wasted(1), wasted(3));
+    assert!(2.0 * near < far && far < 0.05, "{near} in one site, and {far} in three");
 }

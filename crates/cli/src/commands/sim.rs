@@ -87,9 +87,10 @@ impl Args {
     fn measure(&self, path: &Path) -> Result<bool> {
         let (scenario, mut all_held) = (Scenario::read(path)?, true);
         for seed in self.seeds() {
-            let reports = scenario.play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| {
-                drop(self.print(report))
-            })?;
+            let reports =
+                scenario.play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| {
+                    drop(self.print(report))
+                })?;
             if !self.json {
                 reports.iter().flat_map(|report| &report.promises_broken).try_for_each(show::line)?;
             }

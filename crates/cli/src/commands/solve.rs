@@ -6,7 +6,7 @@ use crate::progress::Line;
 use crate::saves::{Saves, Saving};
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
-use api::{Answer, Assurance, Rounded, Status};
+use api::{Answer, Assurance, Rounded, Status, TimeLeft};
 use indicatif::MultiProgress;
 use peer::loader::fall_back_on_start;
 use search::local::{Options, Outcome, Progress, Run};
@@ -76,7 +76,8 @@ pub fn run(args: Args) -> Result<Exit> {
     });
     let draft = draft.transpose()?;
     let instance = input.loaded.instance();
-    let mut run = Run::new(&*instance, draft.as_ref().map(|draft| &draft.archive));
+    let mut run = Run::new(&*instance, draft.as_ref().map(|draft| &draft.archive))
+        .within_gap((args.solving.gap.unwrap_or(0.0) * 1e6) as u32);
     if let Some(checkpoint) = checkpoint {
         run = run.restore(checkpoint).context("cannot continue the saved run")?;
     }
@@ -148,6 +149,12 @@ impl Job {
             last = progress;
             self.saves.save_if_due(run);
             let mut answer = self.answer(Status::Running, progress);
+            let search = progress.forecast.and_then(|forecast| forecast.seconds_left(progress.nodes));
+            let until_limit = args
+                .solving
+                .time_limit
+                .map(|limit| limit.saturating_sub(self.started.elapsed()).as_secs_f64());
+            answer.time_left = TimeLeft::new(search, until_limit).filter(|_| search.is_some());
             fall_back_on_start(&mut answer);
             line.update(show::summary(&self.unrounded(answer.clone())));
             let is_close =
@@ -196,7 +203,7 @@ impl Job {
         match outcome {
             Outcome::Optimal { best, nodes } => {
                 let progress =
-                    Progress { best: Some(best.cost), lower_bound: best.cost, nodes, share_done: 1.0 };
+                    Progress { best: Some(best.cost), lower_bound: best.cost, nodes, forecast: None };
                 self.with_tree(self.answer(Status::Optimal, progress), &best)
             }
             Outcome::Stopped { best, lower_bound, nodes } => {
@@ -204,8 +211,7 @@ impl Job {
                 self.with_tree(self.answer(stopped, progress), &best)
             }
             Outcome::Infeasible => {
-                let progress = Progress { share_done: 1.0, ..Progress::default() };
-                Ok(Answer { lower_bound: None, ..self.answer(Status::Infeasible, progress) })
+                Ok(Answer { lower_bound: None, ..self.answer(Status::Infeasible, Progress::default()) })
             }
         }
     }
@@ -228,7 +234,11 @@ impl Job {
             nodes: progress.nodes,
             seconds: self.saves.elapsed().as_micros() as f64 / 1e6,
             gap: progress.best.map(|cost| units.gap(cost, progress.lower_bound)),
-            share_done: progress.share_done,
+            share_done: match progress.forecast {
+                _ if status.is_proved() => 1.0,
+                forecast => forecast.map_or(0.0, |forecast| forecast.share_done(progress.nodes)),
+            },
+            time_left: None,
             priority: 0,
             acknowledged: None,
             assurance: self.assurance,

@@ -175,7 +175,8 @@ impl Figures {
             |waits: &[Wait]| waits.iter().filter(|wait| !wait.meets(&cuts)).cloned().collect::<Vec<_>>();
         let millis = |waits: &[Wait], share| percentile(seconds(waits), share).map(|seconds| seconds * 1e3);
 
-        self.bound_spread_ms_searching = millis(&spread::spreads(boots, &self.names(), Among::Searching), 0.99);
+        self.bound_spread_ms_searching =
+            millis(&spread::spreads(boots, &self.names(), Among::Searching), 0.99);
         let spreads = spread::spreads(boots, &self.names(), Among::Live);
         self.solutions = Some(spreads.len());
         (self.bound_spread_ms, self.bound_spread_ms_median) = (millis(&spreads, 0.99), millis(&spreads, 0.5));

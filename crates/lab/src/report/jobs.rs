@@ -57,7 +57,10 @@ impl JobSummary {
             cost: None,
             seconds: None,
             tree_nodes: None,
-            known_nodes: Synthetic::parse(job.file.as_bytes()).ok().filter(|tree| !tree.is_pruned()).map(|tree| tree.nodes),
+            known_nodes: Synthetic::parse(job.file.as_bytes())
+                .ok()
+                .filter(|tree| !tree.is_pruned())
+                .map(|tree| tree.nodes),
             one_core_seconds: manifest.one_core_seconds.get(name).copied(),
             load: job.load,
             submitted,

@@ -38,7 +38,8 @@ struct Discovery<'a> {
 /// their waits of next to nothing would dilute the others. `jobs` gives each id's name.
 pub fn spreads(boots: &[Boot], jobs: &HashMap<&str, &str>, among: Among) -> Vec<Wait> {
     let news = News::gather(boots, jobs);
-    let wait = |discovery: &Discovery| discovery.wait(jobs[discovery.part.0], news.arrivals(discovery, among)?);
+    let wait =
+        |discovery: &Discovery| discovery.wait(jobs[discovery.part.0], news.arrivals(discovery, among)?);
     news.discoveries.iter().filter_map(wait).collect()
 }
 

@@ -26,7 +26,8 @@ pub fn wasted_nodes(boots: &[Boot], jobs: &HashMap<&str, &str>) -> u64 {
     let wasted = |(at, note): &(Seconds, Note)| {
         let Note::Needless { job, part, held, ages } = note else { return None };
         let better = first_held.range((job, *part, 0)..(job, *part, *held));
-        let beaten = better.map(|(_, &at)| at).reduce(f64::min).filter(|_| jobs.contains_key(job.as_str()))?;
+        let beaten =
+            better.map(|(_, &at)| at).reduce(f64::min).filter(|_| jobs.contains_key(job.as_str()))?;
         let late = ages.iter().filter(|&&(millis, _)| f64::from(millis) < (at - beaten) * 1e3);
         Some(late.map(|&(_, nodes)| u64::from(nodes)).sum::<u64>())
     };
@@ -54,7 +55,8 @@ mod tests {
         let solution = |part, cost| Note::Solution { job: "id".into(), part, cost, found: true };
         let ages = vec![(0, 1), (90, 2), (110, 4), (600, 8)];
         let finder = vec![(1.0, solution(0, 50)), (1.2, solution(1, 9)), (2.0, solution(0, 49))];
-        let late = vec![(2.1, solution(0, 48)), (2.1, Note::Needless { job: "id".into(), part: 0, held: 50, ages })];
+        let late =
+            vec![(2.1, solution(0, 48)), (2.1, Note::Needless { job: "id".into(), part: 0, held: 50, ages })];
         let boots = [finder, late].map(|notes| Boot { notes, ..Boot::default() });
         assert_eq!(wasted_nodes(&boots, &[("id", "name")].into()), 3);
         assert_eq!(wasted_nodes(&boots, &[("other", "name")].into()), 0);

@@ -58,7 +58,8 @@ impl Run {
         } else {
             network::gain_rights()?;
         }
-        let mut session = Session::open(&self.options, &scenario, &submissions, &scenario.fleet.site_names())?;
+        let mut session =
+            Session::open(&self.options, &scenario, &submissions, &scenario.fleet.site_names())?;
         let fleet = self.boot(&scenario, &mut session)?;
         let recorder = session.recorder.clone();
         let (samples, crashes) = thread::scope(|scope| {

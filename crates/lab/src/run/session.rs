@@ -32,7 +32,12 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn open(options: &Options, scenario: &Scenario, submissions: &[Submission], sites: &[String]) -> Result<Self> {
+    pub fn open(
+        options: &Options,
+        scenario: &Scenario,
+        submissions: &[Submission],
+        sites: &[String],
+    ) -> Result<Self> {
         let name = options.scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let dir = match &options.out {
             Some(dir) => dir.clone(),
@@ -52,7 +57,10 @@ impl Session {
                 .transpose()
                 .context("finding the control")?,
             epoch: SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - recorder.now(),
-            one_core_seconds: submissions.iter().filter_map(|one| Some((one.job.name.clone(), one.one_core_seconds?))).collect(),
+            one_core_seconds: submissions
+                .iter()
+                .filter_map(|one| Some((one.job.name.clone(), one.one_core_seconds?)))
+                .collect(),
             at_most: scenario.at_most.clone(),
             at_least: scenario.at_least.clone(),
             ..Manifest::default()

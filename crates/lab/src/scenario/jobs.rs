@@ -94,7 +94,13 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
             }
             job.parameters.extend(group.certify.then(|| ("assurance".into(), "certify".into())));
             let one_core_seconds = group.one_core_seconds.or_else(|| paced_seconds(&job.file));
-            submissions.push(Submission { at: group.at.0, via: group.via, job, is_certified: group.certify, one_core_seconds });
+            submissions.push(Submission {
+                at: group.at.0,
+                via: group.via,
+                job,
+                is_certified: group.certify,
+                one_core_seconds,
+            });
         }
     }
     submissions.sort_by_key(|submission| submission.at);
@@ -141,7 +147,8 @@ impl Jobs {
 impl Tree {
     /// `rank` runs from 0, for a batch's largest tree, to 1.
     fn file(&self, rank: f64, random: &mut Pcg64) -> Result<String> {
-        let &Self { nodes, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes, .. } = self;
+        let &Self { nodes, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes, .. } =
+            self;
         ensure!(nodes > 0, "a synthetic tree needs `nodes`");
         let shrink = |fewest: u64| (nodes as f64 * (fewest as f64 / nodes as f64).powf(rank)).round() as u64;
         let nodes = self.fewest_nodes.map_or(nodes, shrink) | 1;

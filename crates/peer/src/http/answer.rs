@@ -2,7 +2,7 @@
 
 use super::{Outcome, State, bad_input};
 use crate::loader::{JobSettings, fall_back_on_start};
-use api::{Answer, Edges, ErrorKind, Rounded};
+use api::{Answer, Edges, ErrorKind, Rounded, TimeLeft};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
 
@@ -30,6 +30,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     // A forgotten job has lost its options.
     let settings = settings(&view.options).unwrap_or_default();
     let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
+    let until_limit = view.options.time_limit.map(|limit| limit.saturating_sub(view.elapsed).as_secs_f64());
     let mut answer = Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
@@ -42,6 +43,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         seconds: view.elapsed.as_micros() as f64 / 1e6,
         gap: cost.map(|cost| units.gap(cost, view.lower_bound)),
         share_done: view.share_done,
+        time_left: TimeLeft::new(view.seconds_left, until_limit).filter(|_| !status(view.status).has_ended()),
         priority: view.options.priority,
         acknowledged: Some(match view.acknowledged {
             _ if state.sites.len() == 1 => api::Acknowledged::ByOneSite,

@@ -116,8 +116,10 @@ pub struct JobView {
     pub lower_bound: Cost,
     /// The size of the search tree so far, without repeated work.
     pub nodes: u64,
-    /// An estimate.
+    /// An estimate. It is 0 until there is a forecast.
     pub share_done: f64,
+    /// The least and the most that the search will probably take, whatever its time limit.
+    pub seconds_left: Option<[f64; 2]>,
     /// From submission until now, or until the search ended. It does not run during a blackout.
     pub elapsed: Duration,
     /// Unknown if the end has been through a peer of version 8.

@@ -17,7 +17,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn of<'a>(plan: PlanOffer, ledgers: impl Iterator<Item = &'a Ledger>) -> Self {
-        let parts = ledgers.map(|ledger| (ledger.best().clone(), ledger.trie().to_bytes().into()));
+        let parts = ledgers.map(|ledger| (ledger.best().clone(), ledger.to_store().to_bytes().into()));
         Self { plan, parts: parts.collect() }
     }
 

@@ -2,8 +2,9 @@
 
 use crate::base::activity::Activity;
 use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
-use search::{Code, Cost, Failure, Fragment, Instance, Plan, Problem, Solution, Trie};
-use std::sync::Arc;
+use search::outlook::{Allowance, Findings, Outlook};
+use search::{Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Problem, Solution, Tolerance, Trie};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub struct Task {
@@ -38,7 +39,7 @@ impl Task {
 
 pub(crate) enum Work {
     Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
-    Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32 },
+    Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32, tolerance: Tolerance },
     Improve { problem: Arc<dyn Problem>, seed: u64 },
 }
 
@@ -47,10 +48,22 @@ pub enum Order {
     Solution(Arc<Solution>),
     /// Give away one node, as soon as one has been open for this long. It replaces the last such order.
     Share(Duration),
+    /// Put the search aside for a moment.
+    LookAhead(Errand),
     /// Stop after the current node.
     Yield,
     /// Stop at once.
     Abort,
+}
+
+/// One turn of a job's outlook. It need not be the job that the worker is searching.
+pub struct Errand {
+    pub(crate) job: JobId,
+    pub(crate) plan: Digest,
+    pub(crate) outlook: Arc<Mutex<Outlook>>,
+    pub(crate) ledgers: Vec<Ledger>,
+    pub(crate) earned: Allowance,
+    pub(crate) longest: Duration,
 }
 
 pub enum Report {
@@ -60,6 +73,8 @@ pub enum Report {
     Bound(Cost),
     Progress(Progress),
     Needless(Needless),
+    /// The end of an errand for this job and plan.
+    LookedAhead(JobId, Digest, Findings),
     /// The worker is in a long computation, and not wedged.
     Alive,
     /// The task is over, and this is its last report. A host whose worker panics reports a failure.
@@ -85,7 +100,7 @@ pub enum Ending {
 
 pub struct Progress {
     pub trie: Trie,
-    /// The cost of the solution that the trie rests on (rule 2).
+    /// What the worker pruned with, which the trie rests on (rule 2).
     pub cutoff: Cost,
     /// The subtree that holds all that the walk has yet to do.
     pub remaining: Option<Code>,

@@ -4,18 +4,24 @@
 
 use std::time::Duration;
 
-/// The two times that a host may set.
+/// What a host may set.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// Heartbeats, workers' reports and the renewal of claims. Every timer below is counted in beats.
     pub beat: Duration,
     /// How long a request may wait before it is answered `Unavailable`.
     pub request: Duration,
+    /// Of the workers' time, for raising lower bounds. Forecasts may take as much again.
+    pub outlook_share: f64,
 }
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { beat: Duration::from_secs(1), request: Duration::from_secs(3) }
+        Self {
+            beat: Duration::from_secs(1),
+            request: Duration::from_secs(3),
+            outlook_share: search::outlook::SHARE,
+        }
     }
 }
 
@@ -152,6 +158,8 @@ in_beats! {
     backup_turn_with_relays = 1;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
+    /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
+    longest_errand = 1 / 2;
     /// A worker that has been silent for this long is taken to be wedged, and its work is queued again.
     wedged = 60;
     /// No worker starts for this long after memory ran short, so that the host can measure again.

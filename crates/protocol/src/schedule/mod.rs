@@ -114,6 +114,7 @@ impl Schedule {
         pool.even_out(jobs, out);
         sharing::share_fleet(pool, jobs, overlay, out);
         placement::place_by_memory(pool, jobs, overlay, out);
+        pool.send_errand(jobs, overlay, out);
     }
 
     pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {

@@ -11,7 +11,8 @@ use crate::base::claims::Holder;
 use crate::base::message::{Body, Gift, Steal};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    ABROAD_AGE_FACTOR, CLAIMS_PER_DRAW, EARLY_THIEVES, HOME_AGE_FACTOR, IDLE_THIEVES_ABROAD, MOST_EARLY_GIFTS, RANDOM_TRIES,
+    ABROAD_AGE_FACTOR, CLAIMS_PER_DRAW, EARLY_THIEVES, HOME_AGE_FACTOR, IDLE_THIEVES_ABROAD,
+    MOST_EARLY_GIFTS, RANDOM_TRIES,
 };
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};

@@ -55,7 +55,7 @@ impl Victim {
             }
         });
         // Sites that have other searches are not idle.
-        let Some(made) = made.filter(|_| jobs.running().filter_map(Job::search).count() == 1 && std::env::var("NOPUSH").is_err()) else { return };
+        let Some(made) = made.filter(|_| jobs.running().filter_map(Job::search).count() == 1) else { return };
         let abroad = (0..out.config().sites).filter(|&site| site != out.me().site);
         for &thief in abroad.filter_map(|site| overlay.usable(site).first()) {
             let steal = Steal { ready: vec![made], min_age: out.timing.least_age_at_home(), lifeline: true };

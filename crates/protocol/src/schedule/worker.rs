@@ -1,11 +1,11 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
 use super::hindsight::Hindsight;
-use crate::base::task::Work;
+use crate::base::task::{Errand, Work};
 use crate::{
     BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
 };
-use search::{Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Solution, Step, Walk};
+use search::{Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Solution, Step, Tolerance, Walk};
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,8 @@ pub struct Worker {
     had_short_task: bool,
     /// Of the cursor's nodes.
     hindsight: Hindsight,
+    /// When its first node began, and then how long that took.
+    cold_start: (Time, Option<Duration>),
 }
 
 struct Running {
@@ -35,7 +37,10 @@ struct Running {
 #[derive(Default)]
 struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
+    tolerance: Tolerance,
     share: Cell<Option<Duration>>,
+    /// With when it began, if it has.
+    errand: Cell<Option<(Errand, Option<Time>)>>,
     yielding: Cell<bool>,
     aborted: Cell<bool>,
     report_every: Duration,
@@ -44,7 +49,9 @@ struct Inbox {
 
 impl Worker {
     pub fn start(&mut self, Task { job, work, best, report_every, .. }: Task) {
-        let inbox = Inbox { best: RefCell::new(best), report_every, ..Inbox::default() };
+        let tolerance =
+            if let Work::Search { tolerance, .. } = work { tolerance } else { Tolerance::default() };
+        let inbox = Inbox { best: RefCell::new(best), tolerance, report_every, ..Inbox::default() };
         self.task = Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0 });
     }
 
@@ -67,21 +74,34 @@ impl Worker {
                 let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
                 if kept.is_none() {
                     (self.had_short_task, self.hindsight) = Default::default();
+                    self.cold_start = (line.now(), None);
+                } else if self.cold_start.1.is_none() {
+                    self.cold_start.1 = Some(line.now().saturating_sub(self.cold_start.0));
                 }
                 let fresh = || (problem.clone(), problem.clone().cursor());
                 let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
                 let started = *task.started.get_or_insert_with(|| line.now());
                 let begin = if self.had_short_task { Walk::spine_first } else { Walk::new };
                 let walk = task.walk.get_or_insert_with(|| begin(code.clone()));
-                let cutoff = task.inbox.cutoff();
-                let needless = self.hindsight.review(walk.inherited_bound(), cutoff, cutoff, line.now());
-                needless.into_iter().for_each(|needless| line.report(Report::Needless(needless)));
-                let mut context =
-                    Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
-                match walk.step(&mut **cursor, &mut context).map(|step| task.after(step, &mut **cursor, line))
-                {
+                let inbox = &task.inbox;
+                let mut context = Window { line, inbox, cost_of: &|bytes| problem.cost_of(bytes) };
+                let step = if self.cold_start.1.is_some_and(|cold_start| context.run_errand(cold_start)) {
+                    Ok(Step::Expanded)
+                } else {
+                    let needless = self.hindsight.review(
+                        walk.inherited_bound(),
+                        inbox.held(),
+                        inbox.cutoff(),
+                        line.now(),
+                    );
+                    needless.into_iter().for_each(|needless| line.report(Report::Needless(needless)));
+                    walk.step(&mut **cursor, &mut context)
+                        .inspect(|&step| task.nodes += u64::from(step != Step::Interrupted))
+                };
+                match step.map(|step| task.after(step, &mut **cursor, line)) {
                     Ok(None) => return true,
                     Ok(Some(progress)) => {
+                        self.cold_start.1.get_or_insert(line.now().saturating_sub(self.cold_start.0));
                         self.had_short_task = line.now() < started + task.inbox.report_every;
                         Ok(Ending::Searched(progress))
                     }
@@ -100,7 +120,6 @@ impl Running {
     /// Reports what is due after a step. Returns the last progress if the task is over.
     fn after(&mut self, step: Step, cursor: &mut dyn Cursor, line: &dyn Line) -> Option<Progress> {
         let (walk, inbox) = (self.walk.as_mut()?, &self.inbox);
-        self.nodes += u64::from(step != Step::Interrupted);
         inbox.collect(line);
         let mut progress = |walk: &Walk, gift| Progress {
             trie: walk.progress(),
@@ -168,9 +187,10 @@ impl Inbox {
     fn collect(&self, line: &dyn Line) {
         while let Some(order) = line.order() {
             match order {
-                Order::Solution(best) if best.cost < self.cutoff() => *self.best.borrow_mut() = Some(best),
+                Order::Solution(best) if best.cost < self.held() => *self.best.borrow_mut() = Some(best),
                 Order::Solution(_) => {}
                 Order::Share(min_age) => self.share.set(Some(min_age)),
+                Order::LookAhead(errand) => self.errand.set(Some((errand, None))),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
             }
@@ -178,6 +198,10 @@ impl Inbox {
     }
 
     fn cutoff(&self) -> Cost {
+        self.tolerance.cutoff(self.held())
+    }
+
+    fn held(&self) -> Cost {
         self.best.borrow().as_ref().map_or(Cost::MAX, |best| best.cost)
     }
 }
@@ -187,6 +211,26 @@ struct Window<'a> {
     line: &'a dyn Line,
     inbox: &'a Inbox,
     cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>,
+}
+
+impl Window<'_> {
+    /// Expands one node of an errand, if there is one to expand. Returns whether it did.
+    fn run_errand(&self, cold_start: Duration) -> bool {
+        let Some((mut errand, began)) = self.inbox.errand.take() else { return false };
+        let (shared, now) = (errand.outlook.clone(), self.line.now());
+        let Ok(mut outlook) = shared.lock() else { return false };
+        if began.is_none() {
+            outlook.begin(std::mem::take(&mut errand.ledgers), errand.earned, cold_start, now);
+        }
+        let began = began.unwrap_or(now);
+        let has_worked = now < began + errand.longest && outlook.step(now, &|| self.interrupted());
+        if has_worked {
+            self.inbox.errand.set(Some((errand, Some(began))));
+        } else {
+            self.line.report(Report::LookedAhead(errand.job, errand.plan, outlook.end(now)));
+        }
+        has_worked
+    }
 }
 
 impl Context for Window<'_> {
@@ -201,7 +245,8 @@ impl Context for Window<'_> {
     }
 
     fn offer(&mut self, solution: Solution) {
-        if solution.cost < self.cutoff() && (self.cost_of)(&solution.bytes) == Some(solution.cost) {
+        self.inbox.collect(self.line);
+        if solution.cost < self.inbox.held() && (self.cost_of)(&solution.bytes) == Some(solution.cost) {
             let solution = Arc::new(solution);
             *self.inbox.best.borrow_mut() = Some(solution.clone());
             self.line.report(Report::Found(solution));

@@ -10,6 +10,7 @@ use crate::base::claims::WireLease;
 use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS};
+use crate::base::version::Since;
 use crate::overlay::{Audience, Overlay};
 use crate::truth::{Job, Jobs, Search};
 use crate::{Digest, JobId, PeerId, Time};
@@ -151,6 +152,7 @@ impl Gossip {
         }
         // The ledgers of two plans never merge (rule 3).
         let plan = job.plan().filter(|&plan| Some(plan) == gossip.plan)?;
+        job.hints.note_forecast(gossip.forecast.0);
         match scope {
             Scope::Whole => job.plans.search_mut()?.set_totals(Totals::default()),
             Scope::Sample(totals) => job.plans.search_mut()?.set_totals(totals),
@@ -195,7 +197,16 @@ fn compose(job: &mut Job, audience: Audience, overlay: &Overlay, out: &mut Outbo
 fn blank(job: &Job, scope: Scope) -> JobGossip {
     let (plan, presolve_bound, (presolve_claims, parts)) =
         (job.plan(), job.presolve_bound(), Default::default());
-    JobGossip { job: job.id, plan, scope, hurry: false, presolve_bound, presolve_claims, parts }
+    JobGossip {
+        job: job.id,
+        plan,
+        scope,
+        hurry: false,
+        presolve_bound,
+        presolve_claims,
+        parts,
+        forecast: Since(job.hints.forecast()),
+    }
 }
 
 fn presolve_claims(job: &Job, out: &Outbox) -> Vec<WireLease> {
@@ -248,9 +259,9 @@ fn merge_part(
     if matches!(scope, Scope::Whole | Scope::Sample(_)) && overlay.is_parent(from, out) {
         search.compare_with_parent(part, &trie);
     }
-    let best = search.ledger(part)?.best();
-    if best.cost < cutoff {
-        out.send(from, Body::Solution(id, best.clone()));
+    let ledger = search.ledger(part)?;
+    if ledger.cutoff() < cutoff {
+        out.send(from, Body::Solution(id, ledger.best().clone()));
     }
     if search.merge(part, &trie, cutoff, from_below).is_err() {
         search.hold_back(part, trie, cutoff, from_below);

@@ -36,8 +36,9 @@ pub fn flood_solution(
             || (from_above && overlay.is_parent(peer, out))
             || (from_abroad && out.is_abroad(peer))
     };
-    let (later, mut now): (Vec<_>, Vec<_>) =
-        receivers(job, overlay, out).filter(|&peer| !has_it(peer)).partition(|&peer| overlay.is_backup_of_leaf(peer));
+    let (later, mut now): (Vec<_>, Vec<_>) = receivers(job, overlay, out)
+        .filter(|&peer| !has_it(peer))
+        .partition(|&peer| overlay.is_backup_of_leaf(peer));
     now.sort_by_key(|&peer| (!out.is_abroad(peer), peer.rank()));
     out.multicast(now, Body::Solution(id, solution.clone()));
     if !later.is_empty() {
@@ -49,8 +50,12 @@ pub fn flood_solution(
 }
 
 fn receivers(job: &Job, overlay: &Overlay, out: &Outbox) -> impl Iterator<Item = PeerId> {
-    let is_at_work = |leaf| job.hints.leaves_at_work.get(&leaf).is_some_and(|&told| out.since(told) < out.timing.silence());
-    overlay.links().filter(move |&peer| !job.hints.has_rivals || !overlay.is_own_leaf(peer) || is_at_work(peer))
+    let is_at_work = |leaf| {
+        job.hints.leaves_at_work.get(&leaf).is_some_and(|&told| out.since(told) < out.timing.silence())
+    };
+    overlay
+        .links()
+        .filter(move |&peer| !job.hints.has_rivals || !overlay.is_own_leaf(peer) || is_at_work(peer))
 }
 
 /// Of a burst of solutions only the last is copied.
@@ -58,7 +63,8 @@ pub fn send_second_copies(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
     let Some(search) = job.plans.search() else { return };
     for (part, _) in job.hints.second_copies.extract_if(.., |_, due| out.is_due(*due)).collect::<Vec<_>>() {
         let id = PartId { job: job.id, plan: search.offer().id.digest, part };
-        let leaves: Vec<_> = receivers(job, overlay, out).filter(|&peer| overlay.is_backup_of_leaf(peer)).collect();
+        let leaves: Vec<_> =
+            receivers(job, overlay, out).filter(|&peer| overlay.is_backup_of_leaf(peer)).collect();
         if let Some(ledger) = search.ledger(part) {
             out.multicast(leaves, Body::Solution(id, ledger.best().clone()));
         }

@@ -6,12 +6,14 @@ use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
 use crate::{PeerId, Time};
+use search::outlook::Forecast;
 use std::collections::BTreeMap;
 
 pub struct Hints {
     /// For each part of the plan, or for `None`, the presolve, while there is no plan.
     claims: BTreeMap<Option<u32>, Claims>,
     watched_since: Time,
+    forecast: Option<Forecast>,
     is_plan_new: bool,
     is_urgent: bool,
     is_disturbed: bool,
@@ -48,6 +50,7 @@ impl Hints {
         Self {
             claims: [(None, Claims::default())].into(),
             watched_since: out.now(),
+            forecast: None,
             is_plan_new: false,
             is_urgent: false,
             is_disturbed: false,
@@ -66,11 +69,12 @@ impl Hints {
         self.claims = (0..parts).map(|part| (Some(part), Claims::default())).collect();
         (self.watched_since, self.heuristic_rounds) = (out.now(), 0);
         self.second_copies.clear();
-        self.is_plan_new = true;
+        (self.is_plan_new, self.forecast) = (true, None);
         self.hurry();
     }
 
     pub(super) fn on_end(&mut self) {
+        self.forecast = None;
         self.claims.clear();
         self.leaves_at_work.clear();
         self.second_copies.clear();
@@ -102,6 +106,15 @@ impl Hints {
     /// When this peer first could have seen claims on the present plan, or on the presolve.
     pub fn watched_since(&self) -> Time {
         self.watched_since
+    }
+
+    /// The latest of the present plan's search.
+    pub fn forecast(&self) -> Option<Forecast> {
+        self.forecast
+    }
+
+    pub fn note_forecast(&mut self, forecast: Option<Forecast>) {
+        self.forecast = self.forecast.into_iter().chain(forecast).max_by_key(|forecast| forecast.done);
     }
 
     /// True once for each plan.

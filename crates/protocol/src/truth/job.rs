@@ -17,10 +17,10 @@ use crate::base::outbox::Outbox;
 use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
-use crate::base::version::Since;
+use crate::base::version::{Since, VERSION};
 use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, Key, Note, Spec, Time};
 use search::flaws::{Flaw, is_planted};
-use search::{Cost, Failure, Instance, Plan, Solution, Standing, Trie};
+use search::{Cost, Failure, Instance, Ledger, Plan, Solution, Standing, Trie};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -174,7 +174,11 @@ impl Job {
     pub fn adopt(&mut self, id: BlobId, bytes: Bytes, plan: Arc<dyn Plan>, out: &mut Outbox) -> bool {
         let Some(offer) = self.plans.weigh(id) else { return false };
         self.assemble_best(out);
-        let search = Search::new(offer, bytes, plan);
+        // The previous release prunes at no gap, and would take no codes from a peer that did.
+        let gap_ppm = self.spec.options.gap_ppm.filter(|_| out.config().version == VERSION);
+        let offset = self.file.instance().map(|instance| instance.offset());
+        let (gap_ppm, offset) = gap_ppm.zip(offset).unwrap_or_default();
+        let search = Search::new(offer, bytes, plan.clone(), Ledger::of_parts(&*plan, gap_ppm, offset));
         self.hints.on_plan(search.part_count(), out);
         self.plans.adopt(search);
         true
@@ -241,11 +245,13 @@ impl Job {
         self.end(EndKind::Failed, Some(failure.0), out);
     }
 
-    /// The only way to `optimal`: every part's root is finished (rule 5).
+    /// The only way to `optimal`: every part's root is finished (rule 5), and not just within a gap.
     fn conclude_if_proved(&mut self, out: &mut Outbox) {
         let (Some(search), Some(instance)) = (self.search(), self.file.instance().cloned()) else { return };
         if !search.is_finished() || self.hints.restrictions.resting {
             return;
+        } else if !search.is_proved() {
+            return self.end(EndKind::Stopped, None, out);
         }
         match search.assemble(&*instance) {
             Ok(best) if best.cost <= self.verdict.mark().cost => {

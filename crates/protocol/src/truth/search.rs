@@ -38,9 +38,9 @@ struct Early {
 }
 
 impl Search {
-    pub(super) fn new(offer: PlanOffer, bytes: Bytes, plan: Arc<dyn Plan>) -> Self {
+    pub(super) fn new(offer: PlanOffer, bytes: Bytes, plan: Arc<dyn Plan>, ledgers: Vec<Ledger>) -> Self {
         let part = |ledger| PartLedger { ledger, news: Trie::default(), early: None };
-        let parts = plan.parts().iter().cloned().map(Ledger::new).map(part).collect();
+        let parts = ledgers.into_iter().map(part).collect();
         let totals = Totals::default();
         Self {
             offer,
@@ -87,6 +87,11 @@ impl Search {
         self.ledgers().all(|ledger| ledger.trie().is_finished())
     }
 
+    /// A search that prunes at a gap is finished without that.
+    pub fn is_proved(&self) -> bool {
+        self.ledgers().all(Ledger::is_proved)
+    }
+
     pub fn standing(&self) -> Standing {
         self.totals.complete(Standing::of(self.plan.fixed_cost(), self.ledgers()))
     }
@@ -109,7 +114,7 @@ impl Search {
         if !part.ledger.offer(solution) {
             return false;
         }
-        if let Some(early) = part.early.take_if(|early| solution.cost <= early.cutoff) {
+        if let Some(early) = part.early.take_if(|early| part.ledger.cutoff() <= early.cutoff) {
             let merged = self.merge(index, &early.trie, early.cutoff, early.from_below);
             debug_assert!(merged.is_ok(), "the solution that the codes rest on has come");
         }
@@ -193,7 +198,9 @@ impl Search {
     pub(super) fn restore(&mut self, snapshot: Snapshot) {
         for (index, (best, trie)) in (0..).zip(snapshot.into_parts()) {
             self.improve(index, &best);
-            _ = self.merge(index, &trie, best.cost, false);
+            if let Some(part) = self.parts.get_mut(index as usize) {
+                self.unsaved |= part.ledger.restore(&trie, best.cost) == Ok(true);
+            }
         }
     }
 

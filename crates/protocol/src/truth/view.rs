@@ -7,7 +7,8 @@ use crate::{Acknowledged, JobSample, JobView, Status};
 use search::Standing;
 
 pub fn job_sample(job: &Job, out: &Outbox) -> JobSample {
-    let Standing { upper_bound, lower_bound, share_done, .. } = job.standing();
+    let Standing { upper_bound, lower_bound, nodes } = job.standing();
+    let share_done = job.hints.forecast().map_or(0.0, |forecast| forecast.share_done(nodes));
     let costs = job.search().map(|_| upper_bound).into_iter();
     let cost = costs.chain(job.verdict().best.as_ref().map(|best| best.cost)).min();
     JobSample { elapsed: job.elapsed(out), cost, lower_bound, share_done }
@@ -22,6 +23,7 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         None => job.standing(),
     };
     let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
+    let forecast = job.hints.forecast();
     // Presolve offers a solution at once. Unlike a claim or a plan, one that was shown never goes back (rule 9).
     let unended = if shown.best.is_some() { Status::Running } else { Status::Queued };
     JobView {
@@ -33,7 +35,12 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         acknowledged,
         lower_bound: standing.lower_bound.min(cost),
         nodes: standing.nodes.max(proved.into()),
-        share_done: if proved { 1.0 } else { standing.share_done },
+        share_done: if proved {
+            1.0
+        } else {
+            forecast.map_or(0.0, |forecast| forecast.share_done(standing.nodes))
+        },
+        seconds_left: forecast.and_then(|forecast| forecast.seconds_left(standing.nodes)),
         elapsed: job.elapsed(out),
         ended_by: shown.end.as_ref().and_then(|end| end.by.0),
         failure: shown.end.as_ref().and_then(|end| end.failure.clone()),

@@ -6,15 +6,21 @@ use std::sync::Arc;
 pub struct Held<'a> {
     cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>,
     best: Option<Arc<Solution>>,
-    /// A cost to prune with although no such solution is held. That is sound only because nothing is proved.
+    /// A cost to prune with although no such solution is held. What is closed then only has that for a bound.
     assumed: Cost,
+    stop: &'a dyn Fn() -> bool,
     /// The highest bound raised since this was last reset.
     pub bound: Cost,
 }
 
 impl<'a> Held<'a> {
     pub fn new(cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>, assumed: Option<Cost>) -> Self {
-        Self { cost_of, best: None, assumed: assumed.unwrap_or(Cost::MAX), bound: 0 }
+        Self { cost_of, best: None, assumed: assumed.unwrap_or(Cost::MAX), stop: &|| false, bound: 0 }
+    }
+
+    /// With a solution that has been checked.
+    pub fn holding(self, best: Arc<Solution>, stop: &'a dyn Fn() -> bool) -> Self {
+        Self { best: Some(best), stop, ..self }
     }
 
     pub fn best_cost(&self) -> Cost {
@@ -42,6 +48,6 @@ impl Context for Held<'_> {
     }
 
     fn interrupted(&self) -> bool {
-        false
+        (self.stop)()
     }
 }

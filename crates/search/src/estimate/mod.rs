@@ -1,6 +1,7 @@
 //! Estimates the size of a search, and its time on one core, from a sample of its nodes.
 
-mod held;
+pub(crate) mod held;
+pub(crate) mod probe;
 mod sampler;
 
 use crate::local::{panicked, spawn};

@@ -1,10 +1,8 @@
-//! A probe is a depth-first search that abandons subtrees at random. One that is kept with chance `p` counts
-//! `1 / p` times, so every probe's total is unbiased, as in Knuth's estimator. The chances are chosen so that a
-//! probe keeps about one node of each depth, as in Chen's, which tames the variance on lopsided trees.
+//! The mean of many [probes](super::probe) from the root.
 
 use super::held::Held;
+use super::probe::{Probe, Profile};
 use super::{Estimate, Mean};
-use crate::mix;
 use crate::{Context, Cost, Cursor, Expansion, Failure, Problem};
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,10 +10,8 @@ use std::time::Instant;
 pub struct Sampler<'a> {
     cursor: Box<dyn Cursor>,
     held: Held<'a>,
-    random: u64,
     root_bound: Cost,
-    /// By depth, the weight of all the nodes that probes have met there.
-    met: Vec<f64>,
+    profile: Profile,
     /// Each finished probe's totals.
     probes: Vec<Work>,
     nodes_sampled: u64,
@@ -32,9 +28,8 @@ impl<'a> Sampler<'a> {
         Self {
             cursor: problem.cursor(),
             held,
-            random: mix(seed),
             root_bound: 0,
-            met: Vec::new(),
+            profile: Profile::new(seed),
             probes: Vec::new(),
             nodes_sampled: 0,
         }
@@ -44,7 +39,9 @@ impl<'a> Sampler<'a> {
         let mut work = Work::default();
         self.cursor.jump(&[]);
         self.held.bound = 0;
-        self.visit(0, 1.0, &mut work)?;
+        let mut probe = Probe::new(self.profile.clone());
+        while self.visit(&mut probe, &mut work)? {}
+        self.profile = probe.into_profile();
         self.probes.push(work);
         Ok(())
     }
@@ -60,40 +57,18 @@ impl<'a> Sampler<'a> {
         }
     }
 
-    /// Expands the cursor's node, which stands for `weight` nodes of the whole tree.
-    fn visit(&mut self, depth: usize, weight: f64, work: &mut Work) -> Result<(), Failure> {
+    /// Expands the probe's node. Returns whether there is another.
+    fn visit(&mut self, probe: &mut Probe, work: &mut Work) -> Result<bool, Failure> {
         let started = Instant::now();
         let expansion = self.cursor.expand(&mut self.held)?;
-        work.nodes += weight;
-        work.seconds += weight * started.elapsed().as_secs_f64();
-        self.nodes_sampled += 1;
-
-        if depth == 0 {
+        if work.nodes == 0.0 {
             let bound = if expansion == Expansion::Closed { self.held.cutoff() } else { self.held.bound };
             self.root_bound = self.root_bound.max(bound);
         }
-        let Expansion::Split(decision) = expansion else { return Ok(()) };
-        let chance = self.chance_to_keep(depth, weight);
-        if self.draw() as f64 <= chance * u64::MAX as f64 {
-            for decision in [decision, decision.complement()] {
-                self.cursor.descend(decision);
-                self.visit(depth + 1, weight / chance, work)?;
-                self.cursor.ascend();
-            }
-        }
-        Ok(())
-    }
-
-    /// The node's share of the weight that a probe brings to its depth, going by the probes so far.
-    fn chance_to_keep(&mut self, depth: usize, weight: f64) -> f64 {
-        self.met.resize(self.met.len().max(depth + 1), 0.0);
-        self.met[depth] += weight;
-        (weight * (self.probes.len() + 1) as f64 / self.met[depth]).min(1.0)
-    }
-
-    fn draw(&mut self) -> u64 {
-        self.random = self.random.wrapping_add(1);
-        mix(self.random)
+        work.nodes += probe.weight();
+        work.seconds += probe.weight() * started.elapsed().as_secs_f64();
+        self.nodes_sampled += 1;
+        Ok(probe.advance(expansion, &mut *self.cursor))
     }
 
     fn mean(&self, figure: impl Fn(&Work) -> f64) -> Mean {

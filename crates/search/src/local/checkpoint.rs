@@ -57,7 +57,7 @@ impl Run<'_> {
         }
         let part = |(index, ledger): (usize, &Ledger)| SavedPart {
             best: Solution::clone(ledger.best()),
-            finished: ledger.trie().to_bytes(),
+            finished: ledger.to_store().to_bytes(),
             covered: covered.get(index).unwrap_or(Trie::blank()).to_bytes(),
         };
         let parts = ledgers.iter().enumerate().map(part).collect();
@@ -77,11 +77,11 @@ impl Run<'_> {
             return Err(misfit());
         }
         let (mut ledgers, mut covered) = (Vec::new(), Vec::new());
-        for (problem, part) in plan.parts().iter().zip(checkpoint.parts) {
-            let (mut ledger, cutoff) = (Ledger::new(problem.clone()), part.best.cost);
+        for (mut ledger, part) in self.new_ledgers(&*plan).into_iter().zip(checkpoint.parts) {
+            let cutoff = part.best.cost;
             ledger.offer(&Arc::new(part.best));
             ledger
-                .merge(&Trie::from_bytes(&part.finished).ok_or_else(misfit)?, cutoff)
+                .restore(&Trie::from_bytes(&part.finished).ok_or_else(misfit)?, cutoff)
                 .map_err(|_| misfit())?;
             ledgers.push(ledger);
             covered.push(Trie::from_bytes(&part.covered).ok_or_else(misfit)?);

@@ -7,6 +7,7 @@ mod proving;
 pub use checkpoint::Checkpoint;
 pub use proving::{certify, fill_gaps, search_gaps};
 
+use crate::outlook::Forecast;
 use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
 use pool::Pool;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -38,8 +39,7 @@ pub struct Progress {
     pub best: Option<Cost>,
     pub lower_bound: Cost,
     pub nodes: u64,
-    /// An estimate.
-    pub share_done: f64,
+    pub forecast: Option<Forecast>,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +72,7 @@ pub struct Run<'a> {
     stop: AtomicBool,
     early: Mutex<Early>,
     archive: Option<&'a Archive>,
+    gap_ppm: u32,
     searching: OnceLock<Searching<'a>>,
 }
 
@@ -98,8 +99,18 @@ impl<'a> Run<'a> {
             stop: AtomicBool::new(false),
             early: Mutex::default(),
             archive,
+            gap_ppm: 0,
             searching: OnceLock::new(),
         }
+    }
+
+    /// Has a new run prune whatever could not improve its best solution by so many millionths. It then proves no optimum.
+    pub fn within_gap(self, gap_ppm: u32) -> Self {
+        Self { gap_ppm, ..self }
+    }
+
+    fn new_ledgers(&self, plan: &dyn Plan) -> Vec<Ledger> {
+        Ledger::of_parts(plan, self.gap_ppm, self.instance.offset())
     }
 
     /// Like [`solve`]. If the outcome is a proof and the archive holds all of it, a certificate's preamble comes too.
@@ -146,18 +157,18 @@ impl<'a> Run<'a> {
                 };
                 let is_whole = !self.interrupted();
                 let plan = self.instance.open(&bytes)?;
-                let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
-                let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
+                let pool = Pool::new(plan.fixed_cost(), self.new_ledgers(&*plan), self.archive);
                 self.searching.get_or_init(|| Searching { plan, bytes: is_whole.then_some(bytes), pool })
             }
         };
+        pool.keep_outlook(threads, options.seed);
         pool.search(threads, options.seed, &self.stop)?;
 
         let ledgers = pool.ledgers();
         let found = crate::ledger::assemble(self.instance, &**plan, &ledgers)?;
         let Progress { lower_bound, nodes, .. } = self.progress();
         let early = lock(&self.early).best.clone().filter(|early| early.cost < found.cost);
-        if !ledgers.iter().all(|ledger| ledger.trie().is_finished()) {
+        if !ledgers.iter().all(Ledger::is_proved) {
             let best = early.map_or(found, Arc::unwrap_or_clone);
             return Ok(Outcome::Stopped { lower_bound: lower_bound.min(best.cost), best, nodes });
         }
@@ -189,7 +200,7 @@ impl<'a> Run<'a> {
             best,
             lower_bound: standing.lower_bound.max(early.bound).min(best.unwrap_or(Cost::MAX)),
             nodes: standing.nodes,
-            share_done: standing.share_done,
+            forecast: self.searching.get().and_then(|searching| searching.pool.forecast()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Threads that share the open nodes of a plan.
 
 use super::{lock, spawn};
+use crate::outlook::{Allowance, Forecast, Outlook, SHARE};
 use crate::{Archive, Code, Context, Cost, Cursor, Failure, Ledger, Solution, Standing, Step, Trie, Walk};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -11,6 +12,8 @@ use std::time::{Duration, Instant};
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 /// A walk then makes way for another part, if one is waiting. Each turn is twice as long as the last.
 const FIRST_TURN: Duration = Duration::from_millis(250);
+/// Nobody needs a forecast of a shorter search.
+const OUTLOOK_AFTER: Duration = Duration::from_secs(1);
 const IDLE_POLL: Duration = Duration::from_millis(20);
 
 pub struct Pool<'a> {
@@ -25,6 +28,9 @@ pub struct Pool<'a> {
     /// Tasks that are queued or running.
     unfinished: AtomicUsize,
     work_arrived: Condvar,
+    /// With when the search began, and its threads. Any thread gives it a turn.
+    outlook: Mutex<Option<(Outlook, Instant, usize)>>,
+    forecast: Mutex<Option<Forecast>>,
 }
 
 struct Task {
@@ -65,7 +71,7 @@ impl<'a> Pool<'a> {
         };
         let queue: VecDeque<_> = ledgers.iter().enumerate().flat_map(open).collect();
         let part = |ledger: Ledger| SharedPart {
-            cutoff: ledger.best().cost.into(),
+            cutoff: ledger.cutoff().into(),
             at_root: ledger.trie().is_blank().into(),
             ledger: Mutex::new(ledger),
         };
@@ -79,6 +85,8 @@ impl<'a> Pool<'a> {
             idle: 0.into(),
             unfinished: count.into(),
             work_arrived: Condvar::new(),
+            outlook: Mutex::default(),
+            forecast: Mutex::default(),
         }
     }
 
@@ -88,6 +96,15 @@ impl<'a> Pool<'a> {
 
     pub fn standing(&self) -> Standing {
         Standing::of(self.fixed_cost, &self.ledgers())
+    }
+
+    pub fn forecast(&self) -> Option<Forecast> {
+        *lock(&self.forecast)
+    }
+
+    /// Has the search that is about to begin raise its lower bound, and forecast its end.
+    pub fn keep_outlook(&self, threads: usize, seed: u64) {
+        *lock(&self.outlook) = Some((Outlook::new(seed), Instant::now(), threads));
     }
 
     /// Returns when every part is finished, or once `stop` is set.
@@ -107,11 +124,13 @@ impl<'a> Pool<'a> {
 
     fn work(&self, seeds: &AtomicU64, stop: &AtomicBool) -> Result<(), Failure> {
         let mut last: Option<(usize, Box<dyn Cursor>)> = None;
+        // How long this thread's first node took.
+        let mut cold_start = None;
         while let Some(mut task) = self.next_task(seeds, stop) {
             let kept = last.take().filter(|(part, _)| *part == task.part).map(|(_, cursor)| cursor);
             let fresh = || lock(&self.parts[task.part].ledger).problem().clone().cursor();
             let mut cursor = task.cursor.take().or(kept).unwrap_or_else(fresh);
-            if !self.walk(&mut task, &mut *cursor, stop)? {
+            if !self.walk(&mut task, &mut *cursor, &mut cold_start, stop)? {
                 self.enqueue(Task { cursor: Some(cursor), turn: 2 * task.turn, ..task });
                 continue;
             }
@@ -174,14 +193,41 @@ impl<'a> Pool<'a> {
         }
     }
 
+    /// Gives the outlook a turn, unless another thread is doing so.
+    fn look_ahead(&self, cold_start: Duration, stop: &AtomicBool) {
+        let Ok(mut guard) = self.outlook.try_lock() else { return };
+        let Some((outlook, began, threads)) =
+            guard.as_mut().filter(|(_, began, _)| began.elapsed() > OUTLOOK_AFTER)
+        else {
+            return;
+        };
+        let (start, stop) = (began.elapsed(), || stop.load(Relaxed));
+        let each = start.mul_f64(SHARE * *threads as f64);
+        let earned = Allowance { survey: each, lift: each };
+        outlook.begin(self.ledgers(), earned, cold_start, start);
+        while began.elapsed() < start + PUBLISH_EVERY && !stop() && outlook.step(began.elapsed(), &stop) {}
+        let findings = outlook.end(began.elapsed());
+        findings.solutions.iter().for_each(|(part, solution)| self.parts[*part as usize].offer(solution));
+        findings.bounds.iter().for_each(|(part, trie)| self.parts[*part as usize].publish(trie));
+        let mut forecast = lock(&self.forecast);
+        *forecast = findings.forecast.or(*forecast);
+    }
+
     /// False if the walk is not over, and makes way for another.
-    fn walk(&self, task: &mut Task, cursor: &mut dyn Cursor, stop: &AtomicBool) -> Result<bool, Failure> {
+    fn walk(
+        &self,
+        task: &mut Task,
+        cursor: &mut dyn Cursor,
+        cold_start: &mut Option<Duration>,
+        stop: &AtomicBool,
+    ) -> Result<bool, Failure> {
         let (index, walk, started) = (task.part, &mut task.walk, Instant::now());
         let part = &self.parts[index];
         let mut context = PartContext { part, interrupted: || stop.load(Relaxed) };
         let mut published = Instant::now();
         loop {
             let step = walk.step(cursor, &mut context)?;
+            let cold_start = *cold_start.get_or_insert_with(|| started.elapsed());
             if part.at_root.load(Relaxed) {
                 part.at_root.store(false, Relaxed);
             }
@@ -199,6 +245,7 @@ impl<'a> Pool<'a> {
             }
             if published.elapsed() > PUBLISH_EVERY {
                 part.publish(&walk.progress());
+                self.look_ahead(cold_start, stop);
                 published = Instant::now();
                 if started.elapsed() > task.turn && self.should_make_way(index) {
                     self.keep_fragment(index, cursor, true);
@@ -210,6 +257,13 @@ impl<'a> Pool<'a> {
 }
 
 impl SharedPart {
+    fn offer(&self, solution: &Arc<Solution>) {
+        let mut ledger = lock(&self.ledger);
+        ledger.offer(solution);
+        debug_assert!(ledger.best().cost <= solution.cost, "offered a solution with the wrong cost");
+        self.cutoff.store(ledger.cutoff(), Relaxed);
+    }
+
     fn publish(&self, trie: &Trie) {
         let mut ledger = lock(&self.ledger);
         // The cutoff comes from this very ledger, so the merge cannot be refused.
@@ -232,13 +286,7 @@ impl<F: Fn() -> bool> Context for PartContext<'_, F> {
     }
 
     fn offer(&mut self, solution: Solution) {
-        if solution.cost < self.cutoff() {
-            let mut ledger = lock(&self.part.ledger);
-            let solution = Arc::new(solution);
-            ledger.offer(&solution);
-            debug_assert!(ledger.best().cost <= solution.cost, "offered a solution with the wrong cost");
-            self.part.cutoff.store(ledger.best().cost, Relaxed);
-        }
+        self.part.offer(&Arc::new(solution));
     }
 
     fn raise_bound(&mut self, bound: Cost) {

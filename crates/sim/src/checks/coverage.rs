@@ -34,7 +34,7 @@ impl Coverage {
                     let truth = world.library.part(subject, ledger.problem());
                     let truth =
                         truth.ok_or_else(|| blame((NoSubtreeLost, "the ledger is another job's".into())))?;
-                    check(ledger, &open, &truth).map_err(blame)?;
+                    check(ledger, &open, &truth, job.errand.options.gap_ppm.is_some()).map_err(blame)?;
                 }
             }
         }
@@ -42,17 +42,19 @@ impl Coverage {
     }
 }
 
-fn check(ledger: &Ledger, open: &[Code], truth: &WatchedPart) -> Checked {
+fn check(ledger: &Ledger, open: &[Code], truth: &WatchedPart, has_gap: bool) -> Checked {
     let (best, optimum, trie) = (ledger.best(), truth.optimum, ledger.trie());
     let is_real = ledger.problem().cost_of(&best.bytes) == Some(best.cost) && best.cost >= optimum;
     require(is_real, NoSubtreeLost, || format!("it prunes with a false solution of {}", best.cost))?;
     if truth.is_synthetic() {
         only_searched_is_finished(trie, &mut Vec::new(), truth)?;
     }
-    if best.cost == optimum {
+    let cutoff = ledger.cutoff();
+    require(cutoff == best.cost || has_gap, NoSubtreeLost, || format!("it prunes at {cutoff} with no gap"))?;
+    if cutoff <= optimum {
         return Ok(());
     }
-    let shut_out = || format!("it holds {}, and no optimum of {optimum} is left under {open:?}", best.cost);
+    let shut_out = || format!("it prunes at {cutoff}, and no optimum of {optimum} is left under {open:?}");
     require(open.iter().any(|code| truth.yields_optimum(code)), NoSubtreeLost, shut_out)?;
     let bound = trie.lower_bound();
     require(bound <= optimum, NoSubtreeLost, || format!("its bound {bound} is above the optimum {optimum}"))

@@ -22,6 +22,15 @@ pub(super) fn answer(view: &JobView, subject: &Subject) -> Checked {
     require(is_right, Optimum, || {
         format!("{:?} at {cost:?} ({:?}), but the optimum is {optimum:?}", view.status, view.failure)
     })?;
+    if let (Status::TimeLimit, None, Some(gap), Some(best)) =
+        (view.status, view.options.time_limit, view.options.gap_ppm, &view.best)
+    {
+        let is_close = u128::from(best.cost.saturating_sub(view.lower_bound)) * 1_000_000
+            <= u128::from(best.cost) * u128::from(gap);
+        require(is_close, Optimum, || {
+            format!("it stopped at {} to {}, short of its gap", view.lower_bound, best.cost)
+        })?;
+    }
     let bound = subject.in_true_units(view.lower_bound);
     require(optimum.is_none_or(|optimum| bound <= optimum), Optimum, || {
         format!("the lower bound {bound} is above the optimum {optimum:?}")

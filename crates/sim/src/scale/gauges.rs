@@ -74,7 +74,9 @@ impl Onlooker for Gauges<'_> {
             }
             Sighting::Noted(Note::Needless { part, held, ages, .. }) => {
                 let beaten = self.found.range((*part, 0)..(*part, *held)).map(|(_, &found)| found).min();
-                let late = ages.iter().filter(|(age, _)| u128::from(*age) < (now - beaten.unwrap_or(now)).as_millis());
+                let late = ages
+                    .iter()
+                    .filter(|(age, _)| u128::from(*age) < (now - beaten.unwrap_or(now)).as_millis());
                 self.wasted += late.map(|&(_, nodes)| u64::from(nodes)).sum::<u64>();
             }
             Sighting::Acted if self.report.ramp_seconds.is_none() => self.count_busy(machine, world),
@@ -156,7 +158,8 @@ impl<'a> Gauges<'a> {
         let busy = peer.stats(world.time_at(machine)).busy;
         *all = *all + busy - std::mem::replace(last, busy);
         let is_up = *all * 10 >= self.report.peers * self.report.threads * 9;
-        self.report.ramp_seconds = self.first_node.filter(|_| is_up).map(|first| (world.now() - first).as_secs_f64());
+        self.report.ramp_seconds =
+            self.first_node.filter(|_| is_up).map(|first| (world.now() - first).as_secs_f64());
     }
 
     fn hear(&mut self, machine: usize, cost: Cost, found: bool, world: &World) {

@@ -142,7 +142,8 @@ impl Scenario {
         progress: Progress,
         watch: &(dyn Fn(&Report) + Sync),
     ) -> Result<Vec<Report>> {
-        let mut workloads: Vec<_> = self.nodes.iter().map(|&nodes| Workload::Tree { nodes: nodes | 1 }).collect();
+        let mut workloads: Vec<_> =
+            self.nodes.iter().map(|&nodes| Workload::Tree { nodes: nodes | 1 }).collect();
         for path in &self.graphs {
             workloads.push(Workload::Graph(read_graph(path).with_context(|| path.display().to_string())?));
         }
@@ -175,9 +176,11 @@ impl Scenario {
 
     fn tree(&self, nodes: u64, seed: u64, step: Duration) -> Subject {
         let Self { improvements, solution_bytes, tree: Shape { lean, lures, prunes }, .. } = *self;
-        let tree = Synthetic { improvements, solution_bytes, lean, lures, prunes, ..Synthetic::new(nodes, seed) };
+        let tree =
+            Synthetic { improvements, solution_bytes, lean, lures, prunes, ..Synthetic::new(nodes, seed) };
         if tree.is_pruned() {
-            return Subject::solved_alone(tree.to_string().into(), Arc::new(tree)).expect("a tree has an optimum");
+            return Subject::solved_alone(tree.to_string().into(), Arc::new(tree))
+                .expect("a tree has an optimum");
         }
         // The tree's luck is by the step, so a step must be short of the stretch between two improvements.
         let grain = if self.every_node { 1 } else { step.as_micros() as u64 / self.node_micros };
@@ -191,8 +194,8 @@ impl Scenario {
         let node_time = Duration::from_micros(self.node_micros);
         let shortest = |nodes| node_time.mul_f64(nodes as f64 / (machines.len() * fleet.threads) as f64);
         let stretch = (shortest(nodes) / fleet.most_beats).as_secs_f64().ceil().max(1.0) as u32;
-        let Timing { beat, request } = Timing::default();
-        let timing = Timing { beat: beat * stretch, request: request * stretch };
+        let Timing { beat, request, outlook_share } = Timing::default();
+        let timing = Timing { beat: beat * stretch, request: request * stretch, outlook_share };
 
         let subject = match workload {
             Workload::Tree { nodes } => self.tree(*nodes, dice.number(), timing.beat / STEPS_PER_BEAT),

@@ -71,3 +71,45 @@ fn busy_leaves_store_a_large_file_at_once_and_answer_for_its_job() {
         assert!(matches!(&reply, Reply::Job(view) if view.status == Status::Optimal), "{reply:?}");
     }
 }
+
+#[test]
+fn beside_other_jobs_a_solution_goes_at_once_to_the_leaves_that_search_its_job_and_later_to_the_rest() {
+    let mut site = site(vec![endless_job(30_000), endless_job(0), endless_job(0)]);
+    site.submit(site.ranked[0], 0..3);
+    site.wait(20.0);
+    site.log.clear();
+    site.wait(30.0);
+
+    let finds = site.log.iter().filter_map(|(time, finder, sighting)| match sighting {
+        Sighting::Noted(Note::Solution { cost, found: true, .. }) => Some((*time, *finder, *cost)),
+        _ => None,
+    });
+    let finds: Vec<_> = finds.collect();
+    let heard = |leaf: usize, found: Cost| {
+        let is_as_good =
+            |sighting: &_| matches!(sighting, Sighting::Noted(Note::Solution { cost, .. }) if *cost <= found);
+        site.log
+            .iter()
+            .find(|(_, machine, sighting)| *machine == leaf && is_as_good(sighting))
+            .map(|&(time, ..)| time)
+    };
+    let is_prompt = |leaf, (at, _, cost): (Time, usize, Cost)| {
+        heard(leaf, cost).is_some_and(|time| time < at + Duration::from_millis(5))
+    };
+    // A peer that finds both the one before and the one after is searching the job in between.
+    let between = finds.windows(3).filter(|finds| finds[0].1 == finds[2].1 && finds[0].1 != finds[1].1);
+    let between: Vec<_> = between
+        .filter(|finds| {
+            leaves(&site).contains(&finds[0].1) && finds[2].0 < finds[0].0 + Duration::from_secs(1)
+        })
+        .collect();
+    assert!(
+        !between.is_empty() && between.iter().all(|finds| is_prompt(finds[0].1, finds[1])),
+        "{between:?}"
+    );
+    let prompt = leaves(&site).iter().filter(|&&leaf| is_prompt(leaf, finds[0])).count();
+    assert!(prompt < LEAVES * 3 / 4, "{prompt} leaves were sent it");
+    assert!(
+        reached_all_leaves(&site, finds[0].2).is_some_and(|time| time < finds[0].0 + Duration::from_secs(4))
+    );
+}

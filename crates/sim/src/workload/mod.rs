@@ -91,7 +91,8 @@ impl Subject {
 
     /// For measurements. Its optimum and its size are what one thread finds, so they check only the fleet.
     pub fn solved_alone(file: Vec<u8>, instance: Arc<dyn Instance>) -> Result<Self, Failure> {
-        let Outcome::Optimal { best, nodes } = local::solve(&*instance, &Default::default(), |_| true)? else {
+        let Outcome::Optimal { best, nodes } = local::solve(&*instance, &Default::default(), |_| true)?
+        else {
             return Err(Failure("it has no solution".into()));
         };
         let (file, optimum) = (file.into(), Some(best.cost));

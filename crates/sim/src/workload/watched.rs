@@ -233,6 +233,10 @@ impl Problem for WatchedPart {
         }
     }
 
+    fn side_cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        self.inner.clone().side_cursor()
+    }
+
     fn improve(&self, seed: u64, context: &mut dyn Context) {
         self.inner.improve(seed, context);
     }

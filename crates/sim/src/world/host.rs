@@ -223,7 +223,6 @@ impl World {
         thread.task = Some(worker);
         thread.assignment = Some(task.assignment());
         thread.ending = false;
-        thread.wire.orders.get_mut().clear();
         thread.worker.start(task);
         self.schedule_node(machine, index);
     }
@@ -296,6 +295,7 @@ impl World {
         let (Some(worker), reports) = (thread.task, thread.wire.reports.take()) else { return };
         if thread.ending {
             thread.task = None;
+            thread.wire.orders.get_mut().clear();
         } else {
             self.schedule_node(machine, index);
         }

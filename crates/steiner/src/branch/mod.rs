@@ -23,12 +23,14 @@ mod relaxed;
 mod relaxed_cursor;
 mod restart;
 mod rounding;
+mod side_cursor;
 mod trial;
 
 pub(crate) use depth_first::DepthFirst;
 pub(crate) use engine::{Engine, Searcher};
 pub(crate) use improver::Improver;
 
+use crate::aside::held_cost;
 use crate::bitmap;
 use crate::bound::dual_ascent::{dual_ascent, noted_dual_ascent};
 use crate::bound::subgraph::Status;
@@ -42,6 +44,7 @@ use crate::share::lock;
 use cursor::PartCursor;
 use explorer::Explorer;
 use search::{Context, Cost, Cursor, Problem, Solution};
+use side_cursor::SideCursor;
 use std::sync::{Arc, Mutex};
 
 /// A connected graph with positive costs and no parallel edges, to be searched.
@@ -147,9 +150,9 @@ impl Part {
         bitmap::tree_of(&self.graph, solution)
     }
 
-    /// Offers the best tree on the `chosen` vertices, if it beats the cutoff.
+    /// Offers the best tree on the `chosen` vertices, if it beats the held one.
     pub(crate) fn offer(&self, chosen: &[bool], context: &mut dyn Context) {
-        if let Some(found) = solution(&self.graph, chosen).filter(|found| found.cost < context.cutoff()) {
+        if let Some(found) = solution(&self.graph, chosen).filter(|found| found.cost < held_cost(context)) {
             context.offer(found);
         }
     }
@@ -178,6 +181,18 @@ impl Problem for Part {
             Some(auditor) => auditor.watch(|notes| self.noting_cursor(notes)),
             None => self.noting_cursor(Notes::default()),
         }
+    }
+
+    fn side_cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        let plain = |notes| Box::new(SideCursor(self.leader().searcher(self.clone(), notes))) as _;
+        match &self.auditor {
+            Some(auditor) => auditor.clone().watch(plain),
+            None => plain(Notes::default()),
+        }
+    }
+
+    fn method(&self) -> u64 {
+        self.leader() as u64
     }
 
     fn improve(&self, seed: u64, context: &mut dyn Context) {

@@ -17,8 +17,13 @@ type Edge = (u32, u32, Cost);
 
 pub enum File {
     /// A tree that prunes has no known size.
-    Synthetic { nodes: Option<u64> },
-    Graph { edges: HashSet<Edge>, terminals: Vec<u32> },
+    Synthetic {
+        nodes: Option<u64>,
+    },
+    Graph {
+        edges: HashSet<Edge>,
+        terminals: Vec<u32>,
+    },
 }
 
 impl File {
@@ -26,7 +31,8 @@ impl File {
         if text.starts_with("SYNTHETIC") {
             let words = text.lines().next().unwrap_or_default().split_whitespace();
             let value = |key| words.clone().find_map(|word| word.strip_prefix(key));
-            let is_pruned = value("prunes=").is_some_and(|percent| percent != "0") && has_planted_optimum(text);
+            let is_pruned =
+                value("prunes=").is_some_and(|percent| percent != "0") && has_planted_optimum(text);
             let nodes = number(value("nodes=").unwrap_or_default())?;
             return Ok(Self::Synthetic { nodes: (!is_pruned).then_some(nodes) });
         }

@@ -1,7 +1,6 @@
 //! What the page shows. Every watcher of this peer is served from the same [`readings`], so a hundred
 //! watchers cost the fleet no more messages than one. The price is that it is a few seconds old.
 
-mod forecast;
 pub mod plan;
 mod readings;
 mod timeline;
@@ -11,10 +10,9 @@ pub use timeline::keep_timelines;
 use super::answer::{describe, settings};
 use super::{JobPath, Outcome, Shared, operations};
 use crate::lock;
-use api::{Answer, Decimal, Edges, Fleet};
+use api::{Answer, Decimal, Edges, Fleet, TimeLeft};
 use axum::Json;
-use forecast::TimeLeft;
-use protocol::{JobId, JobOptions, JobView};
+use protocol::{JobId, JobOptions};
 use serde::Serialize;
 use std::sync::Mutex;
 use utoipa::ToSchema;
@@ -70,12 +68,11 @@ pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
 
 async fn watched(state: &Shared, job: JobId, options: JobOptions) -> Outcome<WatchedJob> {
     let (view, doubt) = lock(&state.watch.readings).latest(job);
-    let forecast = |view: &JobView| forecast::time_left(view, lock(&state.watch.timelines).of(job));
-    let time_left = view.as_deref().filter(|_| doubt.is_none()).and_then(forecast);
     let answer = match view {
         Some(view) => Some(describe(state, &view, Edges::Never).await?.0),
         None => None,
     };
+    let time_left = answer.as_ref().filter(|_| doubt.is_none()).and_then(|answer| answer.time_left);
     Ok(WatchedJob { job: job.to_string(), name: options.name, answer, doubt, time_left })
 }
 
@@ -98,8 +95,8 @@ pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<M
 }
 
 #[cfg(test)]
-fn running_job() -> JobView {
-    JobView {
+fn running_job() -> protocol::JobView {
+    protocol::JobView {
         job: protocol::Digest([0; 16]),
         options: JobOptions::default(),
         status: protocol::Status::Running,
@@ -109,6 +106,7 @@ fn running_job() -> JobView {
         lower_bound: 5,
         nodes: 0,
         share_done: 0.0,
+        seconds_left: None,
         elapsed: std::time::Duration::from_secs(3),
         ended_by: None,
         failure: None,

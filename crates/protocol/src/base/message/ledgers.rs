@@ -2,7 +2,9 @@
 
 use crate::base::claims::WireLease;
 use crate::base::tuning::CLAIM_BYTES;
+use crate::base::version::Since;
 use crate::{Digest, JobId};
+use search::outlook::Forecast;
 use search::{Cost, Ledger, Standing, Trie};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -25,6 +27,7 @@ pub struct JobGossip {
     pub presolve_bound: Cost,
     pub presolve_claims: Vec<WireLease>,
     pub parts: Vec<PartGossip>,
+    pub forecast: Since<9, Forecast>,
 }
 
 /// How much of its ledgers and claims the sender has put in.
@@ -59,7 +62,7 @@ impl JobGossip {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PartGossip {
     pub part: u32,
-    /// The cost of the sender's solution. The trie means nothing without one as good (rule 2).
+    /// What the sender prunes with. The trie means nothing to a peer with a higher cutoff (rule 2).
     pub cutoff: Cost,
     pub trie: ByteBuf,
     pub claims: Vec<WireLease>,
@@ -68,7 +71,7 @@ pub struct PartGossip {
 impl PartGossip {
     /// `trie` is some of the ledger's.
     pub fn new(part: u32, ledger: &Ledger, trie: &Trie, claims: Vec<WireLease>) -> Self {
-        Self { part, cutoff: ledger.best().cost, trie: trie.to_bytes().into(), claims }
+        Self { part, cutoff: ledger.cutoff(), trie: trie.to_bytes().into(), claims }
     }
 }
 
@@ -77,6 +80,7 @@ impl PartGossip {
 pub struct Totals {
     pub lower_bound: Cost,
     pub nodes: u64,
+    /// Only version 8 reads it.
     pub share_done: f32,
     pub holders: u32,
 }
@@ -88,7 +92,6 @@ impl Totals {
             upper_bound: own.upper_bound,
             lower_bound: own.lower_bound.max(self.lower_bound),
             nodes: own.nodes.max(self.nodes),
-            share_done: own.share_done.max(f64::from(self.share_done).min(1.0)),
         }
     }
 }

@@ -36,9 +36,10 @@ impl Pool {
         }
         let is_crowded =
             requests.saturating_add(jobs.drop_idle_instances()) > out.config().memory / HELD_FRACTION;
+        let had_errands = self.errands.give_up(jobs);
         let Some(first) = self.slots.values().next() else { return };
         let is_heuristic = first.is_spare && first.plan.is_some();
-        let is_alone = self.slots.len() == 1 && out.threads() == 1 && !is_heuristic;
+        let is_alone = self.slots.len() == 1 && out.threads() == 1 && !is_heuristic && !had_errands;
         let message = if is_crowded {
             "short of memory because of requests, so the workers start again".into()
         } else if let Some(job) = jobs.wake(first.job).filter(|_| is_alone) {

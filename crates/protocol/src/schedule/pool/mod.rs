@@ -1,5 +1,6 @@
 //! This peer's workers, and what each of them holds.
 
+mod errands;
 mod memory;
 mod reports;
 mod spare;
@@ -20,6 +21,7 @@ pub struct Pool {
     pub reserve: Queue,
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
+    errands: errands::Errands,
     throttle: memory::Throttle,
     /// The presolve that this peer will back up if it stays idle, and when.
     backup_due: Option<(JobId, Time)>,

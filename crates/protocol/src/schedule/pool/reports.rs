@@ -45,6 +45,12 @@ impl Pool {
         if let Report::Progress(progress) | Report::Ended(Ok(Ending::Searched(progress))) = &report {
             out.stats.nodes += progress.nodes;
         }
+        if let Report::LookedAhead(job, plan, findings) = report {
+            if let Some(job) = jobs.wake(job).filter(|job| job.plan() == Some(plan)) {
+                self.on_findings(job, plan, findings, overlay, out);
+            }
+            return;
+        }
         let Some(mut slot) = self.slots.remove(&worker) else { return };
         slot.heard = out.now();
         let ended = matches!(report, Report::Ended(_));
@@ -110,7 +116,13 @@ impl Pool {
                 };
                 job.set_back(activity, failure);
             }
-            (Report::Ended(Ok(Ending::Nothing)) | Report::Alive | Report::Needless(_), _) => {}
+            (
+                Report::Ended(Ok(Ending::Nothing))
+                | Report::Alive
+                | Report::Needless(_)
+                | Report::LookedAhead(..),
+                _,
+            ) => {}
         }
     }
 

@@ -213,6 +213,7 @@ impl Pool {
                         code,
                         plan: (search.offer().id.digest, search.plan_bytes().clone()),
                         part: index,
+                        tolerance: ledger.tolerance(),
                     }
                 };
                 (work, Some(ledger.best().clone()))

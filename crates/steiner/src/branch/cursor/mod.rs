@@ -9,6 +9,7 @@ use super::restart::Restart;
 use super::trial::Trial;
 use super::{Improver, Part, Searcher};
 use crate::Technique;
+use crate::aside::Improving;
 use crate::evidence::Notes;
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
@@ -131,7 +132,7 @@ impl Cursor for PartCursor {
         let work = self.leader.work() - before;
         self.position.count_node(work);
         self.credit += (PACE * work) as i64;
-        self.improver.keep_up(&self.part, self.position.work(), PACE * work, context);
+        self.improver.keep_up(&self.part, self.position.work(), PACE * work, &mut Improving(context));
         Ok(expansion)
     }
 

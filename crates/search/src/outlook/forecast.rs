@@ -1,0 +1,52 @@
+//! How much of a search is left. `journal/time-left.md` says how often the range holds.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// The nodes that had been searched when it was made. A later one has more.
+    pub done: u64,
+    pub(super) left: f32,
+    /// The truth is probably within this factor of `left`, either way.
+    pub(super) spread: f32,
+    pub(super) nodes_per_second: f32,
+}
+
+impl Forecast {
+    /// Once so many nodes have been searched.
+    pub fn share_done(&self, nodes: u64) -> f64 {
+        let share = nodes as f64 / (nodes as f64 + self.left_after(nodes));
+        if share >= 0.0 { share.min(1.0) } else { 0.0 }
+    }
+
+    /// The least and the most that is probable, at the pace of late.
+    pub fn seconds_left(&self, nodes: u64) -> Option<[f64; 2]> {
+        let seconds = self.left_after(nodes) / f64::from(self.nodes_per_second);
+        let range = [seconds / f64::from(self.spread), seconds * f64::from(self.spread)];
+        (0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
+    }
+
+    /// A search that outlasts an old forecast is not therefore over.
+    fn left_after(&self, nodes: u64) -> f64 {
+        let (left, since) = (f64::from(self.left), nodes.saturating_sub(self.done) as f64);
+        if left >= 0.0 { (left - since).max(since.min(left) / 2.0) } else { f64::NAN }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_counts_down_but_never_to_nothing_and_nonsense_shows_as_no_forecast() {
+        let forecast = Forecast { done: 100, left: 300.0, spread: 2.0, nodes_per_second: 10.0 };
+        assert_eq!((forecast.share_done(100), forecast.seconds_left(100)), (0.25, Some([15.0, 60.0])));
+        assert_eq!((forecast.share_done(200), forecast.seconds_left(200)), (0.5, Some([10.0, 40.0])));
+        assert!(forecast.share_done(500) < 0.8);
+        for left in [f32::NAN, f32::INFINITY, -500.0] {
+            let nonsense = Forecast { left, ..forecast };
+            assert!((0.0..=1.0).contains(&nonsense.share_done(100)) && nonsense.seconds_left(100).is_none());
+        }
+        assert_eq!(Forecast { nodes_per_second: 0.0, ..forecast }.seconds_left(100), None);
+    }
+}
