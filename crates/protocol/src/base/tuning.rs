@@ -150,6 +150,8 @@ in_beats! {
     relay_delay = 2;
     /// The shortest roll call: long enough to open a connection to another site, and to hear back.
     roll_call = 3 / 10;
+    /// By now a gift has crossed to another site, and its thief's claim has reached a gateway there.
+    gift_on_its_way = 1 / 10;
     /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.
     reserve_wait = 3 / 10;
     /// Sites begin to back up a presolve this far apart, since plans that arrive together waste all but one.

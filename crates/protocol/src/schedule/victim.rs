@@ -123,9 +123,11 @@ impl Victim {
 
 /// The gift stays under this peer's last claim until that runs out, and is not finished by being given (rule 5).
 pub(super) fn give(thief: PeerId, job: &mut Job, count: usize, pool: &mut Pool, out: &mut Outbox) -> bool {
-    let popped = std::iter::from_fn(|| pool.queue.pop(job, End::Shallowest, out)).take(count);
+    let popped: Vec<_> =
+        std::iter::from_fn(|| pool.queue.pop(job, End::Shallowest, out)).take(count).collect();
+    pool.note_gift(job, &popped, out);
     let subtrees: Vec<_> =
-        popped.map(|(subtree, generation)| (subtree, generation.saturating_add(1))).collect();
+        popped.into_iter().map(|(subtree, generation)| (subtree, generation.saturating_add(1))).collect();
     let any = !subtrees.is_empty();
     if any {
         out.send(thief, Body::Gift(Gift { job: job.id, plan: job.plan(), subtrees }));

@@ -7,7 +7,7 @@ mod spare;
 mod turns;
 
 use super::queue::{Queue, is_contested};
-use crate::base::message::Subtree;
+use crate::base::message::{Gift, Subtree};
 use crate::base::outbox::Outbox;
 use crate::truth::{Job, Jobs};
 use crate::{Digest, Effect, JobId, Note, Order, Time, WorkerId};
@@ -19,6 +19,8 @@ pub struct Pool {
     pub queue: Queue,
     /// Claimed, but neither searched nor given away while there is other work.
     pub reserve: Queue,
+    /// Gifts that may still be on their way. Their thieves cannot answer a roll call for them yet, so this peer does.
+    given: Vec<(Gift, Time)>,
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
     errands: errands::Errands,
@@ -135,7 +137,18 @@ impl Pool {
         }
     }
 
+    /// Each subtree is with the generation of this peer's own claim.
+    pub fn note_gift(&mut self, job: &Job, subtrees: &[(Subtree, u32)], out: &Outbox) {
+        let gift = Gift { job: job.id, plan: job.plan(), subtrees: subtrees.to_vec() };
+        self.given.extend((!subtrees.is_empty()).then(|| (gift, out.now())));
+    }
+
     pub fn renew_claims(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        self.given.retain(|&(_, sent)| out.since(sent) < out.timing.gift_on_its_way());
+        for (gift, _) in &self.given {
+            let Some(job) = jobs.wake(gift.job).filter(|job| job.plan() == gift.plan) else { continue };
+            gift.subtrees.iter().for_each(|(subtree, generation)| job.hints.claim(subtree, *generation, out));
+        }
         for (&worker, slot) in self.slots.iter_mut().filter(|(_, slot)| !slot.is_spare) {
             let Some(job) = jobs.wake(slot.job).filter(|job| job.plan() == slot.plan) else { continue };
             if slot.state != State::Dismissed && out.since(slot.heard) > out.timing.wedged() {
