@@ -257,7 +257,7 @@ fn visit_open(
     key: Key,
     sibling_nodes: u64,
     code: &mut Code,
-    visit: &mut dyn FnMut(&[Decision], Key, Option<usize>),
+    visit: &mut impl FnMut(&[Decision], Key, Option<usize>),
 ) {
     if node.is_finished() {
         return;

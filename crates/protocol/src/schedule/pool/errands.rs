@@ -17,10 +17,12 @@ use search::{Cost, mix};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+/// A worker that is on an errand shares its outlook.
+type Shared = Arc<Mutex<Outlook>>;
+
 #[derive(Default)]
 pub(super) struct Errands {
-    /// A worker that is on an errand shares its outlook.
-    outlooks: BTreeMap<(JobId, Digest), (Arc<Mutex<Outlook>>, Allowance)>,
+    outlooks: BTreeMap<(JobId, Digest), (Shared, Allowance)>,
     /// Their cursors take memory, so there are none while any job runs that this peer was short of memory with.
     crowded_by: Vec<JobId>,
 }
