@@ -13,6 +13,8 @@ pub enum Flaw {
     GapIsStoredAsExact,
     /// Rule 5: a search that was finished within a gap counts as a proof.
     GapProves,
+    /// Rule 2: what a lift finished under its low cutoff counts as finished.
+    LiftFinishes,
     /// Rule 6: a lift claims the bound that it aimed at, though it found a cheaper solution or gave up.
     LiftClaimsItsAim,
     /// Rule 3: each run breaks ties in an order of its own.

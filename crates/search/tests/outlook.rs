@@ -1,5 +1,6 @@
 //! What a long search tells meanwhile, and what a gap prunes, on a tree whose paths cost the sum of their steps.
 
+use gridwise_search::flaws::{Flaw, plant};
 use gridwise_search::outlook::{Allowance, Findings, Outlook};
 use gridwise_search::synthetic::OnePart;
 use gridwise_search::{
@@ -144,6 +145,24 @@ fn lifts_raise_the_bound_towards_the_optimum_and_never_past_it() {
             "{bounds:?}, {optimum}"
         );
     }
+}
+
+/// The simulator's trees are too small for a lift to give up, or to come upon the optimum.
+#[test]
+fn no_lift_shuts_out_the_optimum_unless_it_claims_its_aim() {
+    let shuts_out = |seed| {
+        let (solved, mut begun) = (solved_and_fresh(seed, 0).0, ledger(seed, 0));
+        search(&mut begun, 100);
+        let path: Code =
+            (0..).zip(&solved.best().bytes).map(|(at, &step)| Decision::new(at, step > 0)).collect();
+        look(&begun, 0, u32::MAX.into()).bounds.iter().any(|(_, trie)| {
+            let mut above = (0..DEPTH).filter_map(|depth| trie.wanted(&path[..depth]));
+            above.any(|node| node.lower_bound() > solved.best().cost)
+        })
+    };
+    assert!(!(0..4).any(shuts_out));
+    plant(Some(Flaw::LiftClaimsItsAim));
+    assert!((0..4).any(shuts_out));
 }
 
 #[test]

@@ -24,7 +24,7 @@ caught! {
     rule_2_codes_that_outlive_their_bound: CodesOutliveBound breaks NoSubtreeLost;
     rule_2_codes_within_a_gap_stored_as_exact: GapIsStoredAsExact breaks NoSubtreeLost | Optimum;
     rule_5_a_gap_that_counts_as_a_proof: GapProves breaks Optimum;
-    rule_6_a_lift_that_claims_its_aim: LiftClaimsItsAim breaks NoSubtreeLost | Optimum;
+    rule_2_a_lift_that_finishes_its_leaf: LiftFinishes breaks NoSubtreeLost | Optimum;
     rule_3_private_tie_breaks: PrivateTieBreaks breaks NoSubtreeLost | Optimum;
     rule_4_a_leaky_cursor: LeakyCursor breaks NoSubtreeLost | Optimum;
     rule_5_gifts_that_count_as_finished: GiftsFinish breaks NoSubtreeLost | NoEarlyEnd;

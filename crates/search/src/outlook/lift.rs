@@ -84,7 +84,10 @@ impl Lift {
             Ok(outcome) => {
                 let proved = attempt.walk.progress().lower_bound_at(&attempt.leaf).min(attempt.cutoff);
                 let bound = if is_planted(Flaw::LiftClaimsItsAim) { aim } else { proved };
-                let trie = Trie::at(&attempt.leaf, Trie::bounded(bound));
+                let trie = match is_planted(Flaw::LiftFinishes) {
+                    false => Trie::at(&attempt.leaf, Trie::bounded(bound)),
+                    true => attempt.walk.progress(),
+                };
                 _ = scene.ledgers[part].merge(&trie, Cost::MAX);
                 scene.findings.bounds.push((part as u32, trie));
                 if outcome == Step::Expanded {
