@@ -140,15 +140,16 @@ impl Jobs {
         }
     }
 
-    /// For a job that has stopped. Returns its successor if that got anything.
+    /// Returns the job's successor if that got anything.
     fn hand_on(&mut self, id: JobId, is_leaf: bool, out: &mut Outbox) -> Option<JobId> {
-        let stopped = self.all.get(&id).filter(|job| !job.is_running())?;
-        let next = stopped.spec.options.next_in_line(id).map(Lineage::id);
+        let next = self.all.get(&id)?.spec.options.next_in_line(id).map(Lineage::id);
         let mut successor = next.and_then(|next| self.all.remove(&next));
         let job = self.all.get_mut(&id)?;
         let got_any =
             successor.as_mut().is_some_and(|next| self.inheritances.hand_on(job, next, is_leaf, out));
-        release_if_useless(job, successor.as_ref(), out);
+        if !job.is_running() {
+            release_if_useless(job, successor.as_ref(), out);
+        }
         self.all.extend(successor.map(|successor| (successor.id, successor)));
         next.filter(|_| got_any)
     }

@@ -19,10 +19,13 @@ pub struct Inheritances(BTreeMap<JobId, (KeptOffer, bool)>);
 impl Inheritances {
     /// Hands on what the successor lacks. Returns whether there was anything.
     pub fn hand_on(&mut self, job: &mut Job, successor: &mut Job, is_leaf: bool, out: &mut Outbox) -> bool {
-        debug_assert!(!job.is_running(), "only a stopped job is resumed");
         let before = successor.verdict().mark();
         successor.take_verdict(job, out);
         let mut gave = successor.verdict().mark() != before;
+        // Old disks can set a stopped job running again. Its trees are good, but its progress is its own again.
+        if job.is_running() {
+            return gave;
+        }
         if !successor.file.is_held() && job.file.is_held() && !successor.verdict().mark().is_forgotten() {
             job.file.need_bytes(out);
             job.file.bytes().into_iter().for_each(|bytes| successor.file.receive(bytes.clone()));

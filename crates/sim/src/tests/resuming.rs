@@ -196,3 +196,28 @@ fn a_restarted_peer_reads_its_ledgers_before_it_writes_over_them() {
             && matches!(sighting, Sighting::Synced(synced) if *synced == key)
     }));
 }
+
+#[test]
+fn a_successor_gets_the_trees_of_a_job_that_old_disks_have_set_running_again() {
+    let (mut fleet, job) = searching(1);
+    let running = fleet.world.machines[0].disk.get(Key::Job(job)).cloned();
+    fleet.shown(0, Request::Cancel { job });
+    let resumed = fleet.shown(0, resume(job)).job;
+    let stopped_at = fleet.shown(0, Request::Cancel { job: resumed }).best.map(|best| best.cost);
+    fleet.wait(5.0);
+    for machine in &mut fleet.world.machines {
+        machine.disk.set(Key::Job(job), running.clone());
+    }
+    fleet.blackout();
+    fleet.wait(10.0);
+    let cost = loop {
+        let view = fleet.shown(0, Request::Status { job, seen: None });
+        assert_eq!(view.status, Status::Running);
+        match view.best.map(|best| best.cost) {
+            Some(cost) if stopped_at.is_none_or(|before| cost < before) => break cost,
+            _ => fleet.wait(0.5),
+        }
+    };
+    let view = fleet.shown(1, Request::Status { job: resumed, seen: None });
+    assert_eq!(view.best.map(|best| best.cost), Some(cost));
+}
