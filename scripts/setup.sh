@@ -45,14 +45,18 @@ install_debian_rust() {
 install_rust() {
     echo "Installing Rust" >&2
     if has rustup; then
-        rustup toolchain install stable --profile minimal
+        # Without a name it takes the one in rust-toolchain.toml.
+        rustup toolchain install --profile minimal && return
+        echo "The pinned toolchain cannot be had, so the stable one is used" >&2
+        export RUSTUP_TOOLCHAIN=stable
     elif install_debian_rust; then
         return
     else
         has curl || install_system_packages
-        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path --default-toolchain none
+        "$rustup_bin/rustup" toolchain install --profile minimal
     fi
-    export PATH="$rustup_bin:$PATH" RUSTUP_TOOLCHAIN=stable
+    export PATH="$rustup_bin:$PATH"
 }
 
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")

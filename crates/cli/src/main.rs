@@ -22,9 +22,11 @@ use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("COMMIT"), ")");
+
 /// Proves optimal Steiner trees, on one machine or on a fleet with no coordinator.
 #[derive(Parser)]
-#[command(name = "gridwise", version, after_help = exit::HELP)]
+#[command(name = "gridwise", version = VERSION, after_help = exit::HELP)]
 struct Cli {
     /// A TOML file of default flags, such as `peer = ["a:7401", "b:7401"]`
     #[arg(long, global = true, value_name = "FILE", env = flags::CONFIG_VARIABLE)]

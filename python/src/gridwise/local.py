@@ -1,6 +1,5 @@
 """Solving with the `gridwise` command on this machine."""
 
-import os
 import subprocess
 import tempfile
 from collections.abc import Mapping
@@ -9,16 +8,17 @@ from pathlib import Path
 
 from .answer import Answer, parse_answer
 from .errors import GridwiseError
+from .program import find_program
 
 
 @dataclass(frozen=True)
 class Local:
-    """`binary` is `$GRIDWISE_BINARY`, or else `gridwise` on the PATH. The default is to use every core.
+    """`binary` is `$GRIDWISE_BINARY`, or else the program that came with this package. The default is to use every core.
 
     With `resume`, it continues a solve of the same graph that was stopped or that crashed, if there was one.
     """
 
-    binary: str | Path = field(default_factory=lambda: os.environ.get("GRIDWISE_BINARY", "gridwise"))
+    binary: str | Path = field(default_factory=find_program)
     threads: int | None = None
     resume: bool = False
 

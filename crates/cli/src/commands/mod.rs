@@ -4,22 +4,23 @@ use crate::exit::Exit;
 
 /// Declares each command's variant and its dispatch from one line.
 macro_rules! commands {
-    ($($variant:ident => $module:ident,)*) => {
+    ($($(#[$when:meta])? $variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
         pub enum Command {
-            $($variant($module::Args),)*
+            $($(#[$when])? $variant($module::Args),)*
         }
 
         impl Command {
             pub fn run(self) -> anyhow::Result<Exit> {
                 match self {
-                    $(Self::$variant(args) => $module::run(args),)*
+                    $($(#[$when])? Self::$variant(args) => $module::run(args),)*
                 }
             }
         }
     };
 }
 
+#[cfg(feature = "lab")]
 mod bench;
 mod cancel;
 mod check;
@@ -30,6 +31,7 @@ mod forget;
 mod generate;
 mod import;
 mod init;
+#[cfg(feature = "lab")]
 mod lab;
 mod machine;
 mod peer;
@@ -37,6 +39,7 @@ mod recover;
 mod result;
 mod resume;
 mod saves;
+#[cfg(feature = "lab")]
 mod sim;
 mod solve;
 mod status;
@@ -62,8 +65,11 @@ commands! {
     Resume => resume,
     Forget => forget,
     Recover => recover,
+    #[cfg(feature = "lab")]
     Lab => lab,
+    #[cfg(feature = "lab")]
     Bench => bench,
     Completions => completions,
+    #[cfg(feature = "lab")]
     Sim => sim,
 }
