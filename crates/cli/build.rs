@@ -10,7 +10,8 @@ fn main() {
 
     println!("cargo::rerun-if-changed=commit.txt");
     // Unlike HEAD itself, its log changes with each commit.
-    if let Some(log) = git("rev-parse --git-path logs/HEAD").filter(|log| std::path::Path::new(log).exists()) {
+    if let Some(log) = git("rev-parse --git-path logs/HEAD").filter(|log| std::path::Path::new(log).exists())
+    {
         println!("cargo::rerun-if-changed={log}");
     }
 }
