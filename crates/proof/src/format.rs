@@ -44,18 +44,10 @@ pub struct Claim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Deletes an edge. The cases cover every tree that has it.
-    Delete {
-        edge: Ends,
-        #[serde(with = "items")]
-        cases: Vec<Case>,
-    },
+    Delete { edge: Ends, cases: Cases },
     /// Replaces a non-terminal by edges between these pairs of its neighbours. The cases cover every tree.
-    Bypass {
-        vertex: Vertex,
-        pairs: Vec<Ends>,
-        #[serde(with = "items")]
-        cases: Vec<Case>,
-    },
+    /// Pairs are sorted, and have their lower end first.
+    Bypass { vertex: Vertex, pairs: Vec<Ends>, cases: Cases },
     /// Pays for an edge and merges its second end into its first.
     ///
     /// Unless the edge is free, `side` is a sorted set of vertices that no other edge leaves for less than the
@@ -82,7 +74,7 @@ pub enum Step {
         moves: Vec<Move>,
     },
     /// Drops any earlier noise, and then breaks ties: each cost gains `shift` low bits, which hold its noise.
-    Perturb { shift: u32, noise: Vec<(Ends, Cost)> },
+    Perturb { shift: u32, noise: Noise },
     /// Marks terminals as leaves, for as long as only the next three kinds of step follow.
     Leaves(#[serde(with = "items")] Vec<Leaf>),
     /// Removes a leaf that has a cheapest edge to each neighbour of another, whose edges take on that cost.
@@ -91,6 +83,15 @@ pub enum Step {
     Trim { leaf: Vertex, anchor: Vertex, inner: Vec<Vertex> },
     /// Deletes the edges of a non-terminal, which another vertex can take over.
     Dominate { vertex: Vertex, by: Vertex },
+    /// Adds profits to the survey. These walks between terminals earn some, and so shorten its bottlenecks.
+    Profits(#[serde(with = "items")] Vec<Vec<Vertex>>),
+    /// Adds to the survey the reduced costs that these layers leave, for trees below `cap`.
+    Price {
+        cap: Cost,
+        root: Vertex,
+        #[serde(with = "items")]
+        layers: Vec<Layer>,
+    },
     /// In each side, deletes the edges that no kept forest has. Pays for those that all have, which become free.
     Sides(#[serde(with = "items")] Vec<Side>),
 }
@@ -102,19 +103,75 @@ pub struct Leaf {
     pub centres: Vec<Vertex>,
 }
 
-/// A node of a tree of cases about one optimal tree, written in prefix order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A little for each edge, drawn from a seed. Any amounts would do, so long as none is over `most`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Noise {
+    pub seed: u64,
+    pub most: Cost,
+    /// By vertex. An edge between two of these gets far less, and so wins its ties.
+    pub is_favoured: Vec<bool>,
+}
+
+impl Noise {
+    /// Few edges get much, and so lose nearly every tie that they are in.
+    pub fn on(&self, [a, b]: Ends) -> Cost {
+        let mix = |value: u64| (value ^ value >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+        let draw = mix(mix(self.seed ^ (u64::from(a.min(b)) << 32 | u64::from(a.max(b)))));
+        let is_favoured = [a, b].iter().all(|&end| self.is_favoured.get(end as usize) == Some(&true));
+        let most = self.most >> ((draw >> 32) % 9 + if is_favoured { 8 } else { 0 });
+        (((u128::from(most) + 1) * u128::from(mix(draw))) >> 64) as Cost
+    }
+}
+
+/// A tree of cases about one optimal tree, in prefix order, and the walks that they use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cases {
+    #[serde(with = "items")]
+    pub walks: Vec<Walk>,
+    #[serde(with = "items")]
+    pub list: Vec<Case>,
+}
+
+impl Cases {
+    /// For an edge that the tree can trade for this walk, or can simply lose.
+    pub fn way_round(walk: Option<Walk>) -> Self {
+        let list = walk.iter().map(|_| Case::Mend(0)).chain([Case::Exchange(1)]).collect();
+        Self { walks: walk.into_iter().collect(), list }
+    }
+
+    /// For a vertex with two edges at most.
+    pub fn passes() -> Self {
+        Self { walks: Vec::new(), list: vec![Case::Passes] }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Case {
     /// Followed by the cases in which the tree has the edge, and then by those in which it does not.
     Split(Ends),
-    /// The tree can lose these edges and be mended along these walks, at no extra cost.
-    Exchange {
-        remove: Vec<Ends>,
-        #[serde(with = "items")]
-        walks: Vec<Vec<Vertex>>,
-    },
+    /// The next exchange may use the walk of this number.
+    Mend(u32),
+    /// The tree can lose some edges and be mended at no extra cost. Bit `i` names edge `i` of those assumed in.
+    Exchange(u32),
     /// The tree has at most two edges at the vertex that is being bypassed, and two only as a listed pair.
     Passes,
+    /// A tree with the edges assumed in has too much reduced cost to be below the cap.
+    Dear,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Walk {
+    pub ground: Ground,
+    pub vertices: Vec<Vertex>,
+}
+
+/// The edges that a walk steps along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ground {
+    Present,
+    Surveyed,
+    /// The surveyed ones, and it earns the profits of the vertices that it passes.
+    Profitable,
 }
 
 /// Whether a vertex is in the tree.

@@ -3,19 +3,22 @@
 //! A tree with two edges at the terminal could trade one of them for any cheaper walk between their far ends.
 
 use crate::format::Leaf;
+use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
+use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::BinaryHeap;
 
-/// `links` holds each vertex's neighbours, with the costs of its edges to them.
-pub(crate) fn check(links: &[Vec<(Vertex, Cost)>], leaf: &Leaf) -> Checked {
-    let own = links.get(leaf.terminal as usize).ok_or_else(|| rejection!("no such vertex"))?;
+type Costs = FxHashMap<Vertex, Cost>;
+
+pub(crate) fn check(graph: &Graph, leaf: &Leaf) -> Checked {
+    ensure!(graph.is_terminal(leaf.terminal), "vertex {} is no terminal", leaf.terminal);
     // Only between two of these is a cheap walk still to be shown.
-    let mut open: HashMap<Vertex, Cost> = own.iter().copied().collect();
+    let mut open: Costs = graph.links(leaf.terminal).iter().copied().collect();
     for centre in &leaf.centres {
         ensure!(open.remove(centre).is_some(), "vertex {centre} is no open neighbour");
-        let distances = distances(links, *centre, &open)?;
+        let distances = distances(graph, *centre, &open)?;
         let farthest = distances.values().copied().max().unwrap_or(0);
         open.retain(|vertex, cost| distances[vertex] + farthest >= *cost);
     }
@@ -24,13 +27,9 @@ pub(crate) fn check(links: &[Vec<(Vertex, Cost)>], leaf: &Leaf) -> Checked {
 }
 
 /// From `source` to each of the `targets`, which must be nearer than its cost.
-fn distances(
-    links: &[Vec<(Vertex, Cost)>],
-    source: Vertex,
-    targets: &HashMap<Vertex, Cost>,
-) -> Checked<HashMap<Vertex, Cost>> {
+fn distances(graph: &Graph, source: Vertex, targets: &Costs) -> Checked<Costs> {
     let limit = targets.values().copied().max().unwrap_or(0);
-    let (mut known, mut found) = (HashMap::from([(source, 0)]), HashMap::new());
+    let (mut known, mut found) = (Costs::from_iter([(source, 0)]), Costs::default());
     let mut queue = BinaryHeap::from([Reverse((0, source))]);
     while found.len() < targets.len() {
         let Reverse((distance, vertex)) = queue.pop().ok_or_else(|| rejection!("a neighbour is too far"))?;
@@ -41,7 +40,7 @@ fn distances(
             ensure!(distance < cost, "neighbour {vertex} is too far");
             found.insert(vertex, distance);
         }
-        for &(next, cost) in &links[vertex as usize] {
+        for &(next, cost) in graph.links(vertex) {
             let through = distance + cost;
             if through < limit && known.get(&next).is_none_or(|&before| through < before) {
                 known.insert(next, through);

@@ -1,6 +1,7 @@
 //! Small certificates that ask for much memory or time. Each is refused or stays cheap, and honest ones never suffer.
 
 use gridwise_proof::format::{Argument, Case, Claim, Dual, Literal, Method, Move, Record, Region, Run, Step};
+use gridwise_proof::format::{Case, Cases, Claim, Dual, Ground, Literal, Move, Record, Step, Walk};
 use gridwise_proof::reduce::Graph;
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
@@ -74,7 +75,10 @@ fn a_record_that_unpacks_hugely() {
 fn bytes_that_become_large_items() {
     assert_refused("items", 32, || forged(&surveys(1_500_000), 100_000));
     assert_refused("items", 32, || {
-        let delete = Step::Delete { edge: [0, 1], cases: vec![Case::Passes; 1_500_000] };
+        let delete = Step::Delete {
+            edge: [0, 1],
+            cases: Cases { list: vec![Case::Passes; 1_500_000], walks: Vec::new() },
+        };
         forged(&plain(&Record::Reductions { piece: 0, steps: vec![delete] }), 100_000)
     });
 }
@@ -166,7 +170,10 @@ fn programs_that_take_more_than_they_state() {
 fn whatever_is_written_can_be_read() {
     refusal(|| {
         let deep = (0..5000).flat_map(|_| [assume(1, true), bound()]).collect();
-        let walks = vec![Case::Exchange { remove: Vec::new(), walks: vec![Vec::new(); 100_000] }];
+        let walks = Cases {
+            list: Vec::new(),
+            walks: vec![Walk { ground: Ground::Present, vertices: Vec::new() }; 100_000],
+        };
         let steps = [
             vec![Step::Survey; 100_000],
             vec![Step::Renumber { vertices: vec![0; 1 << 20] }],

@@ -1,7 +1,9 @@
 //! Each rule by itself, against brute force. Steps are drawn blindly on tiny graphs with many ties, and
 //! whatever the checker lets through must never raise the optimum.
 
-use gridwise_proof::format::{Case, Dual, Ends, Layer, Leaf, Literal, Move, Offers, Step, Table};
+use gridwise_proof::format::{
+    Case, Cases, Dual, Ends, Ground, Layer, Leaf, Literal, Move, Noise, Offers, Step, Table, Walk,
+};
 use gridwise_proof::reduce::{Graph, Piece, Sequel};
 use gridwise_proof::search::{Coverage, Search};
 use gridwise_proof::{Cost, Instance, Outline, Vertex};
@@ -38,7 +40,7 @@ fn case_of(graph: &Graph) -> oracle::Case {
 
 fn optimum(piece: &Piece) -> Cost {
     let mut piece = piece.clone();
-    assert!(piece.apply(Step::Perturb { shift: 0, noise: Vec::new() }).is_ok());
+    assert!(piece.apply(Step::Perturb { shift: 0, noise: Noise::default() }).is_ok());
     let case = case_of(piece.graph());
     if case.terminals.is_empty() { 0 } else { case.optimum().unwrap_or(Cost::MAX) }
 }
@@ -92,7 +94,13 @@ impl Dice<'_> {
         walk
     }
 
-    fn cases(&mut self, centre: Vertex, inside: &[Ends], depth: u32) -> Vec<Case> {
+    fn cases(&mut self, centre: Vertex, inside: &[Ends], depth: u32) -> Cases {
+        let mut cases = Cases::default();
+        self.add_cases(&mut cases, centre, inside, depth);
+        cases
+    }
+
+    fn add_cases(&mut self, cases: &mut Cases, centre: Vertex, inside: &[Ends], depth: u32) {
         let member = |dice: &mut Self| match inside.choose(dice.0) {
             _ if dice.0.random_ratio(1, 10) => dice.vertex(),
             Some(edge) => edge[dice.0.random_range(0..2)],
@@ -101,18 +109,24 @@ impl Dice<'_> {
         if depth > 0 && self.0.random() {
             let from = member(self);
             let edge = [from, self.next_to(from)];
-            let with = self.cases(centre, &[inside, &[edge]].concat(), depth - 1);
-            return [vec![Case::Split(edge)], with, self.cases(centre, inside, depth - 1)].concat();
+            cases.list.push(Case::Split(edge));
+            self.add_cases(cases, centre, &[inside, &[edge]].concat(), depth - 1);
+            return self.add_cases(cases, centre, inside, depth - 1);
         }
         if inside.len() != 1 && self.0.random() {
-            return vec![Case::Passes];
+            return cases.list.push(Case::Passes);
+        } else if self.0.random_ratio(1, 8) {
+            return cases.list.push(Case::Dear);
         }
-        let remove = inside.iter().copied().filter(|_| self.0.random_ratio(3, 4)).collect();
-        let walks = self.some(2, |dice| {
-            let from = member(dice);
-            [dice.walk(from), vec![member(dice)]].concat()
-        });
-        vec![Case::Exchange { remove, walks }]
+        for _ in 0..self.0.random_range(0..=2) {
+            let from = member(self);
+            let vertices = [self.walk(from), vec![member(self)]].concat();
+            let ground = [Ground::Present, Ground::Present, Ground::Surveyed, Ground::Profitable]
+                [self.0.random_range(0..4)];
+            cases.list.push(Case::Mend(cases.walks.len() as u32));
+            cases.walks.push(Walk { ground, vertices });
+        }
+        cases.list.push(Case::Exchange(self.0.random::<u32>() | self.0.random::<u32>()));
     }
 
     fn dual(&mut self) -> Dual {
@@ -179,10 +193,21 @@ impl Dice<'_> {
     fn step(&mut self, piece: u32, optimum: Cost) -> Step {
         let (edge, cap) = (self.edge(), optimum.saturating_add(self.0.random_range(0..3)));
         let [vertex, other] = edge;
-        match self.0.random_range(0..16) {
+        match self.0.random_range(0..19) {
+            16 => Step::Survey,
+            17 => Step::Profits(self.some(1, |dice| {
+                let from = dice.likely_terminal();
+                dice.walk(from)
+            })),
+            18 => {
+                let Dual { root, layers, .. } = self.dual();
+                Step::Price { cap, root, layers }
+            }
             0..6 => Step::Delete { edge, cases: self.cases(vertex, &[edge], 2) },
             6..8 => {
-                let pairs = self.some(3, |dice| [dice.next_to(vertex), dice.next_to(vertex)]);
+                let mut pairs = self.some(3, |dice| [dice.next_to(vertex), dice.next_to(vertex)]);
+                pairs.iter_mut().for_each(|pair| pair.sort_unstable());
+                pairs.sort_unstable();
                 Step::Bypass { vertex, pairs, cases: self.cases(vertex, &[], 3) }
             }
             8..10 => {
@@ -191,11 +216,9 @@ impl Dice<'_> {
             }
             10 if self.0.random_ratio(2, 3) => Step::Survey,
             10 => {
-                let shift = self.0.random_range(0..3);
-                Step::Perturb {
-                    shift,
-                    noise: self.some(2, |dice| (dice.edge(), dice.0.random_range(0..=1 << shift))),
-                }
+                let (shift, most) =
+                    (self.0.random_range(0..7), self.0.random_range(0..3) * self.0.random_range(0..200));
+                Step::Perturb { shift, noise: Noise { seed: self.0.random(), most, is_favoured: Vec::new() } }
             }
             11 if self.0.random() => Step::Detach { piece, gate: vertex, vertices: self.subset(vertex) },
             11 => {
@@ -247,7 +270,7 @@ fn no_step_that_passes_raises_the_optimum() {
             }
         }
     }
-    assert!(passed.len() == 9 && passed.values().all(|&count| count > 1000), "{passed:?}");
+    assert!(passed.len() == 11 && passed.values().all(|&count| count > 1000), "{passed:?}");
 }
 
 #[test]
@@ -307,14 +330,13 @@ fn no_moves_refute_a_piece_that_has_a_tree_below_the_target() {
 /// Blind draws hardly ever reach this.
 #[test]
 fn a_stale_survey_settles_no_tie() {
-    let edges = vec![(0, 4, 2), (4, 1, 3), (0, 3, 5), (1, 3, 4), (3, 2, 1)];
-    let case = oracle::Case { vertices: 5, edges, terminals: vec![0, 1, 2], decimals: 0 };
-    let tie = Step::Delete {
-        edge: [0, 3],
-        cases: vec![Case::Exchange { remove: vec![[0, 3]], walks: vec![vec![0, 1, 3]] }],
-    };
+    let edges = vec![(0, 4, 2), (4, 1, 3), (0, 3, 5), (1, 3, 4), (3, 2, 1), (4, 5, 1)];
+    let case = oracle::Case { vertices: 6, edges, terminals: vec![0, 1, 2], decimals: 0 };
+    let walk = Walk { ground: Ground::Present, vertices: vec![0, 1, 3] };
+    let tie = Step::Delete { edge: [0, 3], cases: Cases::way_round(Some(walk)) };
     let mut piece = Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap());
     assert!(piece.apply(Step::Survey).is_ok() && piece.clone().apply(tie.clone()).is_ok());
-    let prune = Step::Prune { cap: 9, moves: Vec::new(), edges: Vec::new(), terminals: Vec::new() };
-    assert!(piece.apply(prune).is_ok() && piece.apply(tie).is_err());
+    let list = vec![Case::Split([4, 5]), Case::Passes, Case::Passes];
+    let bypass = Step::Bypass { vertex: 5, pairs: Vec::new(), cases: Cases { list, walks: Vec::new() } };
+    assert!(piece.apply(bypass).is_ok() && piece.apply(tie).is_err());
 }

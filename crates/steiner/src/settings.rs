@@ -111,6 +111,8 @@ const CHECKABLE: &[Technique] = &[
     Technique::ShortLinks,
     Technique::Dominance,
     Technique::Distances,
+    Technique::Profits,
+    Technique::ExtensionBounds,
     Technique::Replacement,
     Technique::Extension,
     Technique::TieBreaking,

@@ -6,13 +6,12 @@ use super::Piece;
 use crate::format::Leaf;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, MAX_COST, Vertex, leaves};
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 
 impl Piece {
     pub(super) fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
         for leaf in leaves {
-            ensure!(self.graph.is_terminal(leaf.terminal), "vertex {} is no terminal", leaf.terminal);
-            leaves::check(self.graph.all_links(), leaf)?;
+            leaves::check(&self.graph, leaf)?;
             self.leaves.insert(leaf.terminal);
         }
         Ok(())
@@ -68,7 +67,7 @@ impl Piece {
         Ok(())
     }
 
-    fn costs_at(&self, vertex: Vertex) -> HashMap<Vertex, Cost> {
+    fn costs_at(&self, vertex: Vertex) -> FxHashMap<Vertex, Cost> {
         self.graph.links(vertex).iter().copied().collect()
     }
 }

@@ -6,20 +6,39 @@ use crate::{Checked, Cost, MAX_COST, Vertex};
 
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
-    links: Vec<Vec<(Vertex, Cost)>>,
+    /// Where each vertex's links are. A vertex that outgrows its room moves to the end.
+    spans: Vec<Span>,
+    links: Vec<(Vertex, Cost)>,
+    /// For each link, the slot of the same edge among its far end's links. So no edge is sought at a hub.
+    twins: Vec<u32>,
+    /// Scratch space for [`Graph::extract`].
+    numbers: Vec<Vertex>,
     is_terminal: Vec<bool>,
     terminal_count: usize,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Span {
+    start: usize,
+    length: u32,
+    room: u32,
+}
+
 impl Graph {
-    /// The edges must be distinct, and not loops. All vertices must be in range.
+    /// The edges must be distinct, and not loops. All vertices must be in range. Links are in the edges' order.
     pub(crate) fn new(
         vertex_count: usize,
         edges: impl IntoIterator<Item = (Ends, Cost)>,
         terminals: impl IntoIterator<Item = Vertex>,
     ) -> Self {
-        let is_terminal = vec![false; vertex_count];
-        let mut graph = Self { links: vec![Vec::new(); vertex_count], is_terminal, terminal_count: 0 };
+        let edges: Vec<_> = edges.into_iter().collect();
+        let (mut spans, mut size) = (vec![Span::default(); vertex_count], 0);
+        edges.iter().flat_map(|&(ends, _)| ends).for_each(|end| spans[end as usize].room += 1);
+        for span in &mut spans {
+            (span.start, size) = (size, size + span.room as usize);
+        }
+        let (links, twins, is_terminal) = (vec![(0, 0); size], vec![0; size], vec![false; vertex_count]);
+        let mut graph = Self { spans, links, twins, is_terminal, ..Self::default() };
         edges.into_iter().for_each(|(ends, cost)| graph.attach(ends, cost));
         terminals.into_iter().for_each(|terminal| graph.set_terminal(terminal, true));
         graph
@@ -39,21 +58,17 @@ impl Graph {
     }
 
     pub fn vertex_count(&self) -> usize {
-        self.links.len()
+        self.spans.len()
     }
 
     pub fn links(&self, vertex: Vertex) -> &[(Vertex, Cost)] {
-        self.links.get(vertex as usize).map_or(&[], Vec::as_slice)
-    }
-
-    pub(super) fn all_links(&self) -> &[Vec<(Vertex, Cost)>] {
-        &self.links
+        self.spans.get(vertex as usize).map_or(&[], |span| &self.links[span.start..][..span.length as usize])
     }
 
     /// Each edge once, lower end first.
     pub fn edges(&self) -> impl Iterator<Item = (Ends, Cost)> {
-        (0..).zip(&self.links).flat_map(|(a, links)| {
-            links.iter().filter(move |&&(b, _)| a < b).map(move |&(b, cost)| ([a, b], cost))
+        (0..self.vertex_count() as Vertex).flat_map(|a| {
+            self.links(a).iter().filter(move |&&(b, _)| a < b).map(move |&(b, cost)| ([a, b], cost))
         })
     }
 
@@ -69,9 +84,8 @@ impl Graph {
         self.terminal_count
     }
 
-    pub fn cost(&self, [a, b]: Ends) -> Option<Cost> {
-        let (from, to) = if self.links(a).len() <= self.links(b).len() { (a, b) } else { (b, a) };
-        self.links(from).iter().find(|&&(next, _)| next == to).map(|&(_, cost)| cost)
+    pub fn cost(&self, edge: Ends) -> Option<Cost> {
+        self.find(edge).map(|(end, slot)| self.links(end)[slot as usize].1)
     }
 
     pub(crate) fn existing(&self, edge: Ends) -> Checked<Cost> {
@@ -85,66 +99,109 @@ impl Graph {
         }
     }
 
-    pub(super) fn remove(&mut self, [a, b]: Ends) -> Checked<Cost> {
-        let cost = self.existing([a, b])?;
-        self.unlink(a, b);
-        self.unlink(b, a);
-        Ok(cost)
+    pub(super) fn remove(&mut self, edge: Ends) -> Checked<Cost> {
+        let (end, slot) = self.find(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))?;
+        Ok(self.detach(end, slot).1)
     }
 
     /// Removes all the vertex's edges, and returns them.
     pub(super) fn isolate(&mut self, vertex: Vertex) -> Vec<(Vertex, Cost)> {
-        let links = self.links.get_mut(vertex as usize).map(std::mem::take).unwrap_or_default();
-        links.iter().for_each(|&(next, _)| self.unlink(next, vertex));
-        links
+        (0..self.links(vertex).len() as u32).rev().map(|slot| self.detach(vertex, slot)).collect()
     }
 
-    /// Adds an edge between two distinct vertices, unless they have one as cheap.
-    pub(super) fn offer(&mut self, ends: Ends, cost: Cost) -> Checked {
-        match self.cost(ends) {
-            Some(rival) if rival <= cost => return Ok(()),
-            Some(_) => drop(self.remove(ends)?),
-            None => ensure!(cost <= MAX_COST, "a new edge costs too much"),
+    /// Adds an edge between two distinct vertices, unless they have one as cheap. Says whether it did.
+    pub(super) fn offer(&mut self, ends: Ends, cost: Cost) -> Checked<bool> {
+        let Some((end, slot)) = self.find(ends) else {
+            ensure!(cost <= MAX_COST, "a new edge costs too much");
+            self.attach(ends, cost);
+            return Ok(true);
+        };
+        // Two hubs with many neighbours in common are asked for their edge again and again.
+        self.swap(end, slot, 0);
+        let rival = self.links(end)[0].1;
+        if cost < rival {
+            self.detach(end, 0);
+            self.attach(ends, cost);
         }
-        self.attach(ends, cost);
-        Ok(())
+        Ok(cost < rival)
     }
 
     /// A copy of the listed vertices, numbered in their order. Only the gate may have other neighbours.
-    pub(super) fn extract(&self, vertices: &[Vertex], gate: Option<Vertex>) -> Checked<Self> {
-        let mut numbers: Vec<(Vertex, Vertex)> = vertices.iter().copied().zip(0..).collect();
-        numbers.sort_unstable();
-        ensure!(numbers.windows(2).all(|pair| pair[0].0 != pair[1].0), "a vertex is listed twice");
-        ensure!(vertices.iter().all(|&vertex| (vertex as usize) < self.vertex_count()), "no such vertex");
-        let mut copy = Self::new(vertices.len(), [], []);
+    pub(super) fn extract(&mut self, vertices: &[Vertex], gate: Option<Vertex>) -> Checked<Self> {
+        self.numbers.resize(self.vertex_count(), 0);
         for (number, &vertex) in (0..).zip(vertices) {
-            copy.set_terminal(number, self.is_terminal(vertex));
-            for &(next, cost) in self.links(vertex) {
-                match numbers.binary_search_by_key(&next, |&(old, _)| old) {
-                    Ok(index) => copy.links[number as usize].push((numbers[index].1, cost)),
-                    Err(_) => ensure!(gate == Some(vertex), "edge {:?} leaves the set", [vertex, next]),
+            *self.numbers.get_mut(vertex as usize).ok_or_else(|| rejection!("no such vertex"))? = number;
+        }
+        let mut edges = Vec::new();
+        for (number, &vertex) in (0..).zip(vertices) {
+            ensure!(self.numbers[vertex as usize] == number, "a vertex is listed twice");
+            for &(next, cost) in if gate == Some(vertex) { &[] } else { self.links(vertex) } {
+                let other = self.numbers[next as usize];
+                ensure!(
+                    vertices.get(other as usize) == Some(&next),
+                    "edge {:?} leaves the set",
+                    [vertex, next]
+                );
+                if number < other || gate == Some(next) {
+                    edges.push(([number, other], cost));
                 }
             }
         }
-        Ok(copy)
+        let terminals = (0..).zip(vertices).filter(|&(_, &vertex)| self.is_terminal(vertex));
+        Ok(Self::new(vertices.len(), edges, terminals.map(|(number, _)| number)))
     }
 
     /// `change` is given each edge with its lower end first.
     pub(super) fn change_costs(&mut self, change: impl Fn(Ends, Cost) -> Cost) {
-        for (a, links) in (0..).zip(&mut self.links) {
+        for (a, span) in (0..).zip(&self.spans) {
+            let links = &mut self.links[span.start..][..span.length as usize];
             links.iter_mut().for_each(|(b, cost)| *cost = change([a.min(*b), a.max(*b)], *cost));
         }
     }
 
-    fn attach(&mut self, [a, b]: Ends, cost: Cost) {
-        self.links[a as usize].push((b, cost));
-        self.links[b as usize].push((a, cost));
+    /// The end with fewer edges, and the edge's slot among its links.
+    fn find(&self, [a, b]: Ends) -> Option<(Vertex, u32)> {
+        let (from, to) = if self.links(a).len() <= self.links(b).len() { (a, b) } else { (b, a) };
+        Some((from, self.links(from).iter().position(|&(next, _)| next == to)? as u32))
     }
 
-    fn unlink(&mut self, from: Vertex, to: Vertex) {
-        let links = &mut self.links[from as usize];
-        if let Some(index) = links.iter().position(|&(next, _)| next == to) {
-            links.swap_remove(index);
+    fn place(&self, vertex: Vertex, slot: u32) -> usize {
+        self.spans[vertex as usize].start + slot as usize
+    }
+
+    fn attach(&mut self, [a, b]: Ends, cost: Cost) {
+        let slots = [a, b].map(|end| self.spans[end as usize].length);
+        for (from, to, twin) in [(a, b, slots[1]), (b, a, slots[0])] {
+            let span = &mut self.spans[from as usize];
+            if span.length == span.room {
+                let old = span.start..span.start + span.length as usize;
+                (span.start, span.room) = (self.links.len(), 2 * span.room + 1);
+                self.links.extend_from_within(old.clone());
+                self.twins.extend_from_within(old);
+                self.links.resize(span.start + span.room as usize, (0, 0));
+                self.twins.resize(self.links.len(), 0);
+            }
+            let place = span.start + span.length as usize;
+            (self.links[place], self.twins[place], span.length) = ((to, cost), twin, span.length + 1);
+        }
+    }
+
+    fn detach(&mut self, vertex: Vertex, slot: u32) -> (Vertex, Cost) {
+        let (link, twin) = (self.links[self.place(vertex, slot)], self.twins[self.place(vertex, slot)]);
+        for (end, slot) in [(vertex, slot), (link.0, twin)] {
+            self.spans[end as usize].length -= 1;
+            self.swap(end, slot, self.spans[end as usize].length);
+        }
+        link
+    }
+
+    fn swap(&mut self, vertex: Vertex, first: u32, second: u32) {
+        let [a, b] = [first, second].map(|slot| self.place(vertex, slot));
+        self.links.swap(a, b);
+        self.twins.swap(a, b);
+        for (place, slot) in [(a, first), (b, second)] {
+            let far = self.place(self.links[place].0, self.twins[place]);
+            self.twins[far] = slot;
         }
     }
 }

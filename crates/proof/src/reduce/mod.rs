@@ -3,18 +3,20 @@
 mod cases;
 mod dominance;
 mod graph;
+mod profits;
 mod sides;
 mod survey;
+mod walks;
 
-pub use cases::{Goal, Stretch};
 pub use graph::Graph;
 
 use crate::argument::OpenSide;
-use crate::format::{Case, Ends, Move, PieceId, Step};
+use crate::format::{Case, Cases, Ends, Move, Noise, PieceId, Step};
 use crate::rejection::{ensure, rejection};
-use crate::search::{Problem, Search};
+use crate::search::{Detours, Problem, Search};
 use crate::{Checked, Cost, Instance, MAX_COST, Summary, Vertex};
-use std::collections::{HashMap, HashSet};
+use cases::{Goal, Supposition};
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 use survey::Survey;
 
@@ -24,10 +26,11 @@ pub struct Piece {
     graph: Graph,
     survey: Option<Survey>,
     /// Terminals that have at most one edge in any optimal tree.
-    leaves: HashSet<Vertex>,
+    leaves: FxHashSet<Vertex>,
     /// How many low bits of each cost are noise.
     shift: u32,
     summary: Summary,
+    supposition: Supposition,
 }
 
 /// What a step leaves to its caller.
@@ -69,7 +72,8 @@ impl Piece {
             id,
             graph,
             survey: None,
-            leaves: HashSet::new(),
+            leaves: FxHashSet::default(),
+            supposition: Supposition::default(),
             shift: 0,
             summary: Summary { parent, fixed: 0, cap: Cost::MAX },
         }
@@ -87,22 +91,13 @@ impl Piece {
         self.summary
     }
 
-    /// Whether hops between terminals are known, and can settle ties.
-    pub fn has_current_survey(&self) -> bool {
-        self.survey.as_ref().is_some_and(|survey| survey.is_current)
-    }
-
-    /// The graph at the last survey, whose edges walks may still use.
-    pub fn surveyed_graph(&self) -> Option<&Graph> {
-        self.survey.as_ref().map(|survey| &survey.graph)
-    }
-
     /// The longest stretch on the surveyed way between two terminals.
     pub fn bottleneck(&self, [a, b]: Ends) -> Option<Cost> {
         self.survey
             .as_ref()
             .filter(|_| self.graph.is_terminal(a) && self.graph.is_terminal(b))?
-            .bottleneck(a, b)
+            .joins
+            .meeting_level(a, b)
     }
 
     /// What is left, for a search.
@@ -111,15 +106,19 @@ impl Piece {
         Problem::new(self.graph.vertex_count(), edges, self.graph.terminals())
     }
 
-    /// After a rejection the piece must not be used again.
+    /// After a rejection the piece must not be used again, unless it was of a step's cases.
     pub fn apply(&mut self, step: Step) -> Checked<Sequel> {
-        let allows_noise =
-            matches!(step, Step::Delete { .. } | Step::Bypass { .. } | Step::Survey | Step::Perturb { .. });
+        let keeps_survey =
+            matches!(step, Step::Delete { .. } | Step::Bypass { .. } | Step::Profits(_) | Step::Price { .. });
+        let allows_noise = keeps_survey || matches!(step, Step::Survey | Step::Perturb { .. });
         ensure!(allows_noise || self.shift == 0, "the costs have noise");
-        if matches!(step, Step::Leaves(_) | Step::Merge { .. } | Step::Trim { .. } | Step::Dominate { .. }) {
+        if !keeps_survey && !matches!(step, Step::Sides(_)) {
             self.survey = None;
-        } else if !self.leaves.is_empty() {
-            self.leaves = HashSet::new();
+        }
+        if !matches!(step, Step::Leaves(_) | Step::Merge { .. } | Step::Trim { .. } | Step::Dominate { .. })
+            && !self.leaves.is_empty()
+        {
+            self.leaves = FxHashSet::default();
         }
         match step {
             Step::Leaves(leaves) => self.mark_leaves(&leaves).map_err(|why| why.at("marking leaves"))?,
@@ -147,9 +146,17 @@ impl Piece {
                     .map_err(|why| why.at(format_args!("contracting {edge:?}")))?;
             }
             Step::Survey => self.survey = Some(Survey::new(&self.graph).map_err(|why| why.at("surveying"))?),
+            Step::Profits(shortcuts) => {
+                self.add_profits(shortcuts).map_err(|why| why.at("adding profits"))?
+            }
+            Step::Price { cap, root, layers } => {
+                let detours =
+                    Detours::new(&self.limit_to(cap), root, layers, cap).map_err(|why| why.at("pricing"))?;
+                self.survey.as_mut().ok_or_else(|| rejection!("there is no survey to price"))?.detours =
+                    Some(detours);
+            }
             Step::Renumber { vertices } => {
                 self.graph = self.graph.extract(&vertices, None).map_err(|why| why.at("renumbering"))?;
-                self.survey = None;
             }
             Step::Detach { piece, gate, vertices } => {
                 let detached = self.detach(piece, gate, &vertices).map_err(|why| why.at("detaching"))?;
@@ -166,7 +173,7 @@ impl Piece {
             }
             Step::Close { cap, moves } => {
                 let problem = self.limit_to(cap);
-                (self.graph, self.survey, self.summary.fixed) = (Graph::default(), None, Cost::MAX);
+                (self.graph, self.summary.fixed) = (Graph::default(), Cost::MAX);
                 return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding {
                     problem,
                     cap,
@@ -182,49 +189,43 @@ impl Piece {
     }
 
     /// All the noise together is less than one unit, so it cannot hide a cheaper tree.
-    fn perturb(&mut self, shift: u32, noise: &[(Ends, Cost)]) -> Checked {
+    fn perturb(&mut self, shift: u32, noise: &Noise) -> Checked {
         let (before, most) = (self.shift, MAX_COST.checked_shr(shift).unwrap_or(0));
         ensure!(
             most > 0 && self.graph.edges().all(|(_, cost)| shift == 0 || cost >> before < most),
             "the shift is too large"
         );
-        ensure!(
-            noise.iter().map(|&(_, amount)| u128::from(amount)).sum::<u128>() < 1 << shift,
-            "too much noise"
-        );
-        let mut amounts: HashMap<Ends, Cost> = HashMap::with_capacity(noise.len());
-        for &([a, b], amount) in noise {
-            self.graph.existing([a, b])?;
-            *amounts.entry([a.min(b), a.max(b)]).or_default() += amount;
-        }
-        self.graph.change_costs(|edge, cost| (cost >> before << shift) + amounts.get(&edge).unwrap_or(&0));
-        (self.shift, self.survey) = (shift, None);
+        ensure!(u128::from(noise.most) * (self.graph.edges().count() as u128) < 1 << shift, "too much noise");
+        let amount = |edge| if noise.most == 0 { 0 } else { noise.on(edge) };
+        self.graph.change_costs(|edge, cost| (cost >> before << shift) + amount(edge));
+        self.shift = shift;
         Ok(())
     }
 
-    fn delete(&mut self, edge: Ends, cases: &[Case]) -> Checked {
+    fn delete(&mut self, edge: Ends, cases: &Cases) -> Checked {
         self.check_cases(Goal::Avoid(edge), cases)?;
         self.graph.remove(edge)?;
-        // A single exchange is a way round the edge, so it lengthens no bottleneck.
-        if cases.len() > 1 {
+        if !cases::is_way_round(cases) {
             self.outdate_survey();
         }
         Ok(())
     }
 
-    fn bypass(&mut self, vertex: Vertex, pairs: &[Ends], cases: &[Case]) -> Checked {
+    fn bypass(&mut self, vertex: Vertex, pairs: &[Ends], cases: &Cases) -> Checked {
         ensure!(!self.graph.is_terminal(vertex), "it is a terminal");
-        let mut sorted: Vec<Ends> = pairs.iter().map(|&[a, b]| [a.min(b), a.max(b)]).collect();
-        sorted.sort_unstable();
-        self.check_cases(Goal::PassThrough(vertex, &sorted), cases)?;
+        ensure!(pairs.is_sorted() && pairs.iter().all(|[a, b]| a < b), "the pairs are out of order");
+        self.check_cases(Goal::PassThrough(vertex, pairs), cases)?;
         for &[a, b] in pairs {
-            ensure!(a != b, "a pair is a loop");
             let cost = self.graph.existing([a, vertex])? + self.graph.existing([vertex, b])?;
             // With noise even an optimal tree may cost more than the cap.
-            self.graph.offer([a, b], if self.shift == 0 { cost.min(MAX_COST) } else { cost })?;
+            if self.graph.offer([a, b], if self.shift == 0 { cost.min(MAX_COST) } else { cost })?
+                && let Some(detours) = self.survey.as_mut().and_then(|survey| survey.detours.as_mut())
+            {
+                detours.bypass([a, b], vertex);
+            }
         }
         self.graph.isolate(vertex);
-        if cases != [Case::Passes] {
+        if cases.list != [Case::Passes] {
             self.outdate_survey();
         }
         Ok(())
@@ -283,14 +284,12 @@ impl Piece {
             self.graph.isolate(vertex);
             self.graph.set_terminal(vertex, false);
         }
-        self.survey = None;
         Ok(Self::new(id, Some(self.id), graph))
     }
 
     /// From here on nothing is shown about trees that cost `cap` or more.
     fn limit_to(&mut self, cap: Cost) -> Problem {
         self.summary.cap = self.summary.cap.min(self.summary.fixed.saturating_add(cap));
-        self.outdate_survey();
         self.problem()
     }
 

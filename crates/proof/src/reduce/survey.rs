@@ -2,20 +2,27 @@
 //! can be, on a way between two of them. Mehlhorn's (1988) Voronoi regions give them all in one pass.
 
 use super::Graph;
+use super::profits::Profits;
 use crate::rejection::ensure;
+use crate::search::Detours;
 use crate::sets::Sets;
 use crate::{Checked, Cost, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+/// It lasts only while edges are deleted and vertices bypassed, so its terminals are the piece's.
 #[derive(Clone)]
 pub(super) struct Survey {
-    joins: Sets,
+    pub joins: Sets,
+    /// The stretches that made those, shortest first: a length and two terminals.
+    pub spanning: Vec<(Cost, Vertex, Vertex)>,
     /// The graph as it was. A cheaper tree there disproves an optimum just as well.
     pub graph: Graph,
     /// Whether the ways still exist. If not, they existed in a graph with the same optimum, which is enough
     /// to show that a tree is not optimal, but not to trade it for an equal one.
     pub is_current: bool,
+    pub profits: Option<Profits>,
+    pub detours: Option<Detours>,
 }
 
 impl Survey {
@@ -26,18 +33,11 @@ impl Survey {
             let ((near, from), (far, to)) = (nearest[a as usize]?, nearest[b as usize]?);
             (from != to).then_some((near.checked_add(far)?.checked_add(cost)?, from, to))
         };
-        let mut crossings: Vec<_> = graph.edges().filter_map(crossing).collect();
-        crossings.sort_unstable();
+        let mut spanning: Vec<_> = graph.edges().filter_map(crossing).collect();
+        spanning.sort_unstable_by_key(|&(length, ..)| length);
         let mut joins = Sets::new(graph.vertex_count());
-        for (length, from, to) in crossings {
-            joins.join(from, to, length);
-        }
-        Ok(Self { joins, graph: graph.clone(), is_current: true })
-    }
-
-    /// Nothing is known of vertices that were not terminals at the time.
-    pub fn bottleneck(&self, a: Vertex, b: Vertex) -> Option<Cost> {
-        self.joins.meeting_level(a, b)
+        spanning.retain(|&(length, from, to)| joins.join(from, to, length));
+        Ok(Self { joins, spanning, graph: graph.clone(), is_current: true, profits: None, detours: None })
     }
 }
 

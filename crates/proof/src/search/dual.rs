@@ -175,9 +175,7 @@ fn eliminate(
     prices: &Prices,
     slack: Scaled,
 ) -> bool {
-    let leaves = node.vertices().filter(|&vertex| problem.is_terminal[vertex as usize] && vertex != root);
-    let to_leaf = distances(node, entries, prices, leaves, 0, slack + 1);
-    let from_root = distances(node, entries, prices, root..=root, 1, slack + 1);
+    let [from_root, to_leaf] = both_distances(problem, node, entries, root, prices, slack + 1);
     for head in node.vertices() {
         for (arc, tail) in entries.of(head) {
             node.is_open[arc] &=
@@ -186,6 +184,19 @@ fn eliminate(
         node.is_required[head as usize] |= prices.absence[head as usize] > slack;
     }
     node.vertices().all(|vertex| !node.is_required[vertex as usize] || from_root[vertex as usize] <= slack)
+}
+
+/// From the root, and to any other terminal.
+pub(super) fn both_distances(
+    problem: &Problem,
+    node: &Node,
+    entries: &Entries,
+    root: Vertex,
+    prices: &Prices,
+    cap: Scaled,
+) -> [Vec<Scaled>; 2] {
+    let leaves = node.vertices().filter(|&vertex| problem.is_terminal[vertex as usize] && vertex != root);
+    [distances(node, entries, prices, root..=root, 1, cap), distances(node, entries, prices, leaves, 0, cap)]
 }
 
 /// Dijkstra's algorithm against the open arcs, or along them if `flip` is 1. No distance exceeds `cap`.

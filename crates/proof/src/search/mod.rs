@@ -6,6 +6,7 @@
 mod count;
 mod cover;
 mod coverage;
+mod detours;
 mod dual;
 mod known;
 mod node;
@@ -13,6 +14,7 @@ mod parents;
 mod residual;
 
 pub use coverage::Coverage;
+pub(crate) use detours::Detours;
 
 use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move};
 use crate::leaves;
@@ -30,14 +32,14 @@ pub const MAX_DEPTH: usize = 1 << 14;
 type Scaled = i128;
 
 /// A piece that no longer changes.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct Problem {
     /// Sorted, lower end first.
     edges: Vec<(Ends, Cost)>,
     is_terminal: Vec<bool>,
     /// Every tree costs a multiple of this.
     divisor: Cost,
-    links: OnceLock<Vec<Vec<(Vertex, Cost)>>>,
+    graph: OnceLock<Graph>,
 }
 
 impl Problem {
@@ -52,19 +54,16 @@ impl Problem {
         let mut is_terminal = vec![false; vertex_count];
         terminals.for_each(|terminal| is_terminal[terminal as usize] = true);
         let divisor = edges.iter().fold(0, |divisor, &(_, cost)| common_divisor(cost, divisor)).max(1);
-        Self { edges, is_terminal, divisor, links: OnceLock::new() }
+        Self { edges, is_terminal, divisor, graph: OnceLock::new() }
     }
 
-    /// Each vertex's neighbours, cheapest first.
-    fn links(&self) -> &[Vec<(Vertex, Cost)>] {
-        self.links.get_or_init(|| {
-            let mut links = vec![Vec::new(); self.is_terminal.len()];
-            for &([a, b], cost) in &self.edges {
-                links[a as usize].push((b, cost));
-                links[b as usize].push((a, cost));
-            }
-            links.iter_mut().for_each(|links| links.sort_unstable_by_key(|&(_, cost)| cost));
-            links
+    /// Each vertex's links come cheapest first.
+    fn graph(&self) -> &Graph {
+        self.graph.get_or_init(|| {
+            let mut edges = self.edges.clone();
+            edges.sort_unstable_by_key(|&(_, cost)| cost);
+            let terminals = (0..).zip(&self.is_terminal).filter(|&(_, &is_terminal)| is_terminal);
+            Graph::new(self.is_terminal.len(), edges, terminals.map(|(vertex, _)| vertex))
         })
     }
 
@@ -78,6 +77,14 @@ impl Problem {
     fn round_up(&self, bound: Scaled, scale: u64) -> Cost {
         let unit = Scaled::from(scale) * Scaled::from(self.divisor);
         ((bound.max(0) + unit - 1) / unit) as Cost * self.divisor
+    }
+}
+
+impl Eq for Problem {}
+
+impl PartialEq for Problem {
+    fn eq(&self, other: &Self) -> bool {
+        self.edges == other.edges && self.is_terminal == other.is_terminal
     }
 }
 
@@ -245,15 +252,9 @@ impl Search {
     }
 
     fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
-        let links = self.problem.links();
-        self.is_leaf.resize(links.len(), false);
+        self.is_leaf.resize(self.problem.is_terminal.len(), false);
         for leaf in leaves {
-            leaves::check(links, leaf)?;
-            ensure!(
-                self.problem.is_terminal[leaf.terminal as usize],
-                "vertex {} is no terminal",
-                leaf.terminal
-            );
+            leaves::check(self.problem.graph(), leaf)?;
             self.is_leaf[leaf.terminal as usize] = true;
         }
         Ok(())

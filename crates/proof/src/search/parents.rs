@@ -21,14 +21,15 @@ pub(super) fn apply(problem: &Problem, known: &mut Known, offers: &Offers, targe
     let others = || (0..prices.len()).filter(|&vertex| !is_excluded[vertex] && vertex != root as usize);
     ensure!(others().any(|vertex| is_required[vertex]), "the root may have no child");
 
+    let graph = problem.graph();
     let mut prices: Vec<Scaled> = prices.iter().copied().map(in_units).collect();
-    for &(child, cost) in &problem.links()[root as usize] {
+    for &(child, cost) in graph.links(root) {
         prices[child as usize] = prices[child as usize].min(scaled * Scaled::from(cost) - in_units(bonus));
     }
     let mut balances = vec![0; prices.len()];
     for child in others() {
         balances[child] += prices[child];
-        for &(parent, cost) in &problem.links()[child] {
+        for &(parent, cost) in graph.links(child as Vertex) {
             let excess = prices[child] - scaled * Scaled::from(cost);
             if excess <= 0 {
                 break;

@@ -29,7 +29,7 @@ pub(crate) struct Derivation {
     last_piece: AtomicU32,
     evidence: Mutex<Evidence>,
     rejection: OnceLock<Rejection>,
-    /// Extended reductions that the solver wanted to make, and those of them that had no witness.
+    /// Reductions by distances that the solver wanted to make, and those of them that had no witness.
     attempts: AtomicU32,
     refusals: AtomicU32,
 }
@@ -83,10 +83,8 @@ impl Derivation {
         let [attempts, refusals] =
             [&self.attempts, &self.refusals].map(|count| count.load(Ordering::Relaxed));
         if refusals > 0 {
-            // The search for witnesses is weaker than the solver's, so some are normal. A bug shows as a jump on one file.
-            tracing::info!(
-                "presolve left {refusals} of {attempts} extended reductions undone, for want of a witness"
-            );
+            // Only costs near the limit should cause any.
+            tracing::warn!("presolve left {refusals} of {attempts} reductions undone, for want of a witness");
         }
         Ok(std::mem::take(&mut *lock(&self.evidence)))
     }
@@ -102,9 +100,12 @@ impl Derivation {
         self.keeps_steps && self.inner.is_some()
     }
 
-    pub(super) fn count_attempt(&self, has_witness: bool) {
+    pub(super) fn count_attempt(&self, verdict: &Option<Result<(), Rejection>>) {
+        if let Some(Err(why)) = verdict {
+            tracing::debug!("the checker refused a reduction: {why}");
+        }
         self.attempts.fetch_add(1, Ordering::Relaxed);
-        self.refusals.fetch_add(u32::from(!has_witness), Ordering::Relaxed);
+        self.refusals.fetch_add(u32::from(*verdict != Some(Ok(()))), Ordering::Relaxed);
     }
 
     pub(super) fn next_piece(&self) -> PieceId {

@@ -1,19 +1,16 @@
 //! The solver's side of proofs. It watches the solver, and runs each step past the checker as it is taken.
 //!
-//! A `Trail` follows one piece through presolve, and finds a witness for each change to it. Bounds leave their
+//! A `Trail` follows one piece through presolve, and checks a witness for each change to it. Bounds leave their
 //! duals in [`Notes`], and an `Auditor` passes no node as closed until those duals refute it.
 //! With [`crate::Assurance::Plain`] none of this is built.
 
 pub(crate) mod argument;
 mod audit;
-mod cases;
 mod crossing;
 mod derivation;
 mod layers;
 mod notes;
-mod shortcuts;
 mod size;
-mod supposition;
 #[cfg(test)]
 mod tests;
 mod trail;

@@ -3,7 +3,7 @@
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::share::lock;
-use proof::format::{Argument, Dual, Leaf, Literal, Move, Offers};
+use proof::format::{Argument, Dual, Layer, Leaf, Literal, Move, Offers};
 use search::Decision;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -61,6 +61,14 @@ impl Notes {
     pub fn close_ancestor(&self, levels: usize, others: &Self) {
         (0..levels).for_each(|_| self.retract());
         others.take().into_iter().for_each(|next| self.push(|| next));
+    }
+
+    /// Of the last dual that has this root.
+    pub fn layers_from(&self, root: Vertex) -> Option<Vec<Layer>> {
+        self.list()?.iter().rev().find_map(|next| match next {
+            Move::Bound(dual) if dual.root == root => Some(dual.layers.clone()),
+            _ => None,
+        })
     }
 
     /// The moves so far, in a list of their own.

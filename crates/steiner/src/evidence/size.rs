@@ -23,6 +23,9 @@ pub(super) fn numbers_of_step(step: &Step) -> usize {
     NUMBERS_PER_STEP
         + match step {
             Step::Prune { moves, .. } | Step::Close { moves, .. } => moves.iter().map(numbers).sum(),
+            Step::Delete { cases, .. } | Step::Bypass { cases, .. } => {
+                cases.list.len() + cases.walks.iter().map(|walk| walk.vertices.len()).sum::<usize>()
+            }
             Step::Sides(sides) => sides.iter().map(|side| numbers_of_region(&side.region)).sum(),
             _ => 0,
         }

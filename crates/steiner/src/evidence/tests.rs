@@ -4,7 +4,8 @@ use super::{Auditor, Derivation, Trail};
 use crate::branch::{Engine, Part};
 use crate::{Assurance, Instance, Settings};
 use oracle::Case;
-use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Solution, Step, Walk};
+use proof::format::{Cases, Step};
+use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Solution, Walk};
 use std::sync::Arc;
 
 /// Holds a solution of this cost, and hears of no other.
@@ -59,7 +60,7 @@ fn a_bound_that_is_too_high_by_one_never_finishes_a_search() {
             .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
         let (mut walk, mut context) = (Walk::new(Vec::new()), Holding(case.optimum().unwrap() + 1));
         let mut steps = std::iter::repeat_with(|| walk.step(&mut *cursor, &mut context));
-        let end = steps.find(|step| *step != Ok(Step::Expanded)).unwrap();
+        let end = steps.find(|step| *step != Ok(search::Step::Expanded)).unwrap();
         assert!(end.is_err_and(|failure| failure.0.contains("the checker rejected")), "{}", case.stp());
     }
 }
@@ -74,10 +75,17 @@ fn a_false_reduction_fails_presolve_and_is_named() {
         reduce(&mut derivation.first_trail());
         derivation.conclude().err().map(|failure| failure.0).unwrap_or_default()
     };
-    assert_eq!(after(|trail| _ = trail.delete([0, 1])), "");
-    assert!(after(|trail| _ = trail.delete([0, 3])).contains("edge [0, 3]"));
+    assert_eq!(after(|trail| trail.delete([0, 1])), "");
+    assert!(after(|trail| trail.delete([0, 3])).contains("edge [0, 3]"));
     assert!(after(|trail| trail.contract([0, 1])).contains("contracting [0, 1]"));
-    assert!(after(|trail| _ = trail.bypass(3, [[0, 1], [0, 2], [1, 2]].into_iter())).contains("bypassing 3"));
+    let bypass = |trail: &mut Trail| {
+        trail.take(|| Step::Bypass {
+            vertex: 3,
+            pairs: vec![[0, 1], [0, 2], [1, 2]],
+            cases: Cases::passes(),
+        });
+    };
+    assert!(after(bypass).contains("bypassing 3"));
     assert!(after(|trail| trail.close(7, &trail.notes())).contains("short of 7"));
 }
 
@@ -99,7 +107,7 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
     let useless: Vec<_> = edges.filter(|(_, is_useful)| !is_useful).map(|(edge, _)| edge.ends).collect();
     assert_eq!(useless, [[3, 4]]);
     trail.start_pruning();
-    assert!(trail.delete([3, 4]));
+    trail.delete([3, 4]);
     trail.finish_pruning(1000, &notes);
     drop(trail);
     assert_eq!(derivation.conclude().err(), None);

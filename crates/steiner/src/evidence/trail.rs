@@ -1,16 +1,14 @@
 //! Follows one piece through presolve, on the checker's own copy of it.
 //!
-//! Local tests do not explain themselves. The trail is told only what changes, and finds the witness, so a
-//! test can be made faster without a thought for proofs.
+//! The tests by distances bring their own cases. For the other local tests the trail is told only what changes, and
+//! finds the witness.
 
-use super::cases::Inquiry;
-use super::shortcuts::Shortcuts;
 use super::size::numbers_of_step;
 use super::walks::Walker;
 use super::{Derivation, Notes, crossing, problem_of};
 use crate::graph::{Graph, Vertex};
 use proof::Rejection;
-use proof::format::{Case, Ends, PieceId, Side, Step};
+use proof::format::{Cases, Ends, Ground, PieceId, Side, Step, Walk};
 use proof::reduce::{Piece, Sequel};
 use search::Cost;
 use std::collections::HashSet;
@@ -31,10 +29,6 @@ struct Log {
     numbers: usize,
     /// While a bound is being used: the edges that it has deleted so far.
     pruned: Option<Vec<Ends>>,
-    /// While extended reductions run: their distances, and how deep they go.
-    attempts: Option<(Shortcuts, u32)>,
-    /// Since the last survey, which may then miss shorter hops.
-    has_contracted: bool,
 }
 
 impl Clone for Trail {
@@ -52,8 +46,6 @@ impl Trail {
             steps: Vec::new(),
             numbers: 0,
             pruned: None,
-            attempts: None,
-            has_contracted: false,
         })))
     }
 
@@ -62,57 +54,31 @@ impl Trail {
         Notes::new(self.0.is_some())
     }
 
-    /// Returns whether the edge may go.
-    #[must_use]
-    pub fn delete(&mut self, edge: Ends) -> bool {
-        self.ask(|log| {
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// For a dead end, a tie between two terminals, or while pruning.
+    pub fn delete(&mut self, edge: Ends) {
+        self.with_log(|log| {
             if let Some(pruned) = &mut log.pruned {
                 pruned.push(edge);
-                return Ok(true);
+                return Ok(());
             }
-            let cases = match log.attempts {
-                Some(_) => log.attempt(|inquiry, depth| inquiry.avoid(edge, depth)),
-                None => Some(vec![log.find_exchange(edge)?]),
-            };
-            cases.map_or(Ok(false), |cases| log.take(Step::Delete { edge, cases }).map(|_| true))
-        })
+            let cases = Cases::way_round(log.find_walk(edge)?);
+            log.take(Step::Delete { edge, cases }).map(drop)
+        });
     }
 
-    /// Returns whether the vertex may go.
+    /// For a step that presolve can do without, and says whether it may be taken. One whose cases are missing or
+    /// wrong is refused and counted, since that costs only time.
     #[must_use]
-    pub fn bypass(&mut self, vertex: Vertex, pairs: impl Iterator<Item = Ends>) -> bool {
-        self.ask(|log| {
-            let pairs: Vec<Ends> = pairs.collect();
-            let cases = match log.attempts {
-                Some(_) => log.attempt(|inquiry, depth| inquiry.pass_through(vertex, &pairs, depth)),
-                None => Some(vec![Case::Passes]),
-            };
-            cases.map_or(Ok(false), |cases| log.take(Step::Bypass { vertex, pairs, cases }).map(|_| true))
-        })
-    }
-
-    /// Changes from now until [`Trail::finish_attempts`] come from extended reductions of this reach.
-    /// One for which no witness is found is refused and counted, and is no failure.
-    pub fn start_attempts(&mut self, width: usize, depth: u32) {
-        self.with_log(|log| {
-            log.take(Step::Survey)?;
-            log.attempts = Some((Shortcuts::new(&log.piece, width), depth));
-            Ok(())
-        });
-    }
-
-    pub fn finish_attempts(&mut self) {
-        if let Some(log) = &mut self.0 {
-            log.attempts = None;
-        }
-    }
-
-    /// The edges now have these costs, whose `shift` low bits are noise. A shift of 0 takes the noise away.
-    pub fn perturb(&mut self, shift: u32, edges: impl Iterator<Item = (Ends, Cost)>) {
-        self.with_log(|log| {
-            let noise = edges.map(|(ends, cost)| (ends, cost % (1 << shift))).filter(|&(_, noise)| noise > 0);
-            log.take(Step::Perturb { shift, noise: noise.collect() }).map(drop)
-        });
+    pub fn attempt(&mut self, step: impl FnOnce() -> Option<Step>) -> bool {
+        let Some(log) = &mut self.0 else { return true };
+        let verdict = step().map(|step| log.take(step).map(drop));
+        debug_assert_eq!(verdict.as_ref().and_then(|verdict| verdict.as_ref().err()), None);
+        log.derivation.count_attempt(&verdict);
+        verdict == Some(Ok(()))
     }
 
     /// The second end is merged into the first.
@@ -200,12 +166,6 @@ impl Trail {
         self.0.take().map(|log| log.piece.id())
     }
 
-    fn ask(&mut self, question: impl FnOnce(&mut Log) -> Result<bool, Rejection>) -> bool {
-        let mut answer = true;
-        self.with_log(|log| question(log).map(|allowed| answer = allowed));
-        answer
-    }
-
     fn with_log(&mut self, act: impl FnOnce(&mut Log) -> Result<(), Rejection>) {
         if let Some(log) = &mut self.0
             && let Err(why) = act(log)
@@ -219,16 +179,16 @@ impl Trail {
 impl Log {
     /// Checks the step, and returns the piece that it detached, if any.
     fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
-        if self.derivation.keeps_steps {
+        let copy = self.derivation.keeps_steps.then(|| step.clone());
+        let sequel = self.piece.apply(step)?;
+        if let Some(step) = copy {
             self.numbers += numbers_of_step(&step);
-            self.steps.push(step.clone());
+            self.steps.push(step);
             if self.numbers >= RECORD_NUMBERS {
                 self.flush();
             }
         }
-        self.has_contracted =
-            matches!(step, Step::Contract { .. }) || self.has_contracted && step != Step::Survey;
-        match self.piece.apply(step)? {
+        match sequel {
             Sequel::Nothing => Ok(None),
             Sequel::Detached(piece) => Ok(Some(*piece)),
             Sequel::Lemma(_) if self.derivation.is_checked_later() => Ok(None),
@@ -236,32 +196,15 @@ impl Log {
         }
     }
 
-    /// Seeks the cases behind an extended reduction.
-    fn attempt(&mut self, seek: impl FnOnce(Inquiry, u32) -> Option<Vec<Case>>) -> Option<Vec<Case>> {
-        let (shortcuts, depth) = self.attempts.as_mut()?;
-        let cases = seek(Inquiry::new(&self.piece, shortcuts), *depth);
-        self.derivation.count_attempt(cases.is_some());
-        cases
-    }
-
-    /// Tries the cheap ways first: a dead end, what is already surveyed, and only then a new survey.
-    fn find_exchange(&mut self, edge: Ends) -> Result<Case, Rejection> {
-        let exchange = |walks| Case::Exchange { remove: vec![edge], walks };
+    /// A dead end needs none.
+    fn find_walk(&mut self, edge: Ends) -> Result<Option<Walk>, Rejection> {
         let graph = self.piece.graph();
         if edge.iter().any(|&end| !graph.is_terminal(end) && graph.links(end).len() == 1) {
-            return Ok(exchange(Vec::new()));
+            return Ok(None);
         }
-        if !self.piece.has_current_survey() {
-            self.take(Step::Survey)?;
-        }
-        let mut walk = self.walker.way_round(&self.piece, edge);
-        if walk.is_none() && self.has_contracted {
-            self.take(Step::Survey)?;
-            walk = self.walker.way_round(&self.piece, edge);
-        }
-        let walk = walk.or_else(|| self.walker.long_way_round(&self.piece, edge));
-        walk.map(|walk| exchange(vec![walk]))
-            .ok_or_else(|| Rejection(format!("no walk makes edge {edge:?} needless")))
+        let vertices = self.walker.way_round(graph, edge);
+        let vertices = vertices.ok_or_else(|| Rejection(format!("no walk makes edge {edge:?} needless")))?;
+        Ok(Some(Walk { ground: Ground::Present, vertices }))
     }
 
     fn flush(&mut self) {

@@ -1,14 +1,11 @@
-//! Finds the walks that witness bottleneck Steiner distances.
+//! Short searches on the checker's graph, for the walks that no test has at hand.
 
 use crate::graph::Vertex;
 use proof::format::Ends;
-use proof::reduce::{Goal, Graph, Piece, Stretch};
+use proof::reduce::Graph;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashSet, VecDeque};
-
-/// Most walks are found close by, so searches start small, and grow by this factor.
-const GROWTH: usize = 4;
 
 /// Scratch space for searches around one vertex.
 #[derive(Default)]
@@ -28,8 +25,6 @@ pub(super) struct Reached {
 /// Paths from one vertex, the first, that pass through no terminal.
 pub(super) struct Ball {
     pub reached: Vec<Reached>,
-    /// Whether it holds everything within its radius.
-    is_whole: bool,
 }
 
 impl Ball {
@@ -75,7 +70,7 @@ impl Walker {
                 continue;
             }
             if !go_on(&from) {
-                return Ball { reached, is_whole: false };
+                break;
             }
             if place > 0 && graph.is_terminal(from.vertex) {
                 continue;
@@ -100,56 +95,11 @@ impl Walker {
                 self.queue.push(Reverse((next.distance, *slot)));
             }
         }
-        Ball { reached, is_whole: true }
+        Ball { reached }
     }
 
-    /// A ball that stops after settling this many vertices.
-    pub fn small_ball(
-        &mut self,
-        graph: &Graph,
-        centre: Vertex,
-        avoid: Option<Ends>,
-        radius: Cost,
-        reach: usize,
-    ) -> Ball {
-        let mut settled = 0..reach;
-        self.ball(graph, centre, avoid, radius, |_| settled.next().is_some())
-    }
-
-    /// A walk between the edge's ends, with at most one hop, whose stretches cost no more than the edge.
-    pub fn way_round(&mut self, piece: &Piece, edge: Ends) -> Option<Vec<Vertex>> {
-        let graph = piece.graph();
-        let limit = Stretch { cost: graph.cost(edge)?, is_doubtful: false };
-        let mut reach = 1;
-        loop {
-            let [from, to] = edge.map(|end| self.small_ball(graph, end, Some(edge), limit.cost, reach));
-            let is_short = |a: Vertex, b: Vertex| {
-                a == b || piece.hop(Goal::Avoid(edge), [a, b]).is_some_and(|hop| hop <= limit)
-            };
-            // `places` is now that of the second ball.
-            let meeting = from.reached.iter().enumerate().find_map(|(first, near)| {
-                let second = self.places[near.vertex as usize] as usize;
-                let far = to.reached.get(second).filter(|far| far.vertex == near.vertex)?;
-                (near.distance + far.distance <= limit.cost).then_some((first, second))
-            });
-            let hopping = || {
-                from.terminals(graph).find_map(|(first, near)| {
-                    Some((first, to.terminals(graph).find(|(_, far)| is_short(near.vertex, far.vertex))?.0))
-                })
-            };
-            if let Some((first, second)) = meeting.or_else(hopping) {
-                return Some(join(from.way_to(first), to.way_back(second)));
-            }
-            if from.is_whole && to.is_whole {
-                return None;
-            }
-            reach *= GROWTH;
-        }
-    }
-
-    /// The same without hops, from terminal to terminal. Only a tie between two terminals needs it.
-    pub fn long_way_round(&mut self, piece: &Piece, edge: Ends) -> Option<Vec<Vertex>> {
-        let graph = piece.graph();
+    /// A walk between the edge's ends whose stretches cost no more than the edge. Only a tie between terminals needs it.
+    pub fn way_round(&mut self, graph: &Graph, edge: Ends) -> Option<Vec<Vertex>> {
         let limit = graph.cost(edge)?;
         // Each stop, with the way to it and the number of the stop before.
         let mut stops = vec![(vec![edge[0]], 0)];
@@ -171,11 +121,4 @@ impl Walker {
         }
         None
     }
-}
-
-/// One walk after the other, with a hop between them unless they meet.
-pub(super) fn join(mut first: Vec<Vertex>, second: Vec<Vertex>) -> Vec<Vertex> {
-    first.extend(second);
-    first.dedup();
-    first
 }

@@ -7,6 +7,7 @@ use super::Run;
 use super::network::{Network, Wire};
 use super::terminal_distances::TerminalDistances;
 use crate::graph::EdgeId;
+use proof::format::{Cases, Ground, Step, Walk};
 use rayon::prelude::*;
 
 const EDGES_PER_TASK: usize = 1024;
@@ -22,7 +23,20 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
     };
     let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(EDGES_PER_TASK);
     let needless: Vec<_> = edges.filter(is_needless).collect();
+    if !needless.is_empty() {
+        network.trail.take(|| Step::Survey);
+    }
     for edge in needless.into_iter().take_while(|_| !run.stopped()) {
-        network.delete_edge(edge);
+        let Some(&Wire { ends: [a, b], cost, .. }) = network.edge(edge) else { continue };
+        if network.is_terminal(a) && network.is_terminal(b) && distances.bottleneck(a, b, cost, cost) == cost
+        {
+            // The checker cannot tell that its own way between the two avoids this edge.
+            network.delete_edge(edge);
+        } else {
+            network.delete_edge_by(edge, || {
+                let vertices = distances.walk([a, b], cost, |_| None)?;
+                Some(Cases::way_round(Some(Walk { ground: Ground::Surveyed, vertices })))
+            });
+        }
     }
 }

@@ -3,6 +3,7 @@
 use super::Run;
 use super::network::Network;
 use crate::graph::Vertex;
+use proof::format::Cases;
 
 /// A terminal with more edges than this is a hub. Every change beside it brings it up again, and a look at all of
 /// its edges each time would take quadratic time. So hubs share an allowance, of so many looks for each edge.
@@ -25,7 +26,9 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             }
             _ if is_terminal => reduce_terminal(network, vertex),
             [only] => network.delete_edge(only.edge),
-            [first, second] => network.replace_vertex(vertex, &[[first, second]]),
+            [first, second] => {
+                _ = network.replace_vertex(vertex, &[[first, second]], || Some(Cases::passes()))
+            }
             _ => {}
         }
     }

@@ -50,7 +50,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
             }
         }
     }
-    piece.network.trail.finish_pruning(cutoff, &notes);
+    piece.network.trail.finish_pruning(cutoff, &notes.copy());
     let best = duals.iter().max_by_key(|dual| dual.bound);
-    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound()))
+    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))
 }

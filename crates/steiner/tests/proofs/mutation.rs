@@ -1,7 +1,8 @@
 //! Random changes to a proof that keep it well formed, so that they reach the rules and not just the decoder.
 
 use proof::format::{
-    Argument, Case, Cover, Dual, Ends, Leaf, Literal, Method, Move, Record, Region, Step, Table,
+    Argument, Case, Cases, Cover, Dual, Ends, Ground, Leaf, Literal, Method, Move, Record, Region, Step,
+    Table, Walk,
 };
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
@@ -62,10 +63,10 @@ fn mutate_list(vertices: &mut Vec<u32>, random: &mut Random) {
 
 fn false_step(random: &mut Random) -> Step {
     let edge = ends(random);
-    let walks = vec![vec![edge[0], vertex(random), edge[1]]; random.random_range(0..2)];
+    let walk = Walk { ground: ground(random), vertices: vec![edge[0], vertex(random), edge[1]] };
     match random.random_range(0..7) {
-        0 => Step::Delete { edge, cases: vec![Case::Exchange { remove: vec![edge], walks }] },
-        1 => Step::Bypass { vertex: vertex(random), pairs: vec![edge], cases: vec![Case::Passes] },
+        0 => Step::Delete { edge, cases: Cases::way_round(Some(walk).filter(|_| random.random())) },
+        1 => Step::Bypass { vertex: vertex(random), pairs: vec![edge], cases: Cases::passes() },
         2 => Step::Contract { edge, side: vec![edge[0]], path: edge.to_vec() },
         3 => Step::Detach { piece: random.random_range(0..9), gate: edge[0], vertices: edge.to_vec() },
         4 => Step::Prune { cap: u64::MAX, moves: Vec::new(), edges: vec![edge], terminals: Vec::new() },
@@ -80,22 +81,19 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
             *edge = ends(random)
         }
         Step::Bypass { pairs, .. } if random.random() => disorder(pairs, random),
-        Step::Delete { cases, .. } | Step::Bypass { cases, .. } => match cases.choose_mut(random) {
-            Some(Case::Exchange { remove, walks }) => match walks.choose_mut(random) {
-                Some(walk) if random.random() => mutate_list(walk, random),
-                _ if random.random() => disorder(walks, random),
-                _ => disorder(remove, random),
-            },
-            _ => disorder(cases, random),
-        },
+        Step::Delete { cases, .. } | Step::Bypass { cases, .. } => mutate_cases(cases, random),
+        Step::Profits(walks) => {
+            walks.choose_mut(random).into_iter().for_each(|walk| mutate_list(walk, random))
+        }
+        Step::Price { cap, .. } if random.random() => inflate(cap, random),
+        Step::Price { root, .. } if random.random() => *root = vertex(random),
+        Step::Price { layers, .. } => disorder(layers, random),
         Step::Contract { side, path, .. } => mutate_list(if random.random() { side } else { path }, random),
         Step::Renumber { vertices } | Step::Detach { vertices, .. } => mutate_list(vertices, random),
         Step::Prune { edges, .. } if random.random_ratio(1, 3) => edges.push(ends(random)),
         Step::Prune { cap, .. } | Step::Close { cap, .. } if random.random() => inflate(cap, random),
         Step::Prune { moves, .. } | Step::Close { moves, .. } => mutate_moves(moves, random),
-        Step::Perturb { noise, .. } if random.random() => {
-            noise.choose_mut(random).into_iter().for_each(|(_, amount)| inflate(amount, random))
-        }
+        Step::Perturb { noise, .. } if random.random() => inflate(&mut noise.most, random),
         Step::Perturb { shift, .. } => *shift = random.random_range(0..70),
         Step::Leaves(leaves) => mutate_leaves(leaves, random),
         Step::Merge { kept: a, gone: b } | Step::Dominate { vertex: a, by: b } => {
@@ -142,6 +140,23 @@ fn mutate_argument(argument: &mut Argument, random: &mut Random) {
             _ => mutate_list(order, random),
         },
         Method::AllSubsets | Method::Checked(..) => argument.work /= 4,
+    }
+}
+
+fn ground(random: &mut Random) -> Ground {
+    [Ground::Present, Ground::Surveyed, Ground::Profitable][random.random_range(0..3)]
+}
+
+fn mutate_cases(Cases { walks, list }: &mut Cases, random: &mut Random) {
+    match (random.random_range(0..6), walks.choose_mut(random), list.choose_mut(random)) {
+        (0, Some(walk), _) => mutate_list(&mut walk.vertices, random),
+        (1, Some(walk), _) => walk.ground = ground(random),
+        (2, _, Some(case)) => *case = Case::Dear,
+        (3, _, Some(Case::Split(edge))) => *edge = ends(random),
+        (3 | 4, _, Some(Case::Exchange(number) | Case::Mend(number))) => {
+            *number ^= 1 << random.random_range(0..4)
+        }
+        _ => disorder(list, random),
     }
 }
 

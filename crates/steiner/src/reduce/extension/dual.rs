@@ -5,8 +5,10 @@
 
 use super::subtree::{Subtree, Table};
 use crate::bound::{arc, dual_ascent::Dual, reduced_cost::Detours};
+use crate::evidence::Notes;
 use crate::graph::{Graph, Neighbour, Vertex, capped_sum};
 use crate::reduce::network::Network;
+use proof::format::Step;
 use search::Cost;
 
 pub(crate) struct ReducedCosts {
@@ -15,13 +17,20 @@ pub(crate) struct ReducedCosts {
     to_terminal: Vec<Cost>,
     /// No optimum has reduced costs of more than this.
     gap: Cost,
+    /// What the checker needs in order to know the same, if it is wanted and not yet told.
+    pub(super) witness: Option<Step>,
 }
 
 impl ReducedCosts {
     /// `upper` is no less than the optimum.
-    pub fn new(graph: &Graph, dual: &Dual, upper: Cost) -> Self {
+    pub fn new(graph: &Graph, dual: &Dual, upper: Cost, notes: &Notes) -> Self {
         let Detours { from_root, to_terminal, .. } = Detours::new(graph, dual, upper + 1);
-        Self { reduced: dual.reduced.clone(), from_root, to_terminal, gap: upper - dual.bound }
+        let witness = notes.layers_from(dual.root).map(|layers| Step::Price {
+            cap: upper + 1,
+            root: dual.root,
+            layers,
+        });
+        Self { witness, reduced: dual.reduced.clone(), from_root, to_terminal, gap: upper - dual.bound }
     }
 
     /// Prices the edges that have just replaced `vertex`.

@@ -9,6 +9,7 @@
 mod dual;
 mod prober;
 mod rejoin;
+mod script;
 mod stretches;
 mod subtree;
 
@@ -21,6 +22,7 @@ use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::share::workers_for;
 use prober::{Facts, Prober};
+use proof::format::{Case, Cases, Step};
 use stretches::{Stretches, Tester};
 
 const MAX_REPLACED_DEGREE: usize = 8;
@@ -39,10 +41,12 @@ pub(super) struct Reach {
     pub ways_on: usize,
 }
 
+/// Each has its cases, if they are wanted.
 enum Edit {
-    Delete(EdgeId),
-    /// Replace the vertex by these pairs of its links. It holds for as long as the vertex gains no edge.
-    Replace(Vertex, Vec<[Neighbour; 2]>),
+    Delete(EdgeId, Option<Cases>),
+    /// Replace the vertex by these pairs of its links. It holds for as long as the vertex gains no edge, and its cases
+    /// for as long as no vertex does at which they split.
+    Replace(Vertex, Vec<[Neighbour; 2]>, Option<Cases>),
 }
 
 type Test = fn(&mut Prober, &Facts, u32) -> Option<Edit>;
@@ -52,14 +56,21 @@ pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reac
     if !run.settings.uses(Technique::Extension) {
         reach.depth = 0;
     }
-    network.trail.start_attempts(reach.width, reach.depth);
-    let mut pass = Pass { edges: network.edge_count(), work: 0, network, distances, dual, reach, run };
+    let mut pass = Pass {
+        edges: network.edge_count(),
+        work: 0,
+        has_surveyed: false,
+        network,
+        distances,
+        dual,
+        reach,
+        run,
+    };
     pass.sweep(pass.network.edges().map(|(edge, _)| edge).collect(), test_edge);
     if run.settings.uses(Technique::Replacement) {
         pass.sweep(pass.network.vertices().collect(), test_vertex);
     }
     run.count(pass.work);
-    network.trail.finish_attempts();
 }
 
 struct Pass<'a> {
@@ -71,6 +82,7 @@ struct Pass<'a> {
     /// The edges at its start, and the work of the sweeps that are over.
     edges: usize,
     work: u64,
+    has_surveyed: bool,
 }
 
 impl Pass<'_> {
@@ -119,11 +131,20 @@ impl Pass<'_> {
     fn apply(&mut self, edits: impl IntoIterator<Item = Edit>) -> Vec<Vertex> {
         let (known_edges, mut outdated) = (self.network.edge_limit() as EdgeId, Vec::new());
         for edit in edits {
+            self.survey();
             match edit {
-                Edit::Delete(edge) => self.network.delete_edge(edge),
-                Edit::Replace(vertex, pairs) => {
-                    if self.network.links(vertex).iter().all(|link| link.edge < known_edges) {
-                        self.replace(vertex, pairs);
+                Edit::Delete(edge, cases) => self.network.delete_edge_by(edge, || cases),
+                Edit::Replace(vertex, pairs, cases) => {
+                    let splits = cases.iter().flat_map(|cases| &cases.list).filter_map(|case| match *case {
+                        Case::Split([from, _]) => Some(from),
+                        _ => None,
+                    });
+                    let is_known =
+                        |vertex| self.network.links(vertex).iter().all(|link| link.edge < known_edges);
+                    if self.network.edge_limit() == known_edges as usize
+                        || splits.chain([vertex]).all(is_known)
+                    {
+                        self.replace(vertex, pairs, cases);
                     } else {
                         outdated.push(vertex);
                     }
@@ -133,10 +154,25 @@ impl Pass<'_> {
         outdated
     }
 
-    fn replace(&mut self, vertex: Vertex, mut pairs: Vec<[Neighbour; 2]>) {
+    /// Gives the checker what the pass knows, just before its first edit. Many passes make none.
+    fn survey(&mut self) {
+        if !std::mem::replace(&mut self.has_surveyed, true) {
+            let trail = &mut self.network.trail;
+            trail.take(|| Step::Survey);
+            if self.run.settings.uses(Technique::Profits) {
+                trail.take(|| Step::Profits(self.distances.shortcuts()));
+            }
+            if let Some(step) = self.dual.as_mut().and_then(|dual| dual.witness.take()) {
+                trail.take(|| step);
+            }
+        }
+    }
+
+    fn replace(&mut self, vertex: Vertex, mut pairs: Vec<[Neighbour; 2]>, cases: Option<Cases>) {
         pairs.retain(|pair| pair.iter().all(|link| self.network.edge(link.edge).is_some()));
-        self.network.replace_vertex(vertex, &pairs);
-        if let Some(dual) = &mut self.dual {
+        if self.network.replace_vertex(vertex, &pairs, || cases)
+            && let Some(dual) = &mut self.dual
+        {
             dual.add_bypasses(self.network, vertex, &pairs);
         }
     }
@@ -145,7 +181,8 @@ impl Pass<'_> {
 fn test_edge(prober: &mut Prober, facts: &Facts, edge: EdgeId) -> Option<Edit> {
     let wire = facts.network.edge(edge)?;
     let link = Neighbour { vertex: wire.ends[1], edge, cost: wire.cost };
-    prober.rules_out(facts, wire.ends[0], &[link]).then_some(Edit::Delete(edge))
+    let test = |prober: &mut Prober| prober.rules_out(facts, wire.ends[0], &[link]);
+    test(prober).then(|| Edit::Delete(edge, prober.explain(facts, |prober| _ = test(prober))))
 }
 
 fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Edit> {
@@ -167,5 +204,35 @@ fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Edi
     let allowed = links.len();
     let pairs: Vec<_> =
         pairs.filter(|pair| !prober.rules_out(facts, vertex, pair)).take(allowed + 1).collect();
-    (pairs.len() <= allowed).then_some(Edit::Replace(vertex, pairs))
+    if pairs.len() > allowed {
+        return None;
+    }
+    star.clear();
+    let cases =
+        prober.explain(facts, |prober| explain_stars(prober, facts, (vertex, &pairs), links, &mut star));
+    Some(Edit::Replace(vertex, pairs, cases))
+}
+
+/// Goes over every star that has the links chosen so far, and some of those that are `left`.
+fn explain_stars(
+    prober: &mut Prober,
+    facts: &Facts,
+    edit: (Vertex, &[[Neighbour; 2]]),
+    left: &[Neighbour],
+    star: &mut Vec<Neighbour>,
+) {
+    let (vertex, pairs) = edit;
+    let is_kept =
+        |pair: &[Neighbour; 2]| pair.iter().map(|link| link.edge).eq(star.iter().map(|link| link.edge));
+    if let [link, left @ ..] = left {
+        prober.note(Case::Split([vertex, link.vertex]));
+        star.push(*link);
+        explain_stars(prober, facts, edit, left, star);
+        star.pop();
+        explain_stars(prober, facts, edit, left, star);
+    } else if star.len() < 2 || pairs.iter().any(is_kept) {
+        prober.note(Case::Passes);
+    } else {
+        prober.rules_out(facts, vertex, star);
+    }
 }

@@ -1,11 +1,14 @@
 //! The search that rules a subtree out: at once, or because every way to go on from one of its leaves is.
 
 use super::dual::ReducedCosts;
+use super::script::Script;
 use super::subtree::{MAX_SIZE, Member, Subtree, Table, Way};
 use super::{Reach, rejoin};
+use crate::bits::ones;
 use crate::graph::{Neighbour, Vertex};
 use crate::reduce::distances::{Distance, Distances};
 use crate::reduce::network::Network;
+use proof::format::{Case, Cases};
 
 /// A leaf with more edges than this is not looked at.
 const MAX_DEGREE: usize = 48;
@@ -33,12 +36,15 @@ pub(super) struct Prober {
     listed: usize,
     steps_left: u32,
     pub work: u64,
+    /// Only while it goes over a test again.
+    script: Option<Box<Script>>,
+    idle_script: Option<Box<Script>>,
 }
 
 struct Onward {
     link: Neighbour,
-    /// Whether the optimum could take it as the only way on.
-    may_go_alone: bool,
+    /// A member to which it has a shortcut if it is the only way on.
+    foil: Option<usize>,
     /// To each member.
     distances: Table<Distance>,
 }
@@ -46,7 +52,35 @@ struct Onward {
 impl Prober {
     pub fn new() -> Self {
         let memo = vec![([0; 2], Distance::default()); 1 << MEMO_BITS];
-        Self { tree: Subtree::new(), memo, onward: Vec::new(), listed: 0, steps_left: 0, work: 0 }
+        Self {
+            tree: Subtree::new(),
+            memo,
+            onward: Vec::new(),
+            listed: 0,
+            steps_left: 0,
+            work: 0,
+            script: None,
+            idle_script: None,
+        }
+    }
+
+    /// The cases of a test that has succeeded, if they are wanted. This counts no work and leaves the memo alone, so
+    /// presolve makes the same choices with evidence as without.
+    pub fn explain(&mut self, facts: &Facts, test: impl FnOnce(&mut Self)) -> Option<Cases> {
+        if !facts.network.trail.is_on() {
+            return None;
+        }
+        let work = self.work;
+        self.script = Some(self.idle_script.take().unwrap_or_default());
+        test(self);
+        (self.work, self.idle_script) = (work, self.script.take());
+        self.idle_script.as_mut()?.finish(facts.distances)
+    }
+
+    pub fn note(&mut self, case: Case) {
+        if let Some(script) = &mut self.script {
+            script.cases.push(case);
+        }
     }
 
     /// Whether no optimum has these edges at `centre`. If there are several, it may have no others there.
@@ -62,6 +96,7 @@ impl Prober {
                 let stretch =
                     if links.len() == 2 { link.cost + member.cost } else { link.cost.max(member.cost) };
                 if distance.implied < stretch {
+                    self.note_shortcut((0, link), links.len() == 2, index, *distance);
                     return true;
                 }
             }
@@ -77,14 +112,37 @@ impl Prober {
         self.work += 12;
         if slot.0 != ends {
             self.work += 80;
+            if self.script.is_some() {
+                return facts.distances.between(a, b);
+            }
             *slot = (ends, facts.distances.between(a, b));
         }
         slot.1
     }
 
     /// The tests of the whole subtree.
-    fn is_beaten(&self, facts: &Facts) -> bool {
-        facts.dual.is_some_and(|dual| dual.rule_out(&self.tree)) || rejoin::joins_for_less(&self.tree)
+    fn is_beaten(&mut self, facts: &Facts) -> bool {
+        let is_dear = facts.dual.is_some_and(|dual| dual.rule_out(&self.tree));
+        if is_dear {
+            self.note(Case::Dear);
+        }
+        is_dear || rejoin::joins_for_less(&self.tree, self.script.as_deref_mut())
+    }
+
+    fn note_shortcut(
+        &mut self,
+        onward: (usize, &Neighbour),
+        goes_alone: bool,
+        target: usize,
+        distance: Distance,
+    ) {
+        if let Some(script) = &mut self.script {
+            script.shortcut(&self.tree, onward, goes_alone, target, distance);
+        }
+    }
+
+    fn written(&self) -> usize {
+        self.script.as_ref().map_or(0, |script| script.cases.len())
     }
 
     /// Tries the leaves from `newest` on, and near the start of the search the older ones too.
@@ -100,37 +158,53 @@ impl Prober {
         if degree != 1 || facts.network.is_terminal(vertex) || links.len() > MAX_DEGREE {
             return false;
         }
-        let (base, ways) = (self.listed, self.tree.ways_from(leaf));
+        let (base, ways, written) = (self.listed, self.tree.ways_from(leaf), self.written());
         for link in links {
-            self.list_if_possible(facts, link, &ways);
+            self.list_if_possible(facts, leaf, link, &ways);
             if self.listed > base + facts.reach.ways_on {
                 break;
             }
         }
         let is_stuck = self.all_choices_fail(facts, leaf, base, depth);
         self.listed = base;
+        if let Some(script) = self.script.as_mut().filter(|_| !is_stuck) {
+            script.cases.truncate(written);
+        }
         is_stuck
     }
 
     /// An edge is impossible if it closes a cycle, or leads to a vertex with a shortcut to the subtree.
-    fn list_if_possible(&mut self, facts: &Facts, link: &Neighbour, ways: &Table<Way>) {
-        if self.tree.members.iter().any(|member| member.vertex == link.vertex) {
+    fn list_if_possible(&mut self, facts: &Facts, leaf: usize, link: &Neighbour, ways: &Table<Way>) {
+        let split = Case::Split([self.tree.members[leaf].vertex, link.vertex]);
+        if let Some(member) = self.tree.members.iter().find(|member| member.vertex == link.vertex) {
+            // The edges of inner members are settled already, and so is the first.
+            if let Some(script) =
+                self.script.as_mut().filter(|_| member.degree == 1 && self.tree.members.len() > 2)
+            {
+                script.cases.push(split);
+                script.exchange(1 << self.tree.members.len());
+            }
             return;
         }
         if self.listed == self.onward.len() {
-            self.onward.push(Onward { link: *link, may_go_alone: true, distances: Table::default() });
+            self.onward.push(Onward { link: *link, foil: None, distances: Table::default() });
         }
-        let mut may_go_alone = true;
+        let mut foil = None;
         for (index, way) in ways[..self.tree.members.len()].iter().enumerate() {
             let distance = self.distance(facts, link.vertex, self.tree.members[index].vertex);
             if distance.implied < link.cost.max(way.first_stretch).max(way.longest_later_stretch) {
-                return;
+                self.note(split);
+                return self.note_shortcut((leaf, link), false, index, distance);
             }
-            may_go_alone &= distance.implied >= link.cost.saturating_add(way.first_stretch);
+            foil = if distance.implied < link.cost.saturating_add(way.first_stretch) {
+                Some(index)
+            } else {
+                foil
+            };
             self.onward[self.listed].distances[index] = distance;
         }
         let onward = &mut self.onward[self.listed];
-        (onward.link, onward.may_go_alone) = (*link, may_go_alone);
+        (onward.link, onward.foil) = (*link, foil);
         self.listed += 1;
     }
 
@@ -141,21 +215,46 @@ impl Prober {
         if count > facts.reach.ways_on || size + count > MAX_SIZE {
             return false;
         }
+        let start = self.written();
+        let mut spans = if self.script.is_some() { vec![[0; 2]; 1 << count] } else { Vec::new() };
         let singles = (0..count).map(|index| 1u32 << index);
-        singles.chain((1..1u32 << count).filter(|choice| !choice.is_power_of_two())).all(|choice| {
-            if choice.is_power_of_two() && !self.onward[base + choice.ilog2() as usize].may_go_alone {
-                return true;
+        for choice in singles.chain((1..1u32 << count).filter(|choice| !choice.is_power_of_two())) {
+            let before = self.written();
+            if !self.choice_fails(facts, leaf, base, choice, depth) {
+                return false;
+            } else if let Some(span) = spans.get_mut(choice as usize) {
+                *span = [before, self.written()];
             }
-            let Some(steps_left) = self.steps_left.checked_sub(1) else { return false };
-            self.steps_left = steps_left;
-            self.work += (6 * size * size) as u64;
-            let mut chosen = (0..count).filter(|index| choice >> index & 1 == 1);
-            let fails = !chosen.all(|index| self.go_on(facts, leaf, size, base + index))
-                || self.is_beaten(facts)
-                || self.some_leaf_is_stuck(facts, size, depth + 1);
-            self.tree.truncate(size);
-            fails
-        })
+        }
+        if let Some(script) = &mut self.script {
+            // With no way on, the leaf is needless. The first member's edge is that of the second.
+            spans[0] = [script.cases.len(), script.cases.len() + 1];
+            script.exchange(1 << leaf.max(1));
+            let mut edges = Table::<[Vertex; 2]>::default();
+            for (edge, onward) in edges.iter_mut().zip(&self.onward[base..base + count]) {
+                *edge = [self.tree.members[leaf].vertex, onward.link.vertex];
+            }
+            script.arrange(start, &edges[..count], &spans);
+        }
+        true
+    }
+
+    #[inline(always)]
+    fn choice_fails(&mut self, facts: &Facts, leaf: usize, base: usize, choice: u32, depth: u32) -> bool {
+        let (size, first) = (self.tree.members.len(), &self.onward[base + choice.trailing_zeros() as usize]);
+        if let Some(foil) = first.foil.filter(|_| choice.is_power_of_two()) {
+            let (link, distance) = (first.link, first.distances[foil]);
+            self.note_shortcut((leaf, &link), true, foil, distance);
+            return true;
+        }
+        let Some(steps_left) = self.steps_left.checked_sub(1) else { return false };
+        self.steps_left = steps_left;
+        self.work += (6 * size * size) as u64;
+        let fails = !ones(choice).all(|index| self.go_on(facts, leaf, size, base + index))
+            || self.is_beaten(facts)
+            || self.some_leaf_is_stuck(facts, size, depth + 1);
+        self.tree.truncate(size);
+        fails
     }
 
     /// Adds a listed edge, unless it clashes with its siblings, which are the members from `size` on.
@@ -165,6 +264,7 @@ impl Prober {
             let sibling = self.tree.members[index];
             let distance = self.distance(facts, link.vertex, sibling.vertex);
             if distance.implied < link.cost.max(sibling.cost) {
+                self.note_shortcut((leaf, &link), false, index, distance);
                 return false;
             }
             self.onward[listed].distances[index] = distance;

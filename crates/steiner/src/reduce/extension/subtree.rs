@@ -82,6 +82,12 @@ impl Subtree {
         self.members.iter().map(|member| member.cost).sum()
     }
 
+    /// A bit for the member, and for each above it.
+    pub fn ancestors(&self, member: usize) -> u32 {
+        let above = |&index: &usize| (index > 0).then(|| self.members[index].parent);
+        std::iter::successors(Some(member), above).map(|index| 1 << index).sum()
+    }
+
     /// Calls `step(from, to, cost)` along every edge, away from `start`.
     fn spread(&self, start: usize, mut step: impl FnMut(usize, usize, Cost)) {
         let (mut index, mut ancestors) = (start, 1u32);

@@ -13,6 +13,7 @@ use super::history::{History, Origin};
 use crate::evidence::Trail;
 use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
 use crate::race::Size;
+use proof::format::{Cases, Step};
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -166,7 +167,16 @@ impl Network {
 
     /// Some optimum must do without the edge.
     pub fn delete_edge(&mut self, edge: EdgeId) {
-        if self.wires[edge as usize].as_ref().is_some_and(|wire| self.trail.delete(wire.ends)) {
+        if let Some(wire) = self.detach(edge) {
+            self.trail.delete(wire.ends);
+        }
+    }
+
+    /// The same, for a test that has its own cases. The edge stays if those are wanted, and fail.
+    pub fn delete_edge_by(&mut self, edge: EdgeId, cases: impl FnOnce() -> Option<Cases>) {
+        if let Some(&Wire { ends, .. }) = self.edge(edge)
+            && self.trail.attempt(|| Some(Step::Delete { edge: ends, cases: cases()? }))
+        {
             self.detach(edge);
         }
     }
@@ -201,9 +211,21 @@ impl Network {
     }
 
     /// Some optimum must either do without the vertex, or pass through it along one of these pairs of its links.
-    pub fn replace_vertex(&mut self, vertex: Vertex, pairs: &[[Neighbour; 2]]) {
-        if !self.trail.bypass(vertex, pairs.iter().map(|pair| pair.map(|link| link.vertex))) {
-            return;
+    /// Returns false, and leaves it, if the cases are wanted and fail.
+    pub fn replace_vertex(
+        &mut self,
+        vertex: Vertex,
+        pairs: &[[Neighbour; 2]],
+        cases: impl FnOnce() -> Option<Cases>,
+    ) -> bool {
+        let step = || {
+            let mut pairs: Vec<_> =
+                pairs.iter().map(|[a, b]| [a.vertex.min(b.vertex), a.vertex.max(b.vertex)]).collect();
+            pairs.sort_unstable();
+            Some(Step::Bypass { vertex, pairs, cases: cases()? })
+        };
+        if !self.trail.attempt(step) {
+            return false;
         }
         for &[first, second] in pairs {
             let (ends, cost) = ([first.vertex, second.vertex], capped_sum([first.cost, second.cost]));
@@ -215,6 +237,7 @@ impl Network {
             }
         }
         self.isolate(vertex);
+        true
     }
 
     /// Fixes these edges and drops all else, once the rest is proved needless or handed to other networks.

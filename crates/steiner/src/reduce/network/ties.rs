@@ -6,10 +6,9 @@
 
 use super::{Network, Wire};
 use crate::graph::TOO_DEAR;
+use proof::format::{Noise, Step};
 use rand::Rng;
 use search::Cost;
-
-const NOISE_OCTAVES: u32 = 8;
 
 impl Network {
     /// Runs `reduce`, which may not contract, on costs with a little noise below their last digit. Whatever is
@@ -17,26 +16,22 @@ impl Network {
     pub fn with_ties_broken(&mut self, random: &mut impl Rng, reduce: impl FnOnce(&mut Self)) {
         let total = self.edges().fold(1, |total: Cost, (_, wire)| total.saturating_add(wire.cost));
         let shift = (TOO_DEAR / 4 / total).checked_ilog2().unwrap_or(0);
-        // Few edges get much noise, and so lose nearly every tie that they are in.
         let most = (1 << shift) / (2 * self.edge_count as Cost + 1);
-        let in_tree: Vec<_> = self.nodes.iter().map(|node| node.in_tree).collect();
-        self.reprice(shift, |wire| {
-            let noise = most >> random.random_range(0..=NOISE_OCTAVES);
-            let is_favoured = wire.ends.iter().all(|&end| in_tree[end as usize]);
-            (wire.cost << shift)
-                + random.random_range(0..=if is_favoured { noise >> NOISE_OCTAVES } else { noise })
-        });
+        let is_favoured = self.nodes.iter().map(|node| node.in_tree).collect();
+        let noise = Noise { seed: random.random(), most, is_favoured };
+        self.reprice(|wire| (wire.cost << shift) + noise.on(wire.ends));
+        self.trail.take(|| Step::Perturb { shift, noise });
         reduce(self);
-        self.reprice(0, |wire| wire.cost >> shift);
+        self.reprice(|wire| wire.cost >> shift);
+        self.trail.take(|| Step::Perturb { shift: 0, noise: Noise::default() });
     }
 
-    fn reprice(&mut self, shift: u32, mut price: impl FnMut(&Wire) -> Cost) {
+    fn reprice(&mut self, price: impl Fn(&Wire) -> Cost) {
         for wire in self.wires.iter_mut().flatten() {
             wire.cost = price(wire);
             for (end, slot) in wire.ends.into_iter().zip(wire.slots) {
                 self.nodes[end as usize].links[slot as usize].cost = wire.cost;
             }
         }
-        self.trail.perturb(shift, self.wires.iter().flatten().map(|wire| (wire.ends, wire.cost)));
     }
 }
