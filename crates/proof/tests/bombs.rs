@@ -1,7 +1,8 @@
 //! Small certificates that ask for much memory or time. Each is refused or stays cheap, and honest ones never suffer.
 
-use gridwise_proof::format::{Argument, Case, Claim, Dual, Literal, Method, Move, Record, Region, Run, Step};
-use gridwise_proof::format::{Case, Cases, Claim, Dual, Ground, Literal, Move, Record, Step, Walk};
+use gridwise_proof::format::{
+    Argument, Case, Cases, Claim, Dual, Ground, Literal, Method, Move, Record, Region, Run, Step, Walk,
+};
 use gridwise_proof::reduce::Graph;
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
