@@ -39,7 +39,7 @@ pub struct Problem {
     is_terminal: Vec<bool>,
     /// Every tree costs a multiple of this.
     divisor: Cost,
-    graph: OnceLock<Graph>,
+    graph: OnceLock<Box<Graph>>,
 }
 
 impl Problem {
@@ -63,7 +63,7 @@ impl Problem {
             let mut edges = self.edges.clone();
             edges.sort_unstable_by_key(|&(_, cost)| cost);
             let terminals = (0..).zip(&self.is_terminal).filter(|&(_, &is_terminal)| is_terminal);
-            Graph::new(self.is_terminal.len(), edges, terminals.map(|(vertex, _)| vertex))
+            Graph::new(self.is_terminal.len(), edges, terminals.map(|(vertex, _)| vertex)).into()
         })
     }
 
