@@ -282,6 +282,36 @@ pub struct Dual {
     pub balances: Vec<(Vertex, u64)>,
     /// Prices on an arc's being used while its tail is entered by no other edge, which never happens.
     pub feeds: Vec<(Ends, u64)>,
+    /// These join the lemmas of the node and its ancestors.
+    #[serde(with = "items")]
+    pub lemmas: Vec<Lemma>,
+    /// Prices on any of those, each named by how many come after it.
+    pub lemma_prices: Vec<(u32, u64)>,
+}
+
+/// An inequality on the arcs of the tree, each of which is named by its tail and its head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lemma {
+    /// The way from the root to the sink has one of these.
+    Cut { sink: Vertex, arcs: Vec<Ends> },
+    /// These terms add up to at least what half the sum of the premises allows.
+    Half {
+        #[serde(with = "items")]
+        premises: Vec<Premise>,
+        terms: Vec<(Ends, i16)>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Premise {
+    /// The lemma that has this many after it so far.
+    Earlier(u32),
+    /// At most one arc enters the vertex.
+    Single(Vertex),
+    /// No fewer arcs leave the non-terminal than enter it.
+    Balance(Vertex),
+    /// If the tree has the arc, another edge enters its tail.
+    Feed(Ends),
 }
 
 /// A potential for each vertex, which the way from the root to `sink` must climb if the tree has that. It is 0

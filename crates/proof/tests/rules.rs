@@ -151,6 +151,7 @@ impl Dice<'_> {
             tolls: self.some(8, |dice| (dice.vertex(), dice.0.random_range(-3..12))),
             balances: self.some(1, |dice| (dice.vertex(), dice.0.random_range(0..3))),
             feeds: self.some(1, |dice| (dice.edge(), dice.0.random_range(0..3))),
+            ..Dual::default()
         }
     }
 

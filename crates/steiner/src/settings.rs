@@ -101,44 +101,6 @@ techniques! {
     Restarts = "restarts",
 }
 
-/// The techniques that the checker can follow. Any other is off when evidence is wanted, never trusted.
-const CHECKABLE: &[Technique] = &[
-    Technique::Heuristics,
-    Technique::Presolve,
-    Technique::Split,
-    Technique::Degree,
-    Technique::Bottleneck,
-    Technique::ShortLinks,
-    Technique::Dominance,
-    Technique::Distances,
-    Technique::Profits,
-    Technique::ExtensionBounds,
-    Technique::Replacement,
-    Technique::Extension,
-    Technique::TieBreaking,
-    Technique::RootBounds,
-    Technique::CutLp,
-    Technique::FeedRows,
-    Technique::Leaves,
-    Technique::Probing,
-    Technique::LpSupport,
-    Technique::FlowBound,
-    Technique::StarBound,
-    Technique::CoverBound,
-    Technique::Counting,
-    Technique::ParentBound,
-    Technique::Weighting,
-    Technique::Exploring,
-    Technique::DualAscent,
-    Technique::ReducedCosts,
-    Technique::AllSubsets,
-    Technique::Subsets,
-    Technique::Treewidth,
-    Technique::Sides,
-    Technique::Regions,
-    Technique::Restarts,
-];
-
 /// How much evidence comes with an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Assurance {
@@ -163,7 +125,6 @@ pub struct Settings {
 impl Settings {
     pub fn uses(&self, technique: Technique) -> bool {
         self.switched_off & (1 << technique as u32) == 0
-            && (self.assurance == Assurance::Plain || CHECKABLE.contains(&technique))
     }
 
     #[must_use]

@@ -28,7 +28,8 @@ pub(super) fn prices(problem: &Problem, cover: &Cover) -> Checked<(Scaled, Vec<S
     let entries = node.drop_dead_ends(problem);
     let dual =
         Dual { root, scale, layers: cover.layers.clone(), feeds: cover.feeds.clone(), ..Dual::default() };
-    let Prices { mut bound, mut reduced, absence } = Prices::new(problem, &node, &entries, &dual)?;
+    let Prices { mut bound, mut reduced, absence } =
+        Prices::new(problem, &node, &entries, &dual, &mut Vec::new())?;
 
     let arcs_of = |bundle: usize| {
         let (head, tails) = (cover.bundles[bundle].head, &cover.bundles[bundle].tails);

@@ -5,6 +5,7 @@
 //! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
 //! all give bounds of this form.
 
+use super::lemmas::{Inequality, View};
 use super::node::{Entries, Node};
 use super::{Problem, Scaled};
 use crate::format::{Dual, Layer, Table};
@@ -30,6 +31,7 @@ pub(super) fn apply(
     node: &mut Node,
     dual: &Dual,
     is_leaf: &[bool],
+    proved: &mut Vec<Inequality>,
     target: Cost,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
@@ -41,7 +43,7 @@ pub(super) fn apply(
     if node.vertices().any(|vertex| node.is_required[vertex as usize] && unreachable(vertex)) {
         return Ok(Cost::MAX);
     }
-    let prices = Prices::new(problem, node, &entries, dual)?;
+    let prices = Prices::new(problem, node, &entries, dual, proved)?;
     Ok(match problem.slack(prices.bound, dual.scale, target) {
         Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
             problem.round_up(prices.bound, dual.scale)
@@ -51,7 +53,13 @@ pub(super) fn apply(
 }
 
 impl Prices {
-    pub fn new(problem: &Problem, node: &Node, entries: &Entries, dual: &Dual) -> Checked<Self> {
+    pub fn new(
+        problem: &Problem,
+        node: &Node,
+        entries: &Entries,
+        dual: &Dual,
+        proved: &mut Vec<Inequality>,
+    ) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
         let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
@@ -78,6 +86,9 @@ impl Prices {
                 let others = entries.of(tail).filter(|&(arc, _)| arc != back);
                 others.for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(price));
             }
+        }
+        if !dual.lemmas.is_empty() || !dual.lemma_prices.is_empty() {
+            prices.charge_lemmas(&View::new(problem, node, entries, dual.root), dual, proved)?;
         }
         let mut tolls = vec![0; vertex_count];
         for &(vertex, toll) in &dual.tolls {
@@ -149,6 +160,18 @@ impl Prices {
             let pairs = rows[head as usize].iter().zip(rows[tail as usize]);
             let climbs: u64 = pairs.map(|(&high, &low)| u64::from(high.saturating_sub(low))).sum();
             self.reduced[arc] -= unit * Scaled::from(climbs);
+        }
+        Ok(())
+    }
+
+    fn charge_lemmas(&mut self, view: &View, dual: &Dual, proved: &mut Vec<Inequality>) -> Checked {
+        for lemma in &dual.lemmas {
+            proved.push(view.prove(lemma, proved)?);
+        }
+        for &(back, price) in &dual.lemma_prices {
+            let (lemma, times) = (view.earlier(proved, back)?, |n| Scaled::from(price) * Scaled::from(n));
+            self.bound += times(lemma.least);
+            lemma.terms(view).for_each(|(arc, coefficient)| self.reduced[arc] -= times(coefficient));
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ mod coverage;
 mod detours;
 mod dual;
 mod known;
+mod lemmas;
 mod node;
 mod parents;
 mod residual;
@@ -22,6 +23,7 @@ use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Rejection, Vertex};
 use known::Known;
+use lemmas::Inequality;
 use node::{Node, Packed};
 use residual::Residual;
 use std::sync::{Arc, OnceLock};
@@ -108,6 +110,8 @@ pub struct Search {
     known: Known,
     /// For each vertex, whether it is a terminal with one edge in the tree. Empty until one is.
     is_leaf: Vec<bool>,
+    /// The lemmas of the current node and its ancestors.
+    proved: Vec<Inequality>,
     /// Of the last cover that was stated.
     residual: Option<Residual>,
 }
@@ -118,6 +122,7 @@ struct Frame {
     first_fact: usize,
     /// What is known before them.
     checkpoint: usize,
+    first_lemma: usize,
     /// The tree costs at least this if it is here.
     bound: Cost,
     /// What is left of the graph, if the node has had a dual.
@@ -134,6 +139,7 @@ impl Search {
             current: Frame::default(),
             facts: Vec::new(),
             is_leaf: Vec::new(),
+            proved: Vec::new(),
             residual: None,
         }
     }
@@ -227,7 +233,13 @@ impl Search {
         ensure!((literal.vertex as usize) < self.problem.is_terminal.len(), "no such vertex");
         ensure!(self.depth() < MAX_DEPTH, "the search is too deep");
         let (first_fact, checkpoint) = (self.facts.len(), self.known.checkpoint());
-        let child = Frame { first_fact, checkpoint, bound: self.current.bound, node: None };
+        let child = Frame {
+            first_fact,
+            checkpoint,
+            first_lemma: self.proved.len(),
+            bound: self.current.bound,
+            node: None,
+        };
         self.above.push(std::mem::replace(&mut self.current, child));
         self.facts.push(literal);
         self.known.learn(literal);
@@ -239,6 +251,7 @@ impl Search {
         let child = std::mem::replace(&mut self.current, parent);
         let assumption = self.facts[child.first_fact];
         self.facts.truncate(child.first_fact);
+        self.proved.truncate(child.first_lemma);
         self.known.undo(child.checkpoint);
         self.residual.iter_mut().for_each(|residual| residual.return_to(self.above.len()));
         if child.bound >= self.target && !self.is_refuted() {
@@ -279,7 +292,8 @@ impl Search {
         self.known.ensure_required(dual.root)?;
         dual.table.sinks.iter().try_for_each(|&sink| self.known.ensure_required(sink))?;
         let mut node = self.node();
-        let bound = dual::apply(&self.problem, &mut node, dual, &self.is_leaf, self.target)?;
+        let bound =
+            dual::apply(&self.problem, &mut node, dual, &self.is_leaf, &mut self.proved, self.target)?;
         for vertex in node.vertices().filter(|&vertex| node.is_required[vertex as usize]) {
             self.known.learn(Literal { vertex, inside: true });
         }

@@ -84,7 +84,7 @@ impl Node {
 
     pub fn pack(&self, problem: &Problem) -> Packed {
         let arcs = self.is_open.iter().enumerate();
-        let arcs = arcs.map(|(arc, &is_open)| (2 * self.places[arc / 2] as usize + arc % 2, is_open));
+        let arcs = arcs.map(|(arc, &is_open)| (self.place_of(arc), is_open));
         Packed { open: Bits::new(2 * problem.edges.len(), arcs), root: self.root }
     }
 
@@ -97,9 +97,18 @@ impl Node {
         self.edges.iter().flat_map(|&([a, b], cost)| [(a, b, cost), (b, a, cost)])
     }
 
+    /// Among the problem's arcs.
+    pub fn place_of(&self, arc: usize) -> usize {
+        2 * self.places[arc / 2] as usize + arc % 2
+    }
+
+    pub fn open_arc(&self, [tail, head]: Ends) -> Option<usize> {
+        let found = self.edges.binary_search_by_key(&[tail.min(head), tail.max(head)], |&(ends, _)| ends);
+        Some(2 * found.ok()? + usize::from(tail > head)).filter(|&arc| self.is_open[arc])
+    }
+
     pub fn may_have(&self, [a, b]: Ends) -> bool {
-        let found = self.edges.binary_search_by_key(&[a.min(b), a.max(b)], |&(ends, _)| ends);
-        found.is_ok_and(|edge| self.is_open[2 * edge] || self.is_open[2 * edge + 1])
+        self.open_arc([a, b]).or(self.open_arc([b, a])).is_some()
     }
 
     /// Takes on what is known, and forgets the edges that the tree cannot have. Every node starts with this.

@@ -3,6 +3,7 @@
 use super::digraph::Digraph;
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
+use super::lemmas::Lemmas;
 use super::row::{Kind, Row, reduced_costs, violated_at_vertices};
 use super::witness::witness;
 use super::{ascent, separate, tour, zero_half};
@@ -52,6 +53,7 @@ pub struct CutLp {
     /// before the bound does.
     pub saddle_value: f64,
     steps: Steps,
+    lemmas: Lemmas,
     feeds: bool,
     creep: f64,
     random: Pcg64Mcg,
@@ -75,6 +77,7 @@ impl CutLp {
             shortfall: 1.0,
             saddle_value: 0.0,
             steps,
+            lemmas: Lemmas::default(),
             feeds,
             creep,
             random,
@@ -134,7 +137,11 @@ impl CutLp {
         let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
         let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room));
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
-            notes.dual(|| witness(graph, &self.digraph, &self.rows, &dual));
+            notes.dual(|| {
+                let mut witness = witness(graph, &self.digraph, &self.rows, &dual);
+                self.lemmas.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
+                witness
+            });
         }
         self.kill(dear?);
         let digraph = &self.digraph;

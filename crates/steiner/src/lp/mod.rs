@@ -9,6 +9,7 @@ mod differences;
 pub mod digraph;
 mod exact_dual;
 mod gradient;
+mod lemmas;
 mod matrix;
 pub(crate) mod row;
 mod separate;

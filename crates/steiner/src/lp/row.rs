@@ -28,6 +28,10 @@ pub struct Row {
     plus_count: u32,
     /// Equal rows have equal fingerprints.
     pub(super) fingerprint: u64,
+    /// Its first fingerprint, which it keeps when arcs die.
+    pub(super) name: u64,
+    /// What a rounded row is half the sum of.
+    pub(super) parts: Option<std::sync::Arc<[Row]>>,
     pub dual: f64,
     /// For how many rounds it has not been needed.
     pub(super) idle: u8,
@@ -42,11 +46,25 @@ impl Row {
         let mut arcs: Vec<Arc> = plus.into_iter().collect();
         let plus_count = arcs.len() as u32;
         arcs.extend(minus);
-        let mut row = Self { kind, arcs: arcs.into(), plus_count, fingerprint: 0, dual: 0.0, idle: 0 };
+        let mut row = Self {
+            kind,
+            arcs: arcs.into(),
+            plus_count,
+            fingerprint: 0,
+            name: 0,
+            parts: None,
+            dual: 0.0,
+            idle: 0,
+        };
         let sum = |arcs: &[Arc]| arcs.iter().fold(0u64, |sum, &arc| sum.wrapping_add(mix(arc.into())));
         row.fingerprint =
             sum(row.plus()).wrapping_sub(sum(row.minus())).wrapping_add_signed(row.least().into());
+        row.name = row.fingerprint;
         row
+    }
+
+    pub(super) fn parts(&self) -> &[Row] {
+        self.parts.as_deref().unwrap_or_default()
     }
 
     pub fn arcs(&self) -> &[Arc] {
@@ -80,7 +98,8 @@ impl Row {
         if !self.arcs.iter().all(lives) {
             let (plus, minus) =
                 (self.plus().iter().copied().filter(lives), self.minus().iter().copied().filter(lives));
-            *self = Self { dual: self.dual, idle: self.idle, ..Self::new(self.kind, plus, minus) };
+            let Self { arcs, plus_count, fingerprint, .. } = Self::new(self.kind, plus, minus);
+            (self.arcs, self.plus_count, self.fingerprint) = (arcs, plus_count, fingerprint);
         }
     }
 }

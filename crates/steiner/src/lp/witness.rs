@@ -29,7 +29,7 @@ pub(super) fn witness(graph: &Graph, digraph: &Digraph, rows: &[Row], exact: &Ex
     dual
 }
 
-fn ends_of(graph: &Graph, arc: Arc) -> Ends {
+pub(super) fn ends_of(graph: &Graph, arc: Arc) -> Ends {
     let mut ends = graph.edges()[arc as usize / 2].ends;
     if crate::bound::arc(arc / 2, ends[0], ends[1]) != arc as usize {
         ends.reverse();

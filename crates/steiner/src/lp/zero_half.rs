@@ -73,9 +73,10 @@ pub(super) fn violated_cuts(
         system.eliminate(effort);
         for parts in system.diverse_sums(rows.len()) {
             effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
-            let cut = halve(parts.iter().map(|&row| rows[row]), values);
+            let mut cut = halve(parts.iter().map(|&row| rows[row]), values);
             let violation = -cut.slack(values);
             if violation > LEAST_VIOLATION {
+                cut.parts = Some(parts.iter().map(|&row| rows[row].clone()).collect());
                 cuts.push((violation / (cut.arcs().len() as f64 + 1.0).sqrt(), cut));
             }
         }
