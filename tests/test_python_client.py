@@ -77,7 +77,7 @@ def hard_case():
 def test_local_trees_match_brute_force(kind):
     for seed in range(15):
         graph, terminals = random_case(seed, WEIGHTS[kind])
-        assert_optimal(gridwise.solve(graph, terminals), graph, terminals)
+        assert_optimal(gridwise.solve(graph, terminals, verify=seed % 3 > 0), graph, terminals)
 
 
 def weighted(*edges):

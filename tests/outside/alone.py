@@ -40,7 +40,7 @@ def small_files_match_brute_force(bench, _):
     for number in range(40):
         instance = instances.small()
         file = bench.put(f"small-{number}.stp", instance.text())
-        solved = bench.run("solve", file, "--json", "--threads", 1, *random.choice([[], ["--verify"]]))
+        solved = bench.run("solve", file, "--json", "--threads", 1, *random.choice([["--no-verify"], ["--verify"]]))
         complete = len(solved.answers) == 1 and ANSWER_KEYS <= set(solved.answer)
         bench.expect(complete and solved.proves(instance), f"{file} costs {instance.optimum}", solved)
         bench.expect_code([0], f"check {file}", "check", file, bench.put("answer.json", solved.stdout))

@@ -46,6 +46,7 @@ pub struct SubmitParameters {
     pub without: Option<String>,
     /// Search with costs rounded down to this many decimals. `auto` rounds only a file that does not fit as it is.
     pub round: Option<String>,
+    /// The default is `verify`.
     #[param(inline)]
     pub assurance: Option<Assurance>,
 }

@@ -40,14 +40,18 @@ pub struct Solving {
     #[arg(long, value_name = "ANSWER.json|PLAN")]
     pub start: Option<PathBuf>,
 
-    /// Check every step of the search as it goes
+    /// Check every step of the search as it goes. This is the default
     #[arg(long)]
-    pub verify: bool,
+    verify: bool,
+
+    /// Take the solver's word, which is somewhat faster
+    #[arg(long, env = "GRIDWISE_NO_VERIFY", value_parser = clap::builder::BoolishValueParser::new())]
+    no_verify: bool,
 }
 
 impl Solving {
     pub fn settings(&self) -> JobSettings {
-        let assurance = if self.verify { Assurance::Verify } else { Assurance::Plain };
+        let assurance = if self.no_verify && !self.verify { Assurance::Plain } else { Assurance::Verify };
         JobSettings {
             without: self.without.clone(),
             assurance,

@@ -18,8 +18,8 @@ impl Loaded {
     /// A failure names the line and the fault.
     pub fn parse(file: &[u8], settings: Settings) -> Result<Self, Failure> {
         if Synthetic::is_synthetic(file) {
-            if settings.assurance != steiner::Assurance::Plain {
-                return Err(Failure("a synthetic tree cannot be verified or certified".into()));
+            if settings.assurance == steiner::Assurance::Certify {
+                return Err(Failure("a synthetic tree cannot be certified".into()));
             }
             return Synthetic::parse(file).map(Self::Synthetic);
         }
@@ -33,6 +33,11 @@ impl Loaded {
             Self::Steiner(instance) => instance.clone(),
             Self::Synthetic(tree) => Arc::new(*tree),
         }
+    }
+
+    /// What will stand behind the answer. A synthetic tree has no steps to check.
+    pub fn assurance(&self, wanted: Assurance) -> Assurance {
+        if matches!(self, Self::Synthetic(_)) { Assurance::Plain } else { wanted }
     }
 
     pub fn name(&self) -> Option<&str> {

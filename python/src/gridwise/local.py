@@ -25,7 +25,7 @@ class Local:
     def run(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
         """Solves a SteinLib file."""
         options = options if self.threads is None else {**options, "threads": self.threads}
-        flags = [f"--{option.replace('_', '-')}={value}" for option, value in options.items()]
+        flags = [_flag(option, value) for option, value in options.items()]
         if self.resume:
             flags.append("--resume")
         with tempfile.TemporaryDirectory() as folder:
@@ -41,3 +41,9 @@ class Local:
         if not done.stdout:
             raise GridwiseError(f"{name}: {done.stderr.decode().strip() or f'exit code {done.returncode}'}")
         return parse_answer(done.stdout)
+
+
+def _flag(option: str, value: float | str) -> str:
+    if (option, value) == ("assurance", "plain"):
+        return "--no-verify"
+    return f"--{option.replace('_', '-')}={value}"

@@ -31,6 +31,7 @@ def solve(
     time_limit: float | None = None,
     gap: float | None = None,
     round: int | str | None = None,
+    verify: bool = True,
     resume: str | None = None,
     start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None = None,
 ) -> nx.Graph[Node]:
@@ -51,6 +52,8 @@ def solve(
     - `"optimal"`: no tree costs less.
     - `"optimal_rounded"`: that holds for the rounded weights. The true optimum is between the bound and the cost.
     - `"time_limit"`: the search stopped at `time_limit` (seconds) or `gap` (a share, such as 0.01).
+
+    A separate checker passes every step of the search, unless `verify` is false.
 
     `start` is a tree to start from, as a graph or as edges, and the result costs no more. It may be from an older
     graph: only its edges' ends are read, and those that are gone are replaced. `tree.graph["start"]` then counts
@@ -73,6 +76,7 @@ def solve(
     if round is None and not all(is_decimal(edge.weight) for edge in edges.values()):
         round = "auto"
     wanted: dict[str, float | str | None] = {"time_limit": time_limit, "gap": gap, "round": round}
+    wanted["assurance"] = None if verify else "plain"
     options = {key: option for key, option in wanted.items() if option is not None}
     name = "".join(letter if letter.isprintable() else " " for letter in str(graph.name or "graph")[:50])
     if resume is None:
@@ -81,6 +85,7 @@ def solve(
         raise ValueError("a resumed job keeps its own start")
     elif isinstance(on, Fleet):
         options.pop("round", None)
+        options.pop("assurance", None)
         answer = on.resume(resume, instance, options)
     else:
         raise ValueError("only a fleet's job can be resumed")

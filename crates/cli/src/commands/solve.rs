@@ -85,13 +85,11 @@ pub fn run(args: Args) -> Result<Exit> {
     let id = hash.to_hex()[..32].to_owned();
     let notes = maps::brief_notes(&input.bytes);
     let least = saves.cheapest.as_ref().and_then(|tree| input.loaded.unrounded_cost(tree));
-    let mut job =
-        Job { id, input, notes, least, started, saves, assurance: settings.assurance, is_done: false };
-    let mut answer =
-        job.solve(&args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|Failure(failure)| Answer {
-            failure: Some(failure),
-            ..job.answer(Status::Failed, Progress::default())
-        });
+    let assurance = input.loaded.assurance(settings.assurance);
+    let mut job = Job { id, input, notes, least, started, saves, assurance, is_done: false };
+    let mut answer = job
+        .solve(&args, &run, draft.as_ref(), &interrupted)
+        .unwrap_or_else(|failure| job.fail(failure, &run));
     if fall_back_on_start(&mut answer) {
         answer.edges = job.input.loaded.edges_of_start();
     }
@@ -214,6 +212,14 @@ impl Job {
                 Ok(Answer { lower_bound: None, ..self.answer(Status::Infeasible, Progress::default()) })
             }
         }
+    }
+
+    /// A failure costs the bounds. The best tree is checked against the file by itself, and still stands.
+    fn fail(&self, Failure(failure): Failure, run: &Run) -> Answer {
+        let answer = |best| self.answer(Status::Failed, Progress { best, ..Progress::default() });
+        let with_tree =
+            run.best_so_far().and_then(|best| self.with_tree(answer(Some(best.cost)), &best).ok());
+        Answer { failure: Some(failure), ..with_tree.unwrap_or_else(|| answer(None)) }
     }
 
     fn with_tree(&self, answer: Answer, best: &Solution) -> Result<Answer, Failure> {

@@ -38,7 +38,10 @@ impl Directory {
     pub fn read(&self, folder: &Folder) -> Result<(Header, Vec<u8>)> {
         let (header, checkpoint) = folder.read()?;
         ensure!(header.file == self.file, "it is of another file");
-        ensure!(header.settings == self.settings, "it had other settings, such as --verify or --certificate");
+        ensure!(
+            header.settings == self.settings,
+            "it had other settings, such as --no-verify or --certificate"
+        );
         ensure!(header.build == self.build()?, "another build of gridwise saved it");
         Ok((header, checkpoint))
     }

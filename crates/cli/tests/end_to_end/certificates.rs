@@ -48,10 +48,25 @@ fn a_certificate_proves_its_answer_and_no_other() {
 }
 
 #[test]
-fn reductions_without_a_witness_are_counted_aloud() {
+fn answers_are_verified_unless_that_is_declined() {
+    let fleet = Fleet::of("a");
+    fleet.desk.write("job.stp", hypercube(4));
+    for (flag, assurance) in [("", "verify"), ("--verify", "verify"), ("--no-verify", "plain")] {
+        let alone = fleet.desk.run(&format!("solve job.stp --json {flag}"));
+        for ran in [alone, fleet.ask(&format!("submit job.stp --wait {flag}"))] {
+            assert_eq!(ran.exits(0).answer()["assurance"], assurance, "{flag}");
+        }
+    }
+    let (_, reply) = fleet.http(0, "POST /v1/jobs", hypercube(3).as_bytes());
+    assert!(reply.contains(r#""assurance":"verify""#), "{reply}");
+}
+
+#[test]
+fn every_reduction_of_a_map_has_a_witness() {
     let desk = Desk::new();
     desk.run("generate --towns 20 --junctions 3000 -o map.stp").exits(0);
-    desk.run("solve map.stp --verify --threads 1 --without subsets").complains(0, "for want of a witness");
+    let solved = desk.run("solve map.stp --threads 1 --without subsets").exits(0);
+    assert!(!solved.stderr.contains("for want of a witness"), "{}", solved.stderr);
 }
 
 #[test]

@@ -150,8 +150,8 @@ fn save_a_certified_search(desk: &Desk) {
 #[test]
 fn unchecked_work_never_counts_as_verified() {
     let desk = desk_with(&hypercube(10));
-    solve(&desk, "--time-limit 0").exits(3);
-    for flag in ["--verify", "--certificate proof"] {
+    solve(&desk, "--no-verify --time-limit 0").exits(3);
+    for flag in ["", "--certificate proof"] {
         let checked = solve(&desk, &format!("{flag} --resume --time-limit 0"));
         assert!(checked.complains(3, "other settings").stderr.contains("starting afresh"));
     }

@@ -8,8 +8,8 @@ use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded};
 use crate::memory::{MIB, Room, mebibytes};
 use api::{
-    Answer, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters, Upload,
-    job_name,
+    Answer, Assurance, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters,
+    Upload, job_name,
 };
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_ENCODING};
@@ -46,7 +46,7 @@ pub async fn submit(
         encoding => encoding.is_some(),
     };
     let without = parameters.without.iter().flat_map(|names| names.split_terminator(',')).map(str::to_owned);
-    let assurance = parameters.assurance.unwrap_or_default();
+    let assurance = parameters.assurance.unwrap_or(Assurance::Verify);
     let round = parameters.round.clone();
     let mut settings = JobSettings { without: without.collect(), assurance, round, ..JobSettings::default() };
     settings.without.sort();
@@ -77,6 +77,7 @@ pub async fn submit(
         let notes = maps::brief_notes(&library.unpack(&file, 1)?.0);
         options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
         options.settings = JobSettings {
+            assurance: loaded.assurance(assurance),
             units: loaded.units(),
             rounded_to: loaded.rounded_to(),
             start: loaded.start(),

@@ -34,5 +34,7 @@ pub(crate) fn problem_of(graph: &Graph) -> Problem {
 }
 
 fn failure(why: Rejection) -> Failure {
-    Failure(format!("the checker rejected the solver's work: {why}"))
+    Failure(format!(
+        "the checker rejected the solver's work, which is a bug (--no-verify goes without the check): {why}"
+    ))
 }
