@@ -4,8 +4,8 @@ use super::walks::Walker;
 use crate::graph::Vertex;
 use proof::format::Ends;
 use proof::reduce::Graph;
+use rustc_hash::FxHashSet;
 use search::Cost;
-use std::collections::HashSet;
 
 /// Returns the side and the path of a [`proof::format::Step::Contract`]. If there are none, the checker says so.
 pub(super) fn find(graph: &Graph, walker: &mut Walker, edge: Ends) -> (Vec<Vertex>, Vec<Vertex>) {
@@ -30,20 +30,21 @@ pub(super) fn find(graph: &Graph, walker: &mut Walker, edge: Ends) -> (Vec<Verte
     (side, path)
 }
 
-/// Grows from both ends in turn, along the other edges below `limit`, until one can grow no more.
+/// Grows from both ends, along the other edges below `limit`, until one can grow no more. Both read about as many
+/// edges, so a hub's are read only if the other side has as many.
 fn smaller_side(graph: &Graph, edge: Ends, limit: Cost) -> (usize, Vec<Vertex>) {
     let mut sides = edge.map(|end| vec![end]);
-    let mut seen = HashSet::from(edge);
-    let mut grown = 0;
+    let mut seen = FxHashSet::from_iter(edge);
+    let (mut grown, mut read) = ([0; 2], [0; 2]);
     loop {
-        for (end, side) in sides.iter_mut().enumerate() {
-            let cheap = graph.links(side[grown]).iter().filter(|&&(_, cost)| cost < limit);
-            side.extend(cheap.map(|&(next, _)| next).filter(|&next| seen.insert(next)));
-            if side.len() == grown + 1 {
-                side.sort_unstable();
-                return (end, std::mem::take(side));
-            }
+        let links = [0, 1].map(|end| graph.links(sides[end][grown[end]]));
+        let end = usize::from(read[1] + links[1].len() < read[0] + links[0].len());
+        let (side, cheap) = (&mut sides[end], links[end].iter().filter(|&&(_, cost)| cost < limit));
+        side.extend(cheap.map(|&(next, _)| next).filter(|&next| seen.insert(next)));
+        (grown[end], read[end]) = (grown[end] + 1, read[end] + links[end].len());
+        if side.len() == grown[end] {
+            side.sort_unstable();
+            return (end, std::mem::take(side));
         }
-        grown += 1;
     }
 }

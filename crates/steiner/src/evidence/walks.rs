@@ -99,13 +99,15 @@ impl Walker {
     }
 
     /// A walk between the edge's ends whose stretches cost no more than the edge. Only a tie between terminals needs it.
-    pub fn way_round(&mut self, graph: &Graph, edge: Ends) -> Option<Vec<Vertex>> {
+    pub fn way_round(&mut self, graph: &Graph, mut edge: Ends) -> Option<Vec<Vertex>> {
         let limit = graph.cost(edge)?;
+        // A hub is quickly found, and slowly left.
+        edge.sort_unstable_by_key(|&end| graph.links(end).len());
         // Each stop, with the way to it and the number of the stop before.
         let mut stops = vec![(vec![edge[0]], 0)];
         let (mut pending, mut seen) = (VecDeque::from([(edge[0], 0)]), HashSet::from([edge[0]]));
         while let Some((centre, mut stop)) = pending.pop_front() {
-            let ball = self.ball(graph, centre, Some(edge), limit, |_| true);
+            let ball = self.ball(graph, centre, Some(edge), limit, |reached| reached.vertex != edge[1]);
             if let Some(place) = ball.place_of(edge[1]) {
                 let mut walk = ball.way_back(place);
                 while stop > 0 {
