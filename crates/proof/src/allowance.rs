@@ -110,7 +110,7 @@ fn for_moves(moves: &[Move]) -> u64 {
             Move::Assume(_) => depth += 1,
             Move::Retract => depth = depth.saturating_sub(1),
             Move::Bound(dual) => {
-                bytes += BYTES_PER_PASS * (1 + dual.lemmas.len() as u64) + depth / LEVELS_PER_BYTE
+                bytes += BYTES_PER_PASS * (1 + dual.inequalities.len() as u64) + depth / LEVELS_PER_BYTE
             }
             Move::Parents(_) | Move::Cover(_) | Move::Narrow | Move::Multipliers(_) => {
                 bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE

@@ -282,16 +282,16 @@ pub struct Dual {
     pub balances: Vec<(Vertex, u64)>,
     /// Prices on an arc's being used while its tail is entered by no other edge, which never happens.
     pub feeds: Vec<(Ends, u64)>,
-    /// These join the lemmas of the node and its ancestors.
+    /// These join the inequalities of the node and its ancestors.
     #[serde(with = "items")]
-    pub lemmas: Vec<Lemma>,
+    pub inequalities: Vec<Inequality>,
     /// Prices on any of those, each named by how many come after it.
-    pub lemma_prices: Vec<(u32, u64)>,
+    pub prices: Vec<(u32, u64)>,
 }
 
 /// An inequality on the arcs of the tree, each of which is named by its tail and its head.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lemma {
+pub enum Inequality {
     /// The way from the root to the sink has one of these.
     Cut { sink: Vertex, arcs: Vec<Ends> },
     /// These terms add up to at least what half the sum of the premises allows.
@@ -304,7 +304,7 @@ pub enum Lemma {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Premise {
-    /// The lemma that has this many after it so far.
+    /// The inequality that has this many after it so far.
     Earlier(u32),
     /// At most one arc enters the vertex.
     Single(Vertex),

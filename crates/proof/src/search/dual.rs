@@ -5,7 +5,7 @@
 //! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
 //! all give bounds of this form.
 
-use super::lemmas::{Inequality, View};
+use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};
 use super::{Problem, Scaled};
 use crate::format::{Dual, Layer, Table};
@@ -31,7 +31,7 @@ pub(super) fn apply(
     node: &mut Node,
     dual: &Dual,
     is_leaf: &[bool],
-    proved: &mut Vec<Inequality>,
+    proved: &mut Vec<Proved>,
     target: Cost,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
@@ -58,7 +58,7 @@ impl Prices {
         node: &Node,
         entries: &Entries,
         dual: &Dual,
-        proved: &mut Vec<Inequality>,
+        proved: &mut Vec<Proved>,
     ) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
@@ -87,8 +87,8 @@ impl Prices {
                 others.for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(price));
             }
         }
-        if !dual.lemmas.is_empty() || !dual.lemma_prices.is_empty() {
-            prices.charge_lemmas(&View::new(problem, node, entries, dual.root), dual, proved)?;
+        if !dual.inequalities.is_empty() || !dual.prices.is_empty() {
+            prices.charge_inequalities(&View::new(problem, node, entries, dual.root), dual, proved)?;
         }
         let mut tolls = vec![0; vertex_count];
         for &(vertex, toll) in &dual.tolls {
@@ -164,14 +164,15 @@ impl Prices {
         Ok(())
     }
 
-    fn charge_lemmas(&mut self, view: &View, dual: &Dual, proved: &mut Vec<Inequality>) -> Checked {
-        for lemma in &dual.lemmas {
-            proved.push(view.prove(lemma, proved)?);
+    fn charge_inequalities(&mut self, view: &View, dual: &Dual, proved: &mut Vec<Proved>) -> Checked {
+        for inequality in &dual.inequalities {
+            proved.push(view.prove(inequality, proved)?);
         }
-        for &(back, price) in &dual.lemma_prices {
-            let (lemma, times) = (view.earlier(proved, back)?, |n| Scaled::from(price) * Scaled::from(n));
-            self.bound += times(lemma.least);
-            lemma.terms(view).for_each(|(arc, coefficient)| self.reduced[arc] -= times(coefficient));
+        for &(back, price) in &dual.prices {
+            let (inequality, times) =
+                (view.earlier(proved, back)?, |n| Scaled::from(price) * Scaled::from(n));
+            self.bound += times(inequality.least);
+            inequality.terms(view).for_each(|(arc, coefficient)| self.reduced[arc] -= times(coefficient));
         }
         Ok(())
     }

@@ -8,8 +8,8 @@ mod cover;
 mod coverage;
 mod detours;
 mod dual;
+mod inequalities;
 mod known;
-mod lemmas;
 mod node;
 mod parents;
 mod residual;
@@ -22,8 +22,8 @@ use crate::leaves;
 use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Rejection, Vertex};
+use inequalities::Proved;
 use known::Known;
-use lemmas::Inequality;
 use node::{Node, Packed};
 use residual::Residual;
 use std::sync::{Arc, OnceLock};
@@ -110,8 +110,8 @@ pub struct Search {
     known: Known,
     /// For each vertex, whether it is a terminal with one edge in the tree. Empty until one is.
     is_leaf: Vec<bool>,
-    /// The lemmas of the current node and its ancestors.
-    proved: Vec<Inequality>,
+    /// The inequalities of the current node and its ancestors.
+    proved: Vec<Proved>,
     /// Of the last cover that was stated.
     residual: Option<Residual>,
 }
@@ -122,7 +122,7 @@ struct Frame {
     first_fact: usize,
     /// What is known before them.
     checkpoint: usize,
-    first_lemma: usize,
+    first_inequality: usize,
     /// The tree costs at least this if it is here.
     bound: Cost,
     /// What is left of the graph, if the node has had a dual.
@@ -236,7 +236,7 @@ impl Search {
         let child = Frame {
             first_fact,
             checkpoint,
-            first_lemma: self.proved.len(),
+            first_inequality: self.proved.len(),
             bound: self.current.bound,
             node: None,
         };
@@ -251,7 +251,7 @@ impl Search {
         let child = std::mem::replace(&mut self.current, parent);
         let assumption = self.facts[child.first_fact];
         self.facts.truncate(child.first_fact);
-        self.proved.truncate(child.first_lemma);
+        self.proved.truncate(child.first_inequality);
         self.known.undo(child.checkpoint);
         self.residual.iter_mut().for_each(|residual| residual.return_to(self.above.len()));
         if child.bound >= self.target && !self.is_refuted() {

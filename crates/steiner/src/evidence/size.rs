@@ -1,6 +1,6 @@
 //! About how many numbers the parts of a proof hold.
 
-use proof::format::{Argument, Lemma, Method, Move, Region, Step};
+use proof::format::{Argument, Inequality, Method, Move, Region, Step};
 
 const NUMBERS_PER_STEP: usize = 8;
 
@@ -16,12 +16,12 @@ pub(super) fn numbers(next: &Move) -> usize {
     };
     let in_layers: usize =
         dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
-    let of_lemma = |lemma: &Lemma| match lemma {
-        Lemma::Cut { arcs, .. } => 2 * arcs.len(),
-        Lemma::Half { premises, terms } => premises.len() + 3 * terms.len(),
+    let of_inequality = |inequality: &Inequality| match inequality {
+        Inequality::Cut { arcs, .. } => 2 * arcs.len(),
+        Inequality::Half { premises, terms } => premises.len() + 3 * terms.len(),
     };
-    let in_lemmas = dual.lemmas.iter().map(of_lemma).sum::<usize>() + 2 * dual.lemma_prices.len();
-    1 + in_layers + in_lemmas + dual.table.potentials.len() + 2 * dual.tolls.len()
+    let in_inequalities = dual.inequalities.iter().map(of_inequality).sum::<usize>() + 2 * dual.prices.len();
+    1 + in_layers + in_inequalities + dual.table.potentials.len() + 2 * dual.tolls.len()
 }
 
 pub(super) fn numbers_of_step(step: &Step) -> usize {

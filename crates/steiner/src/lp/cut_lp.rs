@@ -3,7 +3,7 @@
 use super::digraph::Digraph;
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
-use super::lemmas::Lemmas;
+use super::inequalities::Inequalities;
 use super::row::{Kind, Row, reduced_costs, violated_at_vertices};
 use super::witness::witness;
 use super::{ascent, separate, tour, zero_half};
@@ -53,7 +53,7 @@ pub struct CutLp {
     /// before the bound does.
     pub saddle_value: f64,
     steps: Steps,
-    lemmas: Lemmas,
+    inequalities: Inequalities,
     feeds: bool,
     creep: f64,
     random: Pcg64Mcg,
@@ -77,7 +77,7 @@ impl CutLp {
             shortfall: 1.0,
             saddle_value: 0.0,
             steps,
-            lemmas: Lemmas::default(),
+            inequalities: Inequalities::default(),
             feeds,
             creep,
             random,
@@ -139,7 +139,7 @@ impl CutLp {
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
             notes.dual(|| {
                 let mut witness = witness(graph, &self.digraph, &self.rows, &dual);
-                self.lemmas.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
+                self.inequalities.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
                 witness
             });
         }

@@ -9,7 +9,7 @@ mod differences;
 pub mod digraph;
 mod exact_dual;
 mod gradient;
-mod lemmas;
+mod inequalities;
 mod matrix;
 pub(crate) mod row;
 mod separate;

@@ -4,43 +4,47 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use super::witness::ends_of;
 use crate::graph::Graph;
-use proof::format::{Dual, Lemma, Premise};
+use proof::format::{Dual, Inequality, Premise};
 use rustc_hash::FxHashMap;
 
 /// The rows that the checker has been told on the way to a node.
 #[derive(Clone, Default)]
-pub(super) struct Lemmas {
+pub(super) struct Inequalities {
     /// By their names.
     places: FxHashMap<u64, u32>,
     count: u32,
 }
 
-impl Lemmas {
+impl Inequalities {
     /// Adds the rounded rows' prices to the dual, which must then be noted.
     pub fn price(&mut self, graph: &Graph, digraph: &Digraph, rows: &[Row], prices: &[u64], dual: &mut Dual) {
         let priced = rows.iter().zip(prices).filter(|&(row, &price)| price > 0 && !row.parts().is_empty());
-        let told: Vec<_> =
-            priced.map(|(row, &price)| (self.tell(graph, digraph, row, &mut dual.lemmas), price)).collect();
-        dual.lemma_prices = told.into_iter().map(|(place, price)| (self.after(place), price)).collect();
+        let told: Vec<_> = priced
+            .map(|(row, &price)| (self.tell(graph, digraph, row, &mut dual.inequalities), price))
+            .collect();
+        dual.prices = told.into_iter().map(|(place, price)| (self.after(place), price)).collect();
     }
 
     fn after(&self, place: u32) -> u32 {
         self.count - 1 - place
     }
 
-    fn tell(&mut self, graph: &Graph, digraph: &Digraph, row: &Row, new: &mut Vec<Lemma>) -> u32 {
+    fn tell(&mut self, graph: &Graph, digraph: &Digraph, row: &Row, new: &mut Vec<Inequality>) -> u32 {
         if let Some(&place) = self.places.get(&row.name) {
             return place;
         }
         let is_alive = |arc: &&Arc| digraph.alive[**arc as usize];
-        let lemma = if let Kind::Cut(sink) = row.kind {
-            Lemma::Cut {
+        let inequality = if let Kind::Cut(sink) = row.kind {
+            Inequality::Cut {
                 sink,
                 arcs: row.plus().iter().filter(is_alive).map(|&arc| ends_of(graph, arc)).collect(),
             }
         } else {
-            let is_lemma = |part: &&Row| matches!(part.kind, Kind::Cut(_) | Kind::Rounded(_));
-            row.parts().iter().filter(is_lemma).for_each(|part| _ = self.tell(graph, digraph, part, new));
+            let is_inequality = |part: &&Row| matches!(part.kind, Kind::Cut(_) | Kind::Rounded(_));
+            row.parts()
+                .iter()
+                .filter(is_inequality)
+                .for_each(|part| _ = self.tell(graph, digraph, part, new));
             let premise = |part: &Row| match part.kind {
                 Kind::Cut(_) | Kind::Rounded(_) => Premise::Earlier(self.after(self.places[&part.name])),
                 Kind::Balance(vertex) => Premise::Balance(vertex),
@@ -51,9 +55,9 @@ impl Lemmas {
                 let runs = arcs.chunk_by(Arc::eq).filter(move |run| is_alive(&&run[0]));
                 runs.map(move |run| (ends_of(graph, run[0]), sign * run.len() as i16))
             });
-            Lemma::Half { premises: row.parts().iter().map(premise).collect(), terms: terms.collect() }
+            Inequality::Half { premises: row.parts().iter().map(premise).collect(), terms: terms.collect() }
         };
-        new.push(lemma);
+        new.push(inequality);
         self.places.insert(row.name, self.count);
         self.count += 1;
         self.count - 1

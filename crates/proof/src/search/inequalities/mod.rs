@@ -1,6 +1,6 @@
 //! Inequalities on the tree's arcs: cuts, and halves of sums of others, rounded up (Chvátal 1973).
 //!
-//! A lemma states its own coefficients, and the checker finds the right-hand side that they can have. So it
+//! An inequality states its own coefficients, and the checker finds the right-hand side that they can have. So it
 //! takes no more memory here than in the certificate, and nothing is said of how it was rounded.
 
 #[cfg(test)]
@@ -8,7 +8,7 @@ mod tests;
 
 use super::Problem;
 use super::node::{Entries, Node};
-use crate::format::{Ends, Lemma, Premise};
+use crate::format::{Ends, Inequality, Premise};
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Vertex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,14 +17,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const MOST: i64 = 1 << 20;
 
 /// The coefficients of the tree's arcs add up to at least `least`, when it is directed away from `root`.
-pub(super) struct Inequality {
+pub(super) struct Proved {
     root: Vertex,
     /// By the problem's own arcs, which outlast a node's.
     terms: Vec<(u32, i16)>,
     pub least: i64,
 }
 
-impl Inequality {
+impl Proved {
     /// The open arcs and their coefficients.
     pub fn terms(&self, view: &View) -> impl Iterator<Item = (usize, i64)> {
         let open = |&(arc, coefficient): &(u32, i16)| Some((view.open[arc as usize]?, coefficient.into()));
@@ -52,27 +52,27 @@ impl<'a> View<'a> {
     }
 
     /// The one that has `back` others after it.
-    pub fn earlier<'b>(&self, proved: &'b [Inequality], back: u32) -> Checked<&'b Inequality> {
+    pub fn earlier<'b>(&self, proved: &'b [Proved], back: u32) -> Checked<&'b Proved> {
         let found = proved.iter().nth_back(back as usize).filter(|found| found.root == self.root);
-        found.ok_or_else(|| rejection!("no such lemma has this root"))
+        found.ok_or_else(|| rejection!("no such inequality has this root"))
     }
 
-    pub fn prove(&self, lemma: &Lemma, proved: &[Inequality]) -> Checked<Inequality> {
+    pub fn prove(&self, inequality: &Inequality, proved: &[Proved]) -> Checked<Proved> {
         let open = |&(ends, coefficient): &(Ends, i16)| Some((self.node.open_arc(ends)?, coefficient));
         let (terms, least): (FxHashMap<usize, i16>, _);
-        match lemma {
-            Lemma::Cut { sink, arcs } => {
+        match inequality {
+            Inequality::Cut { sink, arcs } => {
                 terms = arcs.iter().filter_map(|&ends| open(&(ends, 1))).collect();
                 least = self.check_cut(*sink, &terms).map(|()| 1)?;
             }
-            Lemma::Half { premises, terms: stated } => {
+            Inequality::Half { premises, terms: stated } => {
                 terms = stated.iter().filter_map(open).collect();
                 least = self.least_of_half(premises, &terms, proved)?;
             }
         }
-        ensure!(least >= -MOST, "a lemma says too little");
+        ensure!(least >= -MOST, "an inequality says too little");
         let terms = terms.into_iter().map(|(arc, coefficient)| (self.node.place_of(arc) as u32, coefficient));
-        Ok(Inequality { root: self.root, terms: terms.collect(), least: least.min(MOST) })
+        Ok(Proved { root: self.root, terms: terms.collect(), least: least.min(MOST) })
     }
 
     /// The tree's path to the sink must use one of the arcs.
@@ -91,7 +91,7 @@ impl<'a> View<'a> {
         &self,
         premises: &[Premise],
         terms: &FxHashMap<usize, i16>,
-        proved: &[Inequality],
+        proved: &[Proved],
     ) -> Checked<i64> {
         // By how much the sum's coefficients exceed twice the stated ones.
         let mut excess: FxHashMap<usize, i64> =
@@ -106,12 +106,7 @@ impl<'a> View<'a> {
     }
 
     /// Lists the premise's open arcs, and returns its right-hand side.
-    fn expand(
-        &self,
-        premise: Premise,
-        proved: &[Inequality],
-        mut add: impl FnMut(usize, i64),
-    ) -> Checked<i64> {
+    fn expand(&self, premise: Premise, proved: &[Proved], mut add: impl FnMut(usize, i64)) -> Checked<i64> {
         let is_terminal = |vertex: Vertex| self.problem.is_terminal.get(vertex as usize).copied();
         match premise {
             Premise::Earlier(back) => {

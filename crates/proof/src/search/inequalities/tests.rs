@@ -1,6 +1,6 @@
-//! Blindly drawn lemmas and prices, against every tree of a tiny graph.
+//! Blindly drawn inequalities and prices, against every tree of a tiny graph.
 
-use crate::format::{Dual, Ends, Lemma, Literal, Move, Premise};
+use crate::format::{Dual, Ends, Inequality, Literal, Move, Premise};
 use crate::search::{Problem, Search};
 use crate::{Cost, Vertex};
 use rand::seq::IndexedRandom;
@@ -26,13 +26,13 @@ fn directed(problem: &Problem, chosen: u32, root: Vertex) -> Option<Vec<usize>> 
     (spans && arcs.len() == chosen.count_ones() as usize && reached.iter().all(is_needed)).then_some(arcs)
 }
 
-fn lemma(arcs: &[Ends], random: &mut Random) -> Lemma {
+fn inequality(arcs: &[Ends], random: &mut Random) -> Inequality {
     if random.random() {
         let (sink, inside) =
             (random.random_range(0..VERTICES), random.random::<u32>() & random.random::<u32>());
         let enters = |ends: &&Ends| ends.map(|end| (inside | 1 << sink) >> end & 1) == [0, 1];
         let arcs = arcs.iter().filter(enters).filter(|_| random.random_ratio(19, 20)).copied().collect();
-        return Lemma::Cut { sink, arcs };
+        return Inequality::Cut { sink, arcs };
     }
     let premise = |random: &mut Random| match random.random_range(0..6) {
         0 => Premise::Single(random.random_range(0..VERTICES)),
@@ -43,7 +43,7 @@ fn lemma(arcs: &[Ends], random: &mut Random) -> Lemma {
     let premises = (0..random.random_range(1..5)).map(|_| premise(random)).collect();
     let coefficients = [[0, 0, 1, 1], [0, 0, 0, 1], [-1, 0, 0, 1], [0, 1, 1, 2]].choose(random).unwrap();
     let terms = arcs.iter().map(|&ends| (ends, *coefficients.choose(random).unwrap())).collect();
-    Lemma::Half { premises, terms }
+    Inequality::Half { premises, terms }
 }
 
 /// Returns how many halves passed that some tree meets exactly.
@@ -61,14 +61,13 @@ fn attack(seed: u64) -> usize {
     let (mut code, mut tight) = (Vec::<Literal>::new(), 0);
     for _ in 0..100 {
         let literal = Literal { vertex: random.random_range(TERMINALS..VERTICES), inside: random.random() };
-        let (root, lemmas) = (random.random_ratio(1, 8).into(), vec![lemma(&arcs, random)]);
-        let is_half = matches!(lemmas[0], Lemma::Half { .. });
-        let lemma_prices =
-            (0..random.random_range(0..3)).map(|back| (back, random.random_range(1..4))).collect();
+        let (root, inequalities) = (random.random_ratio(1, 8).into(), vec![inequality(&arcs, random)]);
+        let is_half = matches!(inequalities[0], Inequality::Half { .. });
+        let prices = (0..random.random_range(0..3)).map(|back| (back, random.random_range(1..4))).collect();
         let next = match random.random_range(0..12) {
             0 => Move::Assume(literal),
             1 | 2 => Move::Retract,
-            _ => Move::Bound(Dual { root, scale: 1, lemmas, lemma_prices, ..Dual::default() }.into()),
+            _ => Move::Bound(Dual { root, scale: 1, inequalities, prices, ..Dual::default() }.into()),
         };
         let before = search.proved.len();
         match (search.make(&next), &next) {
@@ -95,7 +94,7 @@ fn attack(seed: u64) -> usize {
 }
 
 #[test]
-fn every_lemma_that_passes_holds_for_every_tree() {
-    let tight: usize = (0..5_000).map(attack).sum();
-    assert!(tight > 10_000, "only {tight}");
+fn every_inequality_that_passes_holds_for_every_tree() {
+    let tight: usize = (0..20_000).map(attack).sum();
+    assert!(tight > 20_000, "only {tight}");
 }
