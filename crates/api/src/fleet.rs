@@ -46,6 +46,9 @@ pub struct Member {
     /// It stays with the peer's disk, whatever the address.
     pub identity: String,
     pub address: String,
+    /// The same host, with the port of its API. Null while a peer of the previous version is in the fleet.
+    #[serde(default)]
+    pub api: Option<String>,
     pub alive: bool,
     pub threads: u16,
     pub busy: u16,

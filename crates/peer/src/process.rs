@@ -94,7 +94,7 @@ pub fn run(options: Options) -> Result<()> {
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
 
-    let config = config(&options, me, &memory);
+    let config = config(&options, me, &memory, server.address()?.port());
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
     let booted = Instant::now();
     let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
@@ -190,13 +190,14 @@ fn runtime() -> std::io::Result<Runtime> {
         .build()
 }
 
-fn config(options: &Options, me: PeerId, memory: &Memory) -> Config {
+fn config(options: &Options, me: PeerId, memory: &Memory, api_port: u16) -> Config {
     Config {
         me,
         incarnation: rand::random(),
         sites: options.fleet.sites.len() as u8,
         threads: options.threads,
         memory: memory.for_jobs(),
+        api_port: Some(api_port),
         join: options.join.iter().filter_map(|address| address.parse().ok()).collect(),
         timing: Timing::default(),
         version: options.version,

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::{counter::ConstCounter, family::Family};
 use prometheus_client::registry::Registry;
 use protocol::{KeepersView, Reply, Request};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 /// This peer's view of the fleet, some seconds old
@@ -24,6 +25,7 @@ pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
             site.peers.push(Member {
                 identity: format!("{:?}", member.identity),
                 address,
+                api: member.api_port.map(|port| SocketAddr::new(member.peer.address.ip(), port).to_string()),
                 alive: member.alive,
                 threads: member.threads,
                 busy: member.busy,

@@ -160,4 +160,5 @@ pub struct MemberView {
     pub threads: u16,
     pub busy: u16,
     pub memory: crate::Mib,
+    pub api_port: Option<u16>,
 }

@@ -16,6 +16,8 @@ pub struct Config {
     pub threads: usize,
     /// What jobs may take. It is never 0.
     pub memory: Mib,
+    /// Where it serves clients, so that those of a dead peer can be sent here.
+    pub api_port: Option<u16>,
     /// Any peers to contact. They may be dead, or this peer itself.
     pub join: Vec<SocketAddr>,
     pub timing: Timing,

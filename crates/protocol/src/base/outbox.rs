@@ -282,6 +282,7 @@ impl Outbox {
                 sites: 3,
                 threads: 1,
                 memory: 4096,
+                api_port: None,
                 join: Vec::new(),
                 timing,
                 version: crate::VERSION,

@@ -38,7 +38,7 @@ pub(crate) fn decode<T: DeserializeOwned>(newest: Version, bytes: &[u8]) -> Opti
 
 /// A field that came with version `FIRST`. It is lost on its way through an older peer or disk, so it must be
 /// something that the fleet can do without. Outside messages and records, as in a digest, `None` takes no bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Since<const FIRST: Version, T>(pub Option<T>);
 
 impl<const FIRST: Version, T: Serialize> Serialize for Since<FIRST, T> {
@@ -69,9 +69,9 @@ mod tests {
     #[test]
     fn a_new_field_is_absent_from_the_previous_version_and_from_digests() {
         let (full, bare): (New, New) = ((1, Since(Some(2)), 3), (1, Since(None), 3));
-        assert_eq!(decode(VERSION, &encode(VERSION, &full)), Some(full.clone()));
+        assert_eq!(decode(VERSION, &encode(VERSION, &full)), Some(full));
         assert_eq!(decode::<Old>(PREVIOUS_VERSION, &encode(PREVIOUS_VERSION, &full)), Some((1, 3)));
-        assert_eq!(decode(VERSION, &encode(PREVIOUS_VERSION, &(1u8, 3u8))), Some(bare.clone()));
+        assert_eq!(decode(VERSION, &encode(PREVIOUS_VERSION, &(1u8, 3u8))), Some(bare));
         assert_eq!(codec::encode(&bare), codec::encode(&(1u8, 3u8)));
         assert_eq!(decode::<New>(PREVIOUS_VERSION, &encode(VERSION, &full)), None);
         assert_eq!(decode::<Old>(VERSION, &encode(PREVIOUS_VERSION - 1, &full)), None);

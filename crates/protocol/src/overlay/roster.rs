@@ -10,6 +10,7 @@ use crate::base::record::seal;
 use crate::base::tuning::{
     CLOCK_OFFSET, FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS, ROSTER_NEWS_REPEATS,
 };
+use crate::base::version::Since;
 use crate::{
     Identity, Incarnation, Key, MemberView, Mib, PREVIOUS_VERSION, PeerId, Process, Site, Time, Version,
 };
@@ -28,6 +29,7 @@ pub struct Member {
     is_unfit: bool,
     memory: Mib,
     version: Version,
+    api_port: Since<9, u16>,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
     /// What this peer last told its own children, and how often it will yet repeat that.
@@ -87,6 +89,7 @@ impl Roster {
             busy: 0,
             is_unfit: false,
             memory: 0,
+            api_port: Since(None),
             version: PREVIOUS_VERSION,
         };
         let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config().sites);
@@ -136,6 +139,7 @@ impl Roster {
             busy,
             is_unfit: self.is_unfit,
             memory: out.config().memory,
+            api_port: Since(out.config().api_port),
             version: out.config().version,
         };
         self.update([Member::new(entry, out.now())].into_iter(), Sender::Other, out);
@@ -277,7 +281,7 @@ impl Roster {
         let view = |member: &Member| {
             let alive = is_alive(member);
             let Member { peer, identity, threads, busy, memory, version, .. } = *member;
-            MemberView { peer, identity, alive, threads, busy, memory, version }
+            MemberView { peer, identity, alive, threads, busy, memory, version, api_port: member.api_port.0 }
         };
         (0..out.config().sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
@@ -292,12 +296,19 @@ pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::
 }
 
 impl Member {
-    fn new(
-        RosterEntry {
-            peer, identity, incarnation, is_alive, threads, busy, is_unfit, memory, version, ..
-        }: RosterEntry,
-        heard: Time,
-    ) -> Self {
+    fn new(entry: RosterEntry, heard: Time) -> Self {
+        let RosterEntry {
+            peer,
+            identity,
+            incarnation,
+            is_alive,
+            threads,
+            busy,
+            is_unfit,
+            memory,
+            version,
+            ..
+        } = entry;
         let (rank, is_vouched_for, was_alive, repeats_left) = (peer.rank(), is_alive, false, 0);
         Self {
             peer,
@@ -310,6 +321,7 @@ impl Member {
             is_unfit,
             memory,
             version,
+            api_port: entry.api_port,
             is_vouched_for,
             was_alive,
             repeats_left,
@@ -337,7 +349,7 @@ impl Member {
         self.identity = told.identity;
         (self.incarnation, self.heard, self.threads, self.busy) =
             (told.incarnation, told.heard, told.threads, told.busy);
-        (self.memory, self.version) = (told.memory, told.version);
+        (self.memory, self.version, self.api_port) = (told.memory, told.version, told.api_port);
         has_arrived
     }
 
@@ -367,9 +379,22 @@ impl Member {
     }
 
     pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
-        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, version, .. } = *self;
+        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, version, api_port, .. } =
+            *self;
         let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
-        RosterEntry { peer, identity, incarnation, age, is_alive, threads, busy, is_unfit, memory, version }
+        RosterEntry {
+            peer,
+            identity,
+            incarnation,
+            age,
+            is_alive,
+            threads,
+            busy,
+            is_unfit,
+            memory,
+            version,
+            api_port,
+        }
     }
 }
 
@@ -392,6 +417,7 @@ mod tests {
             busy: 0,
             is_unfit: false,
             memory: 1,
+            api_port: Since(None),
             version: PREVIOUS_VERSION,
         };
         roster.merge(&[entry], sender, out);

@@ -30,6 +30,7 @@ impl World {
             sites: self.physics.sites,
             threads: machine.threads,
             memory: machine.memory,
+            api_port: Some(7401),
             join,
             timing: self.physics.timing,
             version: self.physics.version_of(incarnation),
