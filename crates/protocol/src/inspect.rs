@@ -80,6 +80,7 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
         }
         Body::NothingToGive => "nothing to give".into(),
         Body::RollCall(_) => "roll call".into(),
+        Body::Racing(..) => "racing".into(),
         _ => return None,
     })
 }
@@ -90,7 +91,13 @@ fn mark(Mark { cost, end, .. }: Mark) -> String {
 }
 
 fn summary(summary: &Summary) -> String {
-    let has = [(summary.has_file, "file"), (summary.plan.is_some(), "plan"), (summary.settled, "settled")];
+    let draft = summary.plan.map(|offer| offer.is_draft());
+    let has = [
+        (summary.has_file, "file"),
+        (draft == Some(true), "draft"),
+        (draft == Some(false), "plan"),
+        (summary.settled, "settled"),
+    ];
     let has = has.into_iter().filter(|&(has, _)| has).map(|(_, what)| what.to_string());
     has.chain(summary.ended.map(mark)).collect::<Vec<_>>().join(", ")
 }

@@ -40,7 +40,7 @@ pub use base::load::{Load, LoadResult, Loader};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use base::record::{Key, OtherFormat, check_format};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
-pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task};
+pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Warm};
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Timing};
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
 pub use conversion::convert;

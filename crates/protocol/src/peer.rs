@@ -340,6 +340,7 @@ impl Peer {
             | Body::Gift(_)
             | Body::NothingToGive
             | Body::RollCall(_)
+            | Body::Racing(..)
             | Body::Setbacks(_) => self.schedule.receive(from, body, jobs, overlay, out),
             body => self.receive_about_job(from, body),
         }

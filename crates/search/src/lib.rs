@@ -12,6 +12,7 @@ mod ledger;
 pub mod local;
 mod mix;
 pub mod outlook;
+mod presolver;
 mod problem;
 pub mod synthetic;
 mod tolerance;
@@ -23,9 +24,9 @@ pub use archive::{Archive, ArchiveError, Fragment};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
+pub use presolver::{Presolved, Presolver, Seat, Slice};
 pub use problem::{
-    Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution, Unheeded,
-    Unrounded,
+    Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Problem, Solution, Unheeded, Unrounded,
 };
 pub use tolerance::Tolerance;
 pub use trie::{Split, Trie};

@@ -1,9 +1,9 @@
 //! What the engine asks of a problem.
 //!
-//! An [`Instance`] is presolved once into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
+//! An [`Instance`] is presolved into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
-use crate::{Decision, Fragment};
+use crate::{Decision, Fragment, Presolved, Presolver, presolver};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -45,6 +45,11 @@ pub trait Context {
 
     /// Long computations poll this every few milliseconds, and return early once it is true.
     fn interrupted(&self) -> bool;
+
+    /// Presolve then returns at the next point from which it can go on with nothing lost.
+    fn wants_pause(&self) -> bool {
+        false
+    }
 }
 
 /// A context that holds no solution and keeps none. It is interrupted once its function says so.
@@ -83,9 +88,13 @@ pub trait Instance: Send + Sync {
         None
     }
 
-    /// Simplifies the instance and splits it into parts. Two runs need not agree.
-    /// If interrupted, it still returns a valid plan.
-    fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure>;
+    /// It does no work until it is run.
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver>;
+
+    /// The whole of presolve at once. If interrupted, it still returns a valid plan.
+    fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
+        presolver::finish(&mut *self.presolver(seed), threads, context, drop)
+    }
 
     /// Decodes the output of [`Instance::presolve`], from this process or another.
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure>;
@@ -94,11 +103,6 @@ pub trait Instance: Send + Sync {
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
         Err(no_proofs())
     }
-}
-
-pub enum Presolved {
-    Infeasible,
-    Plan(Vec<u8>),
 }
 
 /// The optimum of the instance is the fixed cost plus the optimum of each part.

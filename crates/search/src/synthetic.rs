@@ -3,7 +3,8 @@
 //! Its file is one line, such as `SYNTHETIC nodes=1000001 seed=7 pace_us=3000`.
 
 use crate::{
-    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution, mix,
+    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem,
+    Solution, mix,
 };
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -194,13 +195,8 @@ impl Instance for Synthetic {
         self.price(solution)
     }
 
-    fn presolve(
-        &self,
-        _threads: usize,
-        _seed: u64,
-        _context: &mut dyn Context,
-    ) -> Result<Presolved, Failure> {
-        Ok(Presolved::Plan(noise(self.seed, self.plan_bytes).collect()))
+    fn presolver(&self, _seed: u64) -> Box<dyn Presolver> {
+        Box::new(Presolved::Plan(noise(self.seed, self.plan_bytes).collect()))
     }
 
     fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

@@ -1,12 +1,13 @@
 //! A run that is restored searches exactly what its checkpoint left open.
 
-use gridwise_search::local::{Checkpoint, Options, Outcome, Run};
+use gridwise_search::local::{Checkpoint, Options, Outcome, Progress, Run};
 use gridwise_search::synthetic::{OnePart, Synthetic};
 use gridwise_search::{
-    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem, Seat,
+    Slice, Solution,
 };
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 /// A synthetic tree that counts what is really done to it.
 #[derive(Clone)]
@@ -14,6 +15,8 @@ struct Counted {
     tree: Synthetic,
     presolves: Arc<AtomicU64>,
     expansions: Arc<AtomicU64>,
+    draft: Vec<u8>,
+    followed: Arc<Mutex<Vec<u8>>>,
     has_endless_presolve: bool,
     has_valid_solutions: bool,
 }
@@ -24,6 +27,8 @@ impl Counted {
             tree: Synthetic { pace_us: 100, lures: 20, ..Synthetic::new(nodes, seed) },
             presolves: Arc::default(),
             expansions: Arc::default(),
+            draft: Vec::new(),
+            followed: Arc::default(),
             has_endless_presolve: false,
             has_valid_solutions: true,
         }
@@ -39,17 +44,32 @@ impl Instance for Counted {
         Problem::cost_of(self, solution)
     }
 
-    fn presolve(&self, _: usize, _: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        self.presolves.fetch_add(1, Relaxed);
-        context.raise_bound(u64::from(self.has_endless_presolve));
-        while self.has_endless_presolve && !context.interrupted() {
-            std::thread::yield_now();
-        }
-        Ok(Presolved::Plan(Vec::new()))
+    fn presolver(&self, _: u64) -> Box<dyn Presolver> {
+        Box::new(self.clone())
     }
 
     fn open(&self, _: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
         Ok(Arc::new(OnePart([Arc::new(self.clone())])))
+    }
+}
+
+impl Presolver for Counted {
+    fn run(&mut self, _: Seat, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        if self.has_endless_presolve && self.draft.is_empty() {
+            self.draft = b"first".into();
+            return Ok(Slice::Draft(self.draft.clone()));
+        }
+        self.presolves.fetch_add(1, Relaxed);
+        context.raise_bound(self.draft.len() as Cost);
+        while self.has_endless_presolve && !context.interrupted() {
+            std::thread::yield_now();
+        }
+        Ok(Slice::Done(Presolved::Plan(b"the last".into())))
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        *self.followed.lock().unwrap() = draft.into();
+        Ok(())
     }
 }
 
@@ -132,15 +152,25 @@ fn a_checkpoint_from_any_moment_leads_to_the_optimum_and_repeats_none_of_its_nod
 }
 
 #[test]
-fn a_presolve_that_was_cut_short_is_done_again_but_its_bounds_stay() {
+fn a_presolve_goes_on_from_its_last_draft_after_a_crash_or_a_stop() {
     let slow = Counted { has_endless_presolve: true, ..Counted::new(11, 1) };
-    let run = Run::new(&slow, None);
-    run.finish(&on(1), |progress| progress.lower_bound == 0).unwrap();
-    let quick = Counted::new(11, 1);
-    let next = quick.restored(run.checkpoint());
-    assert_eq!((next.progress().best, next.progress().lower_bound), (run.progress().best, 1));
-    next.finish(&on(1), |_| true).unwrap();
-    assert_eq!(quick.presolves.load(Relaxed), 1);
+    let (run, mut crashed) = (Run::new(&slow, None), None);
+    let watch = |progress: Progress| {
+        crashed = Some(run.checkpoint());
+        progress.lower_bound == 0
+    };
+    run.finish(&on(1), watch).unwrap();
+    for (checkpoint, draft) in [(crashed.unwrap(), "first"), (run.checkpoint(), "the last")] {
+        let quick = Counted::new(11, 1);
+        let next = quick.restored(checkpoint);
+        assert_eq!(next.progress().lower_bound, 5);
+        next.finish(&on(1), |_| true).unwrap();
+        assert_eq!(
+            (quick.presolves.load(Relaxed), &quick.followed.lock().unwrap()[..]),
+            (1, draft.as_bytes())
+        );
+    }
+    assert_eq!(slow.restored(run.checkpoint()).progress().best, run.progress().best);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use gridwise_search::local::{Options, Outcome, solve};
 use gridwise_search::synthetic::OnePart;
 use gridwise_search::{
-    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
-    mix,
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem,
+    Solution, mix,
 };
 use std::sync::Arc;
 
@@ -44,8 +44,8 @@ impl Instance for Knapsack {
         Problem::cost_of(self, solution)
     }
 
-    fn presolve(&self, _threads: usize, _seed: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
-        Ok(Presolved::Plan(Vec::new()))
+    fn presolver(&self, _: u64) -> Box<dyn Presolver> {
+        Box::new(Presolved::Plan(Vec::new()))
     }
 
     fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

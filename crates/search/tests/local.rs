@@ -1,7 +1,7 @@
 use gridwise_search::local::{Options, Outcome, Progress, solve};
 use gridwise_search::synthetic::{Subtree, Synthetic};
 use gridwise_search::{
-    Context, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Presolved, Problem, Trie,
+    Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Presolved, Presolver, Problem, Trie,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl Instance for Buggy {
         None
     }
 
-    fn presolve(&self, _: usize, _: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
+    fn presolver(&self, _: u64) -> Box<dyn Presolver> {
         panic!("a planted bug")
     }
 
@@ -105,8 +105,8 @@ impl Instance for Unequal {
         Some(0)
     }
 
-    fn presolve(&self, _: usize, _: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
-        Ok(Presolved::Plan(Vec::new()))
+    fn presolver(&self, _: u64) -> Box<dyn Presolver> {
+        Box::new(Presolved::Plan(Vec::new()))
     }
 
     fn open(&self, _: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

@@ -189,10 +189,9 @@ impl<'a> Run<'a> {
     /// How long the jobs take on one thread.
     fn work(&self) -> Duration {
         let jobs = self.world.library.subjects.iter().zip(&self.clients.jobs).skip(self.endless.into());
-        self.world
-            .physics
-            .node_time
-            .mul_f64(jobs.map(|(subject, job)| subject.tree_size(job.nodes) as f64).sum())
+        self.world.physics.node_time.mul_f64(
+            jobs.map(|(subject, job)| (subject.presolve_steps() + subject.tree_size(job.nodes)) as f64).sum(),
+        )
     }
 
     fn recover(&mut self) -> Checked {

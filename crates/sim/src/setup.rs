@@ -58,6 +58,17 @@ impl Setup {
         self
     }
 
+    /// In one run in three presolve comes in slices, and lasts long enough to be raced and to meet the faults.
+    pub fn with_long_presolves(mut self, mut dice: Dice) -> Self {
+        let most = (self.calm_at / 4).div_duration_f64(self.physics.node_time) as usize / self.subjects.len();
+        let is_on = dice.percent(33);
+        for subject in self.subjects.iter_mut().filter(|_| is_on) {
+            let steps = dice.within(1..=most.clamp(1, 400));
+            subject.slow_presolve(steps as u32, dice.within(1..=steps.div_ceil(3)) as u32);
+        }
+        self
+    }
+
     /// In one run in four, peers go up and down between two versions as they restart.
     pub fn with_mixed_versions(mut self, mut dice: Dice) -> Self {
         self.physics.mixes_versions = dice.percent(25);

@@ -4,7 +4,7 @@
 
 use gridwise_steiner::{Instance, Settings};
 use search::local::{self, Options, Outcome};
-use search::{Context, Cost, Failure, Plan, Presolved};
+use search::{Cost, Failure, Plan, Presolver};
 use std::error::Error;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -35,8 +35,8 @@ impl search::Instance for Watched {
         Some(cost)
     }
 
-    fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        self.instance.presolve(threads, seed, context)
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        self.instance.presolver(seed)
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

@@ -1,5 +1,6 @@
 //! The immutable graph that bounds, heuristics and the search all read.
 
+use crate::disjoint_sets::DisjointSets;
 use search::Cost;
 
 pub type Vertex = u32;
@@ -15,7 +16,7 @@ pub fn capped_sum(costs: impl IntoIterator<Item = Cost>) -> Cost {
     costs.into_iter().fold(0, Cost::saturating_add).min(TOO_DEAR)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Edge {
     pub ends: [Vertex; 2],
     pub cost: Cost,
@@ -83,6 +84,15 @@ impl Graph {
     /// Every tree costs a multiple of this.
     pub fn cost_divisor(&self) -> Cost {
         self.edges.iter().fold(0, |divisor, edge| gcd(divisor, edge.cost)).max(1)
+    }
+
+    /// Whether any tree joins the terminals.
+    pub fn is_feasible(&self) -> bool {
+        let mut sets = DisjointSets::new(self.vertex_count());
+        for edge in &self.edges {
+            sets.join(edge.ends);
+        }
+        self.terminals.windows(2).all(|pair| sets.find(pair[0]) == sets.find(pair[1]))
     }
 
     /// Sorted, without repeats.

@@ -5,7 +5,7 @@ use crate::evidence::Derivation;
 use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale, Tolls};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, Start, bitmap, plan, reduce};
-use search::{Context, Cost, Failure, Presolved, Unrounded};
+use search::{Cost, Failure, Presolver, Solution, Unrounded};
 use std::sync::Arc;
 
 /// An edge in the file's own vertex numbers: from, to and cost.
@@ -26,7 +26,26 @@ pub struct Instance {
     settings: Settings,
     start: Option<Start>,
     /// Kept only for the checker, which reads it for itself.
-    file: Option<Vec<u8>>,
+    file: Option<Arc<[u8]>>,
+    slice: Option<u64>,
+}
+
+/// What presolve needs of an instance.
+pub(crate) struct Source {
+    pub graph: Arc<Graph>,
+    pub settings: Settings,
+    pub start: Option<Solution>,
+    pub slice: Option<u64>,
+    /// With the decimals that it was rounded to.
+    file: Option<(Arc<[u8]>, Option<u32>)>,
+}
+
+impl Source {
+    pub fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
+        let open =
+            |(file, decimals): &(Arc<[u8]>, _)| Derivation::open(file, *decimals, self.settings.assurance);
+        self.file.as_ref().map(open).transpose()
+    }
 }
 
 /// Why a list of edges is not a tree of the stated cost.
@@ -52,10 +71,26 @@ impl Instance {
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
         let format::File { name, graph, numbering, costs, coordinates } =
             format::parse(bytes, settings.rounding)?;
-        let file = (settings.assurance != Assurance::Plain).then(|| bytes.to_vec());
+        let file = (settings.assurance != Assurance::Plain).then(|| bytes.into());
         let start = given.and_then(|given| Start::mend(&graph, &numbering, &costs, &given));
         let tolls = Tolls::read(bytes, &graph, &numbering, costs.scale);
-        Ok(Self { name, graph: Arc::new(graph), numbering, costs, tolls, coordinates, settings, start, file })
+        Ok(Self {
+            name,
+            graph: Arc::new(graph),
+            numbering,
+            costs,
+            tolls,
+            coordinates,
+            settings,
+            start,
+            file,
+            slice: None,
+        })
+    }
+
+    /// Has presolve make a draft after this much work, so that a test needs no large graph to see one.
+    pub fn with_slice(self, work: u64) -> Self {
+        Self { slice: Some(work), ..self }
     }
 
     /// `None` if none was given, or there is no tree at all.
@@ -182,18 +217,13 @@ impl Instance {
 
     /// Whether any tree joins the terminals.
     pub fn is_feasible(&self) -> bool {
-        let mut sets = DisjointSets::new(self.graph.vertex_count());
-        for edge in self.graph.edges() {
-            sets.join(edge.ends);
-        }
-        first_stray(&mut sets, self.graph.terminals().iter().copied()).is_none()
+        self.graph.is_feasible()
     }
 
-    fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
-        self.file
-            .as_ref()
-            .map(|file| Derivation::open(file, self.rounded_to(), self.settings.assurance))
-            .transpose()
+    fn source(&self) -> Source {
+        let start = self.start.as_ref().and_then(|start| start.solution.clone());
+        let file = self.file.clone().map(|file| (file, self.rounded_to()));
+        Source { graph: self.graph.clone(), settings: self.settings, start, slice: self.slice, file }
     }
 
     /// Its ends in the graph.
@@ -230,16 +260,8 @@ impl search::Instance for Instance {
         edges.iter().map(|(.., cost)| cost).sum::<Amount>().counted_in(self.costs.finest)
     }
 
-    fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        self.start.iter().flat_map(|start| start.solution.clone()).for_each(|start| context.offer(start));
-        let derivation = self.derivation()?;
-        if !self.is_feasible() {
-            derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible())?;
-            return Ok(Presolved::Infeasible);
-        }
-        let blueprint =
-            reduce::presolve(&self.graph, self.settings, derivation.as_ref(), threads, seed, context)?;
-        Ok(Presolved::Plan(blueprint.encode()?))
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        Box::new(reduce::Presolver::new(self.source(), seed))
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
@@ -247,7 +269,7 @@ impl search::Instance for Instance {
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
-        let derivation = self.derivation()?.ok_or_else(plan::no_evidence)?;
+        let derivation = self.source().derivation()?.ok_or_else(plan::no_evidence)?;
         derivation.conclude()?.preamble(None, Vec::new())
     }
 }

@@ -9,6 +9,7 @@ use proof::format::PieceId;
 use search::{Cost, Failure, Problem};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::hash::Hash;
 use std::sync::Arc;
 
 /// Each part costs every peer a ledger.
@@ -20,10 +21,10 @@ pub(crate) const FORMAT: u8 = 1;
 /// A plan as it is stored and sent.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Blueprint {
-    fixed_cost: Cost,
-    fixed: Vec<EdgeId>,
-    parts: Vec<PartBlueprint>,
-    evidence: Option<Evidence>,
+    pub fixed_cost: Cost,
+    pub fixed: Vec<EdgeId>,
+    pub parts: Vec<PartBlueprint>,
+    pub evidence: Option<Evidence>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +41,11 @@ pub(crate) struct PartBlueprint {
     pub engine: Option<Engine>,
     /// On its optimum.
     pub bound: Cost,
+    /// Whether presolve has left it to the search.
+    pub is_ripe: bool,
+    /// What presolve has learnt of its methods. It is a hint, which another release may be unable to read.
+    #[serde(with = "serde_bytes")]
+    pub course: Vec<u8>,
 }
 
 impl Blueprint {
@@ -50,14 +56,30 @@ impl Blueprint {
         evidence: Option<Evidence>,
     ) -> Self {
         parts.sort_by_key(|part| Reverse(part.edges.len()));
-        // The checker has no rule for gluing.
-        let surplus =
-            parts.split_off(if evidence.is_some() { parts.len() } else { parts.len().min(MAX_PARTS) });
-        for (index, part) in surplus.into_iter().enumerate() {
-            parts[MAX_PARTS - 1 - index % MAX_PARTS].glue(part);
-        }
         let Tree { cost: fixed_cost, edges: fixed } = Tree::new(graph, fixed);
         Self { fixed_cost, fixed, parts, evidence }
+    }
+
+    /// For a plan that is to be searched. The checker has no rule for gluing, so one with evidence stays as it is.
+    pub fn with_few_parts(mut self) -> Self {
+        let most = if self.evidence.is_some() { usize::MAX } else { MAX_PARTS };
+        for (index, part) in self.parts.split_off(self.parts.len().min(most)).into_iter().enumerate() {
+            self.parts[MAX_PARTS - 1 - index % MAX_PARTS].glue(part);
+        }
+        self
+    }
+
+    pub fn decode(graph: &Graph, bytes: &[u8], settings: Settings) -> Result<Self, Failure> {
+        let [FORMAT, bytes @ ..] = bytes else {
+            return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
+        };
+        let plan: Self = postcard::from_bytes(bytes)
+            .map_err(|error| Failure(format!("cannot decode the plan: {error}")))?;
+        if !are_edges_of(graph, &plan.fixed) || !plan.parts.iter().all(|part| part.fits(graph)) {
+            return Err(Failure("the plan is not for this instance".to_owned()));
+        }
+        let has_evidence = plan.evidence.is_some() && plan.parts.iter().all(|part| part.piece.is_some());
+        if has_evidence || settings.assurance == Assurance::Plain { Ok(plan) } else { Err(no_evidence()) }
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
@@ -67,6 +89,15 @@ impl Blueprint {
 }
 
 impl PartBlueprint {
+    pub fn graph(&self) -> Graph {
+        Graph::new(self.vertex_count as usize, self.edges.clone(), self.terminals.clone())
+    }
+
+    /// The same for two parts only if whatever is shown of one holds for the other.
+    pub fn identity(&self) -> impl Hash + Eq + use<'_> {
+        (self.vertex_count, &self.edges, &self.terminals, &self.origins)
+    }
+
     /// Two graphs that share just one terminal have the sum of their optima.
     fn glue(&mut self, other: Self) {
         let (hinge, other_hinge, offset) = (self.terminals[0], other.terminals[0], self.vertex_count);
@@ -79,6 +110,7 @@ impl PartBlueprint {
         self.terminals.extend(other.terminals[1..].iter().copied().map(place));
         self.origins.extend(other.origins);
         self.bound += other.bound;
+        self.is_ripe &= other.is_ripe;
     }
 
     /// Whether it can be opened for `graph` without a panic.
@@ -88,7 +120,7 @@ impl PartBlueprint {
             && vertices.into_iter().all(|&vertex| vertex < self.vertex_count)
             && self.first_tree.iter().all(|&edge| (edge as usize) < self.edges.len())
             && self.origins.len() == self.edges.len()
-            && self.origins.iter().all(|edges| are_edges_of(graph, edges))
+            && self.origins.iter().all(|edges| !edges.is_empty() && are_edges_of(graph, edges))
             && self.is_searchable()
     }
 
@@ -96,10 +128,26 @@ impl PartBlueprint {
     fn is_searchable(&self) -> bool {
         let is_proper = |edge: &Edge| (1..=TOO_DEAR).contains(&edge.cost) && edge.ends[0] != edge.ends[1];
         self.edges.iter().all(is_proper) && !self.terminals.is_empty() && {
-            let graph = Graph::new(self.vertex_count as usize, self.edges.clone(), self.terminals.clone());
+            let graph = self.graph();
             Tree::spanning(&graph, &vec![true; graph.vertex_count()]).is_some()
         }
     }
+}
+
+/// The tree of a part that is nearest to a tree of the `instance`, which has the vertices that are `inside`.
+pub(crate) fn project(
+    instance: &Graph,
+    inside: &[bool],
+    part: &Graph,
+    origins: impl Iterator<Item = impl AsRef<[EdgeId]>>,
+) -> Option<Tree> {
+    let is_inside =
+        |&edge: &EdgeId| instance.edges()[edge as usize].ends.iter().all(|&end| inside[end as usize]);
+    let mut chosen = vec![false; part.vertex_count()];
+    for (edge, _) in part.edges().iter().zip(origins).filter(|(_, own)| own.as_ref().iter().all(is_inside)) {
+        edge.ends.iter().for_each(|&end| chosen[end as usize] = true);
+    }
+    heuristic::mended(part, &chosen)
 }
 
 fn are_edges_of(graph: &Graph, edges: &[EdgeId]) -> bool {
@@ -119,18 +167,8 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn open(graph: Arc<Graph>, bytes: &[u8], settings: &Settings) -> Result<Self, Failure> {
-        let [FORMAT, bytes @ ..] = bytes else {
-            return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
-        };
-        let Blueprint { fixed_cost, fixed, parts, evidence } = postcard::from_bytes(bytes)
-            .map_err(|error| Failure(format!("cannot decode the plan: {error}")))?;
-        if !are_edges_of(&graph, &fixed) || !parts.iter().all(|part| part.fits(&graph)) {
-            return Err(Failure("the plan is not for this instance".to_owned()));
-        }
+        let Blueprint { fixed_cost, fixed, parts, evidence } = Blueprint::decode(&graph, bytes, *settings)?;
         let pieces: Vec<PieceId> = parts.iter().filter_map(|part| part.piece).collect();
-        if (evidence.is_none() || pieces.len() < parts.len()) && settings.assurance != Assurance::Plain {
-            return Err(no_evidence());
-        }
         let open = |part: PartBlueprint| {
             let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
             let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
-use search::{Context, Cost, Failure, Instance as _, Plan, Presolved, Solution, Unheeded};
+use search::{Cost, Failure, Instance as _, Plan, Presolved, Presolver, Solution, Unheeded};
 use std::sync::Arc;
 
 const REDUCTIONS: &[Technique] = &[
@@ -162,8 +162,8 @@ impl search::Instance for Forger<'_> {
         self.0.cost_of(solution)
     }
 
-    fn presolve(&self, _: usize, _: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
-        Ok(Presolved::Plan(self.1.clone()))
+    fn presolver(&self, _: u64) -> Box<dyn Presolver> {
+        Box::new(Presolved::Plan(self.1.clone()))
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

@@ -3,7 +3,10 @@
 use crate::base::activity::Activity;
 use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
 use search::outlook::{Allowance, Findings, Outlook};
-use search::{Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Problem, Solution, Tolerance, Trie};
+use search::{
+    Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Seat, Solution, Tolerance,
+    Trie,
+};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -19,11 +22,11 @@ pub struct Task {
 impl Task {
     pub fn assignment(&self) -> Assignment {
         let activity = match &self.work {
-            Work::Presolve { .. } => Activity::Presolve,
+            Work::Presolve { seat: Seat::FIRST, .. } => Activity::Presolve,
             Work::Search { plan: (plan, _), part, code, .. } => {
                 Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
             }
-            Work::Improve { .. } => Activity::Search,
+            Work::Presolve { .. } | Work::Improve { .. } => Activity::Search,
         };
         Assignment { job: self.job, activity, nodes: self.nodes }
     }
@@ -38,9 +41,32 @@ impl Task {
 }
 
 pub(crate) enum Work {
-    Presolve { instance: Arc<dyn Instance>, threads: usize, seed: u64 },
-    Search { problem: Arc<dyn Problem>, code: Code, plan: (Digest, Bytes), part: u32, tolerance: Tolerance },
-    Improve { problem: Arc<dyn Problem>, seed: u64 },
+    /// The `draft` is one that it has yet to follow. `warm` is `None` once it has been handed back.
+    Presolve {
+        instance: Arc<dyn Instance>,
+        warm: Option<Warm>,
+        seat: Seat,
+        threads: usize,
+        draft: Option<(BlobId, Bytes)>,
+    },
+    Search {
+        problem: Arc<dyn Problem>,
+        code: Code,
+        plan: (Digest, Bytes),
+        part: u32,
+        tolerance: Tolerance,
+    },
+    Improve {
+        problem: Arc<dyn Problem>,
+        seed: u64,
+    },
+}
+
+/// A presolve with all that it has in memory.
+pub struct Warm {
+    pub(crate) presolver: Box<dyn Presolver>,
+    /// The last that it followed.
+    pub(crate) draft: Option<BlobId>,
 }
 
 pub enum Order {
@@ -50,7 +76,9 @@ pub enum Order {
     Share(Duration),
     /// Put the search aside for a moment.
     LookAhead(Errand),
-    /// Stop after the current node.
+    /// The fleet goes by this one now.
+    Draft(BlobId, Bytes),
+    /// Stop after the current node, or step of presolve.
     Yield,
     /// Stop at once.
     Abort,
@@ -75,6 +103,7 @@ pub enum Report {
     Needless(Needless),
     /// The end of an errand for this job and plan.
     LookedAhead(JobId, Digest, Findings),
+    Draft(BlobId, Bytes),
     /// The worker is in a long computation, and not wedged.
     Alive,
     /// The task is over, and this is its last report. A host whose worker panics reports a failure.
@@ -86,7 +115,9 @@ impl Report {
     pub(crate) fn is_success(&self) -> bool {
         match self {
             Self::Progress(progress) | Self::Ended(Ok(Ending::Searched(progress))) => progress.nodes > 0,
-            other => matches!(other, Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible))),
+            other => {
+                matches!(other, Self::Draft(..) | Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible)))
+            }
         }
     }
 }
@@ -94,6 +125,7 @@ impl Report {
 pub enum Ending {
     Searched(Progress),
     Planned(BlobId, Bytes, Arc<dyn Plan>),
+    Paused(Warm),
     Infeasible,
     Nothing,
 }

@@ -154,10 +154,8 @@ in_beats! {
     gift_on_its_way = 1 / 10;
     /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.
     reserve_wait = 3 / 10;
-    /// Sites begin to back up a presolve this far apart, since plans that arrive together waste all but one.
-    backup_turn = 1 / 4;
-    /// Behind relays a plan takes longer to arrive, and a second root costs hundreds of peers their work.
-    backup_turn_with_relays = 1;
+    /// A peer races a presolve once it has been idle for this long, since a racer takes a moment to pause.
+    race_wait = 1 / 5;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
@@ -186,7 +184,7 @@ pub const CLOCK_OFFSET: Duration = Duration::from_secs(365 * 24 * 3600);
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// The largest file or plan. Every peer stores each.
 pub const MAX_BLOB_BYTES: usize = 256 << 20;
-/// Workers that were told to yield and have not yet, because they are presolving or in a long node.
+/// Workers that were told to yield and have not yet, because they are in a long node or a long step of presolve.
 pub const LINGERING_WORKERS: usize = 2;
 /// Addresses to join by. A name may resolve to new ones for ever.
 pub const MOST_SEEDS: usize = 1024;
@@ -338,10 +336,8 @@ pub const LEAST_SHARE_GAP: f64 = 0.6;
 pub const THIEVES_PER_HOLDER: f64 = 8.0;
 /// The longest turn, in slices, however much heavier a job is than the one that waits.
 pub const MOST_SLICES: f64 = 64.0;
-/// A presolve has its core to itself for this many slices, unless the job that waits has a smaller file.
-pub const PRESOLVE_SLICES: f64 = 4.0;
-/// A file this many times smaller than all that are being presolved may have the last worker.
-pub const MUCH_SMALLER: u32 = 4;
+/// Idle peers that race one job's presolve. The best of many more would hardly be faster.
+pub const RACERS: usize = 9;
 /// Heuristic rounds for each thread and plan, while there is no node to search.
 pub const HEURISTIC_ROUNDS: usize = 2;
 /// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.

@@ -13,6 +13,8 @@ pub type Version = u8;
 pub const VERSION: Version = 9;
 /// The oldest that this build reads and writes.
 pub const PREVIOUS_VERSION: Version = 8;
+/// The first that knows a draft from a plan that is to be searched.
+pub const DRAFTS: Version = 9;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

@@ -99,6 +99,9 @@ impl Schedule {
             Body::Gift(gift) => thief.on_gift(from, gift, pool, jobs, out),
             Body::NothingToGive => thief.on_refusal(from, out),
             Body::RollCall(about) => roll_call.on_call(from, &about, pool, jobs, overlay, out),
+            Body::Racing(job, cost) => {
+                jobs.get(job).into_iter().for_each(|job| pool::on_racing(from, cost, job, out))
+            }
             Body::Setbacks(report) => setbacks.on_report(from, report, jobs, overlay, out),
             _ => {}
         }
@@ -113,6 +116,7 @@ impl Schedule {
         // What it now holds is shared out: among its threads, among the jobs, and to peers with the memory for it.
         pool.even_out(jobs, out);
         sharing::share_fleet(pool, jobs, overlay, out);
+        pool.compare_trees(jobs, overlay, out);
         placement::place_by_memory(pool, jobs, overlay, out);
         pool.send_errand(jobs, overlay, out);
     }
@@ -133,7 +137,7 @@ impl Schedule {
         // Threads that are still free look for work elsewhere, and do spare work while they wait.
         thief.advance(pool, jobs, overlay, out);
         pool.improve_while_idle(jobs, out);
-        pool.back_up_presolve(jobs, overlay, out);
+        pool.race(thief.idle_since(), jobs, overlay, out);
         // All that has decided which jobs are worth their memory.
         pool.admit_jobs(jobs, out);
         out.stats.busy = pool.busy().min(out.threads());

@@ -21,15 +21,20 @@ struct Waiting {
     until: Time,
 }
 
-fn suits(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
+fn is_wanted(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
+    jobs.get(job).is_some_and(|job| steal.ready.contains(&(job.id, job.plan())))
+}
+
+fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
     // A presolve that moved on while its file was being parsed would have every idle peer parse it in turn.
     let is_being_parsed =
         |job: &Job| job.is_ready() && job.file.instance().is_none() && !job.file.lacks_memory();
-    jobs.get(job).is_some_and(|job| steal.ready.contains(&(job.id, job.plan())) && !is_being_parsed(job))
+    is_wanted(steal, job, jobs)
+        && jobs.get(job).is_some_and(|job| !is_being_parsed(job) && !pool.is_kept_from_thieves(job, out))
 }
 
 fn is_hopeless(steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
-    !steal.lifeline && !pool.might_share(|job| suits(steal, job, jobs), steal.min_age, out)
+    !steal.lifeline && !pool.might_share(|job| suits(steal, job, pool, jobs, out), steal.min_age, out)
 }
 
 impl Victim {
@@ -73,7 +78,8 @@ impl Victim {
         let mut served = Vec::new();
         let mut shares_due = if self.waiting.is_empty() { 0 } else { pool.shares_due(out) };
         for Waiting { thief, steal, .. } in &self.waiting {
-            let queued: Vec<JobId> = pool.queue.jobs().filter(|&job| suits(steal, job, jobs)).collect();
+            let queued: Vec<JobId> =
+                pool.queue.jobs().filter(|&job| suits(steal, job, pool, jobs, out)).collect();
             if served.contains(thief) {
                 continue;
             } else if !queued.is_empty() {
@@ -86,7 +92,7 @@ impl Victim {
             } else if shares_due > 0 {
                 shares_due -= 1;
             } else {
-                pool.ask_to_share(|job| suits(steal, job, jobs), steal.min_age, out);
+                pool.ask_to_share(|job| is_wanted(steal, job, jobs), steal.min_age, out);
             }
         }
         self.waiting.retain(|waiting| !served.contains(&waiting.thief));

@@ -1,11 +1,14 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
 use super::hindsight::Hindsight;
-use crate::base::task::{Errand, Work};
+use crate::base::task::{Errand, Warm, Work};
 use crate::{
     BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
 };
-use search::{Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Solution, Step, Tolerance, Walk};
+use search::{
+    Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Seat, Slice, Solution, Step, Tolerance,
+    Walk,
+};
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +41,7 @@ struct Running {
 struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
     tolerance: Tolerance,
+    draft: RefCell<Option<(BlobId, Bytes)>>,
     share: Cell<Option<Duration>>,
     /// With when it began, if it has.
     errand: Cell<Option<(Errand, Option<Time>)>>,
@@ -55,14 +59,24 @@ impl Worker {
         self.task = Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0 });
     }
 
-    /// Expands one node, or presolves. Returns false once the task has ended.
+    /// Expands one node, or runs one slice of presolve. Returns false once the task has ended.
     pub fn step(&mut self, line: &dyn Line) -> bool {
         let Some(task) = &mut self.task else { return false };
-        let ending = match &task.work {
-            Work::Presolve { instance, threads, seed } => {
-                let mut context =
-                    Window { line, inbox: &task.inbox, cost_of: &|bytes| instance.cost_of(bytes) };
-                presolve(task.job, &**instance, *threads, *seed, &mut context)
+        let ending = match &mut task.work {
+            Work::Presolve { instance, warm, seat, threads, draft } => {
+                let inbox = &task.inbox;
+                let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
+                let draft = inbox.draft.take().or(draft.take());
+                let slice = warm.as_mut().map(|warm| presolve(warm, draft, *seat, *threads, &mut window));
+                match slice.unwrap_or(Ok(None)) {
+                    Ok(None) if inbox.aborted.get() => Ok(Ending::Nothing),
+                    Ok(None) if inbox.yielding.get() => {
+                        Ok(warm.take().map_or(Ending::Nothing, Ending::Paused))
+                    }
+                    Ok(None) => return true,
+                    Ok(Some(presolved)) => open(task.job, &**instance, presolved, line),
+                    Err(failure) => Err(failure),
+                }
             }
             Work::Improve { problem, seed } => {
                 let mut context =
@@ -154,16 +168,39 @@ impl Running {
     }
 }
 
+/// Runs one slice. `None` unless presolve has come to its end.
 fn presolve(
+    warm: &mut Warm,
+    draft: Option<(BlobId, Bytes)>,
+    seat: Seat,
+    threads: usize,
+    window: &mut Window,
+) -> Result<Option<Presolved>, Failure> {
+    let follow = |warm: &mut Warm, (id, bytes): (BlobId, Bytes)| match warm.draft.replace(id) {
+        Some(last) if last == id => Ok(()),
+        _ => warm.presolver.follow(&bytes),
+    };
+    draft.into_iter().try_for_each(|draft| follow(warm, draft))?;
+    match warm.presolver.run(seat, threads, window)? {
+        Slice::Draft(bytes) if bytes.len() <= MAX_BLOB_BYTES => {
+            let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
+            window.line.report(Report::Draft(id, bytes.clone()));
+            follow(warm, (id, bytes)).map(|()| None)
+        }
+        Slice::Done(Presolved::Plan(_)) if window.inbox.aborted.get() => Ok(None),
+        Slice::Done(presolved) => Ok(Some(presolved)),
+        Slice::Draft(_) | Slice::Paused => Ok(None),
+    }
+}
+
+fn open(
     job: JobId,
     instance: &dyn Instance,
-    threads: usize,
-    seed: u64,
-    window: &mut Window,
+    presolved: Presolved,
+    line: &dyn Line,
 ) -> Result<Ending, Failure> {
-    match instance.presolve(threads, seed, window)? {
+    match presolved {
         Presolved::Infeasible => Ok(Ending::Infeasible),
-        Presolved::Plan(_) if window.inbox.aborted.get() => Ok(Ending::Nothing),
         Presolved::Plan(bytes) if bytes.len() > MAX_BLOB_BYTES => {
             Err(Failure("the plan is too large".into()))
         }
@@ -171,12 +208,7 @@ fn presolve(
             let plan = instance.open(&bytes)?;
             let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
             if plan.is_certifying() {
-                window.line.keep(ProofPiece {
-                    job,
-                    plan: id.digest,
-                    plan_bytes: bytes.clone(),
-                    fragment: None,
-                });
+                line.keep(ProofPiece { job, plan: id.digest, plan_bytes: bytes.clone(), fragment: None });
             }
             Ok(Ending::Planned(id, bytes, plan))
         }
@@ -191,6 +223,7 @@ impl Inbox {
                 Order::Solution(_) => {}
                 Order::Share(min_age) => self.share.set(Some(min_age)),
                 Order::LookAhead(errand) => self.errand.set(Some((errand, None))),
+                Order::Draft(id, bytes) => *self.draft.borrow_mut() = Some((id, bytes)),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
             }
@@ -266,5 +299,10 @@ impl Context for Window<'_> {
         }
         self.inbox.collect(self.line);
         self.inbox.aborted.get()
+    }
+
+    fn wants_pause(&self) -> bool {
+        self.inbox.collect(self.line);
+        self.inbox.yielding.get() || self.inbox.draft.borrow().is_some()
     }
 }

@@ -122,7 +122,7 @@ impl Catalog {
 
 /// Whether a peer in that state has something of the job that this one has yet to fetch.
 pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) -> bool {
-    let (mine, my_plan) = (job.verdict().mark(), job.search().map(|search| search.offer().id));
+    let (mine, my_plan) = (job.verdict().mark(), job.plans.latest().map(|search| search.offer().id));
 
     // If every copy of the file is lost, nobody can verify the verdict any more. The job then never ends here,
     // and so never takes up what others have kept of it.
@@ -140,7 +140,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         spec: with_spec.then(|| job.spec.clone()),
         elapsed: job.elapsed(out),
         has_file: job.file.is_held(),
-        plan: job.search().map(Search::offer),
+        plan: job.plans.latest().map(Search::offer),
         kept: job.kept.offer(),
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
         ended: Some(job.verdict().mark()).filter(|mark| mark.end.is_some()),

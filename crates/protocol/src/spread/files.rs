@@ -41,7 +41,7 @@ impl Files {
             }
             job.file.bytes()
         } else {
-            let searched = job.plans.search().filter(|search| search.offer().id == blob);
+            let searched = job.plans.latest().filter(|search| search.offer().id == blob);
             searched.map(Search::plan_bytes).or(job.kept.plan(blob, out))
         };
         if let Some(bytes) = bytes {

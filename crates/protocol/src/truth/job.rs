@@ -387,11 +387,11 @@ impl Job {
 
     /// What is in memory now. Nobody relies on a leaf's ledgers.
     pub(super) fn save_point(&self, is_leaf: bool) -> SavePoint {
-        self.disk.point(self.verdict.mark(), self.search().filter(|_| !is_leaf))
+        self.disk.point(self.verdict.mark(), self.plans.latest().filter(|_| !is_leaf))
     }
 
     pub fn has_saved(&self, point: SavePoint) -> bool {
-        self.disk.has_reached(point, self.search().is_some())
+        self.disk.has_reached(point, self.plans.latest().is_some())
             && self.file.unsaved().is_none()
             && self.kept.unsaved().is_none()
     }

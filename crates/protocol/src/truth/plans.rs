@@ -1,7 +1,8 @@
 //! Which plan to search.
 //!
-//! A job may be presolved twice, and the two ledgers never merge (rule 3). Every peer moves to the greatest
-//! [`PlanOffer`] that it can get hold of, so all converge on the plan with the most work behind it.
+//! A job's plans are a chain: drafts, which only a presolve opens, and then one that is searched. Rival chains may
+//! grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
+//! get hold of, so all converge on the plan with the most work behind it.
 
 use super::Search;
 use super::fit::Fit;
@@ -15,7 +16,8 @@ use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Plans {
-    search: Option<Search>,
+    /// A draft is held as a search of no parts.
+    latest: Option<Search>,
     /// The best offer not yet adopted, and when it was last made.
     wanted: Option<(PlanOffer, Time)>,
     bytes: Option<(BlobId, Bytes)>,
@@ -30,16 +32,39 @@ pub struct Plans {
 
 impl Plans {
     pub fn search(&self) -> Option<&Search> {
-        self.search.as_ref()
+        self.latest().filter(|latest| !latest.offer().is_draft())
     }
 
     pub fn search_mut(&mut self) -> Option<&mut Search> {
-        self.search.as_mut()
+        self.latest.as_mut().filter(|latest| !latest.offer().is_draft())
+    }
+
+    pub fn draft(&self) -> Option<(BlobId, Bytes)> {
+        let draft = self.latest().filter(|latest| latest.offer().is_draft())?;
+        Some((draft.offer().id, draft.plan_bytes().clone()))
+    }
+
+    /// The search or the draft, which are stored and copied alike.
+    pub fn latest(&self) -> Option<&Search> {
+        self.latest.as_ref()
+    }
+
+    /// Whether what is on its way is to be searched.
+    pub fn awaits_search(&self) -> bool {
+        self.wanted.map_or(self.is_awaited(), |(wanted, _)| !wanted.is_draft())
+    }
+
+    /// One that this peer's own worker has made, from all that it knew of.
+    pub fn add_draft(&mut self, id: BlobId, bytes: Bytes) {
+        let offer = PlanOffer::draft(id, self.held());
+        if self.held() < Some(offer) && !self.has_ended {
+            self.adopt(Search::of_draft(offer, bytes));
+        }
     }
 
     /// A neighbour's plan may come before this peer's own ledgers have been read. A checkpoint would then replace them.
     pub(super) fn search_to_save(&mut self) -> Option<&mut Search> {
-        self.search.as_mut().filter(|_| !self.reading_disk)
+        self.latest.as_mut().filter(|_| !self.reading_disk)
     }
 
     /// Whether a plan is on its way, so that presolving again would be a waste.
@@ -63,8 +88,13 @@ impl Plans {
 
     /// A plan from the disk or from a download.
     pub fn on_bytes(&mut self, id: BlobId, bytes: Bytes) {
-        if self.wanted.is_some_and(|(wanted, _)| wanted.id == id) {
-            self.bytes = Some((id, bytes));
+        match self.wanted.filter(|(wanted, _)| wanted.id == id) {
+            Some((wanted, _)) if wanted.is_draft() => self
+                .weigh(id)
+                .into_iter()
+                .for_each(|offer| self.adopt(Search::of_draft(offer, bytes.clone()))),
+            Some(_) => self.bytes = Some((id, bytes)),
+            None => {}
         }
     }
 
@@ -110,7 +140,7 @@ impl Plans {
     /// A plan that is open now is no longer wanted. Returns its offer if it should replace the one that is searched.
     pub(super) fn weigh(&mut self, id: BlobId) -> Option<PlanOffer> {
         let wanted = self.wanted.take_if(|(wanted, _)| wanted.id == id);
-        let offer = wanted.map_or(PlanOffer { work: 0, id }, |(wanted, _)| wanted);
+        let offer = wanted.map_or(PlanOffer::searched(id, None), |(wanted, _)| wanted);
         let is_better = self.held().is_none_or(|held| held.id != id && held < offer);
         (is_better && !self.has_ended).then_some(offer)
     }
@@ -123,12 +153,12 @@ impl Plans {
         if let Some(checkpoint) = self.checkpoint.take_if(|saved| saved.plan.id == search.offer().id) {
             search.restore(checkpoint);
         }
-        self.search = Some(search);
+        self.latest = Some(search);
     }
 
     /// Returns what was searched.
     pub(super) fn end(&mut self) -> Option<Search> {
-        std::mem::replace(self, Self { has_ended: true, ..Self::default() }).search
+        std::mem::replace(self, Self { has_ended: true, ..Self::default() }).latest
     }
 
     /// A plan is opened with the `instance`, if the peer may do that now.
@@ -139,7 +169,7 @@ impl Plans {
         fit: &Fit,
         out: &mut Outbox,
     ) {
-        if self.search.is_none() && !fit.suits_peers_like_this() {
+        if self.search().is_none() && !fit.suits_peers_like_this() {
             *self = Self { declined: self.declined, has_ended: self.has_ended, ..Self::default() };
         }
         // An offer that nobody repeats came from peers that are gone.
@@ -157,7 +187,7 @@ impl Plans {
     }
 
     fn held(&self) -> Option<PlanOffer> {
-        self.search().map(Search::offer)
+        self.latest().map(Search::offer)
     }
 
     fn is_in_hand(&self) -> bool {
@@ -165,13 +195,13 @@ impl Plans {
     }
 
     fn want(&mut self, offer: PlanOffer, fit: &Fit, out: &Outbox) -> bool {
-        if let Some(search) = &mut self.search
+        if let Some(search) = &mut self.latest
             && (search.offer().id == offer.id || search.offer() > offer)
         {
             search.raise_offer(offer);
             return false;
         }
-        if self.search.is_none() && !fit.suits_peers_like_this() {
+        if self.search().is_none() && !fit.suits_peers_like_this() {
             self.declined = Some(offer.id);
             return false;
         }
@@ -185,7 +215,7 @@ impl Plans {
     }
 
     fn add_checkpoint(&mut self, ledgers: Snapshot) {
-        match (&mut self.search, &mut self.checkpoint) {
+        match (&mut self.latest, &mut self.checkpoint) {
             (Some(search), _) if search.offer().id == ledgers.plan.id => search.restore(ledgers),
             (_, Some(held)) => held.merge(ledgers),
             (_, held) => *held = Some(ledgers),

@@ -4,7 +4,7 @@ use crate::Bytes;
 use crate::base::message::{PlanOffer, Reach, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use search::{Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Solution, Standing, Trie};
+use search::{Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Problem, Solution, Standing, Trie};
 use std::sync::Arc;
 
 pub struct Search {
@@ -37,6 +37,23 @@ struct Early {
     from_below: bool,
 }
 
+/// Stands for a draft, so that a peer can hold one without parsing the file.
+struct Unopened;
+
+impl Plan for Unopened {
+    fn parts(&self) -> &[Arc<dyn Problem>] {
+        &[]
+    }
+
+    fn fixed_cost(&self) -> Cost {
+        0
+    }
+
+    fn assemble(&self, _: &[&[u8]]) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
 impl Search {
     pub(super) fn new(offer: PlanOffer, bytes: Bytes, plan: Arc<dyn Plan>, ledgers: Vec<Ledger>) -> Self {
         let part = |ledger| PartLedger { ledger, news: Trie::default(), early: None };
@@ -53,6 +70,10 @@ impl Search {
             totals,
             encoded_bytes: 0,
         }
+    }
+
+    pub(super) fn of_draft(offer: PlanOffer, bytes: Bytes) -> Self {
+        Self::new(offer, bytes, Arc::new(Unopened), Vec::new())
     }
 
     pub fn offer(&self) -> PlanOffer {

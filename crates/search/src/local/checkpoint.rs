@@ -1,7 +1,7 @@
 //! All that another process needs to carry on with a [`Run`]. Where it is kept is the caller's business.
 
 use super::pool::Pool;
-use super::{Run, Searching, lock};
+use super::{Early, Run, Searching, lock};
 use crate::{Context, Cost, Failure, Ledger, Solution, Trie};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -12,6 +12,8 @@ use std::sync::Arc;
 pub struct Checkpoint {
     best: Option<Solution>,
     lower_bound: Cost,
+    #[serde(with = "serde_bytes")]
+    draft: Option<Vec<u8>>,
     /// Ledgers never travel without their plan (rule 3). Until presolve is done there are neither.
     #[serde(with = "serde_bytes")]
     plan: Option<Vec<u8>>,
@@ -44,8 +46,10 @@ impl Run<'_> {
     /// May be called at any moment, and holds up no search.
     pub fn checkpoint(&self) -> Checkpoint {
         let lower_bound = self.progress().lower_bound;
-        let best = lock(&self.early).best.as_deref().cloned();
-        let mut checkpoint = Checkpoint { best, lower_bound, plan: None, parts: Vec::new(), proof_bytes: 0 };
+        let Early { best, draft, .. } = lock(&self.early).clone();
+        let best = best.map(Arc::unwrap_or_clone);
+        let mut checkpoint =
+            Checkpoint { best, lower_bound, draft, plan: None, parts: Vec::new(), proof_bytes: 0 };
         let Some(Searching { plan, bytes, pool }) = self.searching.get() else { return checkpoint };
         // The archive first, so that the solutions are as good as those of its fragments' authors (rule 2).
         let (proof_bytes, covered) = self.archive.map(|archive| archive.contents()).unwrap_or_default();
@@ -71,6 +75,7 @@ impl Run<'_> {
             (&self).offer(best);
         }
         (&self).raise_bound(checkpoint.lower_bound);
+        lock(&self.early).draft = checkpoint.draft;
         let Some(bytes) = checkpoint.plan else { return Ok(self) };
         let plan = self.instance.open(&bytes)?;
         if plan.parts().len() != checkpoint.parts.len() {

@@ -8,7 +8,7 @@ pub use checkpoint::Checkpoint;
 pub use proving::{certify, fill_gaps, search_gaps};
 
 use crate::outlook::Forecast;
-use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
+use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution, presolver};
 use pool::Pool;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -78,16 +78,18 @@ pub struct Run<'a> {
 
 struct Searching<'a> {
     plan: Arc<dyn Plan>,
-    /// `None` if presolve was cut short. Such a plan is valid, but may be far harder than the whole one.
+    /// `None` if presolve was cut short. Such a plan is valid, but only a draft.
     bytes: Option<Vec<u8>>,
     pool: Pool<'a>,
 }
 
 /// What presolve, or an earlier process, has said of the whole instance.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Early {
     best: Option<Arc<Solution>>,
     bound: Cost,
+    /// The latest, until there is a plan to search.
+    draft: Option<Vec<u8>>,
 }
 
 impl<'a> Run<'a> {
@@ -146,16 +148,25 @@ impl<'a> Run<'a> {
         })
     }
 
+    fn presolve(&self, threads: usize, seed: u64) -> Result<Presolved, Failure> {
+        let mut presolver = self.instance.presolver(seed);
+        let saved = lock(&self.early).draft.clone();
+        saved.into_iter().try_for_each(|draft| presolver.follow(&draft))?;
+        presolver::finish(&mut *presolver, threads, &mut &*self, |draft| {
+            lock(&self.early).draft = Some(draft)
+        })
+    }
+
     fn solve(&self, options: &Options) -> Result<Outcome, Failure> {
         let threads = options.threads.max(1);
         let Searching { plan, pool, .. } = match self.searching.get() {
             Some(restored) => restored,
             None => {
-                let Presolved::Plan(bytes) = self.instance.presolve(threads, options.seed, &mut &*self)?
-                else {
+                let Presolved::Plan(bytes) = self.presolve(threads, options.seed)? else {
                     return Ok(Outcome::Infeasible);
                 };
                 let is_whole = !self.interrupted();
+                lock(&self.early).draft = (!is_whole).then(|| bytes.clone());
                 let plan = self.instance.open(&bytes)?;
                 let pool = Pool::new(plan.fixed_cost(), self.new_ledgers(&*plan), self.archive);
                 self.searching.get_or_init(|| Searching { plan, bytes: is_whole.then_some(bytes), pool })

@@ -46,14 +46,18 @@ impl Onlooker for Stopwatch {
     }
 }
 
-/// Returns the seconds to the end, and the rescues. The death comes so many milliseconds after its moment.
-fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<(Moment, u64)>) -> (f64, usize) {
-    let death = death.map(|(moment, millis)| Fault {
+/// It comes so many milliseconds after its moment.
+fn death(moment: Moment, millis: u64) -> Fault {
+    Fault {
         trigger: Trigger::On { moment, skip: 0, delay: Duration::from_millis(millis) },
         victims: Victims::Target,
         harm: Harm::Death,
         lasts: Duration::ZERO,
-    });
+    }
+}
+
+/// Returns the seconds to the end, and the rescues.
+fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<Fault>) -> (f64, usize) {
     let setup = Setup { faults: Vec::from_iter(death), ..setup(seed, nodes, node_millis) };
     let (stopwatch, _) = watch(setup, seed);
     ((stopwatch.ended.unwrap() - SUBMITTED).as_secs_f64(), stopwatch.rescues)
@@ -118,7 +122,7 @@ fn jobs_share_the_fleet_by_their_weights() {
 #[test]
 fn an_idle_fleet_rescues_a_dead_thiefs_work_before_its_lease_is_overdue() {
     for seed in SEEDS {
-        let (seconds, _) = play(seed, 601, 5, Some((Moment::Steal, 1)));
+        let (seconds, _) = play(seed, 601, 5, Some(death(Moment::Steal, 1)));
         assert!(seconds < Timing::default().beat.as_secs_f64() * 2.5, "seed {seed}: {seconds} s");
     }
 }
@@ -145,8 +149,10 @@ fn a_long_node_is_not_taken_from_a_live_peer() {
 #[test]
 fn presolve_does_not_begin_again_when_its_peer_dies() {
     for seed in SEEDS {
-        let (seconds, _) = play(seed, 1, 8000, Some((Moment::Stored, 6000)));
-        assert!(seconds < 17.0, "seed {seed}: {seconds} s");
+        let mut setup = Setup { faults: vec![death(Moment::Stored, 6000)], ..setup(seed, 1, 100) };
+        setup.subjects[0].slow_presolve(79, 10);
+        let seconds = (watch(setup, seed).0.ended.unwrap() - SUBMITTED).as_secs_f64();
+        assert!(seconds < 9.1, "seed {seed}: {seconds} s");
     }
 }
 

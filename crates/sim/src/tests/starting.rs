@@ -41,14 +41,15 @@ fn an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat() {
 }
 
 #[test]
-fn a_small_file_gets_a_worker_behind_any_number_of_long_presolves() {
+fn an_easy_job_gets_a_worker_behind_any_number_of_long_presolves() {
     const HARD: usize = 10;
-    let subjects = (0..HARD).map(|_| job(1, 100_000)).chain([job(1, 0)]).collect();
-    let mut fleet = Stage::new(3, 1, Duration::from_secs(40), subjects);
+    let mut subjects: Vec<_> = (0..HARD).map(|_| job(1, 0)).chain([job(1000, 100_000)]).collect();
+    subjects[..HARD].iter_mut().for_each(|subject| subject.slow_presolve(400, 10));
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(100), subjects);
     fleet.submit(fleet.ranked[0], 0..HARD);
     fleet.wait(20.0);
     let easy = fleet.submit(fleet.ranked[0], HARD..HARD + 1)[0];
-    fleet.wait(41.0);
+    fleet.wait(1.1);
     let has_plan = |machine| fleet.world.peer(machine).is_some_and(|peer| peer.ledgers(easy).is_some());
     assert!(fleet.world.live().any(has_plan));
 }

@@ -2,6 +2,7 @@
 
 mod census;
 pub(crate) mod reference;
+mod slices;
 mod table;
 mod watched;
 
@@ -13,6 +14,7 @@ use protocol::{Bytes, Loader};
 use search::local::{self, Outcome};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Problem, Solution};
+use slices::Course;
 use std::sync::Arc;
 use steiner::{Assurance, Settings, Technique};
 use table::Tables;
@@ -35,6 +37,7 @@ pub(crate) struct Subject {
     pub worker_memory: protocol::Mib,
     /// Its solutions then have a second cost, [`unrounded`].
     pub is_rounded: bool,
+    presolve: Course,
     instance: Arc<dyn Instance>,
     kind: Kind,
 }
@@ -66,6 +69,7 @@ impl Subject {
                     file: file.into(),
                     worker_memory: 0,
                     is_rounded: false,
+                    presolve: Course::AtOnce,
                     optimum,
                     nodes,
                     instance,
@@ -82,6 +86,7 @@ impl Subject {
             file: format!("TABLES seed={seed} parts={parts} variables={variables}").into_bytes().into(),
             worker_memory: 0,
             is_rounded: false,
+            presolve: Course::AtOnce,
             optimum: Some(tables.optimum()),
             nodes: reference::tree_size(&tables, u64::MAX).unwrap_or(1),
             instance: Arc::new(tables),
@@ -96,7 +101,16 @@ impl Subject {
             return Err(Failure("it has no solution".into()));
         };
         let (file, optimum) = (file.into(), Some(best.cost));
-        Ok(Self { file, worker_memory: 0, is_rounded: false, optimum, nodes, instance, kind: Kind::Plain })
+        Ok(Self {
+            file,
+            worker_memory: 0,
+            is_rounded: false,
+            presolve: Course::AtOnce,
+            optimum,
+            nodes,
+            instance,
+            kind: Kind::Plain,
+        })
     }
 
     pub fn synthetic(tree: Synthetic, grain: u64, file_bytes: usize) -> Self {
@@ -106,11 +120,23 @@ impl Subject {
             file: file.into(),
             worker_memory: 0,
             is_rounded: false,
+            presolve: Course::AtOnce,
             optimum: Some(Synthetic::OPTIMUM),
             nodes: tree.nodes,
             instance: Arc::new(tree),
             kind: Kind::Synthetic { tree, grain },
         }
+    }
+
+    /// Has presolve take so many steps, with a draft after each `slice` of them. The real solver takes its own.
+    pub fn slow_presolve(&mut self, steps: u32, slice: u32) {
+        let is_real = matches!(self.kind, Kind::Steiner(..));
+        self.presolve = if is_real { Course::Stepwise } else { Course::Delayed { steps, slice } };
+    }
+
+    /// Each takes as long as a node.
+    pub fn presolve_steps(&self) -> u64 {
+        if let Course::Delayed { steps, .. } = self.presolve { steps.into() } else { 0 }
     }
 
     /// A fleet's tree can be larger than the one searched alone, unless it is synthetic.
@@ -188,10 +214,18 @@ impl Library {
         let watch = |subject: &Subject| {
             let synthetic =
                 if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
+            let instance = match (&subject.kind, subject.presolve) {
+                (&Kind::Steiner(.., settings), Course::Stepwise) => {
+                    let solver = steiner::Instance::parse(&subject.file, settings);
+                    Arc::new(solver.expect("it has loaded before").with_slice(1))
+                }
+                _ => subject.instance.clone(),
+            };
             Arc::new(WatchedInstance::new(
-                subject.instance.clone(),
+                instance,
                 synthetic,
                 subject.is_rounded,
+                subject.presolve,
                 meter.clone(),
             ))
         };

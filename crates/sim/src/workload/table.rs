@@ -7,7 +7,8 @@
 use search::flaws::{Flaw, is_planted};
 use search::mix;
 use search::{
-    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem,
+    Solution,
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -34,8 +35,8 @@ impl Instance for Tables {
     }
 
     /// The plan says which variables are negated, so one code means different things in different plans.
-    fn presolve(&self, _threads: usize, seed: u64, _: &mut dyn Context) -> Result<Presolved, Failure> {
-        Ok(Presolved::Plan(vec![mix(seed) as u8 % 4]))
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        Box::new(Presolved::Plan(vec![mix(seed) as u8 % 4]))
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

@@ -2,10 +2,11 @@
 
 use super::census::Census;
 use super::reference;
+use super::slices::{Course, Sliced};
 use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
-    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Problem, Solution,
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolver, Problem, Solution,
     Trie,
 };
 use std::collections::HashMap;
@@ -48,6 +49,7 @@ pub(super) struct WatchedInstance {
     /// The tree, and the size of the subtrees to skip through.
     synthetic: Option<(Synthetic, u64)>,
     is_rounded: bool,
+    course: Course,
     meter: Arc<Meter>,
     plans: Mutex<Vec<(Vec<u8>, Arc<WatchedPlan>)>>,
 }
@@ -57,9 +59,10 @@ impl WatchedInstance {
         inner: Arc<dyn Instance>,
         synthetic: Option<(Synthetic, u64)>,
         is_rounded: bool,
+        course: Course,
         meter: Arc<Meter>,
     ) -> Self {
-        Self { inner, synthetic, is_rounded, meter, plans: Mutex::default() }
+        Self { inner, synthetic, is_rounded, course, meter, plans: Mutex::default() }
     }
 
     pub fn part(&self, problem: &Arc<dyn Problem>) -> Option<Arc<WatchedPart>> {
@@ -103,9 +106,8 @@ impl Instance for WatchedInstance {
         Some(search::Unrounded([0, 0, 0, super::unrounded(cost, solution)]))
     }
 
-    /// Always on one thread, since real threads would not replay.
-    fn presolve(&self, _threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        self.inner.presolve(1, seed, &mut PolledOnce { interrupted: context.interrupted(), context })
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        Box::new(Sliced::new(self.inner.presolver(seed), self.course, seed))
     }
 
     fn open(&self, bytes: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
@@ -119,34 +121,6 @@ impl Instance for WatchedInstance {
         let plan = Arc::new(WatchedPlan { inner, watched, parts });
         plans.push((bytes.to_vec(), plan.clone()));
         Ok(plan)
-    }
-}
-
-/// Presolve polls by the real clock, so an abort that it heard of halfway would not replay.
-struct PolledOnce<'a> {
-    interrupted: bool,
-    context: &'a mut dyn Context,
-}
-
-impl Context for PolledOnce<'_> {
-    fn cutoff(&self) -> Cost {
-        self.context.cutoff()
-    }
-
-    fn best(&self) -> Option<Arc<Solution>> {
-        self.context.best()
-    }
-
-    fn offer(&mut self, solution: Solution) {
-        self.context.offer(solution);
-    }
-
-    fn raise_bound(&mut self, bound: Cost) {
-        self.context.raise_bound(bound);
-    }
-
-    fn interrupted(&self) -> bool {
-        self.interrupted
     }
 }
 

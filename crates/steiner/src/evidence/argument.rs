@@ -12,7 +12,7 @@ use std::sync::Arc;
 /// A certificate states this many times the work that it took to check, since another checker's may differ.
 const MARGIN: u64 = 2;
 
-fn simplified(graph: &Graph) -> proof::reduce::Graph {
+pub(super) fn simplified(graph: &Graph) -> proof::reduce::Graph {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
     proof::reduce::Graph::simplified(graph.vertex_count(), edges, graph.terminals().iter().copied())
 }

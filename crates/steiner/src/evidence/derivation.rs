@@ -1,7 +1,9 @@
 //! What the trails of one presolve add up to, and what of that travels with the plan.
 
+use super::argument::simplified;
 use super::{Trail, failure};
 use crate::Assurance;
+use crate::graph::Graph;
 use crate::share::lock;
 use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
 use proof::reduce::Piece;
@@ -15,10 +17,10 @@ use std::sync::{Arc, Mutex, OnceLock};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Evidence {
     file_hash: [u8; 32],
-    outline: Outline,
+    pub(super) outline: Outline,
     /// Encoded records. Empty unless a certificate is wanted.
     #[serde(with = "serde_bytes")]
-    reductions: Vec<u8>,
+    pub(super) reductions: Vec<u8>,
 }
 
 pub(crate) struct Derivation {
@@ -39,6 +41,14 @@ impl Derivation {
     pub fn open(file: &[u8], decimals: Option<u32>, assurance: Assurance) -> Result<Arc<Self>, Failure> {
         let file = proof::Instance::parse_rounded(file, decimals).map_err(failure)?;
         Ok(Self::new(file, None, assurance))
+    }
+
+    /// For what a draft has left of a piece, with that piece's trail. `None` if no evidence is wanted.
+    pub fn of_part(graph: &Graph, assurance: Assurance) -> Option<(Arc<Self>, Trail)> {
+        (assurance != Assurance::Plain).then(|| {
+            let derivation = Self::new(proof::Instance::default(), None, assurance);
+            (derivation.clone(), Trail::new(Piece::first(simplified(graph)), derivation))
+        })
     }
 
     pub(super) fn inner(assurance: Assurance) -> Arc<Self> {
@@ -75,18 +85,18 @@ impl Derivation {
         self.rejection.get().is_some()
     }
 
-    /// All trails must have been dropped.
+    /// All trails must have been filed or dropped.
     pub fn conclude(&self) -> Result<Evidence, Failure> {
         if let Some(why) = self.rejection.get() {
             return Err(failure(why.clone()));
         }
         let [attempts, refusals] =
-            [&self.attempts, &self.refusals].map(|count| count.load(Ordering::Relaxed));
+            [&self.attempts, &self.refusals].map(|count| count.swap(0, Ordering::Relaxed));
         if refusals > 0 {
             // Only costs near the limit should cause any.
             tracing::warn!("presolve left {refusals} of {attempts} reductions undone, for want of a witness");
         }
-        Ok(std::mem::take(&mut *lock(&self.evidence)))
+        Ok(lock(&self.evidence).clone())
     }
 
     pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Outline), Rejection> {

@@ -8,6 +8,7 @@ pub(crate) mod argument;
 mod audit;
 mod crossing;
 mod derivation;
+mod graft;
 mod layers;
 mod notes;
 mod size;

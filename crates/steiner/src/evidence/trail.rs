@@ -124,7 +124,10 @@ impl Trail {
         let mut trail = Self(None);
         self.with_log(|log| {
             let step = Step::Detach { piece: log.derivation.next_piece(), gate, vertices: in_order(edges) };
-            if let Some(piece) = log.take(step)?.filter(|piece| piece.graph().terminal_count() > 1) {
+            let Some(piece) = log.take(step)? else { return Ok(()) };
+            // Even one that needs no proof has taken a number, which a later slice must not use again.
+            log.derivation.file_summary(piece.id(), piece.summary());
+            if piece.graph().terminal_count() > 1 {
                 // The step that makes a piece must be filed before the piece's own.
                 log.flush();
                 trail = Self::new(piece, log.derivation.clone());
@@ -157,13 +160,18 @@ impl Trail {
         self.0 = None;
     }
 
-    /// Ends the trail, and returns the piece's number if `graph` is what is left of it.
+    /// The piece's number, if `graph` is what is left of it.
     pub fn hand_over(&mut self, graph: &Graph) -> Option<PieceId> {
         self.with_log(|log| match log.piece.problem() == problem_of(graph) {
             true => Ok(()),
             false => Err(Rejection("the part is not what the steps have left".into())),
         });
-        self.0.take().map(|log| log.piece.id())
+        self.0.as_ref().map(|log| log.piece.id())
+    }
+
+    /// Gives the derivation all that it has so far. It can go on afterwards.
+    pub fn file(&mut self) {
+        self.0.iter_mut().for_each(|log| log.file());
     }
 
     fn with_log(&mut self, act: impl FnOnce(&mut Log) -> Result<(), Rejection>) {
@@ -207,6 +215,11 @@ impl Log {
         Ok(Some(Walk { ground: Ground::Present, vertices }))
     }
 
+    fn file(&mut self) {
+        self.flush();
+        self.derivation.file_summary(self.piece.id(), self.piece.summary());
+    }
+
     fn flush(&mut self) {
         self.numbers = 0;
         if !self.steps.is_empty() {
@@ -217,8 +230,7 @@ impl Log {
 
 impl Drop for Log {
     fn drop(&mut self) {
-        self.flush();
-        self.derivation.file_summary(self.piece.id(), self.piece.summary());
+        self.file();
     }
 }
 

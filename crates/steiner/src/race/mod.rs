@@ -24,6 +24,8 @@ use std::sync::Arc;
 
 /// A turn is this share of the forecast.
 const TURN: f64 = 0.125;
+/// But presolve can pause only between turns.
+const LONGEST_TURN: f64 = 2e8;
 /// The forecast of a search that does not lead counts this many times, at its root and below.
 const TRAILING: f64 = 32.0;
 const TRAILING_BELOW: f64 = 2.0;
@@ -91,7 +93,7 @@ pub(crate) struct Pruning {
 }
 
 /// What the last race has shown. It counts for less the more the graph has shrunk since.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Form {
     edges: usize,
     forecasts: [Option<f64>; Entrant::ALL.len()],
@@ -174,6 +176,10 @@ impl Race {
 
     pub fn gap(&self) -> Gap {
         self.held.gap()
+    }
+
+    pub fn offer(&mut self, tree: &Tree) {
+        self.part.offer(&tree.vertices(self.part.graph()), &mut self.held.context(&|| false));
     }
 
     /// From now on, only trees that cost less than this are wanted.
@@ -260,7 +266,8 @@ impl Race {
         }
         let Lane::Running(method) = &mut self.lanes[lane] else { return (0, Outcome::Undecided) };
         let before = method.work();
-        let budget = (TURN * forecast).min(if before > 0 { before as f64 } else { f64::MAX });
+        let budget =
+            (TURN * forecast).min(LONGEST_TURN).min(if before > 0 { before as f64 } else { f64::MAX });
         let turn = method.run((budget as u64).saturating_add(1), &mut self.held.context(stop));
         let work = method.work();
         tracing::trace!(method = ?entrant, forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));

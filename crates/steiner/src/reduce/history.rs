@@ -25,6 +25,11 @@ impl History {
         self.first_joined + joins.len() as Origin - 1
     }
 
+    /// The same for one edge or more.
+    pub fn join_all(&self, edges: &[EdgeId]) -> Origin {
+        edges.iter().copied().reduce(|joined, edge| self.join([joined, edge])).expect("an edge has an origin")
+    }
+
     /// The instance's edges behind these, perhaps with repeats.
     pub fn expand(&self, origins: impl IntoIterator<Item = Origin>) -> Vec<EdgeId> {
         let mut pending: Vec<Origin> = origins.into_iter().collect();

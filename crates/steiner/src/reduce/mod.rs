@@ -1,17 +1,20 @@
 //! Presolve: shrinks an instance without changing its optimum, and splits it into independent parts.
 //!
 //! Each technique is one file and acts on a [`network::Network`]. The [`schedule`] decides which comes
-//! next for a [`piece::Piece`], and this file runs the pieces side by side and reports their progress.
+//! next for a [`piece::Piece`], a [`crew`] runs the pieces side by side, and the [`presolver`] makes drafts of them.
 
 mod bottleneck;
+mod crew;
 mod degree;
 mod distances;
 mod dominance;
 mod extension;
 mod first_tree;
 mod history;
+mod lot;
 mod network;
 mod piece;
+mod presolver;
 mod profit;
 mod progress;
 mod reduction;
@@ -23,21 +26,12 @@ mod solver;
 mod split;
 mod terminal_distances;
 
+pub(crate) use presolver::Presolver;
 pub(crate) use solver::Solver;
 
-use crate::evidence::Derivation;
-use crate::graph::Graph;
-use crate::plan::Blueprint;
-use crate::share::{self, POLL_INTERVAL};
-use crate::{Settings, Technique, bitmap};
-use history::History;
-use network::Network;
-use piece::Piece;
-use progress::{News, Progress};
-use search::{Context, Failure};
+use crate::Settings;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, OnceLock};
 
 /// A pass may take this share of the waiting method's forecast before it has removed anything.
 const GRACE: f64 = 0.5;
@@ -77,86 +71,14 @@ impl Run<'_> {
     }
 }
 
-/// The terminals must be connected. The work is done on a pool, since only this thread may use the context.
-pub(crate) fn presolve(
-    graph: &Graph,
-    settings: Settings,
-    derivation: Option<&Arc<Derivation>>,
-    threads: usize,
-    seed: u64,
-    context: &mut dyn Context,
-) -> Result<Blueprint, Failure> {
-    let pool =
-        share::pool(threads).map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
-    let stop = AtomicBool::new(context.interrupted());
-    let first_tree = OnceLock::new();
-    // The user's start, or what an earlier run has left.
-    let held = context.best().and_then(|best| bitmap::tree_of(graph, &best.bytes));
-    let start = held.as_ref().map(|tree| tree.vertices(graph));
-    let (sender, news) = mpsc::channel();
-    let mut pieces = Vec::new();
-    pool.in_place_scope(|scope| {
-        scope.spawn(|_| {
-            let history = Arc::new(History::new(graph.edges().len()));
-            let progress = Progress::new(graph, history.clone(), sender);
-            let work = &AtomicU64::new(0);
-            let run = Run {
-                settings,
-                may_share: true,
-                patience: f64::INFINITY,
-                stop: &stop,
-                work,
-                first_tree: &first_tree,
-            };
-            rayon::scope_fifo(|scope| {
-                scope.spawn_fifo(|scope| {
-                    let trail = derivation.map(Derivation::first_trail).unwrap_or_default();
-                    let mut network = Network::new(graph, history, trail);
-                    start.iter().for_each(|inside| network.remember_first_tree(inside));
-                    work_on(Piece::new(network, seed), run, &progress, scope);
-                });
-                if settings.uses(Technique::Presolve) {
-                    first_tree
-                        .get_or_init(|| first_tree::find(graph, held, run, &progress).unwrap_or_default());
-                }
-            });
-            pieces = progress.into_pieces();
-        });
-        loop {
-            match news.recv_timeout(POLL_INTERVAL) {
-                Ok(News::Solution(solution)) => context.offer(solution),
-                Ok(News::Bound(bound)) => context.raise_bound(bound),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => break,
-            }
-            let has_failed = derivation.is_some_and(|derivation| derivation.has_failed());
-            stop.fetch_or(has_failed || context.interrupted(), Ordering::Relaxed);
-        }
-    });
-    let fixed = pieces.iter().flat_map(|piece| piece.network.history.expand(piece.network.fixed.clone()));
-    let fixed = fixed.collect();
-    let parts = pieces.into_iter().filter_map(|mut piece| piece.blueprint()).collect();
-    Ok(Blueprint::new(graph, fixed, parts, derivation.map(|derivation| derivation.conclude()).transpose()?))
-}
-
-/// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
-fn work_on<'a>(piece: Piece, run: Run<'a>, progress: &'a Progress, scope: &rayon::ScopeFifo<'a>) {
-    let (name, work) = (piece.name, piece.network.edge_count());
-    let (_, pieces) = schedule::advance(piece, run);
-    for piece in progress.update(name, work, pieces, run.stopped()) {
-        if piece.is_heavy() {
-            work_on(piece, run, progress, scope);
-        } else {
-            scope.spawn_fifo(move |scope| work_on(piece, run, progress, scope));
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::evidence::Trail;
-    use crate::graph::Edge;
+    use crate::graph::{Edge, Graph};
+    use history::History;
+    use network::Network;
+    use std::sync::Arc;
 
     /// With a witness for each change, one pass over a dense graph can take minutes.
     #[test]

@@ -4,10 +4,10 @@ use super::history::Origin;
 use super::network::Network;
 use super::schedule::Course;
 use crate::branch::Engine;
-use crate::evidence::Notes;
+use crate::evidence::{Notes, Trail};
 use crate::graph::Graph;
 use crate::heuristic::Tree;
-use crate::plan::PartBlueprint;
+use crate::plan::{PartBlueprint, project};
 use crate::race::Race;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -24,6 +24,9 @@ pub(super) struct BestTree {
 pub(super) struct Piece {
     /// Given by [`super::progress::Progress`].
     pub name: u32,
+    /// The index of its [`super::lot::Lot`], and the work that has yet to be added to that one's.
+    pub lot: usize,
+    pub work: u64,
     pub network: Network,
     pub best: Option<Arc<BestTree>>,
     /// On the fixed cost plus the network's optimum.
@@ -41,12 +44,16 @@ pub(super) struct Piece {
     /// Only a solution that costs less, fixed edges included, is wanted. If there is none, the piece's bound and
     /// its claim to be solved mean no more than that.
     pub ceiling: Cost,
+    /// The cost of the last whole tree from outside that it has looked at.
+    heard: Cost,
 }
 
 impl Piece {
     pub fn new(network: Network, seed: u64) -> Self {
         Self {
             name: 0,
+            lot: 0,
+            work: 0,
             network,
             best: None,
             bound: 0,
@@ -57,6 +64,7 @@ impl Piece {
             engine: None,
             is_handed_over: false,
             ceiling: Cost::MAX,
+            heard: Cost::MAX,
         }
     }
 
@@ -66,6 +74,10 @@ impl Piece {
 
     pub fn is_finished(&self) -> bool {
         self.is_solved() || self.is_handed_over
+    }
+
+    pub fn open_edges(&self) -> usize {
+        if self.is_finished() { 0 } else { self.network.edge_count() }
     }
 
     /// Whether it should keep its turn, so that the memory of several races does not add up.
@@ -117,6 +129,26 @@ impl Piece {
         }
     }
 
+    /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
+    pub fn hear_of(&mut self, cost: Cost, instance: &Graph, inside: &[bool]) {
+        if self.is_finished() || std::mem::replace(&mut self.heard, cost) == cost {
+            return;
+        }
+        let Some((graph, own)) = self.snapshot() else { return };
+        let origins = self.network.edges().map(|(_, wire)| self.network.history.expand([wire.origin]));
+        if let Some(tree) = project(instance, inside, &graph, origins).filter(|tree| tree.cost < own.cost) {
+            self.adopt(&graph, &tree);
+            self.race.iter_mut().for_each(|race| race.offer(&tree));
+        }
+    }
+
+    /// Leaves what it has fixed to the draft that holds it.
+    pub fn start_afresh(&mut self, trail: Trail) {
+        self.bound = self.lower_bound() - self.network.fixed_cost;
+        (self.network.fixed, self.network.fixed_cost, self.network.trail) = (Vec::new(), 0, trail);
+        self.best = None;
+    }
+
     /// The network is about to change. Keeps what the race has shown of its methods.
     pub fn leave_race(&mut self) -> Option<Box<Race>> {
         let race = self.race.take()?;
@@ -159,6 +191,8 @@ impl Piece {
             terminals: graph.terminals().to_vec(),
             first_tree: tree.edges,
             engine: self.engine,
+            is_ripe: self.is_handed_over,
+            course: self.course.encode(self.race.as_deref()),
             bound: self.lower_bound() - self.network.fixed_cost,
             origins: self
                 .network

@@ -1,14 +1,14 @@
-//! Adds up the pieces' trees and bounds into the whole instance's, and collects the pieces that are finished.
+//! Adds up the pieces' trees and bounds into the whole instance's, and collects the pieces that are at rest.
 
 use super::history::History;
 use super::piece::{BestTree, Piece};
 use crate::bitmap;
-use crate::graph::{Graph, TOO_DEAR, capped_sum};
+use crate::graph::{EdgeId, Graph, TOO_DEAR, capped_sum};
 use crate::heuristic::Tree;
 use crate::share::lock;
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A whole solution takes a pass over the instance, so one is made only after this many times less work.
@@ -22,40 +22,56 @@ pub(super) enum News {
 pub(super) struct Progress<'a> {
     graph: &'a Graph,
     history: Arc<History>,
+    /// What the draft had fixed.
+    fixed: &'a [EdgeId],
     news: Sender<News>,
     tally: Mutex<Tally>,
 }
 
 #[derive(Default)]
 struct Tally {
-    /// Each piece's best tree and bound, by its name.
-    standings: BTreeMap<u32, (Option<Arc<BestTree>>, Cost)>,
+    /// Each piece's best tree, bound and open edges, by its name.
+    standings: BTreeMap<u32, (Option<Arc<BestTree>>, Cost, usize)>,
     names_given: u32,
     bound: Cost,
+    open_edges: usize,
     offered: Option<Cost>,
     /// Edges in the steps taken since the trees were last added up.
     work: usize,
-    finished: Vec<Piece>,
+    resting: Vec<Piece>,
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(graph: &'a Graph, history: Arc<History>, news: Sender<News>) -> Self {
-        Self { graph, history, news, tally: Mutex::default() }
+    pub fn new(graph: &'a Graph, history: Arc<History>, fixed: &'a [EdgeId]) -> (Self, Receiver<News>) {
+        let (news, listener) = channel();
+        let bound = capped_sum(fixed.iter().map(|&edge| graph.edges()[edge as usize].cost));
+        (Self { graph, history, fixed, news, tally: Tally { bound, ..Tally::default() }.into() }, listener)
     }
 
-    /// A step on `work` edges has turned the named piece into `pieces`. Returns those that should go on.
-    pub fn update(&self, name: u32, work: usize, pieces: Vec<Piece>, is_stopped: bool) -> Vec<Piece> {
+    /// Returns the piece, unless it is finished or `rests`.
+    pub fn enter(&self, piece: Piece, rests: bool) -> Option<Piece> {
+        lock(&self.tally).enter(piece, rests)
+    }
+
+    pub fn rest(&self, piece: Piece) {
+        lock(&self.tally).resting.push(piece);
+    }
+
+    /// A step on `work` edges has turned the named piece into `pieces`. Returns those that should go on, and the
+    /// open edges of all.
+    pub fn update(
+        &self,
+        name: u32,
+        work: usize,
+        pieces: Vec<Piece>,
+        is_stopped: bool,
+    ) -> (Vec<Piece>, usize) {
         let mut tally = lock(&self.tally);
         tally.forget(name);
-        let mut unfinished = Vec::new();
-        for mut piece in pieces {
-            tally.names_given += 1;
-            piece.name = tally.names_given;
-            tally.enter(&piece);
-            if is_stopped || piece.is_finished() { &mut tally.finished } else { &mut unfinished }.push(piece);
-        }
+        let unfinished = pieces.into_iter().filter_map(|piece| tally.enter(piece, is_stopped)).collect();
+        let open_edges = tally.open_edges;
         self.add_up(tally, work);
-        unfinished
+        (unfinished, open_edges)
     }
 
     fn add_up(&self, mut tally: MutexGuard<Tally>, work: usize) {
@@ -89,32 +105,43 @@ impl<'a> Progress<'a> {
     }
 
     pub fn into_pieces(self) -> Vec<Piece> {
-        self.tally.into_inner().unwrap_or_else(PoisonError::into_inner).finished
+        self.tally.into_inner().unwrap_or_else(PoisonError::into_inner).resting
     }
 
     fn whole_tree(&self, trees: &[Arc<BestTree>]) -> Option<Tree> {
-        let edges = self.history.expand(trees.iter().flat_map(|best| best.origins.iter().copied()));
+        let origins = trees.iter().flat_map(|best| &best.origins).chain(self.fixed);
+        let edges = self.history.expand(origins.copied());
         Tree::spanning(self.graph, &bitmap::reached(self.graph, &edges))
     }
 }
 
 impl Tally {
     fn forget(&mut self, name: u32) {
-        self.bound -= self.standings.remove(&name).map_or(0, |(_, bound)| bound);
+        if let Some((_, bound, open_edges)) = self.standings.remove(&name) {
+            (self.bound, self.open_edges) = (self.bound - bound, self.open_edges - open_edges);
+        }
     }
 
-    fn enter(&mut self, piece: &Piece) {
-        self.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound()));
+    fn enter(&mut self, mut piece: Piece, rests: bool) -> Option<Piece> {
+        self.names_given += 1;
+        piece.name = self.names_given;
+        self.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound(), piece.open_edges()));
         self.bound += piece.lower_bound();
+        self.open_edges += piece.open_edges();
+        if !rests && !piece.is_finished() {
+            return Some(piece);
+        }
+        self.resting.push(piece);
+        None
     }
 
     fn all_finished(&self) -> bool {
-        !self.finished.is_empty() && self.finished.len() == self.standings.len()
+        self.resting.len() == self.standings.len()
     }
 
     /// A tree for every piece, if they all have one and together beat what was offered before.
     fn better_trees(&mut self) -> Option<Vec<Arc<BestTree>>> {
-        let trees: Vec<_> = self.standings.values().map(|(best, _)| best.clone()).collect::<Option<_>>()?;
+        let trees: Vec<_> = self.standings.values().map(|(best, ..)| best.clone()).collect::<Option<_>>()?;
         let cost = capped_sum(trees.iter().map(|best| best.cost));
         self.offered.is_none_or(|offered| cost < offered).then(|| {
             self.offered = Some(cost);

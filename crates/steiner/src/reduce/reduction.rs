@@ -115,7 +115,7 @@ impl Reduction {
 }
 
 /// What a reduction did when it last ran on a piece.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Yield {
     work_per_edge: f64,
     /// The share of the edges that it removed, for each share that had changed before it.

@@ -9,13 +9,14 @@ use super::reduction::{Reduction, Yield, apply, tidy};
 use super::{Run, degree, split};
 use crate::Technique;
 use crate::race::{Form, Outcome, Race};
+use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicU64;
 
 /// What any step costs, however small the piece.
 const STEP_WORK: u64 = 20_000;
 
 /// What is known of the methods on a piece. Its blocks inherit that.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Course {
     yields: [Yield; Reduction::ALL.len()],
     pub form: Form,
@@ -34,6 +35,17 @@ impl Course {
             knows_first_tree: false,
             keeps_a_tree: false,
         }
+    }
+
+    /// With what the race has shown so far.
+    pub fn encode(self, race: Option<&Race>) -> Vec<u8> {
+        postcard::to_stdvec(&Self { form: race.map_or(self.form, Race::form), ..self }).unwrap_or_default()
+    }
+
+    /// For a part of a draft, which has a tree of its own.
+    pub fn decode(bytes: &[u8]) -> Self {
+        let course = postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty());
+        Self { knows_first_tree: true, ..course.map_or_else(Self::start, |(course, _)| course) }
     }
 
     fn notice_change(&mut self, share: f64) {

@@ -1,6 +1,7 @@
 //! Certificates, from the solver to the checker, against brute force.
 
 mod attack;
+mod chain;
 mod dear;
 mod mutation;
 

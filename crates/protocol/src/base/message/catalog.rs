@@ -4,6 +4,7 @@ use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Mark;
 use crate::{BlobId, Incarnation, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
 use std::time::Duration;
 
 /// What the sender has of a job, so that the receiver can ask for what it lacks.
@@ -42,17 +43,51 @@ impl Summary {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Every peer orders these alike, and moves to the greatest that it can get hold of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanOffer {
-    /// The order of magnitude of the nodes searched. It travels with the plan and never falls.
+    /// Its rank, a signed byte that travels with the plan and never falls. Drafts count up from the least. A plan
+    /// that is searched has the order of magnitude of its nodes, or one more than the plan that it replaced.
     pub work: u8,
     pub id: BlobId,
 }
 
 impl PlanOffer {
+    pub fn draft(id: BlobId, after: Option<Self>) -> Self {
+        Self::ranked(after.map_or(i8::MIN, |last| last.rank().saturating_add(1).min(-1)), id)
+    }
+
+    pub fn searched(id: BlobId, after: Option<Self>) -> Self {
+        Self::ranked(after.map_or(0, |last| last.rank().saturating_add(1).max(0)), id)
+    }
+
+    pub fn is_draft(self) -> bool {
+        self.rank() < 0
+    }
+
     /// The same plan, once this many of its nodes have been searched.
     pub fn after(self, nodes: u64) -> Self {
         Self { work: self.work.max(nodes.saturating_add(1).ilog(16) as u8), ..self }
+    }
+
+    fn ranked(rank: i8, id: BlobId) -> Self {
+        Self { work: rank.cast_unsigned(), id }
+    }
+
+    fn rank(self) -> i8 {
+        self.work.cast_signed()
+    }
+}
+
+impl Ord for PlanOffer {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.rank(), self.id).cmp(&(other.rank(), other.id))
+    }
+}
+
+impl PartialOrd for PlanOffer {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -17,7 +17,7 @@ pub use work::*;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Verdict;
 use crate::{BlobId, JobId, Lane, PeerId};
-use search::Solution;
+use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::net::SocketAddr;
@@ -85,6 +85,9 @@ pub enum Body {
     /// To a seed, with the address that it is sent to. Only a peer whose disk was never filled answers.
     IsDiskEmpty(SocketAddr),
     DiskIsEmpty(SocketAddr),
+
+    /// From a peer that races a job's presolve to its holder, with the cost of the sender's best solution.
+    Racing(JobId, Cost),
 }
 
 impl Body {
@@ -103,7 +106,15 @@ impl Body {
 
     /// Whether it is small, and goes to a peer that the sender seldom talks to.
     pub fn is_occasional(&self) -> bool {
-        matches!(self, Self::Steal(_) | Self::Gift(_) | Self::NothingToGive | Self::Keep(_) | Self::Vote(_))
+        matches!(
+            self,
+            Self::Steal(_)
+                | Self::Gift(_)
+                | Self::NothingToGive
+                | Self::Racing(..)
+                | Self::Keep(_)
+                | Self::Vote(_)
+        )
     }
 
     pub fn lane(&self) -> Lane {

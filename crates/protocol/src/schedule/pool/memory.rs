@@ -34,12 +34,15 @@ impl Pool {
         if self.throttle.pause.is_some() {
             return;
         }
+        let paused: Vec<Stage> =
+            std::mem::take(&mut self.paused).into_keys().map(|job| (job, None)).collect();
         let is_crowded =
             requests.saturating_add(jobs.drop_idle_instances()) > out.config().memory / HELD_FRACTION;
         let had_errands = self.errands.give_up(jobs);
         let Some(first) = self.slots.values().next() else { return };
         let is_heuristic = first.is_spare && first.plan.is_some();
-        let is_alone = self.slots.len() == 1 && out.threads() == 1 && !is_heuristic && !had_errands;
+        let is_alone =
+            self.slots.len() == 1 && paused.is_empty() && out.threads() == 1 && !is_heuristic && !had_errands;
         let message = if is_crowded {
             "short of memory because of requests, so the workers start again".into()
         } else if let Some(job) = jobs.wake(first.job).filter(|_| is_alone) {
@@ -47,8 +50,10 @@ impl Pool {
             format!("the job outgrew this peer's {} MiB, and is left to others", out.config().memory)
         } else {
             let workers = (self.slots.len() / 2).clamp(1, out.config().threads.max(1));
-            self.throttle.limit =
-                Some((workers, self.slots.values().map(|slot| (slot.job, slot.plan)).collect()));
+            self.throttle.limit = Some((
+                workers,
+                self.slots.values().map(|slot| (slot.job, slot.plan)).chain(paused).collect(),
+            ));
             format!("short of memory, so only {workers} of the threads work for now")
         };
         out.note(Note::trouble(first.job, message));
@@ -89,7 +94,7 @@ impl Pool {
         let mut any_new = false;
         jobs.for_each_running(|job| {
             let with_it = add(held, job);
-            if !self.has_use_for(job, out) {
+            if !self.has_use_for(job) {
                 job.fit.admission = Admission::Unwanted;
             } else if job.fit.admission != Admission::Admitted {
                 let fits = with_it.1 <= out.config().memory / HELD_FRACTION;
@@ -103,31 +108,33 @@ impl Pool {
         }
     }
 
-    fn has_use_for(&self, job: &Job, out: &Outbox) -> bool {
-        let backs_it_up = self.backup_due.is_some_and(|(id, due)| id == job.id && due <= out.now());
+    fn has_use_for(&self, job: &Job) -> bool {
+        let presolves = self.racing.is_some_and(|(id, _)| id == job.id) || self.paused.contains_key(&job.id);
         job.search().is_some()
-            || (job.fit.suits_peers_like_this() && job.plans.is_awaited())
-            || (job.fit.suits_this_peer() && (backs_it_up || self.queue.len_of(job.id) > 0))
+            || (job.fit.suits_peers_like_this() && job.plans.awaits_search())
+            || (job.fit.suits_this_peer() && (presolves || self.queue.len_of(job.id) > 0))
             || self.slots.values().any(|slot| slot.job == job.id)
     }
 
-    /// A presolve cannot be stopped at its start, so there must be room for that beside the others.
+    /// A presolve keeps its memory while it is paused. Once memory has run short, it counts as a worker.
     pub(super) fn has_memory_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        let presolving = self.slots.values().filter(|slot| slot.plan.is_none());
-        let needs =
-            presolving.filter_map(|slot| jobs.get(slot.job)).map(|job| job.spec.options.needs.to_work);
-        job.search().is_some()
-            || needs.fold(job.spec.options.needs.to_work, Mib::saturating_add) <= out.config().memory
+        let running = self.slots.values().filter(|slot| slot.plan.is_none()).map(|slot| slot.job);
+        let others: Vec<&Job> = running
+            .chain(self.paused.keys().copied())
+            .filter(|&id| id != job.id)
+            .filter_map(|id| jobs.get(id))
+            .collect();
+        let needs = others.iter().chain([&job]).map(|job| job.spec.options.needs.to_work);
+        self.paused.contains_key(&job.id)
+            || (self.throttle.limit.as_ref().is_none_or(|&(workers, _)| others.len() < workers)
+                && (job.search().is_some() || needs.fold(0, Mib::saturating_add) <= out.config().memory))
     }
 
-    /// Backups give way to a presolve that has no room beside them.
-    pub(super) fn make_memory_for(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
-        let has_memory = self.has_memory_for(job, jobs, out);
-        for (&worker, slot) in self.slots.iter_mut().filter(|_| !has_memory) {
-            if slot.is_spare && slot.plan.is_none() && slot.state == State::Active {
-                slot.stop(worker, Order::Abort, State::Dismissed, out);
-            }
+    /// Racers give way to work that has no room beside them.
+    pub(super) fn make_memory_for(&mut self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        if !self.has_memory_for(job, jobs, out) {
+            self.paused.retain(|&id, _| self.queue.len_of(id) > 0 && jobs.get(id).is_some_and(Job::is_ready));
         }
-        has_memory
+        self.has_memory_for(job, jobs, out)
     }
 }

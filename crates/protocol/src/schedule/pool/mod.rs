@@ -2,15 +2,19 @@
 
 mod errands;
 mod memory;
+mod presolves;
 mod reports;
 mod spare;
 mod turns;
+
+pub use presolves::on_racing;
 
 use super::queue::{Queue, is_contested};
 use crate::base::message::{Gift, Subtree};
 use crate::base::outbox::Outbox;
 use crate::truth::{Job, Jobs};
-use crate::{Digest, Effect, JobId, Note, Order, Time, WorkerId};
+use crate::{BlobId, Digest, Effect, JobId, Note, Order, Time, WorkerId};
+use search::{Cost, Seat};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,8 +29,9 @@ pub struct Pool {
     last_worker: WorkerId,
     errands: errands::Errands,
     throttle: memory::Throttle,
-    /// The presolve that this peer will back up if it stays idle, and when.
-    backup_due: Option<(JobId, Time)>,
+    paused: BTreeMap<JobId, presolves::Paused>,
+    /// The job whose presolve this peer is about to race.
+    racing: Option<(JobId, Seat)>,
     /// How long the search that ended last had run, until the thief takes note of it.
     pub last_task_time: Option<Duration>,
     pub leaving: bool,
@@ -51,6 +56,11 @@ struct Slot {
     /// When it was told to share, and a node of what age, if it has not yet.
     asked: Option<(Time, Duration)>,
     aborted: bool,
+    /// The last draft and the cheapest whole solution that a presolve has been told of.
+    draft: Option<BlobId>,
+    cutoff: Cost,
+    /// How long a presolve could be kept waiting when it went on. `None` in its first turn.
+    patience: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,16 +185,13 @@ impl Pool {
             if !is_current(slot.job, slot.plan) {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
             } else if slot.is_working() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
-                // A presolve that was taken for dead is ahead of its rival, so it goes on as a backup. One that
-                // has only just begun would end together with it, and start a second root.
-                if slot.is_presolving() && out.since(slot.since) > out.timing.silence() {
-                    slot.is_spare = true;
-                } else {
-                    slot.stop(worker, Order::Abort, State::Stopping, out);
-                }
+                // A presolve that was taken for dead may go on as a racer.
+                let order = if job.plans.draft().is_some() { Order::Yield } else { Order::Abort };
+                slot.stop(worker, order, State::Stopping, out);
                 out.note(Note::Yielded { job: job.id.to_string() });
             }
         }
+        self.review_presolves(jobs, out);
         jobs.for_each_running(|job| job.hints.set_disturbed(false));
     }
 }

@@ -1,11 +1,13 @@
 //! What workers report, and where it goes.
 
+use super::presolves::tell_holder;
 use super::{Pool, Slot, State};
 use crate::base::activity::Activity;
 use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::task::Needless;
 use crate::base::verdict::EndKind;
+use crate::base::version::DRAFTS;
 use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
@@ -69,7 +71,19 @@ impl Pool {
     fn apply(&mut self, slot: &mut Slot, report: Report, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
         let part = slot.plan.zip(slot.subtree.part).map(|(plan, part)| PartId { job: job.id, plan, part });
         match (report, part) {
-            (Report::Found(solution), None) => job.found_whole(solution, out),
+            (Report::Found(solution), None) => {
+                slot.cutoff = slot.cutoff.min(solution.cost);
+                job.found_whole(solution, out);
+                if slot.is_spare {
+                    tell_holder(job, overlay, out);
+                }
+            }
+            (Report::Draft(id, bytes), _) => {
+                slot.draft = Some(id);
+                if out.version() >= DRAFTS {
+                    job.plans.add_draft(id, bytes);
+                }
+            }
             (Report::Found(solution), Some(part)) => {
                 self.spread_solution(None, part, &solution, job, overlay, out)
             }
@@ -91,7 +105,7 @@ impl Pool {
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
                 let parts = plan.parts().len() as u32;
-                let is_too_late = slot.is_spare && job.plans.is_awaited() && parts > 0;
+                let is_too_late = slot.is_spare && job.plans.awaits_search() && parts > 0;
                 if !is_too_late && job.adopt(id, bytes, plan, out) {
                     (0..parts).for_each(|part| {
                         self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
@@ -100,16 +114,21 @@ impl Pool {
                 }
             }
             (Report::Ended(Ok(Ending::Infeasible)), _) => job.end(EndKind::Infeasible, None, out),
-            (Report::Ended(Ok(Ending::Nothing)), None) if slot.state == State::Stopping => {
-                self.queue.push(job, Subtree::default(), slot.generation, out);
+            (Report::Ended(Ok(ending @ (Ending::Nothing | Ending::Paused(_)))), None) => {
+                if let (Ending::Paused(warm), false) = (ending, slot.aborted) {
+                    self.pause(slot, warm, out);
+                }
+                if slot.state == State::Stopping {
+                    self.queue.push(job, Subtree::default(), slot.generation, out);
+                }
             }
             (Report::Ended(Err(failure)), _) => {
                 if !slot.is_spare && slot.state != State::Dismissed {
                     self.queue.push(job, slot.subtree.clone(), slot.generation, out);
                 }
                 let activity = match part {
+                    _ if slot.is_spare => Activity::Search,
                     None => Activity::Presolve,
-                    Some(_) if slot.is_spare => Activity::Search,
                     Some(PartId { plan, part, .. }) => {
                         Activity::Subtree { plan, part, code: slot.subtree.code.clone() }
                     }
@@ -117,7 +136,7 @@ impl Pool {
                 job.set_back(activity, failure);
             }
             (
-                Report::Ended(Ok(Ending::Nothing))
+                Report::Ended(Ok(Ending::Nothing | Ending::Paused(_)))
                 | Report::Alive
                 | Report::Needless(_)
                 | Report::LookedAhead(..),

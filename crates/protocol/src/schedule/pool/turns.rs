@@ -4,12 +4,11 @@ use super::{Pool, Slot, State};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::task::Work;
-use crate::base::tuning::{MOST_SLICES, MUCH_SMALLER, PRESOLVE_SLICES};
+use crate::base::tuning::MOST_SLICES;
 use crate::schedule::queue::End;
 use crate::truth::{Job, Jobs};
 use crate::{Effect, JobId, Order, Task, Time, Timing};
 use rand::Rng;
-use std::cmp::Reverse;
 use std::time::Duration;
 
 /// What lies between a queued job and a worker, where some job must run alone.
@@ -34,10 +33,9 @@ impl Slot {
         let weight = job.weight() / waiting.weight();
         let slices = if waiting.hints.last_served != Time::ZERO {
             weight.clamp(1.0, MOST_SLICES)
-        } else if self.is_presolving() {
+        } else if self.is_presolving() && self.patience.is_none() {
             // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
-            let size = f64::from(waiting.spec.file.length) / f64::from(job.spec.file.length.max(1));
-            PRESOLVE_SLICES * size.min(1.0) * weight.min(1.0)
+            weight.min(1.0)
         } else {
             0.0
         };
@@ -48,7 +46,6 @@ impl Slot {
 impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
-        self.promote_backups(jobs, out);
         while !self.leaving
             && let Some(job) = self.next_job(jobs, out)
             && let Some(job) = jobs.wake(job)
@@ -83,11 +80,10 @@ impl Pool {
     fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> Way {
         let is_over = self.slots.values().filter(|slot| slot.bars(job) && !slot.is_spare).any(|slot| {
             slot.state == State::Stopping
-                || (!slot.is_presolving()
-                    && out.is_due(slot.turn_began + slot.turn_before(job, jobs, out.timing)))
+                || out.is_due(slot.turn_began + slot.turn_before(job, jobs, out.timing))
         });
         for (&worker, slot) in &mut self.slots {
-            if !slot.bars(job) || slot.state != State::Active || slot.is_presolving() {
+            if !slot.bars(job) || slot.state != State::Active {
                 continue;
             } else if slot.is_spare {
                 slot.stop(worker, Order::Abort, State::Dismissed, out);
@@ -95,10 +91,9 @@ impl Pool {
                 slot.stop(worker, Order::Yield, State::Stopping, out);
             }
         }
-        let mut in_the_way = self.slots.values().filter(|slot| slot.bars(job)).peekable();
-        if in_the_way.peek().is_none() {
+        if !self.slots.values().any(|slot| slot.bars(job)) {
             Way::Clear
-        } else if is_over || in_the_way.any(Slot::is_presolving) {
+        } else if is_over {
             Way::Clearing
         } else {
             Way::Taken
@@ -131,13 +126,12 @@ impl Pool {
         (self.workers_on(job.id) + extra_workers) as f64 / job.weight()
     }
 
-    /// The queued jobs, by their share of this peer and then by how long they have waited. Of new jobs the largest
-    /// file goes first, or its presolve would run on alone at the end of a batch.
+    /// The queued jobs, by their share of this peer and then by how long they have waited.
     fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
         let mut ready: Vec<&Job> =
             self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
         ready.retain(|job| job.file.instance().is_some());
-        let wait = |job: &Job| (job.hints.last_served, Reverse(job.spec.file.length));
+        let wait = |job: &Job| (job.hints.last_served, job.submitted());
         ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
         ready.into_iter().map(|job| job.id).collect()
     }
@@ -149,19 +143,10 @@ impl Pool {
         (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
     }
 
-    /// Presolves keep their workers to the end, so the last worker is only for one that looks much easier than all.
-    fn would_block_easy_jobs(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        let presolving = self.slots.values().filter(|slot| slot.is_presolving());
-        let sizes: Vec<u32> =
-            presolving.filter_map(|slot| Some(jobs.get(slot.job)?.spec.file.length)).collect();
-        job.search().is_none()
-            && sizes.len() + 1 >= out.most_workers()
-            && sizes.iter().any(|size| size / MUCH_SMALLER < job.spec.file.length)
-    }
-
     /// Returns whether a worker can start on `job`, having stopped another if need be.
     fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
-        let Some(job) = jobs.get(job).filter(|job| !self.would_block_easy_jobs(job, jobs, out)) else {
+        let Some(job) = jobs.get(job).filter(|job| job.search().is_some() || !self.is_pausing(job.id, out))
+        else {
             return false;
         };
         if !self.make_memory_for(job, jobs, out) {
@@ -169,18 +154,15 @@ impl Pool {
         }
         let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
         let (threads, has_thread) = (out.threads(), self.slots.len() < self.throttle.most_workers(out));
-        let mut has_had_its_turn =
-            |slot: &Slot| starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing));
-        // Presolve cannot stop halfway. Once it has had its turn, the other job runs beside it.
-        let in_the_way = self.slots.values().filter(|slot| slot.state == State::Active);
-        let in_the_way = in_the_way.filter(|slot| !(slot.is_presolving() && has_had_its_turn(slot))).count();
+        let in_the_way = self.slots.values().filter(|slot| slot.state == State::Active).count();
         let will_have_thread = has_thread || self.slots.values().any(|slot| slot.state != State::Active);
         if in_the_way < threads && will_have_thread {
             return has_thread;
         }
         let mut must_yield = |slot: &Slot| {
             slot.is_spare
-                || (!slot.is_presolving() && (Some(slot.job) == overserved || has_had_its_turn(slot)))
+                || Some(slot.job) == overserved
+                || (starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)))
         };
         let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
         match able.min_by_key(|(_, slot)| (!slot.is_spare, slot.since)) {
@@ -199,14 +181,13 @@ impl Pool {
         is_spare: bool,
         out: &mut Outbox,
     ) {
-        let seed = out.rng.random();
         let part = job.search().zip(subtree.part);
         let part = part.and_then(|(search, index)| Some((search, index, search.ledger(index)?)));
-        let (work, best) = match (part, job.file.instance().cloned()) {
-            (Some((search, index, ledger)), _) => {
+        let (work, best, patience) = match part {
+            Some((search, index, ledger)) => {
                 let (problem, code) = (ledger.problem().clone(), subtree.code.clone());
                 let work = if is_spare {
-                    Work::Improve { problem, seed }
+                    Work::Improve { problem, seed: out.rng.random() }
                 } else {
                     Work::Search {
                         problem,
@@ -216,13 +197,12 @@ impl Pool {
                         tolerance: ledger.tolerance(),
                     }
                 };
-                (work, Some(ledger.best().clone()))
+                (work, Some(ledger.best().clone()), None)
             }
-            (None, Some(instance)) => {
-                let threads = (self.free_threads(out) / (1 + self.queue.len())).max(1);
-                (Work::Presolve { instance, threads, seed }, None)
-            }
-            (None, None) => return,
+            None => match self.presolve(job, is_spare, out) {
+                Some((work, patience)) => (work, job.verdict().best.clone(), patience),
+                None => return,
+            },
         };
         if !is_spare {
             job.hints.last_served = out.now();
@@ -245,6 +225,9 @@ impl Pool {
             heard,
             asked: None,
             aborted: false,
+            draft: job.plans.draft().map(|(id, _)| id),
+            cutoff: job.verdict().mark().cost,
+            patience,
         };
         self.slots.insert(self.last_worker, slot);
         debug_assert!(

@@ -224,5 +224,5 @@ fn has_reached(job: &Job, theirs: &Reach) -> bool {
         if plan.id == theirs.plan.id { nodes >= theirs.nodes } else { plan > theirs.plan }
     };
     let has_no_room = !job.fit.suits_peers_like_this() || job.fit.admission == Admission::Waiting;
-    !job.is_running() || has_no_room || job.search().map(Search::reach).is_some_and(is_as_far)
+    !job.is_running() || has_no_room || job.plans.latest().map(Search::reach).is_some_and(is_as_far)
 }

@@ -106,6 +106,11 @@ impl Network {
         }
     }
 
+    /// For a new network whose graph is not the instance's.
+    pub fn rename_edges(&mut self, origin: impl Fn(EdgeId) -> Origin) {
+        self.wires.iter_mut().flatten().for_each(|wire| wire.origin = origin(wire.origin));
+    }
+
     /// All vertices are below this. Those that are gone have no links, and are not terminals.
     pub fn vertex_limit(&self) -> usize {
         self.nodes.len()

@@ -1,0 +1,63 @@
+//! Presolve as work that can be put aside, saved and taken up by another.
+//!
+//! Now and then it ends a slice with a **draft**: a valid plan that is not yet worth searching. Whoever made it goes
+//! on with all that it had in memory. Anyone else can start from the draft.
+
+use crate::{Context, Failure};
+
+#[derive(Clone, Debug)]
+pub enum Presolved {
+    Infeasible,
+    Plan(Vec<u8>),
+}
+
+pub enum Slice {
+    /// The context asked for a pause.
+    Paused,
+    /// It has done so much that it should not be lost. The bytes are never those of a plan that is done.
+    Draft(Vec<u8>),
+    /// If it was interrupted the plan is only a draft, and the presolver must not be run again.
+    Done(Presolved),
+}
+
+/// Which of those who presolve one instance at the same time this is. Each seat does what the others do not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat(pub u32);
+
+impl Seat {
+    /// It counts on nobody else.
+    pub const FIRST: Self = Self(0);
+}
+
+/// Simplifies an instance and splits it into parts. Two runs need not agree.
+pub trait Presolver: Send {
+    fn run(&mut self, seat: Seat, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure>;
+
+    /// Tells it of the draft that all others go by now, which may be its own. It keeps whatever it has that is better.
+    fn follow(&mut self, _draft: &[u8]) -> Result<(), Failure> {
+        Ok(())
+    }
+}
+
+/// For a problem whose presolve takes no time.
+impl Presolver for Presolved {
+    fn run(&mut self, _: Seat, _: usize, _: &mut dyn Context) -> Result<Slice, Failure> {
+        Ok(Slice::Done(self.clone()))
+    }
+}
+
+/// Runs it to the end, and shows each draft to `keep`.
+pub(crate) fn finish(
+    presolver: &mut dyn Presolver,
+    threads: usize,
+    context: &mut dyn Context,
+    mut keep: impl FnMut(Vec<u8>),
+) -> Result<Presolved, Failure> {
+    loop {
+        match presolver.run(Seat::FIRST, threads, context)? {
+            Slice::Paused => {}
+            Slice::Draft(draft) => keep(draft),
+            Slice::Done(presolved) => return Ok(presolved),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! A presolve that takes many of the simulator's steps, and replays whatever the real clock does.
+
+use search::{Context, Cost, Failure, Presolver, Seat, Slice, Solution, mix};
+use std::sync::Arc;
+
+/// How a subject's presolve goes.
+#[derive(Clone, Copy)]
+pub(super) enum Course {
+    AtOnce,
+    /// The solver's own steps, with its own drafts.
+    Stepwise,
+    /// So many steps do nothing first. A draft says how many are done, and is made after every `slice` of them.
+    Delayed {
+        steps: u32,
+        slice: u32,
+    },
+}
+
+pub(super) struct Sliced {
+    inner: Box<dyn Presolver>,
+    course: Course,
+    seed: u64,
+    done: u32,
+    drafted: u32,
+}
+
+impl Sliced {
+    pub fn new(inner: Box<dyn Presolver>, course: Course, seed: u64) -> Self {
+        Self { inner, course, seed, done: 0, drafted: 0 }
+    }
+}
+
+impl Presolver for Sliced {
+    /// Always on one thread, since real threads would not replay.
+    fn run(&mut self, seat: Seat, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        let (interrupted, best) = (context.interrupted(), context.best());
+        match self.course {
+            Course::Delayed { steps, slice } if self.done < steps && !interrupted => {
+                self.done += 1;
+                // Now and then a racer has news too, so that rival drafts cross.
+                let speaks = seat == Seat::FIRST || mix(self.seed ^ u64::from(self.done)).is_multiple_of(8);
+                if self.done < self.drafted + slice || !speaks {
+                    return Ok(Slice::Paused);
+                }
+                self.drafted = self.done;
+                Ok(Slice::Draft([&self.done.to_le_bytes()[..], &self.seed.to_le_bytes()].concat()))
+            }
+            course => {
+                let pauses = matches!(course, Course::Stepwise);
+                self.inner.run(seat, 1, &mut PolledOnce { interrupted, pauses, best, context })
+            }
+        }
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        let Course::Delayed { .. } = self.course else { return self.inner.follow(draft) };
+        let done =
+            draft.first_chunk().filter(|_| draft.len() == 12).ok_or_else(|| Failure("not a draft".into()))?;
+        self.drafted = u32::from_le_bytes(*done);
+        self.done = self.done.max(self.drafted);
+        Ok(())
+    }
+}
+
+/// Presolve polls by the real clock, so an order that it heard of halfway would not replay.
+struct PolledOnce<'a> {
+    interrupted: bool,
+    pauses: bool,
+    best: Option<Arc<Solution>>,
+    context: &'a mut dyn Context,
+}
+
+impl Context for PolledOnce<'_> {
+    fn cutoff(&self) -> Cost {
+        self.best.as_ref().map_or(Cost::MAX, |best| best.cost)
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.best.clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.context.offer(solution);
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.context.raise_bound(bound);
+    }
+
+    fn interrupted(&self) -> bool {
+        self.interrupted
+    }
+
+    fn wants_pause(&self) -> bool {
+        self.pauses
+    }
+}

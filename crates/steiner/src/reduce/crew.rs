@@ -1,0 +1,150 @@
+//! Runs pieces side by side on a pool of threads, until they are finished or a pause is due.
+
+use super::piece::Piece;
+use super::progress::{News, Progress};
+use super::{Run, first_tree, schedule};
+use crate::graph::Graph;
+use crate::share::{self, POLL_INTERVAL, lock};
+use crate::{Settings, Technique, bitmap};
+use search::{Context, Cost, Failure};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex, OnceLock};
+
+/// What is known of trees of the whole instance.
+pub(super) struct Trees {
+    /// Which of the instance's vertices the first has, once it is found.
+    first: OnceLock<Vec<bool>>,
+    /// The vertices of the last that came from outside, with its cost.
+    foreign: Mutex<Option<(Cost, Arc<[bool]>)>>,
+    /// Only a cheaper one is news.
+    known: AtomicU64,
+}
+
+impl Trees {
+    pub fn new() -> Self {
+        Self { first: OnceLock::new(), foreign: Mutex::default(), known: Cost::MAX.into() }
+    }
+
+    /// For pieces that have seen none of them. They are past the need for a first tree.
+    pub fn forget(&mut self) {
+        *self = Self { first: OnceLock::from(Vec::new()), ..Self::new() };
+    }
+
+    fn listen(&self, graph: &Graph, context: &dyn Context) {
+        if context.cutoff() < self.known.fetch_min(context.cutoff(), Relaxed)
+            && let Some(tree) = context.best().and_then(|best| bitmap::tree_of(graph, &best.bytes))
+        {
+            *lock(&self.foreign) = Some((tree.cost, tree.vertices(graph).into()));
+        }
+    }
+}
+
+pub(super) struct Crew<'a> {
+    pub graph: &'a Graph,
+    pub settings: Settings,
+    pub trees: &'a Trees,
+    /// Asked after each step, with the work so far and the edges that are still open.
+    pub is_enough: &'a (dyn Fn(u64, usize) -> bool + Sync),
+    pub has_failed: &'a (dyn Fn() -> bool + Sync),
+}
+
+/// What the threads of one run share.
+struct Shift<'a> {
+    crew: &'a Crew<'a>,
+    run: Run<'a>,
+    progress: Progress<'a>,
+    pause: &'a AtomicBool,
+    work: AtomicU64,
+}
+
+impl Crew<'_> {
+    /// It takes at least one step. Returns the `active` pieces, with those that `progress` held already,
+    /// and whether they were interrupted. Only this thread may use the context, so it does none of the work.
+    pub fn run(
+        &self,
+        active: Vec<Piece>,
+        (progress, news): (Progress, Receiver<News>),
+        threads: usize,
+        context: &mut dyn Context,
+    ) -> Result<(Vec<Piece>, bool), Failure> {
+        let pool = share::pool(threads)
+            .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+        let (stop, pause) =
+            (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
+        let run = Run {
+            settings: self.settings,
+            may_share: true,
+            patience: f64::INFINITY,
+            stop,
+            work: &AtomicU64::new(0),
+            first_tree: &self.trees.first,
+        };
+        let seeks_first_tree = self.trees.first.get().is_none() && self.settings.uses(Technique::Presolve);
+        // The user's start, or what an earlier run has left.
+        let held = context.best().filter(|_| seeks_first_tree);
+        let held = held.and_then(|best| bitmap::tree_of(self.graph, &best.bytes));
+        self.trees.known.fetch_min(held.as_ref().map_or(Cost::MAX, |tree| tree.cost), Relaxed);
+        self.trees.listen(self.graph, context);
+        let mut pieces = Vec::new();
+        pool.in_place_scope(|scope| {
+            scope.spawn(|_| {
+                let shift = Shift { crew: self, run, progress, pause, work: 0.into() };
+                rayon::scope_fifo(|scope| {
+                    for piece in active {
+                        let shift = &shift;
+                        scope.spawn_fifo(move |scope| shift.work_on(piece, scope));
+                    }
+                    if seeks_first_tree {
+                        let find = || first_tree::find(self.graph, held, run, &shift.progress);
+                        self.trees.first.get_or_init(|| find().unwrap_or_default());
+                    }
+                });
+                pieces = shift.progress.into_pieces();
+            });
+            loop {
+                match news.recv_timeout(POLL_INTERVAL) {
+                    Ok(News::Solution(solution)) => {
+                        self.trees.known.fetch_min(solution.cost, Relaxed);
+                        context.offer(solution);
+                    }
+                    Ok(News::Bound(bound)) => context.raise_bound(bound),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => break,
+                }
+                self.trees.listen(self.graph, context);
+                stop.fetch_or((self.has_failed)() || context.interrupted(), Relaxed);
+                pause.fetch_or(context.wants_pause(), Relaxed);
+            }
+        });
+        Ok((pieces, run.stopped()))
+    }
+}
+
+impl<'a> Shift<'a> {
+    /// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
+    fn work_on<'s>(&'s self, mut piece: Piece, scope: &rayon::ScopeFifo<'s>) {
+        let (name, lot, edges) = (piece.name, piece.lot, piece.network.edge_count());
+        if self.pause.load(Relaxed) && self.work.load(Relaxed) > 0 {
+            return self.progress.rest(piece);
+        }
+        let foreign = lock(&self.crew.trees.foreign).clone();
+        if let Some((cost, inside)) = foreign.filter(|_| !self.run.stopped()) {
+            piece.hear_of(cost, self.crew.graph, &inside);
+        }
+        let unbooked = std::mem::take(&mut piece.work);
+        let (work, mut pieces) = schedule::advance(piece, self.run);
+        pieces.iter_mut().for_each(|piece| piece.lot = lot);
+        pieces.iter_mut().take(1).for_each(|piece| piece.work = unbooked + work);
+        let (pieces, open_edges) = self.progress.update(name, edges, pieces, self.run.stopped());
+        let work = self.work.fetch_add(work, Relaxed) + work;
+        self.pause.fetch_or((self.crew.is_enough)(work, open_edges), Relaxed);
+        for piece in pieces {
+            if piece.is_heavy() {
+                self.work_on(piece, scope);
+            } else {
+                scope.spawn_fifo(move |scope| self.work_on(piece, scope));
+            }
+        }
+    }
+}

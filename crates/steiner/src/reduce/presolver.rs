@@ -1,0 +1,299 @@
+//! Presolve in slices: when to make a draft, and what to take from another's.
+
+use super::crew::{Crew, Trees};
+use super::history::History;
+use super::lot::Lot;
+use super::network::Network;
+use super::piece::Piece;
+use super::progress::Progress;
+use crate::evidence::{Derivation, Evidence};
+use crate::graph::{EdgeId, Graph};
+use crate::instance::Source;
+use crate::plan::{Blueprint, PartBlueprint};
+use crate::{Settings, bitmap};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::{Context, Failure, Presolved, Seat, Slice};
+use std::sync::Arc;
+
+/// The least work behind a draft: about half a second.
+const SLICE: u64 = 150_000_000;
+/// And for each of its bytes, since every peer gets a copy.
+const WORK_PER_BYTE: u64 = 400;
+/// A guess at the size of the first.
+const BYTES_PER_EDGE: u64 = 4;
+/// A draft must be smaller than the last by one part in this many, for it holds nothing of a race.
+const SHRINKING: usize = 16;
+
+pub(crate) struct Presolver {
+    source: Source,
+    seed: u64,
+    history: Arc<History>,
+    trees: Trees,
+    /// What the draft that the lots come from had settled.
+    fixed: Vec<EdgeId>,
+    evidence: Option<Evidence>,
+    /// `None` before it has begun.
+    lots: Option<Vec<Lot>>,
+    /// Finished lots of earlier drafts. A rival draft may have their parts again.
+    finished: Vec<Lot>,
+    /// The open edges and the bytes of the last draft that it made or heard of.
+    last_draft: (usize, u64),
+    /// The work that no draft holds.
+    undrafted: u64,
+}
+
+impl Presolver {
+    pub fn new(source: Source, seed: u64) -> Self {
+        let edges = source.graph.edges().len();
+        Self {
+            source,
+            seed,
+            history: Arc::new(History::new(edges)),
+            trees: Trees::new(),
+            fixed: Vec::new(),
+            evidence: None,
+            lots: None,
+            finished: Vec::new(),
+            last_draft: (usize::MAX, BYTES_PER_EDGE * edges as u64),
+            undrafted: 0,
+        }
+    }
+
+    fn graph(&self) -> &Graph {
+        &self.source.graph
+    }
+
+    /// `None` if the terminals cannot be joined.
+    fn begin(&self, context: &dyn Context) -> Result<Option<Lot>, Failure> {
+        let derivation = self.source.derivation()?;
+        if !self.graph().is_feasible() {
+            return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
+        }
+        let trail = derivation.as_ref().map(Derivation::first_trail).unwrap_or_default();
+        let mut network = Network::new(self.graph(), self.history.clone(), trail);
+        if let Some(held) = context.best().and_then(|best| bitmap::tree_of(self.graph(), &best.bytes)) {
+            network.remember_first_tree(&held.vertices(self.graph()));
+        }
+        Ok(Some(Lot::whole(Piece::new(network, self.seed), derivation)))
+    }
+
+    /// Works on the lots that are the seat's. Returns whether it was interrupted.
+    fn work(
+        &mut self,
+        lots: &mut [Lot],
+        seat: Seat,
+        threads: usize,
+        context: &mut dyn Context,
+    ) -> Result<bool, Failure> {
+        let chosen = choose(lots, seat, threads);
+        let (progress, news) = Progress::new(self.graph(), self.history.clone(), &self.fixed);
+        let mut active = Vec::new();
+        for (index, lot) in lots.iter_mut().enumerate() {
+            for mut piece in lot.pieces.drain(..) {
+                piece.lot = index;
+                active.extend(progress.enter(piece, !chosen.contains(&index)));
+            }
+        }
+        let derivations: Vec<_> = lots.iter().filter_map(|lot| lot.derivation.clone()).collect();
+        let (due, before) = (self.draft_due(), self.undrafted);
+        let crew = Crew {
+            graph: self.graph(),
+            settings: self.settings(),
+            trees: &self.trees,
+            is_enough: &|work, edges| seat == Seat::FIRST && due(before + work, edges),
+            has_failed: &|| derivations.iter().any(|derivation| derivation.has_failed()),
+        };
+        let (pieces, is_interrupted) = crew.run(active, (progress, news), threads, context)?;
+        for mut piece in pieces {
+            self.undrafted += piece.work;
+            lots[piece.lot].work += std::mem::take(&mut piece.work);
+            lots[piece.lot].pieces.push(piece);
+        }
+        Ok(is_interrupted)
+    }
+
+    fn settings(&self) -> Settings {
+        self.source.settings
+    }
+
+    fn least_work(&self) -> u64 {
+        self.source.slice.unwrap_or(SLICE.max(WORK_PER_BYTE * self.last_draft.1))
+    }
+
+    /// By the work that no draft holds, and the open edges.
+    fn draft_due(&self) -> impl Fn(u64, usize) -> bool + use<> {
+        let (least_work, last) = (self.least_work(), self.last_draft.0);
+        move |work, edges| work >= least_work && edges < last - last / SHRINKING
+    }
+
+    /// The other seats would all repeat the first one's small gains, so they speak only of a lot that is finished.
+    fn has_news(&self, lots: &[Lot], seat: Seat) -> bool {
+        let edges = lots.iter().map(Lot::open_edges).sum();
+        if seat == Seat::FIRST && self.draft_due()(self.undrafted, edges) {
+            return true;
+        }
+        finished_work(lots).min(self.undrafted) >= self.least_work() && edges < self.last_draft.0
+    }
+
+    fn blueprint(&self, lots: &mut [Lot]) -> Result<Blueprint, Failure> {
+        let (mut fixed, mut parts, mut evidence) = (self.fixed.clone(), Vec::new(), self.evidence.clone());
+        lots.iter_mut().try_for_each(|lot| lot.write(&mut fixed, &mut parts, &mut evidence))?;
+        Ok(Blueprint::new(self.graph(), fixed, parts, evidence))
+    }
+
+    fn slice(
+        &mut self,
+        lots: &mut [Lot],
+        seat: Seat,
+        threads: usize,
+        context: &mut dyn Context,
+    ) -> Result<Slice, Failure> {
+        let (mut has_worked, mut is_interrupted) = (false, false);
+        loop {
+            let is_finished = lots.iter().flat_map(|lot| &lot.pieces).all(Piece::is_finished);
+            if has_worked && (is_interrupted || is_finished) {
+                return Ok(Slice::Done(Presolved::Plan(self.blueprint(lots)?.with_few_parts().encode()?)));
+            } else if !is_finished && self.has_news(lots, seat) {
+                let draft = self.blueprint(lots)?.encode()?;
+                self.last_draft = (lots.iter().map(Lot::open_edges).sum(), draft.len() as u64);
+                self.undrafted = 0;
+                tracing::trace!(edges = self.last_draft.0, bytes = draft.len(), "draft");
+                return Ok(Slice::Draft(draft));
+            } else if has_worked && context.wants_pause() {
+                return Ok(Slice::Paused);
+            }
+            (has_worked, is_interrupted) = (true, self.work(lots, seat, threads, context)?);
+        }
+    }
+}
+
+fn finished_work(lots: &[Lot]) -> u64 {
+    lots.iter().filter(|lot| lot.open_edges() == 0).map(|lot| lot.work).sum()
+}
+
+/// The first seat takes all lots in turn. The others spread out over them, and each finishes one before the next.
+fn choose(lots: &[Lot], seat: Seat, threads: usize) -> Vec<usize> {
+    if seat == Seat::FIRST {
+        return (0..lots.len()).collect();
+    }
+    let open: Vec<usize> = (0..lots.len()).filter(|&index| lots[index].open_edges() > 0).collect();
+    let begun = open.iter().position(|&index| lots[index].work > 0);
+    let first = begun.unwrap_or(threads * seat.0 as usize);
+    (0..threads.min(open.len())).map(|step| open[(first + step) % open.len()]).collect()
+}
+
+/// Where the lot for a part of a new draft comes from.
+enum Heir {
+    Lot(usize),
+    /// A lot's piece that has come to be that part.
+    Piece(usize, usize),
+    Nobody,
+}
+
+fn heirs(parts: &[PartBlueprint], lots: &mut [Lot]) -> Vec<Heir> {
+    let now: Vec<Vec<_>> =
+        lots.iter_mut().map(|lot| lot.pieces.iter_mut().map(Piece::blueprint).collect()).collect();
+    let mut known = rustc_hash::FxHashMap::default();
+    for (index, (lot, pieces)) in lots.iter().zip(&now).enumerate() {
+        for (place, piece) in pieces.iter().enumerate() {
+            known.extend(piece.as_ref().map(|piece| (piece.identity(), Heir::Piece(index, place))));
+        }
+        known.extend(lot.part.as_ref().map(|part| (part.identity(), Heir::Lot(index))));
+    }
+    parts.iter().map(|part| known.remove(&part.identity()).unwrap_or(Heir::Nobody)).collect()
+}
+
+impl search::Presolver for Presolver {
+    fn run(&mut self, seat: Seat, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        self.source.start.take().into_iter().for_each(|start| context.offer(start));
+        let mut lots = match self.lots.take() {
+            Some(lots) => lots,
+            None => match self.begin(context)? {
+                Some(lot) => vec![lot],
+                None => return Ok(Slice::Done(Presolved::Infeasible)),
+            },
+        };
+        let slice = self.slice(&mut lots, seat, threads, context);
+        self.lots = Some(lots);
+        slice
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        let Blueprint { fixed, parts, evidence, .. } =
+            Blueprint::decode(self.graph(), draft, self.settings())?;
+        let open_edges = |part: &PartBlueprint| if part.is_ripe { 0 } else { part.edges.len() };
+        self.last_draft = (parts.iter().map(open_edges).sum(), draft.len() as u64);
+        let current = self.lots.as_ref().map(Vec::len);
+        let mut lots = self.lots.take().unwrap_or_default();
+        lots.append(&mut self.finished);
+        let heirs = heirs(&parts, &mut lots);
+        let is_unknown = |(_, heir): &(_, &Heir)| matches!(heir, Heir::Nobody);
+        let unknown: usize =
+            parts.iter().zip(&heirs).filter(is_unknown).map(|(part, _)| open_edges(part)).sum();
+        if let Some(current) = current.filter(|_| unknown > worth_of_the_rest(&lots, &heirs)) {
+            self.finished = lots.split_off(current);
+            self.lots = Some(lots);
+            return Ok(());
+        }
+        if heirs.iter().any(|heir| matches!(heir, Heir::Nobody)) {
+            self.trees.forget();
+        }
+        let mut old: Vec<_> = lots.into_iter().map(Remains::of).collect();
+        let (assurance, mut random) = (self.settings().assurance, Pcg64Mcg::seed_from_u64(self.seed));
+        let inherit = |(part, heir): (PartBlueprint, Heir)| {
+            let piece = match heir {
+                Heir::Lot(index) => match old[index].take_lot() {
+                    Some(lot) => return Lot { part: Some(part), ..lot },
+                    None => None,
+                },
+                Heir::Piece(index, place) => old[index].pieces.get_mut(place).and_then(Option::take),
+                Heir::Nobody => None,
+            };
+            match piece {
+                Some(piece) => Lot::warm(part, piece, assurance),
+                None => Lot::cold(part, &self.history, assurance, random.random()),
+            }
+        };
+        let lots: Vec<Lot> = parts.into_iter().zip(heirs).map(inherit).collect();
+        self.undrafted = self.undrafted.max(finished_work(&lots));
+        self.lots = Some(lots);
+        let is_worth_keeping = |lot: &Lot| lot.part.is_some() && lot.open_edges() == 0 && lot.work > 0;
+        self.finished = old.iter_mut().filter_map(Remains::take_lot).filter(is_worth_keeping).collect();
+        (self.fixed, self.evidence) = (fixed, evidence);
+        Ok(())
+    }
+}
+
+/// How many edges of a cold start are no worse than the open pieces that have no heir. A long race counts for much.
+fn worth_of_the_rest(lots: &[Lot], heirs: &[Heir]) -> usize {
+    let worth = |piece: &Piece| {
+        let is_warm = piece.race.as_ref().is_some_and(|race| race.stake() > SLICE);
+        piece.open_edges() / if is_warm { 2 } else { 1 }
+    };
+    let of_lot = |lot: &Lot| lot.pieces.iter().map(worth).sum::<usize>();
+    let inherited = heirs.iter().map(|heir| match *heir {
+        Heir::Lot(index) => of_lot(&lots[index]),
+        Heir::Piece(index, place) => worth(&lots[index].pieces[place]),
+        Heir::Nobody => 0,
+    });
+    lots.iter().map(of_lot).sum::<usize>().saturating_sub(inherited.sum())
+}
+
+/// A lot that is being handed down, whole or piece by piece.
+struct Remains {
+    lot: Option<Lot>,
+    pieces: Vec<Option<Piece>>,
+}
+
+impl Remains {
+    fn of(mut lot: Lot) -> Self {
+        Self { pieces: lot.pieces.drain(..).map(Some).collect(), lot: Some(lot) }
+    }
+
+    /// `None` if any of it is gone.
+    fn take_lot(&mut self) -> Option<Lot> {
+        let lot = self.lot.take_if(|_| self.pieces.iter().all(Option::is_some))?;
+        Some(Lot { pieces: self.pieces.drain(..).flatten().collect(), ..lot })
+    }
+}
