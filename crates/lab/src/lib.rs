@@ -10,7 +10,6 @@ mod network;
 mod process;
 mod report;
 mod run;
-mod scenario;
 mod up;
 
 pub use bench::Bench;
@@ -19,16 +18,8 @@ pub use run::{Record, Run};
 pub use up::Up;
 
 use std::io::Write;
-use std::time::Duration;
 
 /// Unlike `println!`, it does not panic when the reader has gone.
 fn print(line: impl std::fmt::Display) -> std::io::Result<()> {
     writeln!(std::io::stdout(), "{line}")
-}
-
-/// Up to a year, so that adding it to the clock cannot overflow.
-fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
-    let time = Duration::try_from_secs_f64(text.parse()?)?;
-    anyhow::ensure!(time.as_secs() < 366 * 24 * 3600, "{text} seconds is too long");
-    Ok(time)
 }

@@ -1,9 +1,11 @@
 //! `gridwise lab up`: a local fleet to try things on.
 
-use crate::fleet::{Fleet, Layout};
-use crate::network::{self, Measured, Shape};
+use crate::fleet::Fleet;
+use crate::network::{self, Measured};
 use crate::process::Binary;
 use anyhow::Result;
+use scenario::Layout;
+use scenario::Shape;
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::path::{Path, PathBuf};
@@ -26,7 +28,7 @@ pub struct Up {
     #[arg(long)]
     shaped: bool,
     /// Start a peer that has died again, after this long
-    #[arg(long, value_name = "SECONDS", value_parser = crate::parse_seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = scenario::parse_seconds)]
     restart_after: Option<Duration>,
     /// Keep credentials, disks and logs here, and not in a temporary folder. DIR/env appears once the fleet is ready
     #[arg(long)]

@@ -22,4 +22,4 @@ mod world;
 
 pub use campaign::{Tally, campaign, play};
 pub use checks::{Promise, Violation};
-pub use scale::{Report, Scenario, plot};
+pub use scale::{Report, measure, plot};

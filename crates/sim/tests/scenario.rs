@@ -1,28 +1,37 @@
 //! A scenario is played, measured and plotted, and its costs do not grow with the tree.
 
-use gridwise_sim::{Scenario, plot};
+use gridwise_sim::{Report, measure, plot};
+use scenario::Scenario;
 
-const SCENARIO: &str = "
-    fleets = [{ sites = 3, peers_per_site = 6, threads = 1, most_beats = 200 }]
-    nodes = [1_000_000, 1_000_000_000]
-    node_micros = 4000
-    deaths = 4
-    improvements = 50
-    solution_bytes = 500
-    file_bytes = 1000
-";
+const SCENARIO: &str = r#"
+    timeout = 9
+    fleet.peers_per_site = 6
+    clients.count = 2
+    simulator = { most_beats = 200, nodes = [1_000_000, 1_000_000_000] }
+    faults = [
+        { times = 2, throughout = true, steps = ["pick 1 of all", "kill"] },
+        { times = 2, throughout = true, steps = ["pick 1 of all", "kill", "wait 15", "start"] },
+    ]
+    [[jobs]]
+    name = "main"
+    synthetic = { nodes = 1, pace_us = 4000, improvements = 50, solution_bytes = 500, ballast_bytes = 1000 }
+"#;
+
+fn play(text: &str) -> anyhow::Result<Vec<Report>> {
+    measure(&Scenario::parse(text)?, 1, 2, &|_| {}, &|_| {})
+}
 
 #[test]
 fn a_thousand_times_the_nodes_cost_no_more_ledger_or_traffic() {
-    let reports = Scenario::parse(SCENARIO).unwrap().play(1, 2, &|_| {}, &|_| {}).unwrap();
+    let reports = play(SCENARIO).unwrap();
     let [small, large] = &reports[..] else { panic!("{} reports", reports.len()) };
-    for report in &reports {
-        assert!(report.promises_broken.is_empty(), "{:?}", report.promises_broken);
-        assert!(report.deaths == 4 && report.nodes >= report.tree_nodes);
-        assert!(report.busy_fraction > Some(0.8) && report.busy_fraction <= Some(1.0));
-        assert!(report.repeated_fraction.unwrap() < 0.02);
+    for Report { promises_broken, gauges, tree_nodes, .. } in &reports {
+        assert!(promises_broken.is_empty(), "{promises_broken:?}");
+        assert!(gauges.deaths == 4 && gauges.nodes >= Some(*tree_nodes));
+        assert!(gauges.busy_fraction > Some(0.8) && gauges.busy_fraction <= Some(1.0));
+        assert!(gauges.repeated_fraction.unwrap() < 0.02);
     }
-    assert!(large.ledger_bytes_max < 2 * small.ledger_bytes_max);
+    assert!(large.gauges.ledger_bytes_max.unwrap() < 2 * small.gauges.ledger_bytes_max.unwrap());
     assert!(large.link_mbit_per_beat.unwrap() < 2.0 * small.link_mbit_per_beat.unwrap());
 
     let dir = tempfile::tempdir().unwrap();
@@ -31,30 +40,48 @@ fn a_thousand_times_the_nodes_cost_no_more_ledger_or_traffic() {
 }
 
 #[test]
-fn the_repositorys_scenarios_read_and_bad_ones_do_not() {
-    for name in ["tessera-30h", "cost-against-size", "every-beat", "waves", "deaths-900", "short-jobs"] {
-        Scenario::read(format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR")).as_ref())
-            .unwrap();
+fn what_cannot_be_simulated_is_refused_by_name() {
+    for (from, to, complaint) in [
+        ("peers_per_site = 6", "sites = 0", "sites"),
+        ("throughout", "thruout", "thruout"),
+        ("wait 15", "until ended", "only the lab can play Until"),
+        ("1 of all", "gateways", "only the lab can pick"),
+        ("name = \"main\"", "name = 'main'\ncertify = true", "only the lab takes"),
+        ("pace_us = 4000,", "", "pace_us"),
+    ] {
+        let error = format!("{:#}", play(&SCENARIO.replace(from, to)).unwrap_err());
+        assert!(error.contains(complaint), "{error}");
     }
-    assert!(Scenario::parse(&SCENARIO.replace("sites = 3", "sites = 0")).is_err());
-    assert!(Scenario::parse(&SCENARIO.replace("deaths", "deths")).is_err());
+}
+
+#[test]
+fn cuts_and_the_links_delay_hold_solutions_up() {
+    let spreads = |more: &str| {
+        let jobs = "jobs = [{ name = 'q', count = 2, synthetic = { nodes = 90_000, pace_us = 2000, improvements = 40 } }]";
+        let report = play(&format!("timeout = 9\n{jobs}\n{more}")).unwrap().remove(0);
+        assert!(report.promises_broken.is_empty() && report.gauges.seconds.is_some(), "{report:?}");
+        [report.gauges.bound_spread_ms, report.gauges.bound_spread_ms_without_cuts].map(Option::unwrap)
+    };
+    assert!((30.0..200.0).contains(&spreads("")[0]));
+    assert!((250.0..1000.0).contains(&spreads("links.round_trip_ms = 500")[0]));
+    let [cut, uncut] = spreads("faults = [{ at = 5, steps = ['cut a b', 'cut a c', 'wait 10', 'heal'] }]");
+    assert!(cut > 5000.0 && uncut < cut, "{cut} and {uncut}");
 }
 
 #[test]
 fn late_solutions_waste_nodes_of_a_tree_that_prunes_and_far_sites_waste_more() {
     let wasted = |sites: u32| {
         let scenario = format!(
-            "fleets = [{{ sites = {sites}, peers_per_site = {}, threads = 1, most_beats = 200 }}]
-            nodes = [400_000]
-            node_micros = 100
-            tree = {{ lures = 60, prunes = 20 }}
-            deaths = 0",
+            "timeout = 9
+            fleet = {{ sites = {sites}, peers_per_site = {} }}
+            clients.count = 2
+            jobs = [{{ name = 'main', synthetic = {{ nodes = 400_000, pace_us = 100, lures = 60, prunes = 20 }} }}]",
             6 / sites
         );
-        let report = Scenario::parse(&scenario).unwrap().play(1, 1, &|_| {}, &|_| {}).unwrap().remove(0);
+        let report = play(&scenario).unwrap().remove(0);
         assert!(report.promises_broken.is_empty() && report.tree_nodes < 400_000, "{report:?}");
-        assert!(report.efficiency.is_some() && report.repeated_fraction.is_none());
-        report.wasted_fraction.unwrap()
+        assert!(report.gauges.efficiency.is_some() && report.gauges.repeated_fraction.is_none());
+        report.gauges.wasted_fraction.unwrap()
     };
     let (near, far) = (wasted(1), wasted(3));
     assert!(2.0 * near < far && far < 0.05, "{near} in one site, and {far} in three");

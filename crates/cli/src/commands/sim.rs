@@ -5,8 +5,9 @@ use crate::input::Threads;
 use crate::show;
 use anyhow::Result;
 use indexmap::IndexMap;
+use scenario::Scenario;
 use serde_json::Value;
-use sim::{Scenario, Tally};
+use sim::Tally;
 use std::io::{BufWriter, stderr};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -85,12 +86,15 @@ impl Args {
     }
 
     fn measure(&self, path: &Path) -> Result<bool> {
-        let (scenario, mut all_held) = (Scenario::read(path)?, true);
+        let (scenario, mut all_held) = (Scenario::read(path, self.seed)?.0, true);
         for seed in self.seeds() {
-            let reports =
-                scenario.play(seed, self.threads.count(), &|line| eprintln!("{line}"), &|report| {
-                    drop(self.print(report))
-                })?;
+            let reports = sim::measure(
+                &scenario,
+                seed,
+                self.threads.count(),
+                &|line| eprintln!("{line}"),
+                &|report| drop(self.print(report)),
+            )?;
             if !self.json {
                 reports.iter().flat_map(|report| &report.promises_broken).try_for_each(show::line)?;
             }
@@ -109,8 +113,8 @@ impl Args {
         let fields: IndexMap<String, Value> = serde_json::from_str(&serde_json::to_string(report)?)?;
         let line = |(key, value)| match value {
             Value::Array(list) if list.is_empty() => format!("{key:30} none\n"),
-            Value::Array(_) => format!("{key:30} SOME\n"),
-            Value::Object(_) => format!("{key:30} see --json\n"),
+            Value::Array(_) if key == "promises_broken" => format!("{key:30} SOME\n"),
+            Value::Array(_) | Value::Object(_) => format!("{key:30} see --json\n"),
             Value::Null => format!("{key:30} not measured\n"),
             value => format!("{key:30} {value}\n"),
         };

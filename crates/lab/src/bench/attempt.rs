@@ -1,10 +1,11 @@
 //! One timed run: an instance alone, or one or more on a fresh fleet.
 
 use super::Bench;
-use crate::fleet::{Fleet, Layout};
-use crate::network::Shape;
+use crate::fleet::Fleet;
 use anyhow::Result;
 use rand::seq::IteratorRandom;
+use scenario::Layout;
+use scenario::Shape;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};

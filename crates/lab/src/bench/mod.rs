@@ -3,11 +3,11 @@
 mod attempt;
 mod table;
 
-use crate::fleet::Layout;
 use crate::process::{self, Binary};
 use anyhow::{Context, Result, ensure};
 use attempt::{ANSWERS, Attempt, ERRORS};
 use history::Answer;
+use scenario::Layout;
 use serde::Serialize;
 use serde_json::json;
 use std::num::NonZeroUsize;
@@ -29,7 +29,7 @@ pub struct Bench {
     #[arg(long, value_delimiter = ',', value_name = "TEXT")]
     only: Vec<String>,
     /// For each instance. One that is not proved in time counts as this long
-    #[arg(long, default_value = "60", value_name = "SECONDS", value_parser = crate::parse_seconds)]
+    #[arg(long, default_value = "60", value_name = "SECONDS", value_parser = scenario::parse_seconds)]
     time_limit: Duration,
     /// Search threads, for each peer if on a fleet
     #[arg(long, default_value = "1", value_name = "N")]
@@ -49,7 +49,7 @@ pub struct Bench {
     /// Kill up to this many peers in each run, first the one submitted to. Each restarts at the next one's turn
     #[arg(long, default_value_t = 0, value_name = "N", requires = "size")]
     kills: usize,
-    #[arg(long, default_value = "2", value_name = "SECONDS", value_parser = crate::parse_seconds)]
+    #[arg(long, default_value = "2", value_name = "SECONDS", value_parser = scenario::parse_seconds)]
     kill_every: Duration,
     /// Killed peers lose their disks
     #[arg(long, requires = "size")]

@@ -6,10 +6,10 @@ mod faults;
 mod trace;
 
 pub use faults::describe;
-pub use trace::{Boot, Note};
 
 use crate::network::{Measured, Traffic};
 use anyhow::{Context, Result, ensure};
+use gauges::Boot;
 use history::{Event, History, Seconds};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -121,7 +121,7 @@ impl Evidence {
         history.records.extend(faults::read(&dir.join(FAULTS), manifest.epoch, &history)?);
         history.records.sort_by(|one, other| one.at.total_cmp(&other.at));
         let boots = trace::read_all(&dir.join(TRACES), manifest.epoch, &history)?;
-        history.records.extend(boots.iter().flat_map(|boot| boot.searches().chain(boot.work())));
+        history.records.extend(boots.iter().flat_map(|boot| trace::searches(boot).chain(trace::work(boot))));
         history.records.sort_by(|one, other| one.at.total_cmp(&other.at));
         Ok(Self { manifest, history, boots, control: None })
     }

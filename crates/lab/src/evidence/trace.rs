@@ -1,73 +1,14 @@
 //! Reads peers' traces, as `docs/api.md` describes them.
 
 use anyhow::{Context, Result};
+use gauges::{Boot, Note, Stats};
 use history::{Event, History, Record, Seconds};
 use serde::Deserialize;
-use std::ops::Range;
+use std::fs;
 use std::path::Path;
-use std::{fmt, fs};
 
 /// Peers report their last nodes up to this long after the history closes.
 const LAST_COUNTS: Seconds = 1.5;
-
-/// One life of one peer.
-#[derive(Debug, Default)]
-pub struct Boot {
-    pub peer: usize,
-    pub site: String,
-    /// What other peers' notes call this life.
-    pub number: u32,
-    /// When the process was started, which is a little before its trace begins.
-    pub started: Seconds,
-    /// From the first line of its trace until its death, or its last line.
-    pub life: Range<Seconds>,
-    pub killed: bool,
-    pub pauses: Vec<Range<Seconds>>,
-    /// The first is all zeros, at the boot or just before the recording began.
-    pub stats: Vec<(Seconds, Stats)>,
-    pub notes: Vec<(Seconds, Note)>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
-#[serde(default)]
-pub struct Stats {
-    pub threads: usize,
-    pub busy: usize,
-    pub busy_micros: u64,
-    pub nodes: u64,
-    pub ledger_bytes: u64,
-    pub ledger_bytes_max: u64,
-    pub steal_requests: u64,
-    pub bytes_sent_across_sites: u64,
-}
-
-impl Stats {
-    fn since(self, earlier: &Self) -> Self {
-        Self {
-            busy_micros: self.busy_micros.saturating_sub(earlier.busy_micros),
-            nodes: self.nodes.saturating_sub(earlier.nodes),
-            steal_requests: self.steal_requests.saturating_sub(earlier.steal_requests),
-            bytes_sent_across_sites: self
-                .bytes_sent_across_sites
-                .saturating_sub(earlier.bytes_sent_across_sites),
-            ..self
-        }
-    }
-}
-
-#[derive(Debug, Deserialize)]
-#[serde(tag = "note", rename_all = "snake_case")]
-pub enum Note {
-    Boot { boot: u32, threads: usize },
-    Stats(Stats),
-    Searched { worker: usize, job: String, part: u32, nodes: u64, cpu_micros: u64 },
-    Solution { job: String, part: u32, cost: u64, found: bool },
-    Needless { job: String, part: u32, held: u64, ages: Vec<(u32, u32)> },
-    Stole { job: String, across_sites: bool },
-    Rescued { subtrees: usize, boots: Vec<u32> },
-    Ended { job: String },
-    Trouble { message: String },
-}
 
 #[derive(Deserialize)]
 struct Line {
@@ -91,7 +32,7 @@ pub fn read_all(folder: &Path, epoch: f64, history: &History) -> Result<Vec<Boot
         let mut lives = parse(peer, &fs::read(&path)?, epoch, until);
         let mut next_boot = f64::INFINITY;
         for boot in lives.iter_mut().rev() {
-            boot.apply(&faults, next_boot);
+            apply(boot, &faults, next_boot);
             boot.count_from_time_0();
             next_boot = boot.life.start;
         }
@@ -128,88 +69,45 @@ fn parse(peer: usize, trace: &[u8], epoch: f64, until: Seconds) -> Vec<Boot> {
     boots
 }
 
-impl fmt::Display for Boot {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "peer {} in {}", self.peer, self.site)
+fn apply(boot: &mut Boot, faults: &[&Record], next_boot: Seconds) {
+    for &&Record { at, ref event } in faults.iter().take_while(|record| record.at < next_boot) {
+        match event {
+            Event::Started { peer, site, .. } if *peer == boot.peer => {
+                boot.site.clone_from(site);
+                boot.started = if at <= boot.life.start { at } else { boot.started };
+            }
+            // The start before that death was another life's.
+            Event::Killed { peers } if at <= boot.life.start && peers.contains(&boot.peer) => {
+                boot.started = boot.life.start;
+            }
+            _ if at <= boot.life.start => {}
+            Event::Paused { peers } if peers.contains(&boot.peer) => boot.pauses.push(at..f64::INFINITY),
+            Event::Resumed { peers } if peers.contains(&boot.peer) => {
+                boot.pauses.last_mut().into_iter().for_each(|pause| pause.end = at);
+            }
+            Event::Killed { peers } if peers.contains(&boot.peer) => {
+                (boot.life.end, boot.killed) = (at, true);
+                return;
+            }
+            _ => {}
+        }
     }
 }
 
-impl Boot {
-    fn apply(&mut self, faults: &[&Record], next_boot: Seconds) {
-        for &&Record { at, ref event } in faults.iter().take_while(|record| record.at < next_boot) {
-            match event {
-                Event::Started { peer, site, .. } if *peer == self.peer => {
-                    self.site.clone_from(site);
-                    self.started = if at <= self.life.start { at } else { self.started };
-                }
-                // The start before that death was another life's.
-                Event::Killed { peers } if at <= self.life.start && peers.contains(&self.peer) => {
-                    self.started = self.life.start;
-                }
-                _ if at <= self.life.start => {}
-                Event::Paused { peers } if peers.contains(&self.peer) => self.pauses.push(at..f64::INFINITY),
-                Event::Resumed { peers } if peers.contains(&self.peer) => {
-                    self.pauses.last_mut().into_iter().for_each(|pause| pause.end = at);
-                }
-                Event::Killed { peers } if peers.contains(&self.peer) => {
-                    (self.life.end, self.killed) = (at, true);
-                    return;
-                }
-                _ => {}
-            }
-        }
-    }
+/// For the checker, as the workers reported them.
+pub fn searches(boot: &Boot) -> impl Iterator<Item = Record> {
+    boot.notes.iter().filter_map(|&(at, ref note)| {
+        let &Note::Searched { worker, ref job, part, nodes, cpu_micros } = note else { return None };
+        let (id, cpu) = (job.clone(), cpu_micros as f64 / 1e6);
+        Some(Record { at, event: Event::Searched { peer: boot.peer, worker, id, part, nodes, cpu } })
+    })
+}
 
-    fn count_from_time_0(&mut self) {
-        self.stats.drain(..self.stats.partition_point(|&(at, _)| at < 0.0).saturating_sub(1));
-        let (_, first) = self.stats[0];
-        self.stats.iter_mut().for_each(|(_, stats)| *stats = stats.since(&first));
-        self.notes.retain(|&(at, _)| at >= 0.0);
-    }
-
-    /// If the peer is live at this time, when it next dies or is paused.
-    pub fn live_until(&self, at: Seconds) -> Option<Seconds> {
-        let live = self.life.contains(&at) && !self.pauses.iter().any(|pause| pause.contains(&at));
-        let pauses = self.pauses.iter().map(|pause| pause.start).filter(|&start| start > at);
-        live.then(|| pauses.fold(self.life.end, f64::min))
-    }
-
-    /// Each two successive counters, unless the peer was paused between them.
-    pub fn stretches(&self) -> impl Iterator<Item = (Range<Seconds>, &Stats, &Stats)> {
-        let stretches = self.stats.windows(2).map(|pair| (pair[0].0..pair[1].0, &pair[0].1, &pair[1].1));
-        stretches.filter(|(time, ..)| {
-            time.start < time.end
-                && !self.pauses.iter().any(|pause| pause.start < time.end && time.start < pause.end)
-        })
-    }
-
-    /// For how long before its death, or before `end`, the trace says nothing and no pause explains that.
-    pub fn silence(&self, end: Seconds) -> Seconds {
-        let last_line = self.stats.last().map_or(self.life.start, |&(at, _)| at);
-        let end = if self.killed { self.life.end.min(end) } else { end };
-        let pauses = self.pauses.iter().filter(|pause| pause.end > last_line);
-        pauses.fold(end, |end, pause| end.min(pause.start)) - last_line
-    }
-
-    pub fn last_stats(&self) -> Stats {
-        self.stats.last().map(|&(_, stats)| stats).unwrap_or_default()
-    }
-
-    /// For the checker, as the workers reported them.
-    pub(super) fn searches(&self) -> impl Iterator<Item = Record> {
-        self.notes.iter().filter_map(|&(at, ref note)| {
-            let &Note::Searched { worker, ref job, part, nodes, cpu_micros } = note else { return None };
-            let (id, cpu) = (job.clone(), cpu_micros as f64 / 1e6);
-            Some(Record { at, event: Event::Searched { peer: self.peer, worker, id, part, nodes, cpu } })
-        })
-    }
-
-    /// For the checker, about once a second.
-    pub(super) fn work(&self) -> impl Iterator<Item = Record> {
-        let seconds = self.stats.chunk_by(|one, other| one.0.floor() == other.0.floor());
-        seconds.map(|second| second[0]).filter(|&(at, _)| at >= 0.0).map(|(at, stats)| Record {
-            at,
-            event: Event::Work { peer: self.peer, nodes: stats.nodes, workers: stats.threads },
-        })
-    }
+/// For the checker, about once a second.
+pub fn work(boot: &Boot) -> impl Iterator<Item = Record> {
+    let seconds = boot.stats.chunk_by(|one, other| one.0.floor() == other.0.floor());
+    seconds.map(|second| second[0]).filter(|&(at, _)| at >= 0.0).map(|(at, stats)| Record {
+        at,
+        event: Event::Work { peer: boot.peer, nodes: stats.nodes, workers: stats.threads },
+    })
 }

@@ -6,15 +6,13 @@ mod roles;
 mod sickness;
 
 pub use machine::Machine;
-pub use roles::Role;
-pub use sickness::Symptom;
 
-use crate::network::{Network, Shape, site_name};
+use crate::network::Network;
 use crate::process::{self, Binary};
 use anyhow::{Context, Result, bail, ensure};
 use ports::Ports;
 use rand::seq::IteratorRandom;
-use serde::Deserialize;
+use scenario::{Layout, Shape, site_name};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -25,48 +23,6 @@ use std::time::{Duration, Instant};
 /// How many of each site's first peers, and how many running ones, a peer is told to join.
 const CONTACTS: usize = 3;
 const BOOTING: Duration = Duration::from_secs(120);
-
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Layout {
-    pub sites: usize,
-    pub peers_per_site: usize,
-    /// Empty machines that stay off until a fault starts them.
-    pub spares_per_site: usize,
-    /// Search threads in each peer.
-    pub threads: usize,
-    /// Peers speak the previous version of the protocol until they are upgraded.
-    pub previous_version: bool,
-}
-
-impl Default for Layout {
-    fn default() -> Self {
-        Self { sites: 3, peers_per_site: 3, spares_per_site: 0, threads: 1, previous_version: false }
-    }
-}
-
-impl Layout {
-    pub fn check(&self) -> Result<()> {
-        ensure!((1..=8).contains(&self.sites), "a lab has 1 to 8 sites");
-        ensure!((1..=2000).contains(&self.peers_per_site), "a site has 1 to 2,000 peers");
-        ensure!(self.spares_per_site <= 2000, "a site has at most 2,000 spares");
-        ensure!(self.threads > 0, "a peer needs a thread");
-        Ok(())
-    }
-
-    /// Peers are numbered round the sites, so peer 0 is in `a`, peer 1 in `b`. The spares come last.
-    pub fn peers(&self) -> usize {
-        self.sites * self.peers_per_site
-    }
-
-    pub fn machines(&self) -> usize {
-        self.peers() + self.sites * self.spares_per_site
-    }
-
-    pub fn site_names(&self) -> Vec<String> {
-        (0..self.sites).map(site_name).collect()
-    }
-}
 
 /// Dropping it kills every peer.
 pub struct Fleet {

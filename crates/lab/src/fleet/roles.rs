@@ -3,26 +3,18 @@
 
 use super::{Fleet, Machine, agent};
 use anyhow::{Context, Result};
+use scenario::Role;
 use serde_json::Value;
 
 const GATEWAYS: usize = 2;
 /// A site of up to this many peers has no relays.
 const FLAT_SITE: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Role {
-    Gateway,
-    Relay,
-    Leaf,
-}
-
-impl Role {
-    fn at(place: usize, peers: usize) -> Self {
-        match place.checked_sub(GATEWAYS) {
-            None => Self::Gateway,
-            Some(place) if peers > FLAT_SITE && place < peers.isqrt() => Self::Relay,
-            Some(_) => Self::Leaf,
-        }
+fn role_at(place: usize, peers: usize) -> Role {
+    match place.checked_sub(GATEWAYS) {
+        None => Role::Gateway,
+        Some(place) if peers > FLAT_SITE && place < peers.isqrt() => Role::Relay,
+        Some(_) => Role::Leaf,
     }
 }
 
@@ -48,10 +40,7 @@ impl Fleet {
             .find(|order| order.len() == running.len())
             .context("no peer lists all the running peers of its site")?;
         let places = order.into_iter().enumerate();
-        Ok(places
-            .filter(|&(place, _)| Role::at(place, running.len()) == role)
-            .map(|(_, peer)| peer)
-            .collect())
+        Ok(places.filter(|&(place, _)| role_at(place, running.len()) == role).map(|(_, peer)| peer).collect())
     }
 
     fn view_of(&self, machine: &Machine) -> Result<Value> {

@@ -3,20 +3,12 @@
 use super::Machine;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use scenario::Symptom;
 use std::fs;
 use std::path::PathBuf;
 
 /// Room for the heap to grow, but not for the stack of one more solver's thread.
 const ADDRESS_SPACE_LEFT: u64 = 48 << 20;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Symptom {
-    Panics,
-    /// Until the process ends.
-    NoThreads,
-    /// An allocation fails in every task, and that aborts the process.
-    NoMemory,
-}
 
 impl Machine {
     /// The peer does what it says. A cure leaves it empty.

@@ -1,29 +1,12 @@
 //! One direction of a slow link: a rate, a bounded queue and a delay.
 
+use scenario::Shape;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 /// A frame that the relay passes on later than this was delayed by the lab's machine, not by the link.
 const LATE: Duration = Duration::from_millis(5);
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Shape {
-    pub round_trip_ms: u32,
-    /// Each way, shared by the whole site.
-    pub mbit: std::num::NonZeroU32,
-    /// A frame that would wait longer than this for its turn is dropped.
-    pub queue_ms: u32,
-    pub loss_percent: f64,
-}
-
-impl Default for Shape {
-    fn default() -> Self {
-        let mbit = const { std::num::NonZeroU32::new(50).unwrap() };
-        Self { round_trip_ms: 60, mbit, queue_ms: 60, loss_percent: 0.0 }
-    }
-}
 
 /// Totals since the link was made.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

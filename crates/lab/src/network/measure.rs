@@ -25,7 +25,7 @@ pub struct Measured {
 
 impl Measured {
     pub fn name(&self) -> String {
-        format!("{} to {}", super::site_name(self.from), super::site_name(self.to))
+        format!("{} to {}", scenario::site_name(self.from), scenario::site_name(self.to))
     }
 }
 

@@ -6,21 +6,18 @@ mod namespace;
 mod relay;
 mod site;
 
-pub use link::{Link, Shape, Traffic};
+pub use link::{Link, Traffic};
 pub use measure::Measured;
 pub use namespace::gain_rights;
 pub use site::Site;
 
 use anyhow::{Context, Result};
 use relay::Relay;
+use scenario::Shape;
 use std::sync::Arc;
 
 const NO_NAMESPACES: &str = "cannot shape links, since this machine does not allow the network namespaces that \
     it takes (allow unprivileged user namespaces and install iproute2, or run unshaped)";
-
-pub fn site_name(site: usize) -> String {
-    ('a'..='z').nth(site).unwrap_or('?').into()
-}
 
 pub struct Network {
     pub sites: Vec<Site>,

@@ -1,7 +1,8 @@
 //! Carries frames between the sites' wires, at the times that the links dictate.
 
-use super::link::{Link, Shape};
+use super::link::Link;
 use super::namespace::{OFFLOAD_HEADER, destination};
+use scenario::Shape;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{Read, Write};

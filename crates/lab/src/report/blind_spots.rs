@@ -1,7 +1,7 @@
 //! Peers that the traces do not show. They count as neither live nor dead, which flatters the fleet, so the report
 //! names them.
 
-use crate::evidence::Boot;
+use gauges::Boot;
 use history::Seconds;
 use std::collections::BTreeSet;
 

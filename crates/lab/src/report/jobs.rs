@@ -1,6 +1,7 @@
 //! What the clients saw of each job, and how many nodes the fleet spent on them.
 
-use crate::evidence::{Boot, Manifest};
+use crate::evidence::Manifest;
+use gauges::Boot;
 use history::{Answer, Cost, Event, History, Job, Seconds, Status};
 use search::synthetic::Synthetic;
 use serde::Serialize;
@@ -100,7 +101,7 @@ pub fn distinct_nodes(jobs: &[JobSummary]) -> Option<u64> {
 pub fn uncounted_nodes(boots: &[Boot]) -> u64 {
     let total = |amount: &dyn Fn(&Boot) -> f64| boots.iter().map(amount).sum::<f64>();
     let nodes = total(&|boot| boot.last_stats().nodes as f64);
-    let rate = super::ratio(nodes, total(&|boot| boot.last_stats().busy_micros as f64 / 1e6));
+    let rate = gauges::ratio(nodes, total(&|boot| boot.last_stats().busy_micros as f64 / 1e6));
     (rate.unwrap_or(0.0) * total(&uncounted_seconds)).round() as u64
 }
 

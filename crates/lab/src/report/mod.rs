@@ -1,19 +1,15 @@
 //! `gridwise lab report`: judges and measures a run from what it left in its folder.
 
+mod aftermath;
 mod blind_spots;
 mod figures;
 mod jobs;
 mod plots;
-mod recovery;
 mod samples;
 mod sites;
-mod spread;
 #[cfg(test)]
 mod tests;
 mod text;
-mod timeline;
-mod usefulness;
-mod waits;
 
 use crate::evidence::{Evidence, Manifest};
 use anyhow::Result;
@@ -73,18 +69,4 @@ fn missed_targets(figures: &serde_json::Value, manifest: &Manifest) -> Vec<Strin
         (!met).then(|| format!("{key} is {}, and should be at {side} {target}", text::value(figure)))
     });
     missed.collect()
-}
-
-fn ratio(part: f64, whole: f64) -> Option<f64> {
-    (whole > 0.0).then(|| part / whole)
-}
-
-fn largest(values: impl IntoIterator<Item = f64>) -> Option<f64> {
-    values.into_iter().reduce(f64::max)
-}
-
-/// The least value that this share of the values do not exceed.
-fn percentile(mut values: Vec<f64>, share: f64) -> Option<f64> {
-    values.sort_by(f64::total_cmp);
-    values.get(((values.len() as f64 * share).ceil() as usize).saturating_sub(1)).copied()
 }

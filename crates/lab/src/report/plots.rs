@@ -3,9 +3,9 @@
 use super::jobs::JobSummary;
 use super::samples::{self, Samples};
 use super::sites::SiteTraffic;
-use super::timeline::{Slot, Timeline};
 use crate::network::Measured;
 use anyhow::Result;
+use gauges::{Slot, Timeline};
 use history::{Cost, Seconds};
 use plot::{Chart, Line};
 use std::path::Path;

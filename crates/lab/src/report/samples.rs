@@ -1,12 +1,10 @@
 //! Link traffic, CPU and memory, from the lab's own samples.
 
-use super::{largest, ratio};
 use crate::evidence::Sample;
 use crate::network::Traffic;
+use gauges::{Links, largest, ratio};
 use history::Seconds;
 use std::ops::Range;
-
-const PEAK: Seconds = 10.0;
 
 /// The samples that cover a span, from the last one before it to the first one after.
 pub struct Samples<'a>(pub &'a [Sample]);
@@ -18,15 +16,12 @@ impl<'a> Samples<'a> {
         Self(&samples[first..end])
     }
 
-    pub fn link_mbit_mean(&self) -> Option<f64> {
-        largest(mbit(self.0.first()?, self.0.last()?))
-    }
-
-    /// A run that is shorter than the peak's 10 s has its mean for a peak.
-    pub fn link_mbit_peak(&self) -> Option<f64> {
-        let end_of = |from: &Sample| self.0.get(self.0.partition_point(|to| to.at - from.at < PEAK));
-        let windows = self.0.iter().filter_map(|from| Some((from, end_of(from)?)));
-        largest(windows.flat_map(|(from, to)| mbit(from, to))).or(self.link_mbit_mean())
+    pub fn links(&self) -> Links {
+        let mut links = Links::new(1.0);
+        for sample in self.0 {
+            links.read(sample.at, sample.links.iter().map(|link| link.bytes).collect());
+        }
+        links
     }
 
     /// How much a counter grew, over all links.

@@ -1,7 +1,7 @@
 //! What each site sent to all others, by its peers' own count. Unlike the links' figures, this needs no relay.
 
-use super::{largest, ratio};
-use crate::evidence::Boot;
+use gauges::Boot;
+use gauges::{largest, ratio};
 use history::Seconds;
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -19,8 +19,8 @@ pub fn render(figures: &Figures, dir: &Path) -> Result<String> {
     };
     let mut lines = list("measured", &figures.links);
     lines.extend(list("job", figures.jobs.iter().map(job)));
-    lines.extend(list("slow spread", &figures.slowest_spreads));
-    lines.extend(list("slow recovery", &figures.slowest_recoveries));
+    lines.extend(list("slow spread", &figures.gauges.slowest_spreads));
+    lines.extend(list("slow recovery", &figures.gauges.slowest_recoveries));
     lines.extend(list("cases checked", counted(&figures.checked)));
     lines.extend(list("cases excused", counted(&figures.excused)));
     lines.extend(list("trouble", &figures.troubles));

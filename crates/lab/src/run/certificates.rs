@@ -2,23 +2,22 @@
 
 use crate::fleet::Fleet;
 use crate::process::{Binary, succeed};
-use crate::scenario::Submission;
 use anyhow::{Context, Result};
-use history::Job;
+use scenario::Submission;
 use std::fs::{self, File};
 use std::path::Path;
 use std::time::Instant;
 
 /// Returns why any failed.
 pub fn check_all(submissions: &[Submission], fleet: &Fleet, binary: &Binary, dir: &Path) -> Vec<String> {
-    let certified = submissions.iter().filter(|submission| submission.is_certified);
-    let outcomes = certified.map(|Submission { job, .. }| {
+    let certified = submissions.iter().filter(|submission| submission.options.is_certified);
+    let outcomes = certified.map(|job| {
         check(job, fleet, binary, dir).with_context(|| format!("the certificate of {}", job.name))
     });
     outcomes.filter_map(|outcome| Some(format!("{:#}", outcome.err()?))).collect()
 }
 
-fn check(job: &Job, fleet: &Fleet, binary: &Binary, dir: &Path) -> Result<()> {
+fn check(job: &Submission, fleet: &Fleet, binary: &Binary, dir: &Path) -> Result<()> {
     let [file, answer, proof] =
         ["certified.stp", "certified.json", "certified.proof"].map(|name| dir.join(name));
     fs::write(&file, &job.file)?;

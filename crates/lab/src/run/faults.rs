@@ -2,12 +2,11 @@
 
 use super::session::{Play, time_until};
 use crate::fleet::Fleet;
-use crate::scenario::{Action, Choice, Fault, Group, Step};
 use anyhow::{Context, Result, ensure};
 use history::{Event, Moment, Reason, Recorder, Seconds};
 use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
+use scenario::{Action, Choice, Fault, Group, Step};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
@@ -28,20 +27,11 @@ pub struct Stage<'a> {
 
 impl Stage<'_> {
     /// Returns why scripts could not be played to their ends.
-    pub fn play_all(&self, faults: &[Fault], seed: u64) -> Vec<String> {
-        let mut random = Pcg64::seed_from_u64(!seed);
-        let mut plays = Vec::new();
-        for fault in faults {
-            for period in 0..fault.times.unwrap_or(1) {
-                let at = fault.at.0 + fault.every.0.mul_f64(f64::from(period) + random.random::<f64>());
-                plays.push((at, fault, Pcg64::from_rng(&mut random)));
-            }
-        }
-        plays.sort_by_key(|&(at, ..)| at);
+    pub fn play_all(&self, plays: Vec<scenario::Play>) -> Vec<String> {
         thread::scope(|scope| {
-            let due = plays.into_iter().filter(|&(at, fault, _)| self.await_turn(at, fault));
+            let due = plays.into_iter().filter(|play| self.await_turn(play.at, play.fault));
             let scripts: Vec<_> = due
-                .map(|(_, fault, random)| scope.spawn(|| Script::new(self, random).play(&fault.steps)))
+                .map(|play| scope.spawn(|| Script::new(self, play.random).play(&play.fault.steps)))
                 .collect();
             let errors =
                 scripts.into_iter().filter_map(|script| script.join().expect("a script panicked").err());
@@ -95,8 +85,9 @@ impl<'a> Script<'a> {
             Step::Wait(time) => thread::sleep(*time),
             Step::Until(moment, job) => {
                 let job = job.as_deref().unwrap_or(first_job);
-                let sighting = recorder.wait_for(job, *moment, time_until(play.deadline));
-                self.witness = Some(sighting.with_context(|| format!("no client saw {moment:?} of {job}"))?);
+                let sighting =
+                    recorder.wait_for(job, super::reading::moment(moment)?, time_until(play.deadline));
+                self.witness = Some(sighting.with_context(|| format!("no client saw {moment} of {job}"))?);
             }
             Step::ExpectRunning(job) => {
                 let job = job.as_deref().unwrap_or(first_job);

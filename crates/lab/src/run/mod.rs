@@ -2,6 +2,7 @@
 
 mod certificates;
 mod faults;
+mod reading;
 mod record;
 mod sampler;
 mod session;
@@ -13,9 +14,9 @@ use crate::fleet::Fleet;
 use crate::network;
 use crate::process::Binary;
 use crate::report::Report;
-use crate::scenario::{Scenario, Step, Submission};
 use anyhow::{Result, ensure};
 use faults::Stage;
+use scenario::{Scenario, Step, Submission};
 use session::{Options, Play, Session};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
@@ -47,13 +48,9 @@ pub struct Run {
 impl Run {
     /// Returns whether the scenario was played in full and every promise held.
     pub fn run(self) -> Result<bool> {
-        let (scenario, submissions) = Scenario::read(&self.options.scenario, self.options.seed)?;
+        let (scenario, submissions) = reading::read(&self.options.scenario, self.options.seed)?;
         if self.unshaped {
-            let cuts = scenario
-                .faults
-                .iter()
-                .flat_map(|fault| &fault.steps)
-                .any(|step| matches!(step, Step::Cut(_)));
+            let cuts = scenario.steps().any(|step| matches!(step, Step::Cut(_)));
             ensure!(!cuts, "this scenario cuts links, and an unshaped network has none");
         } else {
             network::gain_rights()?;
@@ -112,7 +109,7 @@ fn perform(
     session: &Session,
     play: &Play,
 ) -> Vec<String> {
-    let first_job = submissions.first().map_or("", |submission| &submission.job.name);
+    let first_job = submissions.first().map_or("", |submission| &submission.name);
     let stage = Stage {
         fleet,
         recorder: &session.recorder,
@@ -126,6 +123,7 @@ fn perform(
             play.jobs(submissions, &session.recorder);
             stage.jobs_ended.store(true, Ordering::Relaxed);
         });
-        stage.play_all(&scenario.faults, session.manifest.seed)
+        let work = Duration::try_from_secs_f64(session.manifest.one_core_seconds.values().sum());
+        stage.play_all(scenario.plays(work.unwrap_or_default(), session.manifest.seed))
     })
 }

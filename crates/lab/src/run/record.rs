@@ -1,7 +1,6 @@
 //! `gridwise lab record`: a scenario's clients alone, for a fleet that somebody else starts and faults.
 
 use super::session::{Options, Session};
-use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
 use history::Event;
 use std::path::PathBuf;
@@ -22,7 +21,7 @@ pub struct Record {
 
 impl Record {
     pub fn run(self) -> Result<()> {
-        let (scenario, mut submissions) = Scenario::read(&self.options.scenario, self.options.seed)?;
+        let (scenario, mut submissions) = super::reading::read(&self.options.scenario, self.options.seed)?;
         ensure!(
             scenario.faults.is_empty(),
             "`lab record` cannot play faults: make them yourself, and log them"
@@ -35,7 +34,7 @@ impl Record {
         // The checker pairs names with ids, and the fleet may still list an earlier recording's jobs.
         session.manifest.suffix = format!("@{:.0}", session.manifest.epoch * 1e3);
         for submission in &mut submissions {
-            submission.job.name += &session.manifest.suffix;
+            submission.name += &session.manifest.suffix;
         }
         for (peer, (site, api)) in self.peer.into_iter().enumerate() {
             session.recorder.record(Event::Started { peer, site, api });

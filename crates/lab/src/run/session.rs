@@ -1,9 +1,9 @@
 //! What `lab run` and `lab record` share: a folder for the record, and clients that play a scenario's jobs.
 
 use crate::evidence::{self, Manifest};
-use crate::scenario::{Scenario, Submission};
 use anyhow::{Context, Result, ensure};
 use history::{Clients, Moment, Recorder, Workload};
+use scenario::{Scenario, Submission};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
@@ -59,7 +59,7 @@ impl Session {
             epoch: SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - recorder.now(),
             one_core_seconds: submissions
                 .iter()
-                .filter_map(|one| Some((one.job.name.clone(), one.one_core_seconds?)))
+                .filter_map(|one| Some((one.name.clone(), one.one_core_seconds()?)))
                 .collect(),
             at_most: scenario.at_most.clone(),
             at_least: scenario.at_least.clone(),
@@ -103,11 +103,11 @@ pub struct Play {
 impl Play {
     /// Submits each job at its time, and returns once all have ended or the time is up.
     pub fn jobs(&self, submissions: &[Submission], recorder: &Recorder) {
-        for Submission { at, via, job, .. } in submissions {
-            thread::sleep(time_until(self.began + *at));
-            self.clients.submit(job.clone(), Some(*via));
+        for submission in submissions {
+            thread::sleep(time_until(self.began + submission.at));
+            self.clients.submit(super::reading::job(submission), Some(submission.via));
         }
-        for Submission { job, .. } in submissions {
+        for job in submissions {
             if recorder.wait_for(&job.name, Moment::Ended, time_until(self.deadline)).is_none() {
                 eprintln!("time is up, and {} has not ended", job.name);
             }

@@ -56,6 +56,12 @@ pub(crate) enum Victims {
     Share(u32),
     /// Everyone but the one machine that all others have in their `--join`.
     AllButOne,
+    /// Whatever the target: so many live machines, or else all, of one site or of any.
+    Drawn {
+        count: Option<usize>,
+        site: Option<u8>,
+    },
+    Machine(usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,4 +110,6 @@ pub(crate) enum Cut {
     Revolving(Duration),
     /// Two machines lose each other.
     OneLink,
+    /// What one site sends to another is lost.
+    FromSiteTo(u8, u8),
 }

@@ -192,8 +192,15 @@ impl Nemesis {
             Victims::TargetsSite => site_of(machine) == site_of(target),
             Victims::Share(percent) => machine == target || self.dice.percent(percent),
             Victims::AllButOne => machine != self.contact,
+            Victims::Drawn { count, site } => {
+                site.is_none_or(|site| site == site_of(machine))
+                    && (count.is_none() || world.peer(machine).is_some())
+            }
+            Victims::Machine(chosen) => machine == chosen,
         };
-        (0..world.machines.len()).filter(is_hit).collect()
+        let mut hit: Vec<_> = (0..world.machines.len()).filter(is_hit).collect();
+        let Victims::Drawn { count: Some(count), .. } = victims else { return hit };
+        (0..count.min(hit.len())).map(|_| hit.swap_remove(self.dice.below(hit.len()))).collect()
     }
 
     fn sides(&mut self, cut: Cut, victims: &[usize], world: &World) -> Vec<Option<u8>> {
@@ -206,6 +213,7 @@ impl Nemesis {
                 Cut::AroundVictims => Some(u8::from(is_victim != flip)),
                 Cut::BetweenAllSites | Cut::Revolving(_) => Some(ranked_site),
                 Cut::BetweenTwoSites => (site != spared_site).then_some(ranked_site),
+                Cut::FromSiteTo(from, to) => (site == from || site == to).then_some(u8::from(site == to)),
                 Cut::OneLink => (is_victim || machine == other).then_some(u8::from(is_victim != flip)),
             }
         };

@@ -19,7 +19,7 @@ pub fn plot(reports: &[Report], dir: &Path) -> Result<()> {
 
 fn over_time(report: &Report, dir: &Path) -> Result<()> {
     SERIES.iter().try_for_each(|series| {
-        let Report { peers, beat_seconds, .. } = report;
+        let (peers, beat_seconds) = (report.gauges.peers, report.beat_seconds);
         let title = format!("{} (simulated: {peers} peers, a beat of {beat_seconds} s)", series.title);
         let lines = [(series.label.into(), series.means(report, MOST_POINTS))];
         let chart =
@@ -32,9 +32,10 @@ fn against_size(reports: &[Report], dir: &Path) -> Result<()> {
     let draw = |name: &str, title: &str, value: fn(&Report) -> Option<f64>| {
         let line = |fleet: &[Report]| -> Line {
             let points = fleet.iter().filter_map(|run| Some(((run.tree_nodes as f64).log10(), value(run)?)));
-            (format!("{} peers x {} workers", fleet[0].peers, fleet[0].threads), points.collect())
+            (format!("{} peers x {} workers", fleet[0].gauges.peers, fleet[0].threads), points.collect())
         };
-        let fleets = reports.chunk_by(|one, other| (one.peers, one.threads) == (other.peers, other.threads));
+        let fleets = reports
+            .chunk_by(|one, other| (one.gauges.peers, one.threads) == (other.gauges.peers, other.threads));
         let (title, lines): (_, Vec<Line>) = (format!("{title} (simulated)"), fleets.map(line).collect());
         Chart {
             title: &title,
@@ -44,8 +45,8 @@ fn against_size(reports: &[Report], dir: &Path) -> Result<()> {
         }
         .save(dir, name)
     };
-    draw("size-ledger", "Largest ledger, KiB", |run| Some(run.ledger_bytes_max as f64 / 1024.0))?;
+    draw("size-ledger", "Largest ledger, KiB", |run| Some(run.gauges.ledger_bytes_max? as f64 / 1024.0))?;
     draw("size-links", "Busiest slow link, Mbit a beat", |run| run.link_mbit_per_beat)?;
-    draw("size-busy", "Share of workers' time spent searching", |run| run.busy_fraction)?;
-    draw("size-repeated", "Nodes repeated, %", |run| Some(run.repeated_fraction? * 100.0))
+    draw("size-busy", "Share of workers' time spent searching", |run| run.gauges.busy_fraction)?;
+    draw("size-repeated", "Nodes repeated, %", |run| Some(run.gauges.repeated_fraction? * 100.0))
 }

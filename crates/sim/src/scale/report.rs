@@ -1,5 +1,6 @@
 //! What a scenario's run is reported as.
 
+use gauges::Gauges;
 use protocol::Time;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -9,28 +10,13 @@ use std::collections::BTreeMap;
 pub struct Report {
     pub simulated: bool,
     pub seed: u64,
-    pub peers: usize,
     pub threads: usize,
     pub tree_nodes: u64,
     /// A real fleet's is 1. Recovery and the tail grow in step with it, and traffic falls.
     pub beat_seconds: f64,
-    pub seconds: Option<f64>,
-    pub nodes: u64,
-    pub deaths: usize,
+    #[serde(flatten)]
+    pub gauges: Gauges,
     pub promises_broken: Vec<String>,
-    pub busy_fraction: Option<f64>,
-    pub repeated_fraction: Option<f64>,
-    /// One core's time over the live workers' time.
-    pub efficiency: Option<f64>,
-    /// Nodes that a solution would have closed, had it reached every worker as it was found.
-    pub wasted_fraction: Option<f64>,
-    /// From the first node until 90% of the workers were busy at once.
-    pub ramp_seconds: Option<f64>,
-    pub cross_site_steal_fraction: Option<f64>,
-    pub bound_spread_ms: Option<f64>,
-    pub ledger_bytes_max: usize,
-    pub link_mbit_mean: Option<f64>,
-    pub link_mbit_peak: Option<f64>,
     /// What the busiest link would carry if the beat were one second.
     pub link_mbit_per_beat: Option<f64>,
     /// The messages on all slow links together, without their headers, in Mbit a beat.
@@ -40,8 +26,6 @@ pub struct Report {
     pub link_mbit_before_job: Option<f64>,
     /// Each would cost a real fleet a handshake, which is not simulated.
     pub connections_across_sites: usize,
-    pub recovery_seconds_max: Option<f64>,
-    pub tail_seconds: Option<f64>,
     pub disk_bytes_max: usize,
     /// Means over each fifth of the run, which show whether anything grows with time.
     pub by_fifth: BTreeMap<&'static str, Vec<f64>>,
@@ -59,6 +43,6 @@ pub(super) struct Sample {
     pub disk_bytes: usize,
     /// The busiest slow link's rate during the beat.
     pub link_mbit: Option<f64>,
-    /// The whole simulator's less these samples, where the system tells it.
+    /// The whole simulator's less what it has noted, where the system tells it.
     pub resident_bytes: Option<usize>,
 }

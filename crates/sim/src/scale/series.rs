@@ -32,7 +32,7 @@ pub(super) const SERIES: [Series; 5] = [
         name: "memory",
         title: "Memory, KiB",
         label: "the simulator's, over its peers",
-        value: |report, end| Some(kib(end.resident_bytes?) / report.peers as f64),
+        value: |report, end| Some(kib(end.resident_bytes?) / report.gauges.peers as f64),
     },
     Series {
         name: "links",

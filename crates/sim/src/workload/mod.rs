@@ -139,6 +139,14 @@ impl Subject {
         if let Course::Delayed { steps, .. } = self.presolve { steps.into() } else { 0 }
     }
 
+    /// Lets workers skip through a synthetic tree's subtrees of up to so many nodes.
+    pub fn skip_up_to(&mut self, nodes: u64) {
+        if let Kind::Synthetic { tree, grain } = &mut self.kind {
+            // The tree's luck is by the step, so a step must be short of the stretch between two improvements.
+            *grain = nodes.min(tree.nodes / (4 * tree.improvements + 1)).max(1);
+        }
+    }
+
     /// A fleet's tree can be larger than the one searched alone, unless it is synthetic.
     pub fn tree_size(&self, nodes_in_ledger: u64) -> u64 {
         if self.has_known_size() { self.nodes } else { self.nodes.max(nodes_in_ledger) }

@@ -232,6 +232,10 @@ impl World {
         (0..self.machines.len()).filter(|&machine| self.machines[machine].process.is_some())
     }
 
+    pub fn is_paused(&self, machine: usize) -> bool {
+        self.machines[machine].process.as_ref().is_some_and(|process| process.backlog.is_some())
+    }
+
     pub fn has_workers(&self) -> bool {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         processes.flat_map(|process| &process.threads).any(|thread| thread.task.is_some())

@@ -2,12 +2,10 @@
 
 use crate::dice::Dice;
 use protocol::{Lane, Site, Time};
+use scenario::Shape;
 use std::time::Duration;
 
 const NEAR: Duration = Duration::from_micros(100);
-const FAR: Duration = Duration::from_millis(30);
-/// 50 Mbit/s.
-const FAR_NANOS_PER_BYTE: u64 = 160;
 /// 10 Gbit/s, roughly.
 const NEAR_NANOS_PER_BYTE: u64 = 1;
 /// A message that would wait longer than this for a slow link is dropped.
@@ -63,8 +61,8 @@ pub(crate) struct Link {
 
 impl Link {
     /// When the last byte has left. The message delays those of later lanes, and never of earlier ones.
-    fn transmit(&mut self, lane: Lane, bytes: u64, now: Time) -> Option<Time> {
-        let duration = Duration::from_nanos(bytes * FAR_NANOS_PER_BYTE);
+    fn transmit(&mut self, lane: Lane, bytes: u64, shape: &Shape, now: Time) -> Option<Time> {
+        let duration = Duration::from_nanos(bytes * 8000 / u64::from(shape.mbit.get()));
         if self.free_at[lane as usize] > now + LONGEST_QUEUE {
             return None;
         }
@@ -79,6 +77,7 @@ impl Link {
 pub(crate) struct Network {
     sites: usize,
     pub links: Vec<Link>,
+    pub shape: Shape,
     pub weather: Weather,
     /// Each with the time at which it heals.
     partitions: Vec<(Partition, Time)>,
@@ -89,7 +88,14 @@ impl Network {
     pub fn new(sites: u8, dice: Dice) -> Self {
         let sites = usize::from(sites);
         let links = vec![Link::default(); sites * sites];
-        Self { sites, links, weather: Weather::default(), partitions: Vec::new(), dice }
+        Self {
+            sites,
+            links,
+            shape: Shape::default(),
+            weather: Weather::default(),
+            partitions: Vec::new(),
+            dice,
+        }
     }
 
     pub fn partition(&mut self, partition: Partition, until: Time) {
@@ -112,7 +118,8 @@ impl Network {
             Some(now + NEAR + Duration::from_nanos(bytes * NEAR_NANOS_PER_BYTE))
         } else {
             let link = &mut self.links[usize::from(from) * self.sites + usize::from(to)];
-            link.transmit(lane, bytes, now).map(|sent| sent + FAR)
+            let delay = Duration::from_millis(self.shape.round_trip_ms.into()) / 2;
+            link.transmit(lane, bytes, &self.shape, now).map(|sent| sent + delay)
         };
         let Weather { loss_percent, duplicate_percent, delay_percent, delay } = self.weather;
         let Some(arrival) = arrival.filter(|_| !self.dice.percent(loss_percent)) else { return [None; 2] };

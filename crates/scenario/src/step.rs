@@ -1,9 +1,7 @@
 //! The steps of a fault script, each a short sentence such as `pick 2 of site b` or `until ended`.
 
-use crate::fleet::{Layout, Role, Symptom};
-use crate::network::site_name;
+use crate::fleet::{Layout, site_name};
 use anyhow::{Context, Result, bail, ensure};
-use history::{Moment, Reason, Status};
 use serde::Deserialize;
 use std::time::Duration;
 
@@ -14,8 +12,8 @@ type JobName = Option<String>;
 #[serde(try_from = "String")]
 pub enum Step {
     Wait(Duration),
-    /// Waits until some client sees the moment.
-    Until(Moment, JobName),
+    /// Waits until some client sees the moment of this name.
+    Until(String, JobName),
     /// Fails the scenario if the job's search is over, since the faults before this step would have tested little.
     ExpectRunning(JobName),
     /// Fails the scenario unless new clients are shown the job in time, at peers of every site that runs.
@@ -75,6 +73,22 @@ pub enum Group {
     WitnessSite,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Gateway,
+    Relay,
+    Leaf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Symptom {
+    Panics,
+    /// Until the process ends.
+    NoThreads,
+    /// An allocation fails in every task, and that aborts the process.
+    NoMemory,
+}
+
 impl TryFrom<String> for Step {
     type Error = String;
 
@@ -90,7 +104,7 @@ impl Step {
         Ok(match *words {
             ["wait", seconds] => Self::Wait(crate::parse_seconds(seconds)?),
             ["until", "ready"] => Self::UntilReady,
-            ["until", name, ref rest @ ..] => Self::Until(moment(name)?, job(rest)),
+            ["until", name, ref rest @ ..] => Self::Until(name.into(), job(rest)),
             ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),
             ["expect", "readable", ref rest @ ..] => Self::ExpectReadable(job(rest)),
             ["recover"] => Self::Recover,
@@ -148,17 +162,6 @@ impl Step {
         }
         Ok(())
     }
-}
-
-fn moment(name: &str) -> Result<Moment> {
-    Ok(match name {
-        "job_acknowledged" => Moment::JobAcknowledged,
-        "solution_acknowledged" => Moment::SolutionAcknowledged,
-        "ended" => Moment::Ended,
-        "awaiting_second_site" => Moment::Refused(Reason::AwaitingSecondSite),
-        "no_quorum" => Moment::Refused(Reason::NoQuorum),
-        status => Moment::Status(serde_json::from_value::<Status>(status.into())?),
-    })
 }
 
 fn choice(words: &[&str]) -> Result<Choice> {

@@ -1,7 +1,7 @@
 //! The fleet's work over time, from the counters in its traces.
 
-use crate::evidence::Boot;
-use history::Seconds;
+use crate::Boot;
+use crate::Seconds;
 use std::ops::Range;
 
 const FINEST: Seconds = 0.25;
@@ -89,5 +89,5 @@ impl Timeline {
 }
 
 fn per_live_second(slots: &[Slot], amount: fn(&Slot) -> f64) -> Option<f64> {
-    super::ratio(slots.iter().map(amount).sum(), slots.iter().map(|slot| slot.live).sum())
+    crate::ratio(slots.iter().map(amount).sum(), slots.iter().map(|slot| slot.live).sum())
 }

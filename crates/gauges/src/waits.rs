@@ -1,7 +1,6 @@
 //! The single cases behind the figures for spread and recovery, so that a report can name its worst.
 
-use history::{Event, History, Seconds};
-use std::collections::HashSet;
+use crate::Seconds;
 use std::ops::Range;
 
 const NAMED: usize = 5;
@@ -31,23 +30,4 @@ pub fn name_longest(mut waits: Vec<Wait>, start: Seconds, cuts: &[Range<Seconds>
         format!("{:.3} s from {:.2} s{cut}: {}", wait.seconds(), wait.time.start - start, wait.story)
     };
     waits.iter().take(NAMED).map(name).collect()
-}
-
-/// The times when some link was cut.
-pub fn cuts(history: &History) -> Vec<Range<Seconds>> {
-    let (mut times, mut down) = (Vec::new(), HashSet::new());
-    for record in &history.records {
-        let was_whole = down.is_empty();
-        match &record.event {
-            Event::Cut { links } => down.extend(links),
-            Event::Healed { links } => down.retain(|link| !links.contains(link)),
-            _ => {}
-        }
-        match (was_whole, down.is_empty()) {
-            (true, false) => times.push(record.at..f64::INFINITY),
-            (false, true) => times.last_mut().into_iter().for_each(|cut| cut.end = record.at),
-            _ => {}
-        }
-    }
-    times
 }

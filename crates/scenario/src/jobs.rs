@@ -2,7 +2,6 @@
 
 use super::Delay;
 use anyhow::{Context, Result, bail, ensure};
-use history::{Job, Optimum};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
@@ -12,7 +11,7 @@ use serde::Deserialize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Jobs {
     name: String,
@@ -45,7 +44,7 @@ pub struct Jobs {
 }
 
 /// The fields of [`Synthetic`], and two more.
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Tree {
     nodes: u64,
@@ -63,11 +62,31 @@ struct Tree {
 }
 
 pub struct Submission {
+    pub name: String,
     pub at: Duration,
     pub via: usize,
-    pub job: Job,
+    pub file: String,
+    /// After rounding, if the job is rounded.
+    pub optimum: Option<u64>,
+    pub options: Options,
+    stated_seconds: Option<f64>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Options {
+    pub priority: i8,
+    pub without: Option<String>,
+    pub time_limit: Option<f64>,
+    pub gap: Option<f64>,
+    pub is_rounded: bool,
     pub is_certified: bool,
-    pub one_core_seconds: Option<f64>,
+}
+
+impl Submission {
+    /// How long one core takes, where that is known.
+    pub fn one_core_seconds(&self) -> Option<f64> {
+        self.stated_seconds.or_else(|| paced_seconds(&self.file))
+    }
 }
 
 pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Submission>> {
@@ -80,27 +99,14 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
         ranks.shuffle(&mut random);
         for (index, rank) in ranks.into_iter().enumerate() {
             let name = group.count.map_or(group.name.clone(), |_| format!("{}-{}", group.name, index + 1));
-            ensure!(submissions.iter().all(|other| other.job.name != name), "two jobs are named {name}");
+            ensure!(submissions.iter().all(|other| other.name != name), "two jobs are named {name}");
             let file = group.file(folder, rank, &mut random).with_context(|| format!("job {name}"))?;
-            let mut job = Job::new(name, file, group.optimum());
-            job.parameters.push(("priority".into(), group.priority.to_string()));
-            job.parameters.extend(group.without.clone().map(|names| ("without".into(), names)));
-            job.parameters.extend(group.time_limit.map(|limit| ("time_limit".into(), limit.to_string())));
-            job.parameters.extend(group.gap.map(|gap| ("gap".into(), gap.to_string())));
-            if group.rounded {
-                job.file = with_decimals(&job.file, &mut random);
-                (job.optimum, job.rounded_optimum) = (Optimum::Unknown, group.optimum.map(Into::into));
-                job.parameters.push(("round".into(), "0".into()));
-            }
-            job.parameters.extend(group.certify.then(|| ("assurance".into(), "certify".into())));
-            let one_core_seconds = group.one_core_seconds.or_else(|| paced_seconds(&job.file));
-            submissions.push(Submission {
-                at: group.at.0,
-                via: group.via,
-                job,
-                is_certified: group.certify,
-                one_core_seconds,
-            });
+            let &Jobs { at, via, optimum, priority, time_limit, gap, rounded, certify, .. } = group;
+            let file = if rounded { with_decimals(&file, &mut random) } else { file };
+            let (without, stated_seconds) = (group.without.clone(), group.one_core_seconds);
+            let options =
+                Options { priority, without, time_limit, gap, is_rounded: rounded, is_certified: certify };
+            submissions.push(Submission { name, at: at.0, via, file, optimum, options, stated_seconds });
         }
     }
     submissions.sort_by_key(|submission| submission.at);
@@ -138,9 +144,8 @@ impl Jobs {
         }
     }
 
-    /// The checker knows a synthetic tree's planted optimum by itself.
-    fn optimum(&self) -> Optimum {
-        self.optimum.map_or(Optimum::Unknown, |cost| Optimum::Cost(cost.into()))
+    pub fn set_nodes(&mut self, nodes: u64) {
+        self.synthetic.iter_mut().for_each(|tree| tree.nodes = nodes);
     }
 }
 

@@ -1,20 +1,25 @@
-//! A scenario file: a fleet, its links, jobs, clients and faults. `docs/lab.md` describes the format.
+//! A scenario file: a fleet, its links, jobs, clients and faults. The lab plays it on real processes, and the
+//! simulator on virtual ones. `docs/lab.md` describes the format.
 
+mod fleet;
 mod jobs;
+mod simulator;
 mod step;
 
-pub use jobs::Submission;
-pub use step::{Action, Choice, Group, Step};
+pub use fleet::{Layout, Shape, site_name};
+pub use jobs::{Options, Submission};
+pub use simulator::Simulator;
+pub use step::{Action, Choice, Group, Role, Step, Symptom};
 
-use crate::fleet::Layout;
-use crate::network::Shape;
 use anyhow::{Context, Result, ensure};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     /// The jobs must have ended, and the faults been played, within this long.
@@ -40,9 +45,14 @@ pub struct Scenario {
     pub at_most: BTreeMap<String, f64>,
     #[serde(default)]
     pub at_least: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub simulator: Simulator,
+    /// Where the jobs' files are looked for.
+    #[serde(skip)]
+    folder: PathBuf,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Clients {
     pub count: usize,
@@ -61,7 +71,7 @@ impl Default for Clients {
 }
 
 /// A script. Scripts run side by side.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     #[serde(default)]
@@ -70,7 +80,18 @@ pub struct Fault {
     pub times: Option<u16>,
     #[serde(default)]
     pub every: Delay,
+    /// In place of `every`: the periods share the time that the jobs would take if no worker ever idled.
+    #[serde(default)]
+    pub throughout: bool,
     pub steps: Vec<Step>,
+}
+
+/// One time that a script is played.
+pub struct Play<'a> {
+    pub at: Duration,
+    pub fault: &'a Fault,
+    /// For its victims.
+    pub random: Pcg64,
 }
 
 /// Written as a number of seconds.
@@ -88,24 +109,63 @@ impl TryFrom<f64> for Delay {
     type Error = anyhow::Error;
 
     fn try_from(seconds: f64) -> Result<Self> {
-        crate::parse_seconds(&seconds.to_string()).map(Self)
+        parse_seconds(&seconds.to_string()).map(Self)
     }
+}
+
+/// Up to a year, so that adding it to the clock cannot overflow.
+pub fn parse_seconds(text: &str) -> Result<Duration> {
+    let time = Duration::try_from_secs_f64(text.parse()?)?;
+    ensure!(time.as_secs() < 366 * 24 * 3600, "{text} seconds is too long");
+    Ok(time)
 }
 
 impl Scenario {
     /// Also returns its jobs, in the order of their times. `seed` makes the synthetic trees.
     pub fn read(path: &Path, seed: u64) -> Result<(Self, Vec<Submission>)> {
         let read = || {
-            let scenario: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
-            let submissions = jobs::submissions(&scenario.jobs, path.parent().unwrap_or(path), seed)?;
-            scenario.check(&submissions)?;
+            let folder = path.parent().unwrap_or(path).into();
+            let scenario = Self { folder, ..Self::parse(&std::fs::read_to_string(path)?)? };
+            let submissions = scenario.submissions(seed)?;
             anyhow::Ok((scenario, submissions))
         };
         read().with_context(|| path.display().to_string())
     }
 
+    /// It is checked once its jobs are known, by [`Self::submissions`].
+    pub fn parse(text: &str) -> Result<Self> {
+        Ok(toml::from_str(text)?)
+    }
+
+    pub fn submissions(&self, seed: u64) -> Result<Vec<Submission>> {
+        let submissions = jobs::submissions(&self.jobs, &self.folder, seed)?;
+        self.check(&submissions)?;
+        Ok(submissions)
+    }
+
+    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.faults.iter().flat_map(|fault| &fault.steps)
+    }
+
+    /// In the order of their times. `work` is how long the jobs take on one core.
+    pub fn plays(&self, work: Duration, seed: u64) -> Vec<Play<'_>> {
+        let (mut random, mut plays) = (Pcg64::seed_from_u64(!seed), Vec::new());
+        let length = work / (self.fleet.peers() * self.fleet.threads) as u32;
+        for fault in &self.faults {
+            let times = fault.times.unwrap_or(1);
+            for period in 0..times {
+                let every = if fault.throughout { length / times.into() } else { fault.every.0 };
+                let at = fault.at.0 + every.mul_f64(f64::from(period) + random.random::<f64>());
+                plays.push(Play { at, fault, random: Pcg64::from_rng(&mut random) });
+            }
+        }
+        plays.sort_by_key(|play| play.at);
+        plays
+    }
+
     fn check(&self, submissions: &[Submission]) -> Result<()> {
         self.fleet.check()?;
+        self.simulator.check()?;
         ensure!((0.0..100.0).contains(&self.links.loss_percent), "a link loses from 0 to under 100 percent");
         ensure!((1..=256).contains(&self.clients.count), "a scenario has 1 to 256 clients");
         ensure!(
@@ -115,8 +175,8 @@ impl Scenario {
         for submission in submissions {
             ensure!(submission.via < self.fleet.peers(), "there is no peer {}", submission.via);
         }
-        let names: Vec<_> = submissions.iter().map(|submission| submission.job.name.as_str()).collect();
-        self.faults.iter().flat_map(|fault| &fault.steps).try_for_each(|step| step.check(&self.fleet, &names))
+        let names: Vec<_> = submissions.iter().map(|submission| submission.name.as_str()).collect();
+        self.steps().try_for_each(|step| step.check(&self.fleet, &names))
     }
 }
 
@@ -136,9 +196,9 @@ mod tests {
             |folder| std::fs::read_dir(format!("{}/../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         for entry in list("scenarios").chain(list("scenarios/promises")) {
             let path = entry.unwrap().path();
-            // The simulator keeps its scenarios here too, and some need an instance that is made for the run.
+            // Some need an instance that is made for the run.
             let text = std::fs::read_to_string(&path).unwrap_or_default();
-            if text.contains("# gridwise lab") && !text.contains("file =") {
+            if path.is_file() && !text.contains("file =") {
                 Scenario::read(&path, 1).unwrap();
             }
         }
@@ -149,7 +209,7 @@ mod tests {
         let batch =
             read("[[jobs]]\nname = 'q'\ncount = 3\nsynthetic = { nodes = 10001, fewest_nodes = 101 }")
                 .unwrap();
-        let mut sizes: Vec<_> = batch.iter().map(|one| one.job.file.split(' ').nth(1).unwrap()).collect();
+        let mut sizes: Vec<_> = batch.iter().map(|one| one.file.split(' ').nth(1).unwrap()).collect();
         sizes.sort_by_key(|size| size.len());
         assert_eq!(sizes, ["nodes=101", "nodes=1005", "nodes=10001"]);
     }

@@ -1,15 +1,13 @@
 //! How much of the fleet's work one core would have had to do too.
 
-use super::jobs::JobSummary;
-use super::ratio;
-use super::timeline::Timeline;
-use crate::evidence::{Boot, Note};
-use history::Seconds;
+use crate::Seconds;
+use crate::ratio;
+use crate::timeline::Timeline;
+use crate::{Boot, Note};
 use std::collections::{BTreeMap, HashMap};
 
 /// One core's time for all the jobs, over the live workers' time.
-pub fn efficiency(jobs: &[JobSummary], timeline: &Timeline) -> Option<f64> {
-    let alone: Option<Seconds> = jobs.iter().map(|job| job.seconds.and(job.one_core_seconds)).sum();
+pub fn efficiency(alone: Option<Seconds>, timeline: &Timeline) -> Option<f64> {
     ratio(alone?, timeline.slots.iter().map(|slot| slot.live).sum())
 }
 
@@ -34,16 +32,15 @@ pub fn wasted_nodes(boots: &[Boot], jobs: &HashMap<&str, &str>) -> u64 {
     notes().filter_map(wasted).sum()
 }
 
-/// From the start of the first search of these jobs until 90% of the live workers were busy.
-pub fn ramp_seconds(boots: &[Boot], jobs: &HashMap<&str, &str>, timeline: &Timeline) -> Option<Seconds> {
+/// When the first search of these jobs began, by the workers' notes.
+pub fn first_node(boots: &[Boot], jobs: &HashMap<&str, &str>) -> Option<Seconds> {
     let began = |&(at, ref note): &(Seconds, Note)| match note {
         Note::Searched { job, cpu_micros, .. } if jobs.contains_key(job.as_str()) => {
             Some(at - *cpu_micros as f64 / 1e6)
         }
         _ => None,
     };
-    let first = boots.iter().flat_map(|boot| &boot.notes).filter_map(began).reduce(f64::min)?;
-    Some(timeline.first_busy_after(first)? - first)
+    boots.iter().flat_map(|boot| &boot.notes).filter_map(began).reduce(f64::min)
 }
 
 #[cfg(test)]

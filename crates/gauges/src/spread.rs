@@ -1,8 +1,8 @@
 //! How long better solutions take to reach the fleet.
 
-use super::waits::Wait;
-use crate::evidence::{Boot, Note};
-use history::Seconds;
+use crate::Seconds;
+use crate::waits::Wait;
+use crate::{Boot, Note};
 use std::collections::{BTreeMap, HashMap};
 
 const REACHED_SHARE: f64 = 0.99;
@@ -103,7 +103,7 @@ impl<'a> News<'a> {
 impl Discovery<'_> {
     fn wait(&self, job: &str, mut arrivals: Vec<(Seconds, &Boot)>) -> Option<Wait> {
         arrivals.sort_by(|one, other| one.0.total_cmp(&other.0));
-        let reached = super::percentile(arrivals.iter().map(|&(at, _)| at).collect(), REACHED_SHARE)?;
+        let reached = crate::percentile(arrivals.iter().map(|&(at, _)| at).collect(), REACHED_SHARE)?;
         let millis = |at: Seconds| ((at - self.at) * 1e3).round();
         let mut by_site: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
         arrivals.iter().for_each(|&(at, boot)| by_site.entry(&boot.site).or_default().push(millis(at)));
