@@ -60,15 +60,14 @@ impl Opened {
     pub fn plan(path: &Path) -> Result<Option<Self>> {
         #[derive(serde::Deserialize)]
         struct Keys {
-            edges: Option<IgnoredAny>,
-            status: Option<IgnoredAny>,
+            r#type: Option<IgnoredAny>,
             features: Option<IgnoredAny>,
         }
         let mut opened = Self::new(path)?;
         let bytes = &mut opened.files[0].1;
         let keys =
             serde_json::Deserializer::from_slice(bytes).into_iter::<Keys>().next().and_then(Result::ok);
-        if keys.is_some_and(|keys| keys.features.is_none() && keys.edges.or(keys.status).is_some()) {
+        if keys.is_some_and(|keys| keys.features.or(keys.r#type).is_none()) {
             let Some((plan, instance)) =
                 serde_json::from_slice(bytes).ok().and_then(|answer| draw(&answer, path))
             else {

@@ -43,8 +43,9 @@ impl PlanFiles {
     }
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
-    pub fn atlas(&self, file: &[u8], loaded: &Loaded) -> Result<Option<Atlas>> {
-        if !self.are_wanted() {
+    pub fn atlas(&self, file: &[u8], loaded: &Loaded, as_json: bool) -> Result<Option<Atlas>> {
+        let shows_bill = !as_json && maps::is_of_roads(file);
+        if !self.are_wanted() && !shows_bill {
             return Ok(None);
         }
         let atlas = loaded.atlas(file)?;

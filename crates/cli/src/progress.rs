@@ -32,6 +32,14 @@ impl Line {
         }
     }
 
+    /// For a program. It too may be skipped.
+    pub fn update_as_json(&self, answer: &api::Answer) {
+        if self.logged.get().0.elapsed() >= FIRST_LOG_PAUSE {
+            self.logged.set((Instant::now(), FIRST_LOG_PAUSE));
+            let _ = writeln!(std::io::stderr(), "{}", serde_json::to_string(answer).unwrap_or_default());
+        }
+    }
+
     pub fn announce(&self, text: String) {
         if self.bar.is_hidden() {
             let _ = writeln!(std::io::stderr(), "{}: {text}", self.bar.prefix());

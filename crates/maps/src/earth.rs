@@ -1,6 +1,6 @@
 //! Positions on the Earth.
 
-use geo::{Distance, Geodesic, Haversine, LineLocatePoint};
+use geo::{Bearing, Distance, Geodesic, Haversine, LineLocatePoint};
 
 /// Longitude and latitude in degrees, in GeoJSON's order.
 pub type Position = [f64; 2];
@@ -88,13 +88,13 @@ pub fn meeting_point(places: [Position; 3]) -> Option<Position> {
 /// neighbours in the plane are neighbours on the globe, even across the date line.
 pub fn flatten(places: &[Position]) -> Vec<[f64; 2]> {
     let centre = position(places.iter().fold([0.0; 3], |sum, &place| add(sum, vector(place), 1.0)));
-    let (up, east) = (vector(centre), vector([centre[0] + 90.0, 0.0]));
-    let north = cross(up, east);
-    let project = |place: Vector| {
-        let height = (1.0 + dot(place, up)).max(1e-12);
-        [dot(place, east) / height, dot(place, north) / height]
+    let project = |&place: &Position| {
+        let (centre, place) = (geo::Point::from(centre), geo::Point::from(place));
+        let radius = (Haversine.distance(centre, place) / Haversine.radius() / 2.0).tan();
+        let (east, north) = Haversine.bearing(centre, place).to_radians().sin_cos();
+        [radius * east, radius * north]
     };
-    places.iter().map(|&place| project(vector(place))).collect()
+    places.iter().map(project).collect()
 }
 
 fn vector(place: Position) -> Vector {
@@ -112,10 +112,6 @@ fn add(base: Vector, other: Vector, times: f64) -> Vector {
 
 fn dot(left: Vector, right: Vector) -> f64 {
     (0..3).map(|axis| left[axis] * right[axis]).sum()
-}
-
-fn cross(left: Vector, right: Vector) -> Vector {
-    [(1, 2), (2, 0), (0, 1)].map(|(first, second)| left[first] * right[second] - left[second] * right[first])
 }
 
 fn norm(vector: Vector) -> f64 {

@@ -78,6 +78,12 @@ pub fn read(file: &[u8]) -> impl Iterator<Item = Entry> {
     lines.filter_map(|line| serde_json::from_slice(line.strip_prefix(PREFIX.as_bytes())?).ok())
 }
 
+/// Whether it was imported from roads, without reading all of its legend.
+pub fn is_of_roads(file: &[u8]) -> bool {
+    let mut head = file.split(|&byte| byte == b'\n').take_while(|line| !line.starts_with(b"SECTION Graph"));
+    head.any(|line| line.starts_with(b"#map {\"site\""))
+}
+
 /// The file's notes, with their counts and without their examples, for an answer (rule 12).
 pub fn brief_notes(file: &[u8]) -> Vec<String> {
     let brief = |entry| {

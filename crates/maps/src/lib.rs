@@ -17,5 +17,5 @@ mod stp;
 
 pub use budget::Budget;
 pub use error::ImportError;
-pub use legend::brief_notes;
+pub use legend::{brief_notes, is_of_roads};
 pub use plan::Atlas;

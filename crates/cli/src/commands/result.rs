@@ -42,7 +42,11 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
         let mut atlas = None;
         if args.plan_files.are_wanted() {
             let file = session.client.file(&job).await?;
-            atlas = args.plan_files.atlas(&file, &Loaded::parse(&file, crate::input::any_rounding())?)?;
+            atlas = args.plan_files.atlas(
+                &file,
+                &Loaded::parse(&file, crate::input::any_rounding())?,
+                args.remote.json,
+            )?;
         }
         if !args.wait {
             return Ok((session.read(&job, Edges::Always).await?, atlas));

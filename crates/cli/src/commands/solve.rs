@@ -53,6 +53,10 @@ pub struct Args {
     /// Print the answer as JSON
     #[arg(long)]
     json: bool,
+
+    /// Report progress on standard error as JSON: an answer without its edges, once a second
+    #[arg(long)]
+    json_progress: bool,
 }
 
 pub fn run(args: Args) -> Result<Exit> {
@@ -65,7 +69,7 @@ pub fn run(args: Args) -> Result<Exit> {
         settings.assurance = Assurance::Certify;
     }
     let input = Input::read_with_start(&args.file, settings.solver()?, args.solving.start.as_deref())?;
-    let atlas = args.plan_files.atlas(&input.bytes, &input.loaded)?;
+    let atlas = args.plan_files.atlas(&input.bytes, &input.loaded, args.json)?;
 
     let hash = blake3::hash(&input.bytes);
     let (mut saves, mut checkpoint) = Saves::open(&args.saving, &args.file, hash, &settings, started)?;
@@ -154,7 +158,12 @@ impl Job {
                 .map(|limit| limit.saturating_sub(self.started.elapsed()).as_secs_f64());
             answer.time_left = TimeLeft::new(search, until_limit).filter(|_| search.is_some());
             fall_back_on_start(&mut answer);
-            line.update(show::summary(&self.unrounded(answer.clone())));
+            let shown = self.unrounded(answer.clone());
+            if args.json_progress {
+                line.update_as_json(&shown)
+            } else {
+                line.update(show::summary(&shown))
+            }
             let is_close =
                 args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
             !is_close && !interrupted.load(Ordering::Relaxed)

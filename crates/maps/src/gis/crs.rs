@@ -50,7 +50,11 @@ fn from_text(text: &str) -> Option<String> {
     if own.contains("webmercator") {
         return from_code(WEB_MERCATOR);
     }
-    if let Some(same) = known().find(|known| name_after(known.wkt, "[\"").as_ref() == Some(&own)) {
+    // Esri spells out a datum's year: ED_1950 is ED50.
+    let short = text.split_once("_19").filter(|(head, _)| !head.contains("_Zone"));
+    let short = short.and_then(|(head, tail)| name_after(&format!("{head}{tail}"), "[\""));
+    let named = |name| known().find(|known| name_after(known.wkt, "[\"").as_ref() == Some(name));
+    if let Some(same) = named(&own).or_else(|| named(short.as_ref()?)) {
         return Some(same.proj4.to_owned());
     }
     if text.matches(['[', '(']).count() > MOST_BRACKETS {

@@ -17,7 +17,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
-/// What an import takes for each, from reading it to writing the instance. A test holds a peer to these.
+/// What an import takes for each, from reading it to writing the instance. `tests/hostile.rs` holds it to these.
 const BYTES_PER_FEATURE: usize = 600;
 const BYTES_PER_POSITION: usize = 400;
 const BYTES_PER_LETTER: usize = 4;

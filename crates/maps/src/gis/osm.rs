@@ -12,6 +12,8 @@ use std::io::Read;
 
 /// The most that the library takes for each byte of a block. A real one takes a tenth of that.
 const BLOCK_GROWTH: usize = 160;
+/// It reserves up to this for a damaged length, before it finds that the data is not there.
+const MOST_RESERVED: usize = 80_000_000;
 /// A file may unpack to this many times its size. Real ones come to about three.
 const MOST_GROWTH: u64 = 100;
 const BYTES_PER_NODE: usize = 80;
@@ -33,7 +35,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         Purpose::Cables | Purpose::Areas => Err("OpenStreetMap files give only roads and buildings")?,
     };
     let budget = found.reader.budget;
-    budget.spend(BLOCK_GROWTH * largest_block(bytes)?)?;
+    budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes)?)?;
     let wanted = ways(bytes, shape, budget)?;
     let nodes = wanted.iter().flat_map(|wanted| wanted.parts.iter().flatten());
     let mut places: HashMap<i64, Option<Position>> = nodes.map(|&node| (node, None)).collect();

@@ -7,6 +7,9 @@ use shapefile::{ReadableShape, Shape as Record};
 use std::io::{Cursor, Read};
 
 const HEADER_BYTES: usize = 100;
+/// In a record, after its type and its bounds.
+const COUNTS_AT: usize = 36;
+const POINT_BYTES: usize = 16;
 const DELETED: u8 = b'*';
 /// A record, once parsed, over its size.
 const GROWTH: usize = 10;
@@ -129,7 +132,23 @@ impl<'a> Table<'a> {
     }
 }
 
+/// The library reserves whatever a record's counts ask for, and a failure to do so would end the process.
+fn counts_fit(content: &[u8]) -> bool {
+    let word = |at: usize| Some(u32::from_le_bytes(*content.get(at..)?.first_chunk()?) as usize);
+    let fits = |count: Option<usize>| count.filter(|&count| count <= content.len() / POINT_BYTES);
+    match word(0) {
+        Some(0 | 1 | 11 | 21) => true,
+        Some(8 | 18 | 28) => fits(word(COUNTS_AT)).is_some(),
+        _ => fits(word(COUNTS_AT)).zip(fits(word(COUNTS_AT + 4))).is_some_and(|(parts, points)| {
+            (0..parts).map(|part| word(COUNTS_AT + 8 + 4 * part)).chain([Some(points)]).is_sorted()
+        }),
+    }
+}
+
 fn geometry(content: &[u8]) -> Result<Option<Geometry>, String> {
+    if !counts_fit(content) {
+        return Err("its shape is damaged".into());
+    }
     // Each kind comes in three types, with and without heights and measures.
     macro_rules! parts {
         ($shape:ident, $parts:expr) => {

@@ -54,7 +54,8 @@ pub(crate) fn strip_own(fields: &mut Fields) {
 /// A feature's own attributes go after ours. One that would clash with those gets a prefix.
 fn with_attributes(mut fields: Fields, attributes: &Fields, ours: &[&str], prefix: &str) -> Fields {
     for (name, value) in attributes.iter() {
-        match ours.iter().chain(&["id", "fid", "geom"]).any(|ours| ours.eq_ignore_ascii_case(name)) {
+        match ours.iter().chain(&["id", "fid", "geom", "change"]).any(|ours| ours.eq_ignore_ascii_case(name))
+        {
             true => fields.set(&format!("{prefix}_{name}"), value),
             false => fields.set(name, value),
         }

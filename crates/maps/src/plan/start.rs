@@ -5,7 +5,7 @@ use super::{Atlas, bill};
 use crate::ImportError;
 use crate::earth;
 use crate::legend::Role;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 /// The first is for roads that have not moved, where the second would also take in their neighbours.
 const BESIDE_METRES: [f64; 2] = [0.2, 5.0];
@@ -53,6 +53,24 @@ impl Atlas {
                 break;
             }
         }
-        Ok(edges)
+        let hung = self.edges_of_other_sites(&edges);
+        Ok([edges, hung].concat())
+    }
+
+    /// A plan draws nothing for a site that is within reach of its cables, or that it leaves unserved. Each such site
+    /// gets the cheapest edge that hangs it from these, or that forgoes its revenue.
+    fn edges_of_other_sites(&self, laid: &[[u32; 2]]) -> Vec<[u32; 2]> {
+        let reached: HashSet<u32> = laid.iter().flatten().copied().collect();
+        let sites = self.sites.iter().filter_map(|site| site.vertex).filter(|site| !reached.contains(site));
+        let mut cheapest: BTreeMap<u32, Option<_>> = sites.map(|site| (site, None)).collect();
+        for (edge, [site, other]) in self.edges() {
+            if let Some(best) = cheapest.get_mut(&site)
+                && (reached.contains(&other) || self.forgone.contains(&edge))
+            {
+                let offer = (self.instance.graph().edges()[edge - 1].cost, other);
+                *best = Some(best.map_or(offer, |best| offer.min(best)));
+            }
+        }
+        cheapest.into_iter().filter_map(|(site, best)| Some([site, best?.1])).collect()
     }
 }

@@ -11,6 +11,7 @@ use std::collections::HashSet;
 
 const X: Column = &["x", "easting"];
 const Y: Column = &["y", "northing"];
+const BYTES_PER_ROW: usize = 800;
 const MOST_REVENUE: f64 = 1e12;
 
 pub struct Site {
@@ -41,7 +42,9 @@ pub fn read(dataset: &Dataset, reader: Reader, report: &mut Report) -> Result<Ve
         let table = Table::sheet(dataset.file, reader.budget)?;
         table.require(if table.has(X) && !table.has(LATITUDE) { &[X, Y] } else { &[LATITUDE, LONGITUDE] })?;
         for row in &table.rows {
-            reader.budget.spend(table.headings.iter().map(|heading| 4 * heading.len()).sum())?;
+            // It becomes a site, or a finding that names the file.
+            let letters = table.file.len() + table.headings.iter().map(String::len).sum::<usize>();
+            reader.budget.spend(BYTES_PER_ROW + 8 * letters)?;
             match from_row(&table, row, reader.crs) {
                 Ok(site) => sites.push(site),
                 Err(fault) => {

@@ -62,7 +62,12 @@ impl Streets {
     ) -> Result<Self, ImportError> {
         budget.spend(join::bytes_of_cuts(lines.iter().map(|line| line.positions.len()).sum(), 0))?;
         let mut joined = join::join(&lines, &[], 0.0)?;
-        drop(lines);
+        // Existing cable runs along the roads, so its meetings with them are no news.
+        let roads = lines.iter().zip(&way_of_line).filter(|(_, way)| ways[**way].role == Role::Road);
+        let ends = roads.flat_map(|(line, _)| [line.positions.first(), line.positions.last()]).flatten();
+        let road_ends: HashSet<_> = ends.map(|at| at.map(f64::to_bits)).collect();
+        joined.touches.retain(|gap| road_ends.contains(&gap.at.map(f64::to_bits)));
+        drop((lines, road_ends));
         budget.spend(
             BYTES_PER_FINDING * (joined.touches.len() + joined.misses.len() + joined.crossings.found.len()),
         )?;
@@ -92,7 +97,6 @@ impl Streets {
         Ok(streets)
     }
 
-    /// Existing cable runs along the roads, so its meetings with them are no news.
     fn report_meetings(&self, joined: &Joined, way_of_line: &[usize], report: &mut Report) {
         let road = |line: usize| Some(&self.ways[way_of_line[line]]).filter(|way| way.role == Role::Road);
         for (gap, way) in joined.touches.iter().filter_map(|gap| Some((gap, road(gap.line)?))) {

@@ -1,0 +1,126 @@
+//! What is joined, priced, avoided and reported.
+
+use crate::town::{Town, area, layer, line, point, sites};
+use gridwise_maps::roads::Rules;
+use serde_json::{Value, json};
+
+/// Two roads cross in the middle, and a third links their far ends. The sites are at their near ends.
+fn crossing(shares_a_point: bool, second: Value) -> Town {
+    let middle = shares_a_point.then_some([0.0, 0.0]);
+    let through = |from, to| [from].into_iter().chain(middle).chain([to]).collect::<Vec<_>>();
+    let roads = [
+        line(&through([-300.0, 0.0], [300.0, 0.0]), json!({"class": "street"})),
+        line(&through([0.0, -400.0], [0.0, 400.0]), second),
+        line(&[[300.0, 0.0], [0.0, 400.0]], json!({"class": "track"})),
+        line(&[[0.0, -400.0], [0.0, -450.0]], json!({"class": "street"})),
+    ];
+    Town { roads: layer(roads), sites: sites(&[[-300.0, 0.0], [0.0, -400.0]]), ..Town::default() }
+}
+
+const ACROSS: f64 = 700.0;
+const AROUND: f64 = 1900.0;
+
+#[test]
+fn roads_are_joined_where_they_meet_but_not_at_bridges() {
+    crossing(true, json!({})).plan().assert_costs(ACROSS);
+    crossing(true, json!({"bridge": "no"})).plan().assert_costs(ACROSS);
+    for (shares_a_point, second, finding) in [
+        (false, json!({}), "crossing"),
+        (false, json!({"bridge": "yes"}), "bridge"),
+        (true, json!({"bridge": "T"}), "bridge"),
+        (true, json!({"tunnel": 1}), "bridge"),
+        (true, json!({"layer": "2"}), "bridge"),
+    ] {
+        let plan = crossing(shares_a_point, second).plan();
+        plan.assert_costs(AROUND);
+        assert_eq!(plan.found(finding).len(), 1);
+    }
+}
+
+#[test]
+fn an_end_on_a_road_is_joined_and_one_beside_it_only_on_request() {
+    let town = |gap: f64, snap| Town {
+        roads: layer(
+            [[[0.0, 0.0], [4000.0, 0.0]], [[100.0, gap], [100.0, 2000.0]]].map(|ends| line(&ends, json!({}))),
+        ),
+        sites: sites(&[[0.0, 0.0], [50.0, 0.0], [100.0, 2000.0]]),
+        rules: Rules { snap, drops: 1, ..Rules::default() },
+        ..Town::default()
+    };
+    town(0.0, 0.0).plan().assert_costs(2100.0);
+    town(4.0, 5.0).plan().assert_costs(2100.0);
+    let apart = town(4.0, 0.0).plan();
+    apart.assert_costs(50.0);
+    assert_eq!(
+        ["near_miss", "island", "unreachable"].map(|kind| apart.found(kind)),
+        [["road 1"], ["road 2"], ["site 3"]]
+    );
+    assert_eq!(apart.those("status", "left_out").len(), 1);
+}
+
+#[test]
+fn the_most_particular_tariff_holds_and_a_missing_one_is_the_dearest() {
+    let town = |tariffs| Town {
+        tariffs: Some(tariffs),
+        ..crossing(true, json!({"highway": "lane", "surface": "cobbles"}))
+    };
+    town("class,surface,price\nlane,,2\nlane,cobbles,2.5\n*,,1").plan().assert_costs(300.0 + 400.0 * 2.5);
+    let guessed = town("class;price\nstreet;0,5\ntrack;3\ndrop;3").plan();
+    guessed.assert_costs(150.0 + 1200.0);
+    assert_eq!(guessed.found("no_tariff"), ["road 2"]);
+    assert_eq!(town("class,price\ntrack,never\n*,1").plan().found("forbidden"), ["road 3"]);
+}
+
+#[test]
+fn nothing_new_is_laid_in_an_area_to_avoid_but_existing_cable_is_used_there() {
+    let avoid = Some(layer([area([-20.0, 190.0], [20.0, 210.0], json!({}))]));
+    let detour = line(&[[-300.0, 0.0], [-300.0, 400.0], [0.0, 400.0]], json!({}));
+    let roads = layer([line(&[[-300.0, 0.0], [0.0, 0.0], [0.0, 400.0]], json!({})), detour]);
+    let town = Town { roads, sites: sites(&[[0.0, 0.0], [0.0, 400.0]]), ..Town::default() };
+    town.plan().assert_costs(400.0);
+    let town = Town { avoid, ..town };
+    town.plan().assert_costs(1000.0);
+    assert_eq!(town.plan().found("avoided"), ["road 1"]);
+    let existing = Some(layer([line(&[[0.0, 100.0], [0.0, 350.0]], json!({}))]));
+    Town { existing, ..town }.plan().assert_costs(150.0);
+}
+
+#[test]
+fn cable_may_pass_through_a_point_but_not_through_a_building() {
+    let roads = layer([
+        line(&[[0.0, 0.0], [500.0, 0.0]], json!({})),
+        line(&[[500.0, 0.0], [500.0, 60.0], [0.0, 60.0]], json!({})),
+    ]);
+    let with = |middle| {
+        let sites = layer([point([0.0, 0.0], json!({})), point([0.0, 60.0], json!({})), middle]);
+        Town {
+            roads: roads.clone(),
+            sites,
+            rules: Rules { longest_drop: 40.0, ..Rules::default() },
+            ..Town::default()
+        }
+    };
+    with(point([100.0, 30.0], json!({}))).plan().assert_costs(260.0);
+    with(area([95.0, 25.0], [105.0, 35.0], json!({}))).plan().assert_costs(1090.0);
+}
+
+#[test]
+fn a_bad_feature_is_reported_and_fails_nothing_else() {
+    let shaped = |geometry| json!({"type": "Feature", "geometry": geometry, "properties": {}});
+    let roads = [
+        line(&[[0.0, 0.0], [100.0, 0.0]], json!({})),
+        shaped(json!(null)),
+        shaped(json!({"type": "LineString", "coordinates": [[9, 48]]})),
+        shaped(json!({"type": "LineString", "coordinates": [[9, 48], [9, 480]]})),
+        shaped(json!({"type": "LineString", "coordinates": "none"})),
+        point([0.0, 0.0], json!({})),
+        json!(7),
+    ];
+    let sites = "id,lat,lon,revenue\na,48,9,\nb,north,9,\nc,48,9.001,-5\nd,48\na,48,9.001,\ne,9,48,".into();
+    let plan = Town { roads: layer(roads), sites, ..Town::default() }.plan();
+    plan.assert_costs(74.6);
+    let mut unreadable = plan.found("unreadable");
+    unreadable.sort_unstable();
+    assert_eq!(unreadable.join(","), "road 2,road 3,road 4,road 5,road 6,road 7,site b,site c,site d");
+    assert_eq!([plan.found("renamed"), plan.found("unreachable")], [["site a"], ["site e"]]);
+}

@@ -1,0 +1,139 @@
+//! Small towns, drawn in metres east and north of a point, and their plans.
+
+use api::Answer;
+use geo::{Destination, Geodesic};
+use gridwise_maps::gis::{Dataset, Source};
+use gridwise_maps::import::Imported;
+use gridwise_maps::plan::Drawing;
+use gridwise_maps::roads::{RoadImport, Rules};
+use gridwise_maps::{Atlas, Budget};
+use search::Instance as _;
+use search::local::{self, Options, Outcome};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use steiner::{Instance, Settings};
+
+pub type Metres = [f64; 2];
+
+pub fn degrees([east, north]: Metres) -> [f64; 2] {
+    Geodesic.destination(geo::Point::new(9.0, 48.0), east.atan2(north).to_degrees(), east.hypot(north)).into()
+}
+
+fn feature(kind: &str, coordinates: Value, properties: Value) -> Value {
+    json!({"type": "Feature", "geometry": {"type": kind, "coordinates": coordinates}, "properties": properties})
+}
+
+pub fn line(course: &[Metres], properties: Value) -> Value {
+    feature("LineString", course.iter().map(|&at| json!(degrees(at))).collect(), properties)
+}
+
+pub fn point(at: Metres, properties: Value) -> Value {
+    feature("Point", json!(degrees(at)), properties)
+}
+
+pub fn area([west, south]: Metres, [east, north]: Metres, properties: Value) -> Value {
+    let ring = [[west, south], [east, south], [east, north], [west, north], [west, south]];
+    feature("Polygon", json!([ring.map(degrees)]), properties)
+}
+
+pub fn layer(features: impl IntoIterator<Item = Value>) -> Vec<u8> {
+    json!({"type": "FeatureCollection", "features": Vec::from_iter(features)}).to_string().into()
+}
+
+pub fn sites(places: &[Metres]) -> Vec<u8> {
+    layer(places.iter().map(|&at| point(at, json!({}))))
+}
+
+#[derive(Clone, Default)]
+pub struct Town {
+    pub roads: Vec<u8>,
+    pub sites: Vec<u8>,
+    pub tariffs: Option<&'static str>,
+    pub existing: Option<Vec<u8>>,
+    pub avoid: Option<Vec<u8>>,
+    pub rules: Rules,
+}
+
+fn dataset(bytes: &[u8]) -> Dataset<'_> {
+    Source { name: "file", bytes }.into()
+}
+
+impl Town {
+    pub fn import(&self, budget: &Budget) -> Result<Imported, String> {
+        let import = RoadImport {
+            name: "town",
+            roads: dataset(&self.roads),
+            sites: dataset(&self.sites),
+            tariffs: self.tariffs.map(|text| dataset(text.as_bytes()).file),
+            existing: self.existing.as_deref().map(dataset),
+            avoid: self.avoid.as_deref().map(dataset),
+            rules: self.rules,
+            crs: None,
+            attribution: None,
+        };
+        import.run(budget).map_err(|error| error.to_string())
+    }
+
+    pub fn plan(&self) -> Solved {
+        let file = self.import(&Budget::unlimited()).unwrap().file;
+        let instance = Arc::new(Instance::parse(file.as_bytes(), Settings::default()).unwrap());
+        let Ok(Outcome::Optimal { best, .. }) = local::solve(&*instance, &Options::default(), |_| true)
+        else {
+            panic!("no optimum:\n{file}")
+        };
+        let edges = instance.stated_edges_of(&best.bytes).unwrap().into_iter();
+        let edges = edges.map(|edge| instance.tolls().net(edge));
+        let edges: Vec<_> = edges.map(|(from, to, cost)| format!("[{from},{to},{cost}]")).collect();
+        let rest =
+            r#""job":"","name":"town","status":"optimal","nodes":0,"seconds":0,"share_done":1,"priority":0"#;
+        let answer: Answer =
+            serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
+        let cost = instance.scale().format(best.cost - instance.offset()).parse().unwrap();
+        let atlas = Atlas::new(file.as_bytes(), instance);
+        let (plan, mut geojson, mut geopackage, mut report) =
+            (atlas.plan(&answer), Vec::new(), Vec::new(), Vec::new());
+        plan.write_geojson(&mut geojson).unwrap();
+        plan.write_geopackage(&mut geopackage).unwrap();
+        plan.write_layer(&plan.report, &mut report).unwrap();
+        let [map, report] = [&geojson, &report].map(|bytes| serde_json::from_slice(bytes).unwrap());
+        Solved { file, atlas, cost, geojson, geopackage, map, report }
+    }
+}
+
+pub struct Solved {
+    pub file: String,
+    pub atlas: Atlas,
+    pub cost: f64,
+    pub geojson: Vec<u8>,
+    pub geopackage: Vec<u8>,
+    pub map: Value,
+    report: Value,
+}
+
+fn properties<'a>(layer: &'a Value, name: &str, value: &str) -> Vec<&'a Value> {
+    let all = layer["features"].as_array().unwrap().iter().map(|feature| &feature["properties"]);
+    all.filter(|properties| properties[name] == value).collect()
+}
+
+impl Solved {
+    pub fn those(&self, name: &str, value: &str) -> Vec<&Value> {
+        properties(&self.map, name, value)
+    }
+
+    /// The features that have findings of this kind.
+    pub fn found(&self, kind: &str) -> Vec<&str> {
+        properties(&self.report, "finding", kind)
+            .iter()
+            .map(|found| found["feature"].as_str().unwrap())
+            .collect()
+    }
+
+    pub fn drawing(&self) -> Drawing {
+        Drawing::read(&dataset(&self.geopackage), &Budget::unlimited()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_costs(&self, expected: f64) {
+        assert!((self.cost - expected).abs() <= 0.1 + expected * 1e-4, "{} is not {expected}", self.cost);
+    }
+}
