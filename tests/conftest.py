@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -9,6 +10,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 ROOT = Path(__file__).parent.parent
 # Generous, since tests share two cores. Only a failing test waits this long.
@@ -81,3 +83,34 @@ def lab(tmp_path):
             yield Lab(json.loads(process.stdout.readline()))
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which(os.environ.get("CHROMIUM", "chromium")))
+
+
+@pytest.fixture
+def stranger(browser, lab, tmp_path):
+    """The page, not signed in. A script error, or a request to anywhere but its peer, fails the test."""
+    page, faults, origin = (
+        browser.new_page(viewport={"width": 1440, "height": 900}),
+        [],
+        f"http://{lab.apis[0]}/",
+    )
+    page.on("pageerror", faults.append)
+    page.on("request", lambda request: request.url.startswith(origin) or faults.append(request.url))
+    page.goto(origin)
+    yield page
+    page.screenshot(path=tmp_path / "page.png")
+    page.close()
+    assert faults == []
+
+
+@pytest.fixture
+def page(stranger, lab):
+    stranger.goto(f"{stranger.url}#token={lab.token}")
+    expect(stranger.locator("#no-jobs")).to_be_visible()
+    assert lab.token not in stranger.url
+    return stranger

@@ -1,17 +1,14 @@
 """The page, in headless Chromium, against a running fleet. Screenshots go to each test's temporary folder."""
 
 import json
-import os
 import re
-import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
 from conftest import PATIENCE_SECONDS, ROOT, gridwise
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 expect.set_options(timeout=PATIENCE_SECONDS * 1000)
 
@@ -26,37 +23,6 @@ COUNT_CABLE_PIXELS = """() => {
 }"""
 
 
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which(os.environ.get("CHROMIUM", "chromium")))
-
-
-@pytest.fixture
-def stranger(browser, lab, tmp_path):
-    """The page, not signed in. A script error, or a request to anywhere but its peer, fails the test."""
-    page, faults, origin = (
-        browser.new_page(viewport={"width": 1440, "height": 900}),
-        [],
-        f"http://{lab.apis[0]}/",
-    )
-    page.on("pageerror", faults.append)
-    page.on("request", lambda request: request.url.startswith(origin) or faults.append(request.url))
-    page.goto(origin)
-    yield page
-    page.screenshot(path=tmp_path / "page.png")
-    page.close()
-    assert faults == []
-
-
-@pytest.fixture
-def page(stranger, lab):
-    stranger.goto(f"{stranger.url}#token={lab.token}")
-    expect(stranger.locator("#no-jobs")).to_be_visible()
-    assert lab.token not in stranger.url
-    return stranger
-
-
 def upload(page, **files):
     if not page.locator("#upload").is_visible():
         page.click("#new-job")
@@ -67,7 +33,7 @@ def upload(page, **files):
 
 def download(page, kind):
     with page.expect_download() as started:
-        page.click(f"[data-download={kind}]")
+        page.click(f"[data-download='{kind}']")
     return Path(started.value.path())
 
 

@@ -1,7 +1,7 @@
 // Requests to the peer that served the page.
 
 const TOKEN = "gridwise-token";
-const EXACT_KEYS = new Set(["cost", "lower_bound"]);
+const EXACT_KEYS = new Set(["cost", "lower_bound", "cost_change", "revenue"]);
 
 export const isSignedIn = () => sessionStorage.getItem(TOKEN) !== null;
 export const signOut = () => sessionStorage.removeItem(TOKEN);
@@ -11,6 +11,14 @@ export function signIn(text) {
   const token = text.match(/^token\s*=\s*["'](.*)["']/m)?.[1] ?? text.trim();
   // A header holds only printable ASCII. Anything else must be refused by the peer, and not look like its silence.
   sessionStorage.setItem(TOKEN, token.slice(0, 200).replace(/[^ -~]/g, "?"));
+}
+
+/** A link to another peer's page that signs in there. */
+export function withToken(link) {
+  const url = new URL(link);
+  const fragment = new URLSearchParams(url.hash.slice(1));
+  fragment.set("token", sessionStorage.getItem(TOKEN));
+  return Object.assign(url, { hash: fragment });
 }
 
 /** An error's `kind` is the API's, or `silent` if the peer did not answer. */

@@ -2,13 +2,20 @@
 
 import * as api from "./api.js";
 import { showTimeline } from "./chart.js";
-import { find, save, write } from "./dom.js";
+import { element, find, mirror, save, write } from "./dom.js";
 import * as format from "./format.js";
-import { clearPlan, explainNoPlan, showPlan } from "./map.js";
+import { clearPlan, explainNoPlan, isOfRoads, showLayer, showPlan, showRoads } from "./map.js";
+import { showBill, showChanges } from "./tables.js";
 
+const planAs = (format) => (job) => `watch/${job}/plan?format=${format}`;
+
+/** By how the file's name ends. */
 const DOWNLOADS = {
-  geojson: (job) => `watch/${job}/plan?format=geojson`,
-  csv: (job) => `watch/${job}/plan?format=csv`,
+  gpkg: planAs("gpkg"),
+  geojson: planAs("geojson"),
+  csv: planAs("csv"),
+  "bill.csv": planAs("bill"),
+  "report.geojson": planAs("report"),
   json: (job) => `jobs/${job}`,
   stp: (job) => `jobs/${job}/file`,
   proof: (job) => `jobs/${job}/certificate`,
@@ -22,6 +29,11 @@ const ACKNOWLEDGEMENTS = {
 let shown = null;
 /** Counts changes of job, each of which clears the chart and the map. */
 let visits = 0;
+/** The shown job's, once it has come. */
+let plan = null;
+let changes = null;
+
+const [compareWith, wantsFindings] = [find("#compare-with"), find("#findings")];
 
 /** Loads again whenever the version changes, one load at a time, and drops a load for a job since left. */
 function follower(load, show, fail) {
@@ -49,18 +61,68 @@ const followTimeline = follower(
   () => {},
 );
 const followPlan = follower(
-  async (job) => JSON.parse(await (await api.request(DOWNLOADS.geojson(job))).text()),
-  showPlan,
+  (job) => api.json(DOWNLOADS.geojson(job)),
+  (newer) => {
+    showPlan((plan = newer));
+    showTable();
+  },
   (error) => explainNoPlan(`No map: ${error.message}.`),
 );
+const complain = (error) => write(find("#job-error"), `That failed: ${error.message}.`);
+const followRoads = follower(
+  async (job) => JSON.parse(await (await api.request(planAs("roads")(job))).text()),
+  (roads) => plan && showRoads(roads),
+  () => {},
+);
+const followFindings = follower(
+  async (job) => (wantsFindings.checked ? api.json(planAs("report")(job)) : null),
+  (findings) => showLayer("findings", findings),
+  complain,
+);
+const followChanges = follower(
+  async (job) => (compareWith.value ? api.json(`watch/${job}/compare?with=${compareWith.value}`) : null),
+  (newer) => {
+    showLayer("changes", (changes = newer));
+    showTable();
+  },
+  complain,
+);
+
+function showTable() {
+  if (changes) showChanges(changes);
+  else showBill(plan && isOfRoads(plan) ? plan.bill : []);
+  for (const part of document.querySelectorAll(".of-roads")) part.hidden = !plan || !isOfRoads(plan);
+  find("#compare").hidden = !plan?.geographic;
+}
+
+/** The choice stays with its job as the list changes. */
+function offerComparisons(others) {
+  const chosen = compareWith.value;
+  const choices = [{ job: "", name: "No other job" }, ...others.filter((job) => job.answer?.cost != null)];
+  mirror(
+    compareWith,
+    choices,
+    () => element("option"),
+    (option, { job, name, answer }) => {
+      option.value = job;
+      write(option, answer ? `${name} (${format.number(answer.cost)})` : name);
+    },
+  );
+  const kept = choices.find(({ job }) => job === chosen) ?? choices[0];
+  if (compareWith.value !== kept.job) compareWith.value = kept.job;
+  return kept;
+}
+
 
 /** With no job, `absence` says why. */
-export function showJob(job, absence) {
+export function showJob(job, jobs, absence) {
   if (job?.job !== shown?.job || !job) {
     visits += 1;
     write(find("#job-error"), "");
     showTimeline([]);
     clearPlan();
+    [plan, changes, compareWith.value] = [null, null, ""];
+    showTable();
     explainNoPlan(job ? "Drawing the map…" : absence);
   }
   shown = job;
@@ -70,6 +132,12 @@ export function showJob(job, absence) {
   if (!job.answer) return;
   followTimeline(job.job, `${visits} ${job.answer.seconds} ${job.answer.status}`);
   followPlan(job.job, `${visits} ${job.answer.cost}`);
+  const earlier = offerComparisons(jobs.filter((other) => other !== job));
+  if (!plan) return;
+  followChanges(job.job, `${visits} ${earlier.job && `${earlier.job} ${earlier.answer.cost} ${job.answer.cost}`}`);
+  if (!isOfRoads(plan)) return;
+  followRoads(job.job, visits);
+  followFindings(job.job, `${visits} ${wantsFindings.checked}`);
 }
 
 function showFigures(job) {
@@ -79,6 +147,7 @@ function showFigures(job) {
   const texts = {
     "#job-name": job.name,
     "#job-id": job.job,
+    "#job-priority": answer?.priority ? `, priority ${answer.priority}` : "",
     "#job-meaning": meaning.filter(Boolean).join(" "),
     "#cost": format.number(answer?.cost),
     "#lower-bound": format.number(answer?.lower_bound),
@@ -96,6 +165,7 @@ function showFigures(job) {
   find("[data-download=proof]").hidden = !hasProof;
   find("#resume").hidden = !["cancelled", "time_limit", "failed"].includes(answer?.status);
   find("#cancel").hidden = !format.isSearching(answer);
+  find("#delete").hidden = !format.hasEnded(answer);
 }
 
 /** The peer first has to fetch its pieces from the whole fleet. */
@@ -109,7 +179,7 @@ function onClick(button, action) {
   button.onclick = async () => {
     button.disabled = true;
     write(find("#job-error"), "");
-    await action(shown).catch((error) => write(find("#job-error"), `That failed: ${error.message}.`));
+    await action(shown).catch(complain);
     button.disabled = false;
   };
 }
@@ -130,5 +200,11 @@ onClick(find("#resume"), async ({ job }) => {
 onClick(find("#cancel"), async ({ job, name }) => {
   if (confirm(`Cancel ${name}? Its best tree is kept, and the search can be resumed.`)) {
     await api.request(`jobs/${job}/cancel?edges=false`, { method: "POST" });
+  }
+});
+
+onClick(find("#delete"), async ({ job, name }) => {
+  if (confirm(`Delete ${name} from every peer, with its file and its progress? This cannot be undone.`)) {
+    await api.request(`jobs/${job}`, { method: "DELETE" });
   }
 });

@@ -4,6 +4,7 @@ import * as api from "./api.js";
 import { find, write } from "./dom.js";
 import { showJob } from "./job.js";
 import { showJobs } from "./jobs.js";
+import { offerOtherPeers } from "./peers.js";
 import { showSites } from "./sites.js";
 import { offerUploads } from "./upload.js";
 
@@ -25,12 +26,13 @@ function render() {
   if (chosen && !fragment("job")) history.replaceState(null, "", `#job=${chosen.job}`);
   write(find("#whose-view"), `Seen from ${overview.fleet.peer} in site ${overview.fleet.site}`);
   showJobs(jobs, chosen);
-  showJob(chosen, fragment("job") ? UNKNOWN_JOB : NO_JOB);
+  showJob(chosen, jobs, fragment("job") ? UNKNOWN_JOB : NO_JOB);
   showSites(overview.fleet);
 }
 
 function soundAlarm(text) {
-  write(find("#alarm"), text ?? "");
+  write(find("#alarm-text"), text ?? "");
+  offerOtherPeers(text ? overview?.fleet : null);
   find("#alarm").hidden = !text;
 }
 
@@ -81,7 +83,7 @@ async function watch() {
 function followLink() {
   if (fragment("token")) {
     api.signIn(fragment("token"));
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", fragment("job") ? `#job=${fragment("job")}` : location.pathname);
   }
   render();
 }

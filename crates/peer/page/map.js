@@ -1,13 +1,16 @@
 // The best tree on a map, drawn from the same GeoJSON that QGIS gets.
 
 import { colour, element, find, write } from "./dom.js";
-import { count } from "./format.js";
+import { LOOKS, describe, look, summarise } from "./features.js";
+import { beside, landWithin } from "./land.js";
 
 const MOST_LABELS = 40;
 /** Further down the file, a name would win its place only by being far from the others. */
 const LABEL_CANDIDATES = 200;
 /** In pixels: the room that one town's name keeps clear. */
 const LABEL_ROOM = { x: 110, y: 45 };
+/** How near the pointer must come. */
+const HOVER_PIXELS = 7;
 
 const map = L.map("map", {
   preferCanvas: true,
@@ -15,149 +18,173 @@ const map = L.map("map", {
   zoomSnap: 0.25,
   wheelPxPerZoomLevel: 160,
   minZoom: 1,
-  maxZoom: 18,
+  maxZoom: 20,
 });
-// Land has a canvas of its own, so that it lies under the tree whenever it arrives.
-map.createPane("land").style.zIndex = 300;
-const land = L.layerGroup().addTo(map);
-const cables = L.polyline([], { color: colour("accent"), interactive: false }).addTo(map);
-const dots = L.featureGroup().addTo(map);
+// Each has a canvas of its own under the cables, so that nothing ever covers one.
+map.createPane("ground").style.zIndex = 300;
+map.createPane("dots").style.zIndex = 350;
+const [ground, dots, cables, labels] = [0, 1, 2, 3].map(() => L.featureGroup().addTo(map));
 const scale = L.control.scale({ position: "topright", imperial: false });
-const labels = L.layerGroup().addTo(map);
+const tooltip = L.tooltip({ direction: "top" });
 
-// Leaflet would take a string for HTML, so it is only ever handed elements.
-dots.bindTooltip((dot) => element("span", {}, dot.options.town.name), { direction: "top" });
-
-/** Null until a job's first plan is drawn. */
-let towns = null;
-let countries = null;
+/** From a position in the file to one on the map. Null until a job's first plan is drawn. */
+let place = null;
+/** What is shown: its plan, or else its changes from another, and perhaps its findings. */
+let layers = {};
+let points = [];
+let lines = [];
+let visits = 0;
 
 export function clearPlan() {
-  towns = null;
+  [place, layers, points, lines] = [null, {}, [], []];
+  visits += 1;
   scale.remove();
-  cables.setLatLngs([]);
-  for (const group of [land, dots, labels]) group.clearLayers();
+  tooltip.remove();
+  for (const group of [ground, dots, cables, labels]) group.clearLayers();
 }
 
 /** A map that is already drawn stays, even if a newer one cannot be had. */
 export function explainNoPlan(reason) {
-  if (!towns) write(find("#no-map"), reason);
+  if (!place) write(find("#no-map"), reason);
 }
 
-export function showPlan(plan) {
-  const features = plan.features.filter((feature) => feature.geometry);
-  const [points, lines] = ["Point", "LineString"].map((type) =>
-    features.filter(({ geometry }) => geometry.type === type),
-  );
-  if (points.length === 0)
-    return explainNoPlan("This instance has no coordinates. Its tree is in the CSV and the answer.");
-  const place = plan.geographic ? placeOnEarth(points) : placeOnPlane(points);
-  if (!towns)
-    drawTowns(
-      points.map(({ geometry, properties }) => ({ ...properties, at: place(geometry.coordinates) })),
-      plan.geographic,
-    );
-  cables.setLatLngs(lines.map(({ geometry }) => geometry.coordinates.map(place)));
+export const isOfRoads = (plan) => plan.features.some(({ properties }) => properties.kind === "site");
 
-  const served = towns.filter((town) => town.serve).length;
-  const summary = `${count(served, plan.geographic ? "town" : "terminal")} to serve, ${count(lines.length, "cable")}.`;
-  write(find("#map-caption"), [summary, ...plan.notes].join(" "));
+export function showPlan(plan) {
+  const positions = plan.features
+    .filter(({ geometry }) => geometry?.type === "Point")
+    .map(({ geometry }) => geometry.coordinates);
+  if (positions.length === 0)
+    return explainNoPlan("This instance has no coordinates. Its tree is in the CSV and the answer.");
+  const isFirst = !place;
+  place ??= plan.geographic ? placeOnEarth(positions) : placeOnPlane(positions);
+  showLayer("plan", plan);
+  if (isFirst) showGround(plan);
+  write(find("#map-notes"), [summarise(plan), ...plan.notes].join(" "));
   write(find("#no-map"), "");
   find("#map-caption").hidden = false;
 }
 
-/** The same longitude, give or take whole turns, as near as can be to another. */
-const beside = (other, longitude) => longitude + 360 * Math.round((other - longitude) / 360);
+/** `name` is `plan`, `changes` or `findings`. Null takes it away. */
+export function showLayer(name, collection) {
+  layers[name] = collection;
+  if (!place || !layers.plan) return;
+  const features = [layers.changes ?? layers.plan, layers.findings].flatMap((layer) => layer?.features ?? []);
+  const placed = (type, positions) =>
+    features
+      .filter(({ geometry }) => geometry?.type === type)
+      .map(({ geometry, properties }) => {
+        const course = positions(geometry.coordinates).map(place);
+        return { facts: properties, look: look(properties), course, flat: course.map(flatten) };
+      });
+  [points, lines] = [placed("Point", (at) => [at]), placed("LineString", (course) => course)];
+  draw();
+}
+
+/** One MultiLineString. */
+export function showRoads({ coordinates }) {
+  const style = { pane: "ground", interactive: false, weight: 1.2, color: colour("road") };
+  const courses = coordinates.map((course) => course.map(place));
+  ground.clearLayers().addLayer(L.polyline(courses, style));
+}
+
+const flatten = (at) => map.project(at, 0);
 
 /** A country that straddles the date line stays in one piece. */
-function placeOnEarth([first]) {
-  return ([longitude, latitude]) => L.latLng(latitude, beside(first.geometry.coordinates[0], longitude));
+function placeOnEarth([[first]]) {
+  return ([longitude, latitude]) => L.latLng(latitude, beside(first, longitude));
 }
 
 /** Coordinates of no known kind are fitted into one degree at the equator, where the map is flat. */
-function placeOnPlane(points) {
-  const { min, max } = L.bounds(points.map(({ geometry }) => geometry.coordinates));
+function placeOnPlane(positions) {
+  const { min, max } = L.bounds(positions);
   const size = Math.max(max.x - min.x, max.y - min.y) || 1;
   return ([x, y]) => L.latLng((y - min.y) / size, (x - min.x) / size);
 }
 
+/** A site that is out of reach may be anywhere, such as where its latitude and longitude were swapped. */
 function showWhole() {
-  const margins = { paddingTopLeft: [20, 20], paddingBottomRight: [20, 60], maxZoom: 14, animate: false };
+  const wanted = points.filter(({ facts }) => facts.kind && facts.status !== "left_out");
+  const padding = { paddingTopLeft: [20, 20], paddingBottomRight: [20, 80] };
   map.invalidateSize().fitBounds(
-    towns.map((town) => town.at),
-    margins,
+    wanted.map(({ course }) => course[0]),
+    { ...padding, maxZoom: isOfRoads(layers.plan) ? 18 : 14, animate: false },
   );
 }
 
-function drawTowns(placed, isGeographic) {
-  find("#map").classList.toggle("geographic", isGeographic);
-  towns = placed;
+/** The coasts are too coarse for a plan of streets, which they would put in the sea. */
+async function showGround(plan) {
+  const [kind, visit] = [isOfRoads(plan) ? "streets" : plan.geographic ? "countries" : "plane", visits];
+  find("#map").dataset.ground = kind;
   showWhole();
-  if (isGeographic) scale.addTo(map);
-  const [served, passed] = [colour("ink"), colour("border")];
-  for (const town of towns) {
-    dots.addLayer(
-      L.circleMarker(town.at, {
-        town,
-        stroke: false,
-        fillOpacity: 1,
-        fillColor: town.serve ? served : passed,
-      }),
+  if (plan.geographic) scale.addTo(map);
+  const land = kind === "countries" ? await landWithin(map.getBounds().pad(3)) : [];
+  if (visit === visits) land.forEach((country) => ground.addLayer(country));
+}
+
+function draw() {
+  for (const group of [dots, cables]) group.clearLayers();
+  const key = [];
+  for (const [name, words] of Object.entries(LOOKS)) {
+    const [places, courses] = [points, lines].map((all) =>
+      all.filter((each) => each.look === name).map((each) => each.course),
     );
+    const color = colour(name);
+    const dot = { pane: "dots", interactive: false, stroke: false, fillOpacity: 1, fillColor: color };
+    for (const [at] of places) dots.addLayer(L.circleMarker(at, dot));
+    if (courses.length > 0) cables.addLayer(L.polyline(courses, { color, interactive: false }));
+    if (words && places.length + courses.length > 0) key.push(element("span", { className: name }, words));
   }
-  restyle();
-  if (isGeographic) drawLand(map.getBounds().pad(3)).catch(() => (countries = null));
-}
-
-async function drawLand(bounds) {
-  const drawnFor = towns;
-  countries ??= fetch("vendor/countries.json").then(async (response) => outlines(await response.json()));
-  const near = (await countries).filter((outline) => L.latLngBounds(outline[0]).intersects(bounds));
-  const style = {
-    pane: "land",
-    interactive: false,
-    weight: 1,
-    color: colour("border"),
-    fillColor: colour("land"),
-    fillOpacity: 1,
-  };
-  if (towns === drawnFor) near.forEach((outline) => land.addLayer(L.polygon(outline, style)));
-}
-
-function outlines(topology) {
-  const { features } = topojson.feature(topology, topology.objects.countries);
-  const polygons = features.flatMap(({ geometry: { type, coordinates } }) =>
-    type === "Polygon" ? [coordinates] : coordinates,
-  );
-  return polygons.map((rings) => rings.map(unwrap));
-}
-
-/** A ring that crosses the date line would otherwise be drawn across the whole map. */
-function unwrap(ring) {
-  let last = ring[0][0];
-  return ring.map(([longitude, latitude]) => [latitude, (last = beside(last, longitude))]);
+  find("#map-key").replaceChildren(...key);
+  if (find("#map").dataset.ground && map.getZoom() !== undefined) restyle();
 }
 
 /** Dots grow as fewer are in view. Names go to the towns that come first in the file, as far as they fit. */
 function restyle() {
-  if (!towns) return;
   const view = map.getBounds();
-  const visible = towns.filter((town) => view.contains(town.at));
+  const visible = points.filter(({ course }) => view.contains(course[0]));
   const radius = visible.length > 2000 ? 1.2 : visible.length > 300 ? 2.2 : 3.5;
   cables.setStyle({ weight: Math.min(radius, 2.5) });
   dots.eachLayer((dot) => dot.getRadius() !== radius && dot.setRadius(radius));
   labels.clearLayers();
+  const hasName = ({ facts }) => facts.name && facts.name !== facts.site;
+  const named = find("#map").dataset.ground === "plane" ? [] : visible.filter(hasName);
   const taken = [];
-  for (const town of find("#map").matches(".geographic") ? visible.slice(0, LABEL_CANDIDATES) : []) {
-    const point = map.latLngToContainerPoint(town.at);
+  for (const { facts, course } of named.slice(0, LABEL_CANDIDATES)) {
+    const point = map.latLngToContainerPoint(course[0]);
     const clashes = (other) =>
       Math.abs(other.x - point.x) < LABEL_ROOM.x && Math.abs(other.y - point.y) < LABEL_ROOM.y;
     if (taken.some(clashes)) continue;
-    const icon = L.divIcon({ className: "town-label", iconSize: null, html: element("span", {}, town.name) });
-    labels.addLayer(L.marker(town.at, { icon, interactive: false, keyboard: false }));
+    // Leaflet would take a string for HTML, so it is only ever handed elements.
+    const html = element("span", {}, facts.name);
+    const icon = L.divIcon({ className: "town-label", iconSize: null, html });
+    labels.addLayer(L.marker(course[0], { icon, interactive: false, keyboard: false }));
     if (taken.push(point) === MOST_LABELS) break;
   }
 }
 
+/** Leaflet would tell only of the topmost canvas, and only if each cable were a layer of its own. */
+function pointAt({ latlng }) {
+  const pointer = flatten(latlng);
+  const nearest = (features) => {
+    let [found, least] = [null, HOVER_PIXELS / 2 ** map.getZoom()];
+    for (const feature of features) {
+      feature.flat.forEach((from, index) => {
+        const distance = L.LineUtil.pointToSegmentDistance(pointer, from, feature.flat[index + 1] ?? from);
+        if (distance < least) [found, least] = [feature, distance];
+      });
+    }
+    return found;
+  };
+  const found = nearest(points.filter((point) => point.look !== "junction")) ?? nearest([...lines, ...points]);
+  if (!found) return tooltip.remove();
+  tooltip
+    .setLatLng(latlng)
+    .setContent(element("span", {}, describe(found.facts)))
+    .addTo(map);
+}
+
 map.on("moveend", restyle);
+map.on("mousemove click", (event) => place && pointAt(event));
+map.on("mouseout", () => tooltip.remove());
 find("#whole-map").onclick = showWhole;

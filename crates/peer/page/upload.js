@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { find, write } from "./dom.js";
+import { importAll, stem } from "./importing.js";
 
 const dialog = find("#upload");
 const form = dialog.querySelector("form");
@@ -10,44 +11,20 @@ const fields = form.elements;
 /** By file and parameters. Trying again after a failure reuses the ticket, and so never makes a second job. */
 const tickets = new Map();
 
-const stem = (file) => file.name.replace(/\.[^.]*$/, "");
-
-async function asText(file) {
-  try {
-    return {
-      name: file.name,
-      text: new TextDecoder("utf-8", { fatal: true }).decode(await file.arrayBuffer()),
-    };
-  } catch {
-    throw new Error(
-      `${file.name} cannot be read as UTF-8. Save the sheet as "CSV UTF-8", and choose it again.`,
-    );
-  }
-}
-
-async function imported(towns, routes) {
-  const name = stem(towns);
-  const sources = { towns: await asText(towns), routes: routes && (await asText(routes)) };
-  const body = JSON.stringify({ name, ...sources, junctions: fields.junctions.checked });
-  const { file, obstacle } = await api.json("import", { method: "POST", body });
-  if (obstacle) throw new Error(obstacle);
-  return new File([file], `${name}.stp`);
-}
-
 async function chosenInstances() {
-  const [towns, routes] = [fields.towns.files[0], fields.routes.files[0]];
-  if (routes && !towns) throw new Error("Routes need their towns.");
-  const instances = [...fields.instances.files, ...(towns ? [await imported(towns, routes)] : [])];
-  if (instances.length === 0) throw new Error("Choose a file of towns, or instance files.");
+  write(find("#upload-progress"), "Importing…");
+  const instances = [...fields.instances.files, ...(await importAll(fields))];
+  if (instances.length === 0) throw new Error("Choose roads and sites, towns, or instance files.");
   return instances;
 }
 
 async function submit(file) {
-  const query = new URLSearchParams({ name: stem(file) });
+  const query = new URLSearchParams({ name: fields.job_name.value.trim() || stem(file) });
   if (fields.minutes.value) query.set("time_limit", fields.minutes.value * 60);
   if (fields.percent.value) query.set("gap", fields.percent.value / 100);
+  if (fields.priority.value) query.set("priority", fields.priority.value);
   if (fields.certify.checked) query.set("assurance", "certify");
-  const key = `${query} ${file.size}`;
+  const key = `${query} ${file.name} ${file.size}`;
   try {
     if (!tickets.has(key)) tickets.set(key, (await api.json("tickets", { method: "POST" })).ticket);
     query.set("ticket", tickets.get(key));

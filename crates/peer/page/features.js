@@ -1,0 +1,52 @@
+// How a plan's cables, sites and findings are coloured, and told in words.
+
+import { count, number } from "./format.js";
+
+/** Each look's words in the key, in the order of drawing. Its colour is the style sheet's of the same name. */
+export const LOOKS = {
+  junction: null,
+  finding: "Finding",
+  unserved: "Not served",
+  served: null,
+  existing: "Existing cable",
+  kept: "Kept",
+  dropped: "Dropped",
+  added: "Added",
+  new: "New cable",
+};
+
+const SITE_STATUSES = {
+  does_not_pay: "not served, as it does not pay",
+  left_out: "left out",
+};
+
+export function look({ kind, change, status, serve, served }) {
+  if (!kind) return "finding";
+  if (kind === "cable") return change ?? status ?? "new";
+  if (change && change !== "kept") return change;
+  if (kind === "town") return serve ? "served" : "junction";
+  return served ? "served" : "unserved";
+}
+
+export function describe(facts) {
+  const join = (...parts) => parts.filter(Boolean).join(", ");
+  if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
+  if (facts.kind !== "cable") {
+    const revenue = facts.revenue != null && `revenue ${number(facts.revenue)}`;
+    return join(facts.name, facts.change, SITE_STATUSES[facts.status], revenue);
+  }
+  const where = facts.class ? join(facts.name, facts.class) : `${facts.from_name} to ${facts.to_name}`;
+  const length = facts.metres != null ? `${number(facts.metres)} m` : facts.km != null && `${facts.km} km`;
+  return `${where}: ${join(facts.change, facts.status, length, `cost ${number(facts.cost)}`)}`;
+}
+
+export function summarise(plan) {
+  const those = (test) => plan.features.filter(({ properties }) => test(properties)).length;
+  const [cables, sites] = ["cable", "site"].map((wanted) => those(({ kind }) => kind === wanted));
+  const wanted = count(
+    those(({ serve }) => serve),
+    plan.geographic ? "town" : "terminal",
+  );
+  const served = `${number(those(({ served }) => served))} of ${count(sites, "site")} served`;
+  return `${sites ? served : `${wanted} to serve`}, ${count(cables, "cable")}.`;
+}

@@ -1,0 +1,58 @@
+// A planner's files and options, sent to the peer to be made an instance.
+
+import * as api from "./api.js";
+
+const ROAD_FILES = ["roads", "sites", "tariffs", "existing", "avoid"];
+const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
+const COMPANIONS = ["dbf", "prj", "cpg"];
+
+export const stem = (file) => file.name.replace(/(\.osm)?\.[^.]*$/, "");
+const extension = (file) => file.name.split(".").at(-1).toLowerCase();
+
+const inBase64 = (file) =>
+  new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(reader.result.split("base64,")[1] ?? "");
+    reader.onerror = () => reject(new Error(`${file.name} cannot be read. Choose it again.`));
+    reader.readAsDataURL(file);
+  });
+
+/** Several files are the parts of one Shapefile. */
+async function layer(fields, name) {
+  const files = [...fields[name].files];
+  const main = files.length === 1 ? files : files.filter((file) => extension(file) === "shp");
+  if (files.length === 0) return undefined;
+  if (main.length !== 1) throw new Error(`For ${name}, choose one file, or the parts of one Shapefile.`);
+  const sent = { name: main[0].name, base64: await inBase64(main[0]) };
+  for (const file of files.filter((file) => file !== main[0] && COMPANIONS.includes(extension(file)))) {
+    sent[extension(file)] = await inBase64(file);
+  }
+  return { ...sent, layer: fields[`${name}_layer`]?.value || undefined };
+}
+
+async function imported(fields, name, layers, options) {
+  const request = { name, ...options };
+  for (const each of layers) request[each] = await layer(fields, each);
+  const body = JSON.stringify(request);
+  const { file, obstacle } = await api.json("import", { method: "POST", body, seconds: 600 });
+  if (obstacle) throw new Error(obstacle);
+  return new File([file], `${name}.stp`);
+}
+
+/** None, one or two instance files. */
+export async function importAll(fields) {
+  const [chosen, instances] = [(name) => fields[name].files[0], []];
+  if (ROAD_FILES.some(chosen)) {
+    if (!chosen("roads") || !chosen("sites")) throw new Error("A plan along roads needs roads and sites.");
+    const numbers = ROAD_NUMBERS.filter((name) => fields[name].value).map((name) => [name, +fields[name].value]);
+    const [crs, attribution] = [fields.crs, fields.attribution].map(({ value }) => value || undefined);
+    const options = { ...Object.fromEntries(numbers), crs, attribution, no_transit: fields.no_transit.checked };
+    instances.push(await imported(fields, stem(chosen("sites")), ROAD_FILES, options));
+  }
+  if (chosen("routes") && !chosen("towns")) throw new Error("Routes need their towns.");
+  if (chosen("towns")) {
+    const options = { junctions: fields.junctions.checked };
+    instances.push(await imported(fields, stem(chosen("towns")), ["towns", "routes"], options));
+  }
+  return instances;
+}
