@@ -1,8 +1,20 @@
 """Proven optimal Steiner trees for NetworkX graphs, on this machine or on a Gridwise fleet."""
 
+from .answer import Progress
 from .errors import GridwiseError, Infeasible, Unavailable
 from .fleet import Fleet
 from .local import Local
-from .steiner import solve
+from .steiner import check, collect, solve, submit
 
-__all__ = ["Fleet", "GridwiseError", "Infeasible", "Local", "Unavailable", "solve"]
+__all__ = [
+    "Fleet",
+    "GridwiseError",
+    "Infeasible",
+    "Local",
+    "Progress",
+    "Unavailable",
+    "check",
+    "collect",
+    "solve",
+    "submit",
+]

@@ -1,8 +1,12 @@
 """An answer, as the command and the API both print it."""
 
 import json
+from collections.abc import Callable
+from dataclasses import dataclass, fields
 from decimal import Decimal
 from typing import TypedDict, cast
+
+PROVED_STATUSES = ("optimal", "optimal_rounded", "infeasible")
 
 
 class Rounded(TypedDict):
@@ -19,8 +23,34 @@ class Answer(TypedDict):
     failure: str | None
     rounded: Rounded | None
     start: dict[str, Decimal | int] | None
+    # As it was printed.
+    text: bytes
 
 
 def parse_answer(text: bytes) -> Answer:
     """Costs may have more digits than a float."""
-    return cast(Answer, {"rounded": None, "start": None, **json.loads(text, parse_float=Decimal)})
+    return cast(
+        Answer, {"rounded": None, "start": None, **json.loads(text, parse_float=Decimal), "text": text}
+    )
+
+
+@dataclass(frozen=True)
+class Progress:
+    """How a job stands. The optimum is between `lower_bound` and `cost`, and `share_done` is only a guess."""
+
+    job: str
+    status: str
+    cost: float | None
+    lower_bound: float | None
+    gap: float | None
+    share_done: float
+    nodes: int
+    seconds: float
+
+
+Watcher = Callable[[Progress], object] | None
+
+
+def parse_progress(text: bytes) -> Progress:
+    answer = json.loads(text)
+    return Progress(**{field.name: answer.get(field.name) for field in fields(Progress)})

@@ -12,7 +12,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
-from .answer import Answer, parse_answer
+from .answer import PROVED_STATUSES, Answer, Progress, Watcher, parse_answer, parse_progress
+from .certificate import Certificate
 from .errors import GridwiseError, Unavailable
 
 if sys.version_info >= (3, 11):
@@ -25,9 +26,11 @@ SERVER_NAME = "gridwise"
 OPEN_STATUSES = ("queued", "running")
 
 WAIT_SECONDS = 5
+RESUME_SECONDS = 60
 GIVE_UP_SECONDS = 5
 BETWEEN_ROUNDS_SECONDS = 0.2
 SLOWEST_BYTES_PER_SECOND = 100_000
+PART_BYTES = 1 << 20
 
 
 class _WrongToken(Exception):
@@ -35,6 +38,7 @@ class _WrongToken(Exception):
 
 
 # After these the next peer is tried.
+PEER_FAILURES = (OSError, http.client.HTTPException, Unavailable, _WrongToken)
 ERRORS: dict[int, type[Exception]] = {
     http.HTTPStatus.UNAUTHORIZED: _WrongToken,
     http.HTTPStatus.REQUEST_TIMEOUT: Unavailable,
@@ -70,42 +74,83 @@ class Fleet:
         self._patience = 10 if patience is None else patience
         self._patience_while_waiting = 600 if patience is None else patience
 
-    def run(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
-        """Submits a SteinLib file and waits for the job to end. Ctrl-C cancels it."""
+    def progress(self, job: str) -> Progress:
+        """How a job stands now."""
+        return parse_progress(self._ask("GET", f"{_route(job)}?edges=false", self._patience))
+
+    def cancel(self, job: str) -> None:
+        """Its best tree and its progress stay, for `solve(resume=job)`."""
+        self._ask("POST", f"{_route(job)}/cancel?edges=false", self._patience)
+
+    def submit(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
+        """Submits a SteinLib file."""
         ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]
         target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **options})
         seconds = len(instance) / SLOWEST_BYTES_PER_SECOND
-        return self._follow(parse_answer(self._ask("POST", target, self._patience, seconds, instance)))
+        return parse_answer(self._ask("POST", target, self._patience, seconds, instance))
 
-    def resume(self, job: str, instance: bytes, limits: Mapping[str, float | str]) -> Answer:
-        """Like `run`, but carries on from where `job` stopped. `instance` must be the file that it was given."""
-        route, seconds = f"/v1/jobs/{quote(job, safe='')}", len(instance) / SLOWEST_BYTES_PER_SECOND
-        file = self._ask("GET", f"{route}/file", self._patience, seconds)
+    def read(self, job: str) -> Answer:
+        return parse_answer(self._ask("GET", _route(job), self._patience, WAIT_SECONDS))
+
+    def ensure_about(self, job: str, instance: bytes) -> None:
+        seconds = len(instance) / SLOWEST_BYTES_PER_SECOND
+        file = self._ask("GET", f"{_route(job)}/file", self._patience, seconds)
         if (file.partition(b"END\n")[2] if file.startswith(b"SECTION Start") else file) != instance:
-            raise ValueError(f"job {job} is about another graph, or other terminals")
-        target = f"{route}/resume?{urlencode(limits)}"
-        return self._follow(parse_answer(self._ask("POST", target, self._patience, seconds)))
+            raise ValueError(f"job {job} is about another graph, or other terminals or prizes")
 
-    def _follow(self, answer: Answer) -> Answer:
+    def resume(self, job: str, limits: Mapping[str, float | str]) -> Answer:
+        """The answer is of the job that carries on from where `job` stopped."""
+        target = f"{_route(job)}/resume?{urlencode(limits)}"
+        return parse_answer(self._ask("POST", target, self._patience, RESUME_SECONDS))
+
+    def abandon(self, job: str) -> None:
+        """Cancels it if that can be done at once."""
+        with contextlib.suppress(GridwiseError):
+            self._ask("POST", f"{_route(job)}/cancel?edges=false", patience=0)
+
+    def follow(self, answer: Answer, watcher: Watcher, certificate: Certificate | None) -> Answer:
+        """Waits for the job to end."""
         try:
-            return self._wait(answer)
+            answer = self._wait(answer, watcher)
         except Unavailable as error:
             raise Unavailable(f"job {answer['job']} goes on, but cannot be followed: {error}") from None
-        except KeyboardInterrupt:
-            with contextlib.suppress(GridwiseError):
-                self._ask("POST", f"/v1/jobs/{answer['job']}/cancel?edges=false", patience=0)
-            raise
+        if certificate:
+            certificate.answer.write_bytes(answer["text"])
+            if answer["status"] in PROVED_STATUSES:
+                self._download_proof(answer["job"], certificate.proof)
+        return answer
 
-    def _wait(self, answer: Answer) -> Answer:
-        seen = {}
-        while answer["status"] in OPEN_STATUSES:
+    def _wait(self, answer: Answer, watcher: Watcher) -> Answer:
+        seen, wait = {}, 1 if watcher else WAIT_SECONDS
+        while True:
+            if watcher:
+                watcher(parse_progress(answer["text"]))
+            if answer["status"] not in OPEN_STATUSES:
+                return answer
             if (cost := answer["cost"]) is not None:
                 seen["seen"] = cost
-            target = f"/v1/jobs/{answer['job']}?" + urlencode(
-                {"wait": WAIT_SECONDS, "edges": "ended", **seen}
-            )
-            answer = parse_answer(self._ask("GET", target, self._patience_while_waiting, WAIT_SECONDS))
-        return answer
+            target = f"{_route(answer['job'])}?" + urlencode({"wait": wait, "edges": "ended", **seen})
+            answer = parse_answer(self._ask("GET", target, self._patience_while_waiting, wait))
+
+    def _download_proof(self, job: str, path: Path) -> None:
+        """Each peer collects a proof of its own, so the parts of one download must all come from the same."""
+        route = f"{_route(job)}/certificate"
+        while True:
+            stage = json.loads(self._ask("POST", route, self._patience_while_waiting, WAIT_SECONDS))
+            if stage["stage"] == "ready":
+                peer, seconds = self._peers[self._favourite], PART_BYTES / SLOWEST_BYTES_PER_SECOND
+                with path.open("wb") as file:
+                    for offset in range(0, stage["bytes"], PART_BYTES):
+                        try:
+                            part = self._send(
+                                peer, "GET", f"{route}?offset={offset}&length={PART_BYTES}", seconds, b""
+                            )
+                        except PEER_FAILURES:
+                            break
+                        file.write(part)
+                    else:
+                        return
+            time.sleep(BETWEEN_ROUNDS_SECONDS)
 
     def _ask(self, method: str, target: str, patience: float, seconds: float = 0, body: bytes = b"") -> bytes:
         """`seconds` is how long a healthy peer may take."""
@@ -123,7 +168,7 @@ class Fleet:
         for index in [*range(first, len(self._peers)), *range(first)]:
             try:
                 reply = self._send(self._peers[index], method, target, seconds, body)
-            except (OSError, http.client.HTTPException, Unavailable, _WrongToken) as failure:
+            except PEER_FAILURES as failure:
                 refusals += isinstance(failure, _WrongToken)
                 failures.append("{}:{}: {}".format(*self._peers[index], failure))
             else:
@@ -142,6 +187,10 @@ class Fleet:
         if response.status == http.HTTPStatus.OK:
             return reply
         raise ERRORS.get(response.status, GridwiseError)(json.loads(reply)["message"])
+
+
+def _route(job: str) -> str:
+    return f"/v1/jobs/{quote(job, safe='')}"
 
 
 def _address(peer: str) -> tuple[str, int]:

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .answer import Answer, parse_answer
+from .answer import PROVED_STATUSES, Answer, Watcher, parse_answer, parse_progress
+from .certificate import Certificate
 from .errors import GridwiseError
 from .program import find_program
 
@@ -22,25 +23,69 @@ class Local:
     threads: int | None = None
     resume: bool = False
 
-    def run(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
+    def run(
+        self,
+        instance: bytes,
+        name: str,
+        options: Mapping[str, float | str],
+        watcher: Watcher = None,
+        certificate: Certificate | None = None,
+    ) -> Answer:
         """Solves a SteinLib file."""
-        options = options if self.threads is None else {**options, "threads": self.threads}
         flags = [_flag(option, value) for option, value in options.items()]
-        if self.resume:
-            flags.append("--resume")
+        flags += ["--resume"] * self.resume + ["--json-progress"] * bool(watcher)
+        if certificate:
+            flags.append(f"--certificate={certificate.proof}")
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "graph.stp")
             file.write_bytes(instance)
+            _, printed, complaint = self._call(["solve", file, "--json", *flags], watcher)
+        if not printed:
+            raise GridwiseError(f"{name}: {complaint}")
+        answer = parse_answer(printed)
+        if certificate:
+            certificate.answer.write_bytes(printed)
+            if answer["status"] in PROVED_STATUSES and not certificate.proof.exists():
+                raise GridwiseError(f"{name}: {complaint}")
+        if watcher:
+            watcher(parse_progress(printed))
+        return answer
+
+    def check(self, files: Certificate) -> None:
+        code, printed, complaint = self._call(
+            ["check", files.instance, files.answer, "--certificate", files.proof]
+        )
+        if code != 0:
+            raise GridwiseError(printed.decode().strip() or complaint)
+
+    def _call(self, arguments: list[str | Path], watcher: Watcher = None) -> tuple[int, bytes, str]:
+        """Returns its exit code, its output, and what else it said."""
+        threads, said = [] if self.threads is None else [f"--threads={self.threads}"], []
+        with tempfile.TemporaryFile() as output:
             try:
-                done = subprocess.run([self.binary, "solve", file, "--json", *flags], capture_output=True)
+                process = subprocess.Popen(
+                    [self.binary, *arguments, *threads], stdout=output, stderr=subprocess.PIPE
+                )
             except FileNotFoundError:
                 advice = (
                     "build it with `cargo build --release`, then put it on the PATH or set GRIDWISE_BINARY"
                 )
                 raise GridwiseError(f"cannot find {self.binary}: {advice}") from None
-        if not done.stdout:
-            raise GridwiseError(f"{name}: {done.stderr.decode().strip() or f'exit code {done.returncode}'}")
-        return parse_answer(done.stdout)
+            with process:
+                try:
+                    for line in process.stderr or ():
+                        if watcher and line.startswith(b"{"):
+                            watcher(parse_progress(line))
+                        else:
+                            said.append(line)
+                except BaseException:
+                    # It saves the run, for `resume`.
+                    process.terminate()
+                    process.communicate()
+                    raise
+            output.seek(0)
+            complaint = b"".join(said).decode().strip() or f"exit code {process.returncode}"
+            return process.returncode, output.read(), complaint
 
 
 def _flag(option: str, value: float | str) -> str:

@@ -1,32 +1,26 @@
-"""From a NetworkX graph to an instance file, and from the answer back to a graph."""
+"""What a caller does with a graph: solve it and wait, or submit it now and collect its tree later."""
 
 from __future__ import annotations
 
-import math
-from collections.abc import Hashable, Iterable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
+from typing import Any
 
 import networkx as nx
 
-from .errors import GridwiseError, Infeasible
+from .answer import Progress
+from .certificate import Certificate
 from .fleet import Fleet
+from .instance import Instance, Node
 from .local import Local
-from .weights import as_decimal, bound_like, is_decimal, value
-
-Node = TypeVar("Node", bound=Hashable)
-
-
-class Edge(NamedTuple):
-    weight: Any
-    # Its two ends, and in a multigraph its key.
-    name: tuple[Any, ...]
 
 
 def solve(
     graph: nx.Graph[Node],
-    terminals: Iterable[Node],
+    terminals: Iterable[Node] = (),
     weight: str | None = "weight",
     *,
+    prizes: Mapping[Node, Any] | str | None = None,
     on: Fleet | Local | None = None,
     time_limit: float | None = None,
     gap: float | None = None,
@@ -34,6 +28,8 @@ def solve(
     verify: bool = True,
     resume: str | None = None,
     start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None = None,
+    progress: Callable[[Progress], object] | None = None,
+    certificate: str | Path | None = None,
 ) -> nx.Graph[Node]:
     """Returns a cheapest tree that joins the terminals.
 
@@ -41,6 +37,12 @@ def solve(
     multigraphs work, and the tree keeps its nodes' and edges' attributes. A weight of `inf` forbids an edge.
     A `weight` that no edge has is an error, unless it is the default and the edges have no attributes at all.
     With `weight=None` every edge weighs 1.
+
+    An OSMnx graph is taken as it comes. Its streets work in both directions, and by default weigh their `length`.
+
+    `prizes` maps nodes to what joining each is worth, or names the nodes' attribute for that. Such a node is joined
+    only if that pays. The cost then includes the prizes of those left out, which `tree.graph["forgone"]` adds up.
+    There need be no terminals.
 
     Integers and decimals are exact. So are floats, as they print, while a tree's cost fits in 18 digits. Beyond
     that they are rounded down for the search, to about 17 digits of a tree's cost. `round` names the number of
@@ -62,100 +64,96 @@ def solve(
     On a fleet, `tree.graph["job"]` is the job's id. Given as `resume`, with the same graph and terminals, the search
     carries on from where that job stopped, with its rounding and within the new `time_limit` and `gap`.
 
+    `progress` is called with a `Progress` about once a second, and at the end.
+
+    `certificate` is a folder. It gets the instance, the answer and, once that is optimal, a proof for `check`.
+
     Raises `Infeasible` if no tree exists, and `Unavailable` if the fleet cannot be reached.
     """
-    if graph.is_directed():
-        raise nx.NetworkXNotImplemented("not implemented for directed graphs")
-    numbers = {node: number for number, node in enumerate(graph, 1)}
-    required = list(dict.fromkeys(terminals))
-    for terminal in required:
-        if terminal not in numbers:
-            raise nx.NodeNotFound(f"terminal {terminal!r} is not in the graph")
-    edges = _cheapest_edges(graph, weight, numbers)
-    instance = _instance(len(numbers), edges, [numbers[terminal] for terminal in required])
-    if round is None and not all(is_decimal(edge.weight) for edge in edges.values()):
-        round = "auto"
+    instance = Instance(graph, terminals, weight, prizes)
+    if resume is not None and start is not None:
+        raise ValueError("a resumed job keeps its own start")
+    if resume is not None and not isinstance(on, Fleet):
+        raise ValueError("only a fleet's job can be resumed")
+    options = _options(instance, time_limit, gap, round, verify or certificate is not None)
+    file = instance.start(start) + instance.file
+    files = None if certificate is None else Certificate.begin(certificate, instance.file)
+    if isinstance(on, Fleet):
+        if resume is None:
+            first = on.submit(file, instance.name, {**options, **({"assurance": "certify"} if files else {})})
+        else:
+            on.ensure_about(resume, instance.file)
+            first = on.resume(resume, {key: options[key] for key in options.keys() & {"time_limit", "gap"}})
+        try:
+            answer = on.follow(first, progress, files)
+        except KeyboardInterrupt:
+            on.abandon(first["job"])
+            raise
+    else:
+        answer = (on or Local()).run(file, instance.name, options, progress, files)
+    return instance.tree(answer)
+
+
+def submit(
+    graph: nx.Graph[Node],
+    terminals: Iterable[Node] = (),
+    weight: str | None = "weight",
+    *,
+    prizes: Mapping[Node, Any] | str | None = None,
+    on: Fleet | None = None,
+    time_limit: float | None = None,
+    gap: float | None = None,
+    round: int | str | None = None,
+    start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None = None,
+    priority: int = 0,
+    verify: bool = True,
+    certify: bool = False,
+) -> str:
+    """Like `solve` on a fleet, but returns the job's id once the fleet has stored it. The job outlives this process.
+
+    Each step of `priority`, from -8 to 8, doubles its share of the fleet. `certify` keeps a proof for `collect`.
+    """
+    instance = Instance(graph, terminals, weight, prizes)
+    options = {**_options(instance, time_limit, gap, round, verify), "priority": priority}
+    file, proof = instance.start(start) + instance.file, {"assurance": "certify"} if certify else {}
+    return (on or Fleet()).submit(file, instance.name, {**options, **proof})["job"]
+
+
+def collect(
+    job: str,
+    graph: nx.Graph[Node],
+    terminals: Iterable[Node] = (),
+    weight: str | None = "weight",
+    *,
+    prizes: Mapping[Node, Any] | str | None = None,
+    on: Fleet | None = None,
+    progress: Callable[[Progress], object] | None = None,
+    certificate: str | Path | None = None,
+) -> nx.Graph[Node]:
+    """Waits for a job, and returns its tree as `solve` does. Ctrl-C leaves the job running.
+
+    It takes the graph, terminals, weight and prizes that were submitted, and refuses others.
+    """
+    instance, fleet = Instance(graph, terminals, weight, prizes), on or Fleet()
+    fleet.ensure_about(job, instance.file)
+    files = None if certificate is None else Certificate.begin(certificate, instance.file)
+    return instance.tree(fleet.follow(fleet.read(job), progress, files))
+
+
+def check(certificate: str | Path, *, on: Local | None = None) -> None:
+    """Verifies a `certificate` folder with the checker, which does not trust the solver. Raises `GridwiseError` if
+    it does not prove its answer."""
+    (on or Local()).check(Certificate(Path(certificate)))
+
+
+def _options(
+    instance: Instance[Node],
+    time_limit: float | None,
+    gap: float | None,
+    round: int | str | None,
+    verify: bool,
+) -> dict[str, float | str]:
+    round = "auto" if round is None and instance.may_be_rounded else round
     wanted: dict[str, float | str | None] = {"time_limit": time_limit, "gap": gap, "round": round}
     wanted["assurance"] = None if verify else "plain"
-    options = {key: option for key, option in wanted.items() if option is not None}
-    name = "".join(letter if letter.isprintable() else " " for letter in str(graph.name or "graph")[:50])
-    if resume is None:
-        answer = (on or Local()).run(_start(start, numbers) + instance, name, options)
-    elif start is not None:
-        raise ValueError("a resumed job keeps its own start")
-    elif isinstance(on, Fleet):
-        options.pop("round", None)
-        options.pop("assurance", None)
-        answer = on.resume(resume, instance, options)
-    else:
-        raise ValueError("only a fleet's job can be resumed")
-
-    if answer["status"] == "infeasible":
-        raise Infeasible("no tree joins the terminals")
-    if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
-        raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
-    chosen = [edges[min(one, other), max(one, other)] for one, other, _ in answer["edges"]]
-    tree = graph.edge_subgraph(edge.name for edge in chosen).copy()
-    tree.add_nodes_from((terminal, graph.nodes[terminal]) for terminal in required)
-    # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
-    cost: Any = sum(_weight_of(data, weight) for *_, data in tree.edges(data=True))
-    status, bound = answer["status"], answer["lower_bound"] or 0
-    # The file holds only the first digits of a fraction.
-    if status == "optimal" and sum(value(edge.weight) for edge in chosen) != value(bound):
-        status = "optimal_rounded"
-    tree.graph.update(
-        job=answer["job"],
-        status=status,
-        cost=cost,
-        lower_bound=cost if status == "optimal" else bound_like(cost, bound),
-        rounded=answer["rounded"] and answer["rounded"]["decimals"],
-    )
-    if mended := answer["start"]:
-        tree.graph["start"] = {key: mended[key] for key in ("missing_edges", "added_edges")}
-    return tree
-
-
-def _weight_of(data: dict[str, Any], weight: str | None) -> Any:
-    return 1 if weight is None else data.get(weight, 1)
-
-
-def _cheapest_edges(
-    graph: nx.Graph[Node], weight: str | None, numbers: dict[Node, int]
-) -> dict[tuple[int, int], Edge]:
-    """By the numbers of their ends, the lower first. Forbidden edges are left out."""
-    listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
-    attributes = {key for *_, data in graph.edges(data=True) for key in data}
-    if listed and weight not in (None, *attributes) and (attributes or weight != "weight"):
-        choices = ", ".join([*sorted(map(repr, attributes)), "None"])
-        raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
-    edges: dict[tuple[int, int], Edge] = {}
-    for name in listed:
-        edge = Edge(_weight_of(graph.edges[name], weight), name)
-        if edge.weight != edge.weight or edge.weight < 0:
-            raise ValueError(f"edge {name!r} has the weight {edge.weight!r}; it must be zero or more")
-        if edge.weight == math.inf:
-            continue
-        start, end = sorted(numbers[node] for node in name[:2])
-        if (start, end) not in edges or edge.weight < edges[start, end].weight:
-            edges[start, end] = edge
-    return edges
-
-
-def _start(start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None, numbers: dict[Node, int]) -> bytes:
-    """The section that goes in front of the file. A node that is gone gets 0, which is no vertex."""
-    if start is None:
-        return b""
-    edges: Any = start.edges() if isinstance(start, nx.Graph) else start
-    lines = (f"E {numbers.get(edge[0], 0)} {numbers.get(edge[1], 0)}\n" for edge in edges)
-    return "".join(["SECTION Start\n", *lines, "END\n"]).encode()
-
-
-def _instance(vertices: int, edges: dict[tuple[int, int], Edge], terminals: Sequence[int]) -> bytes:
-    lines = [
-        *["SECTION Graph", f"Nodes {vertices}", f"Edges {len(edges)}"],
-        *(f"E {start} {end} {as_decimal(edge.weight)}" for (start, end), edge in edges.items()),
-        *["END", "SECTION Terminals", f"Terminals {len(terminals)}"],
-        *(f"T {terminal}" for terminal in terminals),
-        *["END", "EOF"],
-    ]
-    return "\n".join(lines).encode()
+    return {key: option for key, option in wanted.items() if option is not None}

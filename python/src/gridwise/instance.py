@@ -1,0 +1,140 @@
+"""From a NetworkX graph to an instance file, and from the answer back to a graph."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Hashable, Iterable, Mapping
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import networkx as nx
+
+from .answer import Answer
+from .errors import GridwiseError, Infeasible
+from .prizes import Plain
+from .weights import as_decimal, bound_like, is_decimal, value
+
+Node = TypeVar("Node", bound=Hashable)
+
+
+class Edge(NamedTuple):
+    weight: Any
+    # Its two ends, and in a multigraph its key.
+    name: tuple[Any, ...]
+
+
+class Instance(Generic[Node]):
+    """The same arguments always give the same `file`."""
+
+    def __init__(
+        self,
+        graph: nx.Graph[Node],
+        terminals: Iterable[Node],
+        weight: str | None,
+        prizes: Mapping[Node, Any] | str | None,
+    ) -> None:
+        # OSMnx lists a street once for each direction of its traffic, which a cable need not obey.
+        is_of_streets = "crs" in graph.graph
+        if graph.is_directed() and not is_of_streets:
+            raise nx.NetworkXNotImplemented("not implemented for directed graphs, other than OSMnx's")
+        attributes = {key for *_, data in graph.edges(data=True) for key in data}
+        if is_of_streets and weight == "weight" and weight not in attributes:
+            weight = "length"
+        if graph.edges and weight not in (None, *attributes) and (attributes or weight != "weight"):
+            choices = ", ".join([*sorted(map(repr, attributes)), "None"])
+            raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
+        self._graph, self._weight = graph, weight
+        self._numbers = {node: number for number, node in enumerate(graph, 1)}
+        offered = _prizes(graph, prizes)
+        self._required = dict.fromkeys([*terminals, *(node for node in offered if offered[node] == math.inf)])
+        for node in [*self._required, *offered]:
+            if node not in self._numbers:
+                raise nx.NodeNotFound(f"node {node!r} is not in the graph")
+        self._has_prizes = prizes is not None
+        self._prizes = {
+            node: offered[node] for node in graph if offered.get(node) and node not in self._required
+        }
+        self._edges = self._cheapest_edges()
+
+        edges = [(*ends, as_decimal(edge.weight)) for ends, edge in self._edges.items()]
+        plain = Plain(len(graph), edges, sorted(self._numbers[node] for node in self._required))
+        plain.add_prizes({self._numbers[node]: as_decimal(prize) for node, prize in self._prizes.items()})
+        self._anchor, self.file = plain.anchor, plain.file()
+        self.name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
+        weights = [*(edge.weight for edge in self._edges.values()), *self._prizes.values()]
+        self.may_be_rounded = not all(map(is_decimal, weights))
+
+    def _weight_of(self, data: Mapping[str, Any]) -> Any:
+        return 1 if self._weight is None else data.get(self._weight, 1)
+
+    def _cheapest_edges(self) -> dict[tuple[int, int], Edge]:
+        """By the numbers of their ends, the lower first. Forbidden edges are left out."""
+        graph, edges = self._graph, dict[tuple[int, int], Edge]()
+        listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
+        for name in listed:
+            edge = Edge(self._weight_of(graph.edges[name]), name)
+            if edge.weight != edge.weight or edge.weight < 0:
+                raise ValueError(f"edge {name!r} has the weight {edge.weight!r}; it must be zero or more")
+            start, end = sorted(self._numbers[node] for node in name[:2])
+            if edge.weight != math.inf and (
+                (start, end) not in edges or edge.weight < edges[start, end].weight
+            ):
+                edges[start, end] = edge
+        return dict(sorted(edges.items()))
+
+    def start(self, start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None) -> bytes:
+        """The section that goes in front of the file. A node that is gone gets 0, which is no vertex."""
+        if start is None:
+            return b""
+        edges: Any = start.edges() if isinstance(start, nx.Graph) else start
+        lines = (f"E {self._numbers.get(edge[0], 0)} {self._numbers.get(edge[1], 0)}\n" for edge in edges)
+        return "".join(["SECTION Start\n", *lines, "END\n"]).encode()
+
+    def tree(self, answer: Answer) -> nx.Graph[Node]:
+        if answer["status"] == "infeasible":
+            raise Infeasible("no tree joins the terminals")
+        if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
+            raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
+        pairs = [(min(one, other), max(one, other)) for one, other, _ in answer["edges"]]
+        chosen = [self._edges[pair] for pair in pairs if pair in self._edges]
+        anchored = {low for low, high in pairs if high == self._anchor}
+        tree = self._graph.edge_subgraph(edge.name for edge in chosen).copy()
+        kept = [*self._required, *(node for node in self._prizes if self._numbers[node] in anchored)]
+        tree.add_nodes_from((node, self._graph.nodes[node]) for node in kept)
+        if self._prizes and not nx.is_connected(tree.to_undirected(as_view=True)):
+            raise GridwiseError(f"job {answer['job']} was stopped before it had a tree")
+        forgone = [prize for node, prize in self._prizes.items() if node not in tree]
+        # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
+        cost: Any = sum(self._weight_of(data) for *_, data in tree.edges(data=True))
+        if self._has_prizes:
+            tree.graph["forgone"] = sum(forgone)
+            cost += tree.graph["forgone"]
+        status, bound = answer["status"], answer["lower_bound"] or 0
+        # The file holds only the first digits of a fraction.
+        if status == "optimal" and sum(map(value, [*(edge.weight for edge in chosen), *forgone])) != value(
+            bound
+        ):
+            status = "optimal_rounded"
+        tree.graph.update(
+            job=answer["job"],
+            status=status,
+            cost=cost,
+            lower_bound=cost if status == "optimal" else bound_like(cost, bound),
+            rounded=answer["rounded"] and answer["rounded"]["decimals"],
+        )
+        if mended := answer["start"]:
+            tree.graph["start"] = {key: mended[key] for key in ("missing_edges", "added_edges")}
+        return tree
+
+
+def _prizes(graph: nx.Graph[Node], prizes: Mapping[Node, Any] | str | None) -> dict[Node, Any]:
+    found = (
+        nx.get_node_attributes(graph, prizes)
+        if isinstance(prizes, str)
+        else dict({} if prizes is None else prizes)
+    )
+    if isinstance(prizes, str) and not found:
+        raise ValueError(f"no node has the attribute {prizes!r}")
+    for node, prize in found.items():
+        if prize != prize or prize < 0:
+            raise ValueError(f"node {node!r} has the prize {prize!r}; it must be zero or more")
+    return found

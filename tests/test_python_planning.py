@@ -1,0 +1,117 @@
+"""What a planner does from Python: OSMnx's graphs, prizes, progress, certificates, and collecting later."""
+
+import itertools
+import random
+import signal
+
+import networkx as nx
+import osmnx
+import pytest
+from test_python_client import WEIGHTS, cost, exactly, hard_case, random_case
+
+import gridwise
+
+
+def test_an_osmnx_graph_is_taken_as_it_comes(tmp_path):
+    """Traffic may not go from 3 to 1, and must take the long way round. A cable need not."""
+    places = {1: (0, 0), 2: (1, 0), 3: (2, 0), 4: (1, 5), 5: (3, 0)}
+    ways = {10: ([1, 2, 3], "yes"), 11: ([3, 4, 1], "no"), 12: ([5, 3], "yes")}
+    nodes = (f'<node id="{id}" lon="9.50{x}" lat="47.10{y}"/>' for id, (x, y) in places.items())
+    ways = (
+        f'<way id="{id}">{"".join(f"<nd ref={str(node)!r}/>" for node in way)}'
+        f'<tag k="highway" v="residential"/><tag k="oneway" v="{oneway}"/></way>'
+        for id, (way, oneway) in ways.items()
+    )
+    (tmp_path / "town.osm").write_text(f'<osm version="0.6">{"".join([*nodes, *ways])}</osm>')
+    streets = osmnx.graph_from_xml(tmp_path / "town.osm")
+    for graph in [streets, osmnx.project_graph(streets), osmnx.convert.to_undirected(streets)]:
+        tree = gridwise.solve(graph, [5, 1])
+        cables = osmnx.graph_to_gdfs(tree, nodes=False)
+        assert sorted(cables["osmid"]) == [10, 12] and cables.crs == graph.graph["crs"]
+        assert tree.graph["cost"] == pytest.approx(cables["length"].sum()) == pytest.approx(227, abs=1)
+
+
+def best_with_prizes(graph, terminals, prizes):
+    others = [node for node in graph if node not in terminals]
+    extras = (extra for size in range(len(others) + 1) for extra in itertools.combinations(others, size))
+    parts = filter(nx.is_connected, filter(len, (graph.subgraph([*terminals, *extra]) for extra in extras)))
+    forgone = lambda part: sum(prize for node, prize in prizes.items() if node not in part)
+    return min(cost(nx.minimum_spanning_tree(part)) + forgone(part) for part in parts)
+
+
+@pytest.mark.parametrize("kind", ["integers", "floats"])
+@pytest.mark.parametrize("required", [0, 1, 2])
+def test_prizes_match_brute_force(kind, required):
+    left_out = 0
+    for seed in range(12):
+        (graph, terminals), draw = random_case(seed, WEIGHTS[kind]), random.Random(seed)
+        graph.add_edge("island", "islet", weight=1)
+        prizes = {node: WEIGHTS[kind](draw) for node in [*draw.sample(list(graph), 6), "island"]}
+        tree = gridwise.solve(graph, terminals[:required], prizes=prizes)
+        assert nx.is_tree(tree) and set(terminals[:required]) <= set(tree)
+        forgone = sum(prize for node, prize in prizes.items() if node not in tree)
+        optimum = pytest.approx(
+            float(best_with_prizes(exactly(graph), terminals[:required], prizes)), rel=1e-9
+        )
+        assert tree.graph["cost"] == optimum and tree.graph["lower_bound"] == optimum
+        assert cost(tree) + forgone == optimum and tree.graph["forgone"] == pytest.approx(forgone)
+        assert tree.graph["status"] == "optimal" or kind == "floats"
+        left_out += forgone > prizes["island"]
+    assert left_out > 0
+
+
+def test_prizes_may_be_an_attribute_and_are_checked():
+    graph = nx.path_graph(4)
+    nx.set_node_attributes(graph, {1: 5, 3: 1}, "revenue")
+    assert set(gridwise.solve(graph, [0], prizes="revenue")) == {0, 1}
+    assert set(gridwise.solve(graph, [0], prizes={3: float("inf")})) == {0, 1, 2, 3}
+    for prizes, error in [("revenu", ValueError), ({1: -1}, ValueError), ({9: 1}, nx.NodeNotFound)]:
+        with pytest.raises(error):
+            gridwise.solve(graph, [0], prizes=prizes)
+
+
+@pytest.fixture(params=["local", "fleet"])
+def on(request):
+    if request.param == "local":
+        return gridwise.Local(threads=1)
+    lab = request.getfixturevalue("lab")
+    return gridwise.Fleet(lab.client, lab.apis)
+
+
+def test_progress_is_told_while_it_runs_and_at_the_end(on):
+    told = []
+    tree = gridwise.solve(*hard_case(), on=on, time_limit=5, progress=told.append)
+    assert "running" in {progress.status for progress in told}
+    assert (told[-1].status, told[-1].cost) == ("time_limit", tree.graph["cost"])
+    assert 0 < told[-1].gap < 1
+
+
+def test_a_certificate_is_checked_and_a_forged_answer_is_not(on, tmp_path):
+    graph, terminals = random_case(3, WEIGHTS["floats"])
+    gridwise.solve(
+        graph, terminals[:2], prizes=dict.fromkeys(terminals[2:], 400), on=on, certificate=tmp_path
+    )
+    gridwise.check(tmp_path)
+    gridwise.solve(graph, terminals, on=on, certificate=tmp_path / "other")
+    (tmp_path / "other/graph.proof").replace(tmp_path / "graph.proof")
+    with pytest.raises(gridwise.GridwiseError):
+        gridwise.check(tmp_path)
+
+
+def test_a_job_is_submitted_now_and_collected_later_from_another_peer(lab, tmp_path):
+    graph, terminals = random_case(1, WEIGHTS["integers"])
+    first, others = (
+        gridwise.Fleet(lab.client, lab.apis[0]),
+        gridwise.Fleet(lab.client, lab.apis[1:], patience=60),
+    )
+    job = gridwise.submit(graph, terminals, on=first, certify=True, priority=2)
+    endless = gridwise.submit(*hard_case(), on=first)
+    lab.signal(signal.SIGKILL, 0)
+    assert others.progress(endless).status in ("queued", "running")
+    others.cancel(endless)
+    assert others.progress(endless).status == "cancelled"
+    with pytest.raises(ValueError, match="another graph"):
+        gridwise.collect(job, graph, terminals[1:], on=others)
+    tree = gridwise.collect(job, graph, terminals[::-1], on=others, certificate=tmp_path)
+    assert (tree.graph["status"], cost(tree)) == ("optimal", cost(gridwise.solve(graph, terminals)))
+    gridwise.check(tmp_path)
