@@ -65,6 +65,8 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [joining-lines](joining-lines.md) | Where drawn routes meet, and what a piece of one costs |
 | [saved-runs](saved-runs.md) | A local solve is always saved, and continued only on request |
 | [maps](maps.md) | Where towns' names live, and which routes to propose |
+| [reading-gis-files](reading-gis-files.md) | Which libraries read roads, and what damaged files did to them |
+| [reach-and-revenue](reach-and-revenue.md) | Sites that are served from afar, or only if they pay |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
 | [time-left](time-left.md) | An honest range for the time left |
