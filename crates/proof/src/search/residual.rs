@@ -14,9 +14,9 @@ pub(super) struct Residual {
     /// What is left comes first in each list, and what has gone stays behind it.
     columns: Vec<u32>,
     rows: Vec<u32>,
-    choices: Vec<Vec<u32>>,
-    /// By row, how many of its choices are left.
-    lengths: Vec<usize>,
+    choices: Vec<u32>,
+    /// By row.
+    lines: Vec<Line>,
     /// By column.
     prices: Vec<Scaled>,
     /// Each with the depth of the node that made it.
@@ -25,6 +25,15 @@ pub(super) struct Residual {
     reduced: Vec<Scaled>,
     multipliers: Vec<u64>,
     fates: Vec<Fate>,
+}
+
+#[derive(Clone, Copy)]
+struct Line {
+    member: u32,
+    penalty: Option<u64>,
+    /// Where its choices are, and how many are left.
+    start: usize,
+    length: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -52,24 +61,27 @@ enum Fate {
 impl Residual {
     pub fn new(problem: &Problem, cover: Arc<Cover>) -> Checked<Self> {
         let ((constant, prices), vertex_count) = (cover::prices(problem, &cover)?, problem.is_terminal.len());
-        let columns_of = |row: &Row| {
-            let bundles = row.bundles.iter().map(|&bundle| vertex_count as u32 + bundle);
-            row.choices.iter().copied().chain(bundles).collect()
+        let mut choices = Vec::new();
+        let line = |row: &Row| {
+            let (start, bundles) =
+                (choices.len(), row.bundles.iter().map(|&bundle| vertex_count as u32 + bundle));
+            choices.extend(row.choices.iter().copied().chain(bundles));
+            Line { member: row.members[0], penalty: row.penalty, start, length: choices.len() - start }
         };
-        let choices: Vec<Vec<u32>> = cover.rows.iter().map(columns_of).collect();
+        let lines: Vec<Line> = cover.rows.iter().map(line).collect();
         let terminals = problem.is_terminal.iter().filter(|&&is_terminal| is_terminal).count();
         let lacking = (terminals as u64 + problem.least_non_terminals()).into();
         Ok(Self {
             vertex_count,
-            totals: Totals { constant, lacking, columns: prices.len(), rows: choices.len() },
+            totals: Totals { constant, lacking, columns: prices.len(), rows: lines.len() },
             columns: (0..prices.len() as u32).collect(),
-            rows: (0..choices.len() as u32).collect(),
-            lengths: choices.iter().map(Vec::len).collect(),
+            rows: (0..lines.len() as u32).collect(),
             changes: Vec::new(),
             reduced: vec![0; prices.len()],
-            multipliers: vec![0; choices.len()],
+            multipliers: vec![0; lines.len()],
             fates: vec![Fate::Open; prices.len()],
             choices,
+            lines,
             prices,
             cover,
         })
@@ -80,7 +92,7 @@ impl Residual {
         while let Some((_, change)) = self.changes.pop_if(|(made_at, _)| *made_at > depth) {
             match change {
                 Change::Totals(totals) => self.totals = totals,
-                Change::Length(row, length) => self.lengths[row] = length,
+                Change::Length(row, length) => self.lines[row].length = length,
                 Change::Price(column, price) => self.prices[column] = price,
             }
         }
@@ -115,9 +127,9 @@ impl Residual {
         // A bundle is of no use once its price reaches all the penalties that it could save.
         if !self.cover.bundles.is_empty() {
             self.reduced[self.vertex_count..].copy_from_slice(&self.prices[self.vertex_count..]);
-            for row in self.rows[..self.totals.rows].iter().map(|&row| row as usize) {
-                let saved = self.cover.rows[row].penalty.map_or(1 << 96, Scaled::from);
-                let choices = self.choices[row][..self.lengths[row]].iter().map(|&column| column as usize);
+            for line in self.rows[..self.totals.rows].iter().map(|&row| self.lines[row as usize]) {
+                let saved = line.penalty.map_or(1 << 96, Scaled::from);
+                let choices = self.choices[line.start..][..line.length].iter().map(|&column| column as usize);
                 choices
                     .filter(|&column| column >= self.vertex_count)
                     .for_each(|column| self.reduced[column] -= saved);
@@ -141,10 +153,13 @@ impl Residual {
 
     /// Whether it stays. One that hangs on a single column goes into that column's price. `None` if it cannot be met.
     fn narrow_row(&mut self, row: usize, known: &mut Known, depth: usize) -> Option<bool> {
-        let (member, penalty) = (self.cover.rows[row].members[0], self.cover.rows[row].penalty);
-        let (choices, fates) = (&mut self.choices[row][..self.lengths[row]], &self.fates);
+        let Line { member, penalty, start, length } = self.lines[row];
+        let (choices, fates) = (&mut self.choices[start..][..length], &self.fates);
         let member_fate = fate(known, member as usize);
         let mut is_met = member_fate == Fate::Out;
+        if !is_met && length > 1 && choices.iter().all(|&column| fates[column as usize] == Fate::Open) {
+            return Some(true);
+        }
         let length = move_to_front(choices, |column| {
             is_met |= fates[column as usize] == Fate::In;
             fates[column as usize] == Fate::Open
@@ -160,11 +175,9 @@ impl Residual {
                 (choices[0], true)
             }
             _ => {
-                if length < self.lengths[row] {
-                    self.changes.push((
-                        depth,
-                        Change::Length(row, std::mem::replace(&mut self.lengths[row], length)),
-                    ));
+                if length < choices.len() {
+                    self.changes.push((depth, Change::Length(row, choices.len())));
+                    self.lines[row].length = length;
                 }
                 return Some(true);
             }
@@ -200,11 +213,11 @@ impl Residual {
         }
         for row in self.rows[..self.totals.rows].iter().map(|&row| row as usize) {
             if self.multipliers[row] > 0 {
-                let stated = &self.cover.rows[row];
-                let multiplier = Scaled::from(self.multipliers[row].min(stated.penalty.unwrap_or(u64::MAX)));
-                let member = stated.members[0] as usize;
+                let line = self.lines[row];
+                let multiplier = Scaled::from(self.multipliers[row].min(line.penalty.unwrap_or(u64::MAX)));
+                let member = line.member as usize;
                 *(if known.is_required[member] { &mut bound } else { &mut reduced[member] }) += multiplier;
-                self.choices[row][..self.lengths[row]]
+                self.choices[line.start..][..line.length]
                     .iter()
                     .for_each(|&column| reduced[column as usize] -= multiplier);
             }

@@ -22,12 +22,17 @@ impl Model {
             notes.push(|| Move::Narrow);
         }
         notes.push(|| {
-            let rows = residual.rows.iter().zip(&probe.multipliers);
-            let rows = rows.map(|(row, &multiplier)| (row.id, self.grain.count(multiplier)));
+            // Each is written, and kept only if it counts, which spares a branch that cannot be predicted.
+            let (mut rows, mut kept) = (vec![(0, 0); residual.rows.len()], 0);
+            for (row, &multiplier) in residual.rows.iter().zip(&probe.multipliers) {
+                rows[kept] = (row.id, self.grain.count(multiplier));
+                kept += usize::from(rows[kept].1 > 0);
+            }
+            rows.truncate(kept);
             Move::Multipliers(Multipliers {
                 unit: self.grain.size() << self.scale.down(),
                 count: self.grain.count(probe.count_multiplier),
-                rows: rows.filter(|&(_, grains)| grains > 0).collect(),
+                rows,
             })
         });
     }
