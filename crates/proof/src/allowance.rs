@@ -14,6 +14,8 @@ pub const PLAIN_PER_BYTE: u64 = 16;
 pub const ITEMS_PER_BYTE: u64 = 2;
 /// Stored bytes for each pass over a piece's whole graph.
 const BYTES_PER_PASS: u64 = 16;
+/// The same for a pass over what is left of a cover, which is far quicker.
+const BYTES_PER_COVER_PASS: u64 = 4;
 /// A bound can refute a node, whose code is then kept. So it takes one more byte for so many levels of depth.
 const LEVELS_PER_BYTE: u64 = 8;
 /// Stored bytes for comparing all of a side's crossings.
@@ -112,9 +114,8 @@ fn for_moves(moves: &[Move]) -> u64 {
             Move::Bound(dual) => {
                 bytes += BYTES_PER_PASS * (1 + dual.inequalities.len() as u64) + depth / LEVELS_PER_BYTE
             }
-            Move::Parents(_) | Move::Cover(_) | Move::Narrow | Move::Multipliers(_) => {
-                bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE
-            }
+            Move::Parents(_) | Move::Cover(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
+            Move::Narrow | Move::Multipliers(_) => bytes += BYTES_PER_COVER_PASS + depth / LEVELS_PER_BYTE,
             Move::Leaves(leaves) => bytes += for_leaves(leaves),
             Move::Solve(argument) => bytes += for_argument(argument) + depth / LEVELS_PER_BYTE,
         }
@@ -148,8 +149,13 @@ pub mod items {
         (work(), limit - LEFT.replace(u64::MAX))
     }
 
+    /// Counts items that are in no list, and says whether there was room.
+    pub fn spend(count: u64) -> bool {
+        LEFT.replace(LEFT.get().saturating_sub(count)) >= count
+    }
+
     pub fn serialize<T: Serialize, S: Serializer>(list: &[T], output: S) -> Result<S::Ok, S::Error> {
-        LEFT.set(LEFT.get().saturating_sub(list.len() as u64));
+        spend(list.len() as u64);
         list.serialize(output)
     }
 

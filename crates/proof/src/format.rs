@@ -2,7 +2,7 @@
 
 use crate::allowance::items;
 use crate::search::Problem;
-use crate::{Cost, Vertex};
+use crate::{Cost, Vertex, series};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ pub enum Record {
     /// Some of the search of a piece, starting from its root. Fragments come in any order and may overlap.
     Fragment {
         piece: PieceId,
-        #[serde(with = "items")]
+        #[serde(with = "series")]
         moves: Vec<Move>,
     },
 }
@@ -62,7 +62,7 @@ pub enum Step {
     /// Deletes edges and adds terminals. The moves show that an optimum below `cap` agrees with that.
     Prune {
         cap: Cost,
-        #[serde(with = "items")]
+        #[serde(with = "series")]
         moves: Vec<Move>,
         edges: Vec<Ends>,
         terminals: Vec<Vertex>,
@@ -70,7 +70,7 @@ pub enum Step {
     /// The moves show that no tree of the piece costs less than `cap`.
     Close {
         cap: Cost,
-        #[serde(with = "items")]
+        #[serde(with = "series")]
         moves: Vec<Move>,
     },
     /// Drops any earlier noise, and then breaks ties: each cost gains `shift` low bits, which hold its noise.
@@ -263,7 +263,8 @@ pub struct Multipliers {
     pub unit: u64,
     /// A price on having fewer non-terminals than [`crate::search::Problem::least_non_terminals`], as no tree does.
     pub count: u64,
-    /// By their places in the cover. The other rows have 0.
+    /// By their places in the cover. The other rows have 0. Written after the list of moves.
+    #[serde(skip)]
     pub rows: Vec<(u32, u64)>,
 }
 
@@ -331,6 +332,8 @@ pub struct Table {
     pub vertices: Vec<Vertex>,
     /// Each potential is multiplied by this.
     pub unit: u64,
+    /// Written after the list of moves.
+    #[serde(skip)]
     pub potentials: Vec<u32>,
 }
 

@@ -16,6 +16,7 @@ mod outline;
 pub mod reduce;
 mod rejection;
 pub mod search;
+mod series;
 mod sets;
 
 pub use check::{Proved, check};

@@ -28,6 +28,10 @@ impl Scale {
         Self((bits as f32 - 1.0 - magnitude.log2().floor()).clamp(-31.0, 27.0) as i32)
     }
 
+    pub fn less(self, bits: u32) -> Self {
+        Self((self.0 - bits as i32).max(-31))
+    }
+
     /// The bits that a cost is shifted up by.
     pub fn up(self) -> u32 {
         self.0.max(0).unsigned_abs()

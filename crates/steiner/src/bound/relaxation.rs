@@ -34,6 +34,9 @@ pub trait Relaxation: Send + 'static {
     /// them use. False if there is no such tree.
     fn eliminate(&mut self, node: &mut Subgraph, closing: Cost) -> bool;
 
+    /// The last prices reached `closing`. Makes them as short to write as they can be while they do.
+    fn coarsen(&mut self, _node: &Subgraph, _closing: Cost) {}
+
     /// What the checker needs in order to repeat the last pricing.
     fn witness(&self, node: &Subgraph) -> Dual;
 

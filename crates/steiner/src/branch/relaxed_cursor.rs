@@ -8,7 +8,7 @@ use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
-use crate::settings::Technique;
+use crate::settings::{Assurance, Technique};
 use search::{Context, Decision, Expansion};
 use std::sync::Arc;
 
@@ -156,6 +156,11 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         if outcome == Outcome::Interrupted {
             return Some(Expansion::Interrupted);
         } else if outcome == Outcome::Closed {
+            if self.part.settings.assurance == Assurance::Certify {
+                self.relaxed
+                    .relaxation
+                    .coarsen(&self.relaxed.node, self.part.closing_bound(context.cutoff()));
+            }
             self.note_dual();
             return Some(Expansion::Closed);
         }

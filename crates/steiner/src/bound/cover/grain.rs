@@ -4,7 +4,7 @@ use super::model::HARD;
 use crate::bound::prices::whole;
 
 /// About how many bits a typical price keeps.
-const PRICE_BITS: i32 = 15;
+const PRICE_BITS: i32 = 12;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Grain {

@@ -214,7 +214,7 @@ impl Relaxation for Flow {
     fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading {
         self.iterate(ROUND, penalty);
         let estimate = vectorise!(self.estimate(node.root));
-        self.price(node);
+        self.price(node, 0);
         let bound = self.prices.settle(node);
         self.choose_pipes(node);
         Reading { estimate, lag: estimate - self.prices.value(), bound }
@@ -226,6 +226,19 @@ impl Relaxation for Flow {
 
     fn eliminate(&mut self, node: &mut Subgraph, closing: Cost) -> bool {
         self.prices.eliminate(node, closing)
+    }
+
+    fn coarsen(&mut self, node: &Subgraph, closing: Cost) {
+        let mut closes_without = |bits| {
+            self.price(node, bits);
+            self.prices.settle(node) >= closing
+        };
+        // A binary search, which must end on prices that close.
+        let tried = |bits, step| bits + step * u32::from(closes_without(bits + step));
+        let bits = [4, 2, 1].into_iter().fold(0, tried);
+        if bits % 2 == 0 {
+            closes_without(bits);
+        }
     }
 
     fn witness(&self, node: &Subgraph) -> Dual {

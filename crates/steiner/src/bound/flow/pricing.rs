@@ -19,9 +19,9 @@ const ROW_SUM_BITS: u32 = 30;
 const MOST_NEAR_PER_VERTEX: usize = 16;
 
 impl Flow {
-    /// Rounds the potentials to integers, and prices every arc of the node with them.
-    pub(super) fn price(&mut self, node: &Subgraph) {
-        self.prices.scale = self.set_ceilings(node.root);
+    /// Rounds the potentials to integers, with so many bits fewer than usual, and prices every arc of the node.
+    pub(super) fn price(&mut self, node: &Subgraph, fewer_bits: u32) {
+        self.prices.scale = self.set_ceilings(node.root, fewer_bits);
         vectorise!(self.round_potentials(node.root));
         let climb = |(commodity, &sink): (usize, _)| {
             let [top, foot] =
@@ -53,7 +53,7 @@ impl Flow {
 
     /// Potentials below the root's or above the terminal's gain nothing, and are cut off there. This sets those
     /// ceilings, and a scale at which they add up to less than an `i32` holds, whatever the floats are.
-    fn set_ceilings(&mut self, root: Vertex) -> Scale {
+    fn set_ceilings(&mut self, root: Vertex, fewer_bits: u32) -> Scale {
         let at = |vertex, commodity: usize| {
             self.average[row(vertex, self.width)][commodity / LANES].0[commodity % LANES]
         };
@@ -64,7 +64,8 @@ impl Flow {
             .map(|(commodity, &sink)| (at(sink, commodity) - at(root, commodity)).max(0.0));
         let scale = Scale::fitting(heights.clone().sum(), ROW_SUM_BITS)
             .min(Scale::fitting(heights.clone().fold(0.0, f32::max), WholeLanes::BITS))
-            .min(Scale::fitting(self.state.penalty, PENALTY_BITS));
+            .min(Scale::fitting(self.state.penalty, PENALTY_BITS))
+            .less(fewer_bits);
         let (factor, mut room) = (scale.factor(), i32::MAX);
         for (commodity, height) in heights.enumerate() {
             let ceiling = ((height * factor).round() as i32).min(room);
