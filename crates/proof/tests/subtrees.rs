@@ -174,3 +174,23 @@ fn no_case_rules_out_a_part_of_an_optimal_tree() {
         "other subtrees were hardly ever ruled out: {elsewhere:?}"
     );
 }
+
+/// The attack above does not notice if this condition is dropped.
+#[test]
+fn only_one_walk_may_both_earn_and_reach_a_terminal() {
+    for (second, holds) in [(Ground::Surveyed, true), (Ground::Profitable, false)] {
+        let edges = [([0, 1], 10), ([0, 2], 10), ([0, 3], 10), ([1, 2], 1), ([2, 3], 1)];
+        let mut piece = Piece::first(Graph::simplified(4, edges.into_iter(), 1..4));
+        [Step::Survey, Step::Profits(Vec::new())].into_iter().for_each(|step| _ = piece.apply(step).unwrap());
+        let walks =
+            [(Ground::Profitable, vec![1, 2]), (second, vec![2, 3]), (Ground::Present, vec![1, 2, 3])];
+        let walks = walks.map(|(ground, vertices)| Walk { ground, vertices }).to_vec();
+        let list = [
+            &[Case::Split([0, 2]), Case::Split([0, 3]), Case::Mend(0), Case::Mend(1), Case::Exchange(7)][..],
+            &[Case::Mend(0), Case::Exchange(3)],
+            &[Case::Split([0, 3]), Case::Mend(2), Case::Exchange(3), Case::Exchange(1)],
+        ];
+        let step = Step::Delete { edge: [0, 1], cases: Cases { walks, list: list.concat() } };
+        assert_eq!(piece.apply(step).is_ok(), holds);
+    }
+}
