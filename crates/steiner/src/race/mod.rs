@@ -6,7 +6,6 @@
 mod entrant;
 mod held;
 mod prospect;
-mod rivals;
 mod search;
 
 pub(crate) use entrant::Size;
@@ -331,15 +330,6 @@ impl Race {
 
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
-        if rivals::is("equal-shares") {
-            let work = |lane| match &self.lanes[lane] {
-                _ if self.forecast_of(lane).is_infinite() => f64::INFINITY,
-                Lane::Running(method) => method.work() as f64,
-                _ => 0.0,
-            };
-            let least_forecast = least((0..self.lanes.len()).map(|lane| (lane, self.forecast_of(lane)))).1;
-            return (least((0..self.lanes.len()).map(|lane| (lane, work(lane)))).0, least_forecast);
-        }
         least((0..self.lanes.len()).map(|lane| (lane, self.handicap(lane, leader) * self.forecast_of(lane))))
     }
 
@@ -359,7 +349,6 @@ impl Race {
     fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
         match (Entrant::ALL[lane], self.prospect(lane)) {
             (Entrant::Search(engine), _) if Some(engine) == leader => 1.0,
-            (Entrant::Search(_), _) if rivals::is("leader-takes-all") && leader.is_some() => 1e9,
             (_, Some(own)) if own.nodes > 0 => TRAILING_BELOW,
             (_, Some(_)) => TRAILING,
             (Entrant::Search(_), None) if leader.is_some() => LATE,

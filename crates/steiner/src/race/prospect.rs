@@ -26,13 +26,6 @@ pub(crate) struct Prospect {
 
 /// `None` if a bound that is not racing, with a gap of `least_gap` and nodes of `least_work`, would beat them all.
 pub(super) fn best(prospects: &[Prospect], least_gap: f64, least_work: f64) -> Option<Engine> {
-    if super::rivals::is("smallest-gap") {
-        return prospects.iter().min_by(|a, b| a.gap.total_cmp(&b.gap)).map(|best| best.engine);
-    }
-    if super::rivals::is("smallest-tree") && prospects.iter().any(|own| own.nodes > 0) {
-        let below = prospects.iter().filter(|own| own.nodes > 0);
-        return below.min_by(|a, b| a.work.total_cmp(&b.work)).map(|best| best.engine);
-    }
     // An ended dive is a measure, and the strongest bound's is the nearest. One that goes on is only a floor.
     let measured =
         prospects.iter().filter(|prospect| prospect.has_dived).min_by(|a, b| a.gap.total_cmp(&b.gap));
