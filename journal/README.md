@@ -2,7 +2,16 @@
 
 One page for each design decision: the problem, the options with their figures, and why one was chosen. A page tells
 of the code at the time. Where it names a commit, that is where to find a version that lost.
-"The starting design" is the sketch that was drawn up before any code.
+
+Read these five first:
+
+1. [ledger](ledger.md): why finished work is one trie that merges in any order, so that there is no termination protocol.
+2. [keepers](keepers.md): how no client sees an answer go back, with no consensus.
+3. [scheduler](scheduler.md): why the solver makes no choice for good.
+4. [proof-rules](proof-rules.md): how every answer is checked by code that does not trust the solver.
+5. [bugs-found](bugs-found.md): what the fault tests caught.
+
+[literature](literature.md) sets the earlier designs side by side, and says what we took from each.
 
 | The protocol | |
 |---|---|
@@ -78,6 +87,8 @@ of the code at the time. Where it names a commit, that is where to find a versio
 | [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
 | [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
+| [replaced-tests](replaced-tests.md) | Fault tests that were wrong, and whether their replacements are as strict |
+| [planted-optimum](planted-optimum.md) | A false alarm, and the synthetic tree that cannot raise it |
 | [weighing-nodes](weighing-nodes.md) | Telling a slow fleet from a graph whose nodes grow dearer |
 | [measuring-a-run](measuring-a-run.md) | A report made from files alone |
 | [shaping-links](shaping-links.md) | Slow links without netem or root |

@@ -9,7 +9,7 @@
 | A test was wrong: it sent SIGTERM a millisecond after starting a peer, before any program can catch it, and demanded a clean exit | lab: `random-kills`, seed 472160180 | `stop` waits until the peer answers `/healthz`, and then demands the same |
 | A peer whose job record was torn never looked at the intact file beside it. With the other copies of the file torn, the job hung for ever though a whole copy existed | sim: seeds 1070, 2528 and 4784 of the first 20,000 | A peer looks at its disk once for every job that it learns of |
 | That fix looked only if the job was running, so a cancelled job hung the same way | sim: seed 1870, at f44e5f5 | It looks whatever the job's state |
-| Rule 9's second gap is wider than the starting design said. Two of four keepers came back with old disks while the others were down, and a job that was `optimal` read `queued` | sim: seed 16118 of the first 20,000 | None is possible while a blackout may not deadlock: see [the simulator](../docs/simulator.md). The gap is now stated exactly |
+| Rule 9's second gap is wider than our first sketch said. Two of four keepers came back with old disks while the others were down, and a job that was `optimal` read `queued` | sim: seed 16118 of the first 20,000 | None is possible while a blackout may not deadlock: see [the simulator](../docs/simulator.md). The gap is now stated exactly |
 | A wiped keeper wrote the job to its disk before it had caught up. One more boot made it look like a keeper with an old disk, which others may rely on | Reading the code for the model | The record says whether its keeper has its votes |
 | After a double rescue, two workers of one peer searched the same subtree in step, for a minute. Claims do not tell a peer's own workers apart, and neither was ever ahead | sim: seed 13587, with 87% of the time on new nodes | A peer drops a subtree that one of its workers covers |
 | A worker that had been written off as wedged was never told to abort, and went on after its job had ended | sim: seeds 2333 and 14271 | It is aborted like any other |
@@ -18,23 +18,23 @@
 | A test was wrong: a real instance ran beside paced trees, so the rate to recover to mixed nodes of very different cost, and was out of reach once that job had ended | Separate machines: [power cuts](power-cuts.md), seed 2251972591 (history: `throughput`) | A paced tree takes its place, with the same seed, faults and limits |
 | With too few keepers left, every peer waited its own 30 s before it showed a cancelled job, from the first time that it was asked. A client that moves between 54 peers was hardly ever answered | sim: seed 8654, once whole fleets of large sites were drawn | A vote says that its sender has already given up on the quorum |
 | A test was wrong: the simulator's client spent nine calls in ten on retrying a submission whose keepers had died, and sent its cancel only 2 s before the deadline for that cancel's answer | sim: seed 133492 | It cancels with every other call. The deadline is unchanged. That such a submission stays `unavailable` until the job ends is now a stated limit |
-| A peer with an empty disk took seconds for each old job. A file that was not in memory was read, but the request for it was dropped, so each cost a timeout. Meanwhile it treated hundreds of ended jobs as running, and caught up as a keeper on each. A wiped site said `unavailable` for over five minutes | An outside check. lab: `wiped-while-catching-up`, seed 859705980, and a one-site fleet (history: `survives`) | Requests wait for the disk. A job that is only being copied is not scheduled, and needs no votes once it is known to be settled. The same seed now serves everything within 10 s of the repair |
-| `sim --runs N --json` lacked most keys of a run's report | An outside check of the command line | They are null |
-| The simulator's excuses were wider than the stated limits, and the history checker assumed three keepers a site | [An outside review](judging-histories.md#an-outside-review-of-the-changes-to-fault-tests) | Both are narrowed |
+| A peer with an empty disk took seconds for each old job. A file that was not in memory was read, but the request for it was dropped, so each cost a timeout. Meanwhile it treated hundreds of ended jobs as running, and caught up as a keeper on each. A wiped site said `unavailable` for over five minutes | A separate check. lab: `wiped-while-catching-up`, seed 859705980, and a one-site fleet (history: `survives`) | Requests wait for the disk. A job that is only being copied is not scheduled, and needs no votes once it is known to be settled. The same seed now serves everything within 10 s of the repair |
+| `sim --runs N --json` lacked most keys of a run's report | A separate check of the command line | They are null |
+| The simulator's excuses were wider than the stated limits, and the history checker assumed three keepers a site | [A separate review](replaced-tests.md) | Both are narrowed |
 | A test was wrong: the fuzzer forges new jobs, and then failed when a peer listed one, since that check was filed under the host's contract | sim: `fuzz::messages::briefly` | It is filed with "a retry made a second job". Seeded runs still fail on it |
 | Peers that were stopping at the same time handed their work to each other without end. Duplicated messages multiplied it to gigabytes | sim: seed 68851, at 7ca5bc1, on which the first campaign of 100,000 hung | A peer that is leaving takes no gifts. The simulator now counts a beat's steps as they happen, and stops whole fleets more often |
 | A test was wrong: the deadline took a fleet's tree to be as small as the one that a single thread had searched. With no heuristics it was 8 times larger, and only 3% of its nodes were repeats | sim: seed 49281, at 7ca5bc1 | The same deadline for each node, counted from the ledger if that holds more. Repeats and stalls earn no time |
-| Two replaced checks of the simulator were weaker than the old: any damage excused all repeats, and the client cancelled a job whose tree grew large | [A second review](judging-histories.md#a-second-review) | What a live peer holds still counts, and such a job must reach its proof |
+| Two replaced checks of the simulator were weaker than the old: any damage excused all repeats, and the client cancelled a job whose tree grew large | [A second review](replaced-tests.md) | What a live peer holds still counts, and such a job must reach its proof |
 | A test was wrong: that tightened check waited without end for a search that had been given no bound | sim: seed 761595443, at 32595c6 | Only such a job is cancelled, past 100,000 nodes |
-| Files were fetched smallest first, so a wiped site copied every smaller ended job before it could work on the running one. With a year's jobs that would pass promise 5's minute | An outside check. lab: 36 MB of ended jobs behind 20 Mbit/s, seed 1155391537 | The files of ended jobs come last, unless someone asks for them. The peer joins the search after 1.0 s, not 17.2 |
+| Files were fetched smallest first, so a wiped site copied every smaller ended job before it could work on the running one. With a year's jobs that would pass promise 5's minute | A separate check. lab: 36 MB of ended jobs behind 20 Mbit/s, seed 1155391537 | The files of ended jobs come last, unless someone asks for them. The peer joins the search after 1.0 s, not 17.2 |
 | Traffic between sites grows with the number of jobs held. It costs bandwidth, not answers | Separate machines: [power cuts](power-cuts.md), with 1,700 jobs | Not measured again since that run |
 | `lab record` does not know of deaths, so its closing reads wait for dead peers until the timeout. And a second recording on one fleet breaks `one_job`, because the checker knows jobs by name | Separate machines: [real instances](real-machines.md) | Closing reads get 30 s, and each recording's names end in a suffix of their own (8547ab5) |
 | `bound_spread_ms` counted a restarted peer's beaten trees as discoveries, and `recovery_seconds_max` blamed a first death for a second life's claims | Separate machines: [900 peers](full-scale.md#two-gauges-were-wrong) | Both gauges are corrected |
-| Retried polls filled the gateways' queues on long, lossy links, and the queues outlasted their cause. Reads were `unavailable` for minutes, and a job read `optimal` and then `awaiting_second_site` | An outside check. lab: `thin-links`, seed 762179364 (history: `stays_ended`) | [Polls cross once, and lanes drop what is stale](overload.md) |
+| Retried polls filled the gateways' queues on long, lossy links, and the queues outlasted their cause. Reads were `unavailable` for minutes, and a job read `optimal` and then `awaiting_second_site` | A separate check. lab: `thin-links`, seed 762179364 (history: `stays_ended`) | [Polls cross once, and lanes drop what is stale](overload.md) |
 | A solution waited for any ledger or chunk that had begun | `an_urgent_message_overtakes_a_file`, which failed now and then | [A priority for each message](transport.md) |
-| A test was wrong: the batch's trees had no fixed optimum, so a second visit to a leaf could beat a sound proof. The first record was lost; [four more show it](judging-histories.md#the-batchs-false-alarm) | lab: `tessera-900-batch` (history: `optimal`, `lower_bounds`) | Its trees have a planted optimum, which the checker knows, and `lures` that bring more solutions than before |
+| A test was wrong: the batch's trees had no fixed optimum, so a second visit to a leaf could beat a sound proof. The first record was lost; [four more show it](planted-optimum.md) | lab: `tessera-900-batch` (history: `optimal`, `lower_bounds`) | Its trees have a planted optimum, which the checker knows, and `lures` that bring more solutions than before |
 | A peer that knew the proof said `awaiting_second_site` whenever its poll of the keepers took over 3 s, even with no link cut. Five did so 11 to 13 s after another had said `optimal`. No cost was wrong | lab: a batch on 150 peers and 3 shared cores, seed 643944575, where peers stood still for up to 7 s and solutions took 56 s to spread; one such run of 17 (history: `stays_ended`) | A peer that still hears another site, or has just stood still itself, says `unavailable`. sim: `a_second_site_is_awaited_only_once_the_others_are_silent` |
-| An easy job waited 21 s, because ten long presolves had taken every worker of its peer. No answer was wrong | An outside check: 3x1 peers, seed 641456938 | A peer keeps its last worker for a search, or for a much smaller file. sim: `a_small_file_gets_a_worker_behind_any_number_of_long_presolves` |
+| An easy job waited 21 s, because ten long presolves had taken every worker of its peer. No answer was wrong | A separate check: 3x1 peers, seed 641456938 | A peer keeps its last worker for a search, or for a much smaller file. sim: `a_small_file_gets_a_worker_behind_any_number_of_long_presolves` |
 | A test was wrong: its one client, busy with another job, first handed a job over 33 s into the calm. All its keepers were dead, so rule 9 allowed no answer before the limit on stalls ran out | sim: seed 356786318 at 8f3b122 (`no_subtree_lost`) | A job gets 45 s from when it first reaches a live disk. Every other job keeps the old limit |
 | At 900 peers a backup of presolve probably began a second root, and 1% of the nodes were repeated | lab: `tessera-900-short` | Behind relays a backup waits four times as long. It has not recurred |
 | The solver ignored its time limit and Ctrl-C for minutes: in the degree tests beside a terminal with very many edges, and under `--verify` on dense graphs and hubs | [Generated shapes](odd-shapes.md) | The cheap tests look at the stop, hubs share an allowance, and the checker adds noise in one pass |

@@ -1,6 +1,6 @@
 # A claim is one code
 
-**Problem.** The starting design makes a claim "a lease on a subtree, less what was given away". That needs a list
+**Problem.** Our first sketch, before any code, made a claim "a lease on a subtree, less what was given away". That needs a list
 of gifts for each claim, and a rule for the moment when the victim has reported the gift and the thief has not yet
 claimed it.
 

@@ -5,7 +5,7 @@ Figures are from 900 real peer processes on one 32-core machine, on shaped links
 
 ## The overlay
 
-The starting design had SWIM for membership and a gossip mesh beside it. We needed a tree anyway, to merge a site's news
+Our first sketch, before any code, had SWIM for membership and a gossip mesh beside it. We needed a tree anyway, to merge a site's news
 before it crosses, and its heartbeats can carry the roster. SWIM's random probes would also have opened a connection
 between every two peers of a site. So there is one structure: two gateways, √n relays and leaves, all from a hash.
 Each peer has two parents, so that a relay's death delays no solution. We did not build the SWIM side.

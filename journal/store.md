@@ -4,7 +4,7 @@
 files of tens of megabytes. Disks may come back torn (rule 7), and a peer should then lose as little as it can.
 The protocol never needs two keys to change together, and checks every record itself.
 
-**Options.** The starting design named redb. The other is a file for each key: write a draft, sync it, rename it, sync the
+**Options.** Our first sketch, before any code, named redb. The other is a file for each key: write a draft, sync it, rename it, sync the
 directory. Both were run on one virtual disk, on a heavily loaded machine, in an optimised build with assertions
 on. The program is `crates/peer/examples/store_choice.rs` in commit 6e96288.
 

@@ -1,6 +1,6 @@
 # Throughput on real graphs
 
-**The problem.** `throughput` failed on `real-large` with SteinLib's pieces and seed 971562566: 270 nodes a second for each
+**Problem.** `throughput` failed on `real-large` with SteinLib's pieces and seed 971562566: 270 nodes a second for each
 worker against 311, with all of them busy. Either crashes made the fleet slower, or the check could not tell.
 All figures here are from real peers, 54 of them unless stated, on a machine with other heavy work.
 
@@ -19,7 +19,7 @@ searched last. And a worker that changes parts loses about a quarter of a CPU se
 practice make about 900 nodes a CPU second nearly to the end, while the mean falls below 700 as changes grow frequent. Crashes add such changes, most of them
 in the first 20 s. The likely cause is that each new cursor starts its heuristics at full eagerness. That is not measured, and not changed.
 
-## What was tried
+## Options
 
 Each option but the first prices nodes by a **control**: the same jobs on the same fleet, with no faults.
 
@@ -31,7 +31,7 @@ Each option but the first prices nodes by a **control**: the same jobs on the sa
 | A price for each part and degree of practice (54f2cb0) | Flat to about 5%. But a few lucky nodes of a dear part earned twice their cost, and made a good window for a slow fleet |
 | No part earns more than it cost | Looser whenever the control's machine was slower: all that is left is "the CPU was busy" |
 | That cap at the run's own speed, no allowance for more changes of part than the control's, and a standard with neither limit (4d47f22) | On the records that shaped it, it caught all that the old check did, with one false alarm in 28. On new records it raised four in 12, since runs with no faults differ by up to a tenth in what changes of part cost them |
-| **Two weighings, with the cap and without, each against its own standard. Changes of part may cost 6% more than the control's** (7bb6ff9) | The figures below. [A review](judging-histories.md#a-fifth-review) then withheld the 6% wherever the plain count falls short |
+| **Two weighings, with the cap and without, each against its own standard. Changes of part may cost 6% more than the control's** (7bb6ff9) | The figures below. A separate review then withheld the 6% wherever the plain count falls short |
 | **And the old check still binds, unless the control fails it at the same stage** (93be901) | Chosen, since a second review found the last still looser in 4 planted cases of 54. This catches 47 of them, and all 38 that the old check does |
 
 The 90%, the 60 s, the windows, the faults and the seeds are the same. Without a control the check is the old one.
@@ -40,7 +40,7 @@ The 90%, the 60 s, the windows, the faults and the seeds are the same. Without a
 fleet that never recovered set its own. Now the control's median counts too. The price is that both runs need the same cores, so
 `scripts/check-promises` runs nothing beside them.
 
-## Planted faults
+## Figures, from planted faults
 
 The machine's cores were not steady, so each record's clock was rescaled to give the fleet 14, 18, 22 and 26. Then 15% of the nodes were taken out.
 Of 40 cases, from ten pairs of a run and a control, these many failed. The design was chosen on the same records.
@@ -63,11 +63,38 @@ Two peers were also broken on purpose, and run. One slept 15% of the time (6 pee
 new check, and pass the old. Seeds 971562566 and 2069573739 hold on 14 steady cores, but there the old check passes them too: the drift comes
 into the 60 s only with more cores.
 
-**What was left at 7bb6ff9.** The last row of the first table closes the first point, wherever the control passes the old check. It can only add false alarms.
+## Is it as strict?
 
-- **It is looser on one fault: workers that keep changing parts.** That is also what a search does late with no fault, and we found no
-  setting that caught 15% of it without false alarms. So since 93be901 the old check binds too, unless the control fails it at the same stage.
-- It still raises false alarms: 3 in all 52 cases, against the old check's 7. Each involved the one control that took an eighth less CPU time
+Separate reviews planted slowdowns in real records, and twice found it weaker than the old check.
+
+- **A slower control.** While no part could earn more than it cost, a control a quarter slower let dearer nodes pass down to 66% of the
+  rate, where the old check failed at 95%. Now that fails at 93%.
+- **Workers that keep changing parts.** That is also what a search does late with no fault. The 6% allowed for it hid 20 of the 42 such
+  slowdowns, of 15%, that the old check caught. Withheld where the plain count falls short, it hid 10, and raised 5 alarms in 52 cases with nothing
+  planted, against the old check's 7. The old check alone still caught up to 14 of 312 slowdowns, and the new one alone over 90.
+
+So the old check binds too. Three pairs of a run and a control, recorded after the design was chosen, were rescaled to 14 and 20 cores and slowed by
+13, 20 or 30% in each of three ways. With nothing planted, all six cases held under every check.
+
+| Check | Of 54 slowdowns, caught | Caught only at bf72dd8 | As strict, wherever that check was right? |
+|---|---|---|---|
+| bf72dd8 | 38 | | |
+| 031cee9: the weighing alone | 43 | 4, two of them of 20% | **No** |
+| 93be901: the old check binds too, unless the control fails it at the same stage | 47 | 0 | **Yes** |
+
+The old verdict is waived only where a run with no fault gets the same one. There the weighing alone decides, and if a control's CPU slows by a
+quarter midway, workers that keep changing parts can pass at 76% of their rate.
+
+## Wrong guesses
+
+- **That the host was to blame.** At a load of 120 on 32 cores, seeds 756236340 and 2059198459 failed while nodes for each CPU second stayed between 790 and
+  890, and the fleet's share fell from 15 cores to 5. That was true, and such scenarios now have the machine to themselves. But seed 971562566 failed
+  on a steady 22 cores too, where a control drifts from 845 to 577.
+- **That busy workers are an excuse.** Its first version had no floor at all, and let a graph that began later excuse a paced job.
+
+## Limits
+
+- It raises false alarms. Three of them involved the one control that took an eighth less CPU time
   than the others. We had no idle machine on which to see whether they remain.
 - The same work took 12% more CPU time in one run than in the next, with the machine's other load. That can hide 15%, or raise an alarm.
   Against such a slow control, the peer that burns 15% passed both checks in another run.
