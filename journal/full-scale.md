@@ -3,7 +3,7 @@
 Real, at commit 1a08b2e, one run. **900 peers proved hc8p, with two bounds switched off, in 536 s and 1.1 billion nodes**, while 36
 machines lost power and one site was cut off for a minute. The cost was the published optimum, 15,322, and no promise was broken.
 
-- **111 machines, not 900.** Requests for machines were refused for an hour, and then 112 was the most on offer. Each site had 300
+- **111 machines, not 900.** Each site had 300
   one-thread peers on 37 virtual machines of 8 cores, so a death took 8 or 9 peers at once. The last machine ran the clients.
 - **The job was made harder on purpose.** With all its bounds the solver proves hc8p in five minutes on one core. The
   [estimate](#choosing-the-job-and-the-rehearsal) was 1.03 billion nodes and about 8 minutes.
@@ -43,8 +43,7 @@ first gateway. Six machines stayed dead. The others came back after 15 s, seven 
 - **Repeated work** includes the partition, and six times as many deaths as the target was set for.
 - **Steals abroad** miss here as in [most long runs](cost-against-size.md).
 
-[These misses were traced](silent-sites.md), and the scheduler has changed since. The run could not be repeated: in two hours of
-asking, 34 machines was the most on offer, and when the code was final it was seven.
+[These misses were traced](silent-sites.md), and the scheduler has changed since.
 
 ## The final code, on six machines
 
@@ -63,7 +62,7 @@ cut off from 75 to 135 s. **i640-312 was proved at 35,768 in 406 s, and no promi
 
 **The first report said that `two_sites` was broken**, three times within 0.2 s. The fault log was wrong: the cut and its repair had been
 timed on another machine, whose clock was 1.4 s ahead. The traces show all three jobs proved in sites a and b, and reaching c 0.8 s before the logged repair.
-With those two entries moved by the clocks' difference, the same record holds. A reviewer found that it also holds for the longest cut that
+With those two entries moved by the clocks' difference, the same record holds. A separate review found that it also holds for the longest cut that
 the traces allow, 74.7 to 135.6 s, and that site c acknowledged nothing alone. Time a fault on one of the fleet's own machines.
 
 ## An earlier run
@@ -73,8 +72,7 @@ machines lost power and one site was cut off for a minute. No promise was broken
 
 ### What differs from the run that was planned
 
-- **114 machines, not 900.** No more could be had in time.
-  So each site had 300 one-thread peers on 38 virtual machines of 8 cores, at most a peer a core.
+- **114 machines, not 900.** Each site had 300 one-thread peers on 38 virtual machines of 8 cores, at most a peer a core.
   A death therefore took 7 or 8 peers at once.
 - **Not one `long` instance for ten minutes.** The solver has outgrown them: this fleet proved i640-313 in 2.6 s and
   i640-341 in 15 s. The job was i640-311, 312, 314 and 315 at once, [estimated](estimates.md) at 21.5 core-hours.
