@@ -38,12 +38,13 @@ impl Logging {
     }
 }
 
-/// What the solver has to say, as bare lines.
+/// What the solver has to say, as bare lines. At `trace` that is every turn of every method.
 pub fn show_remarks() {
+    let level = std::env::var("GRIDWISE_LOG").ok().and_then(|level| level.parse().ok());
     let lines = fmt::layer().with_writer(stderr).without_time().with_level(false).with_target(false);
     tracing_subscriber::registry()
-        .with(lines.log_internal_errors(false))
-        .with(ours(LevelFilter::INFO))
+        .with(lines.with_ansi(stderr().is_terminal()).log_internal_errors(false))
+        .with(ours(level.unwrap_or(LevelFilter::INFO)))
         .init();
 }
 
