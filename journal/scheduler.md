@@ -29,22 +29,33 @@ forecast counts for less than half the work already done, so a method that is al
 A change to the graph ends the race, so a reduction is also charged with the roots that would have to be solved again.
 The next race remembers the last one's forecasts, by less the more the graph has shrunk.
 
-**Below the root** the leading bound is doubted each time its work has grown fourfold (`branch/cursor.rs`). The other bounds get a
+**Below the root** the leading bound is doubted each time its work has grown fourfold (`branch/cursor/`). The other bounds get a
 subtree that the leader has searched, and must finish it in half the work. Presolve gets an open subtree, since the decisions may have
-opened a separator. A winner climbs one level, then two, then four. This costs about a tenth of the work when nothing wins.
+opened a separator. A winner climbs one level, then two, then four.
 
-## Comparing bounds
+## The schedulers that lost
 
-This was the hard part. A tree's size is known only to within several orders of magnitude, so two bounds' estimates cannot be compared.
+Comparing two bounds is the hard part, since a tree's size is known only to within several orders of magnitude. We let **one estimate serve all**
+(`race/prospect.rs`). The logarithm of a tree's size goes by the gap at its root, at one rate, so only the gaps and the work of a node differ, and
+both are soon known. A dual ascent is always run, so that a bound that does not suit the graph has something to lose to.
 
-| Tried | What happened |
-|---|---|
-| The smallest gap at the root wins | Wrong on `lease`. The cut LP has the smaller gap, and the star bound's nodes are hundreds of times cheaper |
-| The smallest estimated tree wins | The estimates' errors came between the bounds. A weak bound's first dive looked short, and the cover bound took `blocks` and `towers`, where it is hopeless |
-| **One estimate serves all.** The logarithm of a tree's size goes by the gap at its root, at one rate. Only the gaps and the work of a node differ, and both are soon known | Kept (`race/prospect.rs`). A dual ascent is always run, so that a bound that does not suit the graph has something to lose to |
-| A trial on a finished subtree | Kept, below the root. It needs no estimate, but comes only after the search has begun |
+The others are in c8592b3. Real, one thread, unverified, 60 s, one run each, with all of a file's runs on one machine. Files proved, and the shifted mean:
+
+| Scheduler | `tariffs` | `frontier` | `branching` | Files over 3 times the best |
+|---|---|---|---|---|
+| **The least forecast, with one estimate for all bounds** | 30, 1.27 s | 27, 5.99 s | 31, 0.95 s | 1 |
+| Equal shares for all methods | 26, 4.15 s | 21, 12.18 s | 31, 2.54 s | 36 |
+| The smallest gap at the root leads | 30, 1.69 s | 27, 5.95 s | 31, 0.93 s | 6 |
+| Each bound's own estimate of its tree | 30, 1.21 s | 27, 6.01 s | 31, 0.96 s | 2 |
+| Once a bound leads, the others wait | 30, 1.24 s | 27, 5.73 s | 31, 0.97 s | 1 |
+
+So forecasts are worth a factor of 2 to 3 over a plain portfolio, and the cost of a node matters on `noisy`, where the smallest gap was 2 to 3 times
+slower. **The last two rows are as good as ours on these files.** We expected worse of them, since an earlier build with separate estimates gave
+`blocks` and `towers` to the cover bound. Trials below the root may now mend that. We keep turns for the bounds that trail as an insurance, which costs 2%.
 
 ## Wrong guesses
+
+The first version is d9cde2c.
 
 - **Handing over early.** A search that looked long went to the workers before its first dive had ended. track2-052 and -070 then lost
   the dynamic program that would have finished in a moment.
