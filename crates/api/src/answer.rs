@@ -50,6 +50,17 @@ pub struct Answer {
     /// The stopped job that this one carries on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resumes: Option<String>,
+    /// Only if the job was made of an export.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<Origin>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Origin {
+    /// The job that was exported.
+    pub job: String,
+    /// The admin on whose word its status and lower bound rest, if they are not this fleet's own work.
+    pub vouched_by: Option<String>,
 }
 
 /// What is probable, in seconds.
@@ -143,6 +154,11 @@ pub struct JobEntry {
     pub job: String,
     pub name: String,
     pub owner: Option<String>,
+    /// Milliseconds since 1970, by the clock of the peer that gave its ticket.
+    pub submitted: Option<u64>,
+    /// The exported job that this one was made of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restores: Option<String>,
     pub priority: i8,
     /// The stopped job that this one carries on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]

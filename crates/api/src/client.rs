@@ -4,7 +4,7 @@
 use crate::connection::{Call, Connections};
 use crate::{
     Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters,
-    Recovery, ResumeParameters, Revoked, SubmitParameters, Ticket, Upload,
+    Recovery, RestoreParameters, ResumeParameters, Revoked, SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -90,6 +90,22 @@ impl Client {
     pub async fn file(&self, job: &str) -> Result<Bytes, Error> {
         let expected = Duration::from_secs(30);
         self.fail_over(&Call { expected, ..call(Method::GET, format!("/v1/jobs/{job}/file")) }).await
+    }
+
+    pub async fn export(&self, job: &str) -> Result<Bytes, Error> {
+        let expected = Duration::from_secs(30);
+        self.fail_over(&Call { expected, ..call(Method::GET, format!("/v1/jobs/{job}/export")) }).await
+    }
+
+    /// Returns once the job is acknowledged. It takes a ticket first, unless the parameters have one.
+    pub async fn restore(&self, parameters: &RestoreParameters, export: Bytes) -> Result<Answer, Error> {
+        let mut parameters = parameters.clone();
+        if parameters.ticket.is_none() {
+            parameters.ticket = Some(self.ticket().await?);
+        }
+        let expected = Duration::from_secs_f64(export.len() as f64 / SLOWEST_BYTES_PER_SECOND);
+        let target = format!("/v1/restore?{}", query(&parameters)?);
+        self.json(Call { body: export, expected, ..call(Method::POST, target) }).await
     }
 
     /// Starts the collection at the peer that answers, or says how it stands there.

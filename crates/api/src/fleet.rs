@@ -26,6 +26,9 @@ pub struct Keepers {
     pub changing: bool,
     /// Whether enough of them look alive.
     pub quorum: bool,
+    /// How many more may die at once, whichever they are. Null without a quorum.
+    #[serde(default)]
+    pub margin: Option<usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

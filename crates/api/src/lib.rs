@@ -13,7 +13,7 @@ mod fleet;
 mod request;
 
 pub use access::{Revoked, Role, Serial};
-pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Rounded, Start, Status, TimeLeft};
+pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Origin, Rounded, Start, Status, TimeLeft};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
 pub use connection::{cryptography, roots};
@@ -22,6 +22,6 @@ pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};
 pub use fleet::{Fleet, Keepers, Member, Recovery, Site};
 pub use request::{
-    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, ResumeParameters, SubmitParameters,
-    Ticket, Upload, job_name,
+    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, RestoreParameters, ResumeParameters,
+    SubmitParameters, Ticket, Upload, job_name,
 };

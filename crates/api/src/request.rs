@@ -64,6 +64,16 @@ pub struct ResumeParameters {
     pub edges: Option<Edges>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RestoreParameters {
+    /// As for a submission.
+    pub ticket: Option<String>,
+    /// Vouch for an export that this fleet has not sealed, so that it is not proved again.
+    pub trust: Option<bool>,
+}
+
 /// How much evidence comes with an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -3,7 +3,7 @@
 use crate::exit::Exit;
 use crate::remote::{address, warn_if_exposed};
 use crate::show;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use api::{Client, Credential};
 use peer::FleetFile;
 use peer::access::{Authority, Kind};
@@ -97,7 +97,9 @@ impl Revoke {
         let client = Client::new(&credential, self.peer)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         for revocation in revocations.iter().rev() {
-            let revoked = runtime.block_on(client.revoke(revocation))?;
+            let revoked = runtime
+                .block_on(client.revoke(revocation))
+                .context("the fleet may not know of it yet, so repeat this")?;
             if self.json {
                 show::json(&revoked)?;
                 continue;

@@ -69,7 +69,14 @@ fn caveat(answer: &Answer) -> Option<String> {
             format!("started from cost {} ({missing} of its edges missing, {added} added)", start.cost)
         }
     });
-    rounded.into_iter().chain(start).chain(other).reduce(|first, second| format!("{first}, {second}"))
+    let vouched = answer.restored.as_ref().and_then(|origin| origin.vouched_by.as_ref());
+    let vouched = vouched.map(|admin| format!("restored on the word of {admin}"));
+    rounded
+        .into_iter()
+        .chain(start)
+        .chain(vouched)
+        .chain(other)
+        .reduce(|first, second| format!("{first}, {second}"))
 }
 
 /// In the largest unit of which there are two.
@@ -131,7 +138,9 @@ pub fn keepers(keepers: &Keepers) -> Result<()> {
         (true, true) => ", handing over to new ones",
         (true, false) => "",
     };
-    line(format_args!("{} keepers in epoch {}{state}", keepers.addresses.len(), keepers.epoch))
+    let margin =
+        keepers.margin.map_or(String::new(), |margin| format!("; any {margin} more may die at once"));
+    line(format_args!("{} keepers in epoch {}{state}{margin}", keepers.addresses.len(), keepers.epoch))
 }
 
 /// Its first columns hold words, and the rest numbers.

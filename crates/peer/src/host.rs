@@ -2,6 +2,7 @@
 
 use crate::autopsy::Worklog;
 use crate::background::Background;
+use crate::chronicle::Chronicle;
 use crate::library::Library;
 use crate::network::Network;
 use crate::proofs::Desk;
@@ -9,7 +10,7 @@ use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, Reply, Report, Request,
+    Census, Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, Reply, Report, Request,
     RequestId, Stats, Time,
 };
 use std::collections::{HashMap, VecDeque};
@@ -27,6 +28,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 pub enum Question {
     Request(Request, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
+    Census(oneshot::Sender<Census>),
     Options(JobId, oneshot::Sender<Option<JobOptions>>),
     Samples { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, JobSample)>> },
 }
@@ -37,6 +39,8 @@ pub struct Health {
     pub connections: u64,
     pub handshakes_refused: u64,
     pub messages_dropped: u64,
+    pub revoked_connections: u64,
+    pub memory_shortages: u64,
 }
 
 pub struct Host {
@@ -55,6 +59,8 @@ pub struct Host {
     pub endings: broadcast::Sender<String>,
     /// See [`Peer::is_in_touch`].
     pub is_in_touch: watch::Sender<bool>,
+    pub chronicle: Chronicle,
+    pub memory_shortages: u64,
     pub callers: Callers,
     pub leaving_since: Option<Instant>,
 }
@@ -85,6 +91,7 @@ impl Host {
                 _ = samples.tick(), if self.trace.is_some() => self.sample(),
             }
             self.carry_out();
+            self.chronicle.look(&self.peer, self.booted.elapsed());
             let is_in_touch = self.peer.is_in_touch();
             self.is_in_touch.send_if_modified(|was| std::mem::replace(was, is_in_touch) != is_in_touch);
         }
@@ -110,7 +117,10 @@ impl Host {
     fn handle(&mut self, event: Event) {
         match &event {
             Event::Report(id, Report::Ended(_)) => self.workers.ended(*id),
-            Event::ShortOfMemory { .. } => self.workers.free_cursors(),
+            Event::ShortOfMemory { .. } => {
+                self.memory_shortages += 1;
+                self.workers.free_cursors();
+            }
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
         }
@@ -124,6 +134,7 @@ impl Host {
                 self.callers.waiting.insert(self.callers.last, caller);
                 self.handle(Event::Request(self.callers.last, request));
             }
+            Question::Census(caller) => drop(caller.send(self.peer.census())),
             Question::Options(job, caller) => drop(caller.send(self.peer.options(job).cloned())),
             Question::Samples { except, caller } => drop(caller.send(self.peer.samples(&except))),
             Question::Health(caller) => {
@@ -133,6 +144,8 @@ impl Host {
                     readiness: self.peer.readiness(),
                     connections: counters.connections.load(Ordering::Relaxed),
                     handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),
+                    revoked_connections: counters.revoked_connections.load(Ordering::Relaxed),
+                    memory_shortages: self.memory_shortages,
                     messages_dropped: counters.messages_dropped.load(Ordering::Relaxed),
                 });
             }

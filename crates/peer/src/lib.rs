@@ -8,6 +8,7 @@ pub mod access;
 mod address;
 mod autopsy;
 mod background;
+mod chronicle;
 mod contacts;
 mod host;
 mod http;

@@ -50,6 +50,10 @@ pub fn available() -> u64 {
     of_system.chain(of_process).flatten().min().unwrap_or(u64::MAX).max(LEAST_BUDGET)
 }
 
+pub fn resident() -> u64 {
+    memory_stats::memory_stats().map_or(0, |held| held.physical_mem as u64)
+}
+
 pub fn mebibytes(bytes: u64) -> Mib {
     Mib::try_from(bytes.div_ceil(MIB)).unwrap_or(Mib::MAX)
 }
@@ -58,6 +62,14 @@ impl Memory {
     pub fn new(budget: u64) -> Arc<Self> {
         keep_little_freed_memory(budget);
         Arc::new(Self { limit: budget / 4 * 3, promised: AtomicU64::new(0) })
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub fn promised(&self) -> u64 {
+        self.promised.load(Ordering::Relaxed)
     }
 
     /// What is left beside an idle peer, which takes less than half of the least budget.
@@ -81,7 +93,7 @@ impl Memory {
                             .clamp(SHORTEST_LOOK, LONGEST_LOOK)
                     }
                     None => {
-                        let requests = mebibytes(self.promised.load(Ordering::Relaxed));
+                        let requests = mebibytes(self.promised());
                         let _ = events.blocking_send(Event::ShortOfMemory { requests });
                         WHILE_SHORT
                     }
@@ -93,8 +105,7 @@ impl Memory {
 
     fn spare_beside(&self, bytes: u64) -> Option<u64> {
         let limit = self.limit.checked_sub(bytes)?;
-        let spare =
-            || limit.checked_sub(memory_stats::memory_stats().map_or(0, |held| held.physical_mem as u64));
+        let spare = || limit.checked_sub(resident());
         spare().or_else(|| {
             return_freed_memory();
             spare()

@@ -4,6 +4,7 @@ use crate::access::Revocations;
 use crate::address::{advertised, resolve};
 use crate::autopsy::Worklog;
 use crate::background::Background;
+use crate::chronicle::Chronicle;
 use crate::host::{Callers, Host};
 use crate::library::Library;
 use crate::memory::{self, Memory};
@@ -33,6 +34,8 @@ const BLOCKING_THREADS: usize = 16;
 /// Addresses are `HOST:PORT`.
 pub struct Options {
     pub fleet: FleetFile,
+    /// Files and directories to warn of, if other users can read them.
+    pub secrets: Vec<PathBuf>,
     pub site: String,
     pub listen: String,
     /// Where other peers reach this one. The default is `listen`.
@@ -94,6 +97,12 @@ pub fn run(options: Options) -> Result<()> {
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
 
+    options
+        .secrets
+        .iter()
+        .filter_map(|path| api::exposure(path))
+        .for_each(|warning| tracing::warn!("{warning}"));
+
     let config = config(&options, me, &memory, server.address()?.port());
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
     let booted = Instant::now();
@@ -114,6 +123,7 @@ pub fn run(options: Options) -> Result<()> {
     }
 
     let (left, has_left) = oneshot::channel();
+    let chronicle = Chronicle::new(options.fleet.sites.clone(), me);
     let leave = events.clone();
     // Tries are walked recursively, so the protocol needs as deep a stack as a search.
     std::thread::Builder::new().name("protocol".into()).stack_size(WORKER_STACK_BYTES).spawn(move || {
@@ -133,6 +143,8 @@ pub fn run(options: Options) -> Result<()> {
             events,
             endings,
             is_in_touch,
+            chronicle,
+            memory_shortages: 0,
             callers: Callers::default(),
             leaving_since: None,
         };

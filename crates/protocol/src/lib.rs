@@ -32,12 +32,14 @@ mod truth;
 
 pub use base::activity::{Assignment, Death};
 pub use base::client::{
-    Acknowledged, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request, Status,
+    Acknowledged, Census, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request, RunningJob,
+    Status,
 };
 pub use base::config::Config;
 pub use base::host::{Bytes, Effect, Event, Lane, Mib, Note, RequestId, Stats, Time, WorkerId, WriteId};
 pub use base::load::{Load, LoadResult, Loader};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
+pub use base::outcome::{Outcome, Verified};
 pub use base::record::{Key, OtherFormat, check_format};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Warm};

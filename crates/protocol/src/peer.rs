@@ -13,8 +13,8 @@ use crate::spread::catch_up::{NotReady, Passes, Readiness};
 use crate::spread::{Spread, send_solution};
 use crate::truth::{Job, Jobs, Search, job_sample};
 use crate::{
-    BlobId, Bytes, Config, Effect, Event, Identity, JobId, JobSample, KeepersView, Key, PeerId, Stats, Time,
-    WriteId,
+    BlobId, Bytes, Census, Config, Effect, Event, Identity, JobId, JobSample, KeepersView, Key, MemberView,
+    PeerId, RunningJob, Stats, Status, Time, WriteId,
 };
 use search::Ledger;
 
@@ -158,6 +158,23 @@ impl Peer {
         wanted.map(|job| (job.id, job_sample(job, &self.out))).collect()
     }
 
+    pub fn census(&self) -> Census {
+        let running = self.jobs.running().map(|job| RunningJob {
+            job: job.id,
+            options: job.spec.options.clone(),
+            sample: job_sample(job, &self.out),
+            nodes: job.nodes(),
+            peers: job.holders(&self.out),
+        });
+        let ended = self.jobs.all().filter_map(|job| Some(job.verdict().mark().end?.status()));
+        let ended = ended.filter(|&status| status != Status::Forgotten).collect();
+        Census { is_leaf: self.overlay.is_leaf(), running: running.collect(), ended }
+    }
+
+    pub fn members(&self) -> Vec<MemberView> {
+        self.overlay.roster.view_for_operators(&self.out)
+    }
+
     /// The plan that this peer is searching for a job, and its parts' ledgers.
     pub fn ledgers(&self, job: JobId) -> Option<(BlobId, Vec<&Ledger>)> {
         let search = self.jobs.get(job)?.search()?;
@@ -184,7 +201,7 @@ impl Peer {
     /// Whether this peer has lately heard from a second site, or in a fleet of one site from a quorum of any keepers.
     pub fn is_in_touch(&self) -> bool {
         match self.out.config().sites {
-            1 => self.keepers().is_none_or(|keepers| keepers.has_quorum),
+            1 => self.answers.look_reachable(&self.overlay, &self.out),
             _ => self.live_sites() >= self.out.sites_to_store(),
         }
     }

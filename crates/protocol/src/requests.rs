@@ -7,7 +7,7 @@ use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
-use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time};
+use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time, Verified};
 use std::time::Duration;
 
 /// Requests that wait for news from the fleet: of other sites, or of a job.
@@ -54,15 +54,20 @@ impl Requests {
                 }
                 Request::Submit { ticket, options, file } => {
                     let spec = Spec { ticket, options, file: BlobId::of(&file) };
-                    submit(id, spec, file, jobs, answers, schedule, out)
+                    submit(id, spec, (file, None), jobs, answers, schedule, out)
+                }
+                Request::Restore { ticket, options, file, outcome } => {
+                    let spec = Spec { ticket, options, file: BlobId::of(&file) };
+                    submit(id, spec, (file, Some(*outcome)), jobs, answers, schedule, out)
                 }
                 Request::Resume { job, time_limit, gap_ppm } => {
                     self.resume(id, job, (time_limit, gap_ppm), jobs, answers, out)
                 }
                 Request::List => Handled::Replied(list(jobs, out)),
-                Request::Fleet => {
-                    Handled::Replied(Reply::Fleet(overlay.roster.view(out), answers.view(overlay, out)))
-                }
+                Request::Fleet => Handled::Replied(Reply::Fleet(
+                    overlay.roster.view_for_operators(out),
+                    answers.view(overlay, out),
+                )),
                 Request::Recover => {
                     answers.recover(id, out);
                     Handled::Passed
@@ -143,7 +148,7 @@ fn overloaded() -> Reply {
 fn submit(
     id: RequestId,
     spec: Spec,
-    file: Bytes,
+    (file, outcome): (Bytes, Option<Verified>),
     jobs: &mut Jobs,
     answers: &mut Answers,
     schedule: &mut Schedule,
@@ -154,7 +159,10 @@ fn submit(
         Err(reply) => return Handled::Replied(reply),
     };
     job.file.receive(file);
-    if is_new {
+    if let Some(Verified(verdict)) = outcome {
+        job.restore(&verdict, out);
+    }
+    if is_new && job.is_running() {
         schedule.start(job, None, out);
         job.hints.hurry();
     }

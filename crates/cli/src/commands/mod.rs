@@ -27,6 +27,7 @@ mod check;
 mod compare;
 mod completions;
 mod estimate;
+mod export;
 mod forget;
 mod generate;
 mod import;
@@ -36,6 +37,7 @@ mod lab;
 mod machine;
 mod peer;
 mod recover;
+mod restore;
 mod result;
 mod resume;
 mod saves;
@@ -64,6 +66,8 @@ commands! {
     Cancel => cancel,
     Resume => resume,
     Forget => forget,
+    Export => export,
+    Restore => restore,
     Recover => recover,
     #[cfg(feature = "lab")]
     Lab => lab,

@@ -93,11 +93,10 @@ fn memory(text: &str) -> Result<u64, String> {
 
 pub fn run(args: Args) -> Result<Exit> {
     let _flush = args.logging.start();
-    for secret in [&args.fleet, &args.data].into_iter().chain(&args.tls_key) {
-        api::exposure(secret).inspect(|warning| tracing::warn!("{warning}"));
-    }
+    let secrets = [&args.fleet, &args.data].into_iter().chain(&args.tls_key).cloned().collect();
     peer::run(Options {
         fleet: FleetFile::read(&args.fleet)?,
+        secrets,
         site: args.site,
         listen: args.listen,
         advertise: args.advertise,

@@ -242,6 +242,7 @@ impl Job {
             job: self.id.clone(),
             name: self.input.name.clone(),
             owner: None,
+            restored: None,
             status,
             cost: progress.best.map(|cost| units.format(cost)),
             lower_bound: Some(units.format(progress.lower_bound)),

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 
 const READS_AT_ONCE: usize = 32;
 
-/// Show a job's best cost, lower bound and gap, or all jobs and the sites
+/// Show a job's best cost, lower bound and gap, or the sites and all jobs: those that run, and then the newest
 #[derive(clap::Args)]
 pub struct Args {
     /// A job's id, the start of it, or its name
@@ -40,13 +40,13 @@ pub fn run(args: Args) -> Result<Exit> {
 async fn all_jobs(session: &Session, json: bool) -> Result<Exit> {
     let jobs = session.client.jobs().await?.jobs;
     let edges = if json { Edges::Always } else { Edges::Never };
-    let reads = stream::iter(&jobs).map(async |entry| (entry, session.read(&entry.job, edges).await));
+    let reads =
+        stream::iter(jobs.iter().rev()).map(async |entry| (entry, session.read(&entry.job, edges).await));
     let mut reads = reads.buffered(READS_AT_ONCE);
     let (mut answers, mut exit) = (Vec::new(), Exit::Done);
     while let Some((entry, outcome)) = reads.next().await {
         match outcome {
             Ok(answer) if answer.status == Status::Forgotten => {}
-            Ok(answer) if json => show::json(&answer)?,
             Ok(answer) => answers.push(answer),
             Err(error) => {
                 eprintln!("error: {} ({}): {error}", entry.name, entry.job);
@@ -54,7 +54,10 @@ async fn all_jobs(session: &Session, json: bool) -> Result<Exit> {
             }
         }
     }
-    if !answers.is_empty() {
+    answers.sort_by_key(|answer| answer.status.has_ended());
+    if json {
+        answers.iter().try_for_each(show::json)?;
+    } else if !answers.is_empty() {
         show::line("")?;
         show::jobs(&answers)?;
     }

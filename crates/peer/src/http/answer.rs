@@ -57,6 +57,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         notes: settings.notes.clone(),
         start: settings.start.clone(),
         resumes: resumes(&view.options),
+        restored: settings.origin.clone(),
     };
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (with_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
@@ -89,7 +90,7 @@ pub fn resumes(options: &JobOptions) -> Option<String> {
     options.predecessors().next_back().map(|job| job.to_string())
 }
 
-fn status(status: Status) -> api::Status {
+pub fn status(status: Status) -> api::Status {
     match status {
         Status::Queued => api::Status::Queued,
         Status::Running => api::Status::Running,

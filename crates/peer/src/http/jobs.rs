@@ -1,6 +1,6 @@
 //! Reading, waiting for, cancelling and forgetting jobs.
 
-use super::answer::{describe, owner, packed_file, resumes, settings, view};
+use super::answer::{describe, packed_file, resumes, settings, view};
 use super::audit::Entry;
 use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
@@ -8,7 +8,7 @@ use crate::access::User;
 use crate::loader::JobSettings;
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters};
 use axum::{Extension, Json};
-use protocol::{JobId, JobView, Request, Status};
+use protocol::{JobId, JobOptions, JobView, Request, Status};
 use std::sync::Arc;
 use std::time::Duration;
 use steiner::format::Amount;
@@ -23,15 +23,17 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// List the jobs that this peer has heard of
 #[utoipa::path(get, path = "/v1/jobs", responses((status = 200, body = JobList), (status = "default", body = api::Error)))]
 pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
-    let jobs = state.jobs().await?.into_iter();
-    let jobs = jobs.map(|(job, options)| JobEntry {
-        job: job.to_string(),
-        resumes: resumes(&options),
-        owner: owner(&options),
-        name: options.name,
-        priority: options.priority,
-    });
-    Ok(Json(JobList { jobs: jobs.collect() }))
+    let entry = |(job, options): (JobId, JobOptions)| {
+        let JobSettings { owner, submitted, origin, .. } = settings(&options).unwrap_or_default();
+        let (resumes, restores) = (resumes(&options), origin.map(|origin| origin.job));
+        let place = (submitted, options.predecessors().count());
+        let JobOptions { name, priority, .. } = options;
+        (place, JobEntry { job: job.to_string(), name, owner, submitted, restores, priority, resumes })
+    };
+    let mut jobs: Vec<_> = state.jobs().await?.into_iter().map(entry).collect();
+    // The protocol knows a job's age only while it runs, and for an ended one only until a restart.
+    jobs.sort_by_key(|&(place, _)| place);
+    Ok(Json(JobList { jobs: jobs.into_iter().map(|(_, entry)| entry).collect() }))
 }
 
 /// Read a job, or wait for it to end

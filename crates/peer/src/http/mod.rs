@@ -3,9 +3,11 @@
 mod answer;
 mod audit;
 mod certificate;
+mod export;
 mod gate;
 mod import;
 mod jobs;
+mod metrics;
 mod operations;
 mod page;
 mod revoke;
@@ -50,6 +52,7 @@ pub struct State {
     revoking: tokio::sync::Mutex<()>,
     is_in_touch: tokio::sync::watch::Receiver<bool>,
     audit: Arc<audit::Audit>,
+    requests: metrics::Requests,
     network: Arc<Network>,
     ticket_key: [u8; 32],
     questions: mpsc::Sender<Question>,
@@ -98,6 +101,7 @@ impl State {
             ticket_key: fleet.key("tickets"),
             fleet,
             revocations: network.revocations.clone(),
+            requests: metrics::Requests::default(),
             revoking: Default::default(),
             is_in_touch,
             audit: audit::Audit::new(audit),
@@ -171,7 +175,10 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(watch::plan::compare))
         .routes(routes!(operations::fleet))
         .routes(routes!(operations::recover))
-        .routes(routes!(operations::metrics))
+        .routes(routes!(metrics::metrics))
+        .routes(routes!(metrics::targets))
+        .routes(routes!(export::export))
+        .routes(routes!(export::restore))
         .route_layer(middleware::from_fn_with_state(state.clone(), gate::require_token));
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(operations::health))
@@ -191,6 +198,7 @@ fn router(state: Arc<State>) -> Router {
         })
         .layer(middleware::from_fn(gate::require_privacy))
         .layer(middleware::from_fn_with_state(state.clone(), audit::record))
+        .layer(middleware::from_fn_with_state(state.clone(), metrics::count))
         .with_state(state)
 }
 

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use prometheus_client::metrics::gauge::Gauge;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -30,6 +31,16 @@ pub struct Server {
     listener: TcpListener,
     tls: TlsAcceptor,
     router: Router,
+    connections: Gauge,
+}
+
+/// Counts a connection for as long as its task lives.
+struct Counted(Gauge);
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
 }
 
 impl Server {
@@ -38,7 +49,7 @@ impl Server {
         let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
         let tls = acceptor(&options.fleet, options.company_certificate.clone())?;
         tokio::spawn(state.audit.clone().keep_counting());
-        Ok(Self { listener, tls, router: router(state) })
+        Ok(Self { listener, tls, connections: state.requests.connections.clone(), router: router(state) })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -62,7 +73,10 @@ impl Server {
                 let _ = evicted.await;
             }
             let caller = Caller::at(from);
-            let task = tokio::spawn(greet(socket, self.tls.clone(), self.router.clone(), caller.clone()));
+            self.connections.inc();
+            let counted = Counted(self.connections.clone());
+            let greeting = greet(socket, self.tls.clone(), self.router.clone(), caller.clone());
+            let task = tokio::spawn(async move { (greeting.await, drop(counted)) });
             open.push((caller, task));
         }
     }

@@ -2,6 +2,7 @@
 
 use super::audit::Entry;
 use super::gate::require_owner;
+use super::ticket::Dated;
 use super::{JobPath, Outcome, Parameters, Shared, State, answer, bad_input, ticket};
 use crate::access::User;
 use crate::library::bytes_to_read;
@@ -15,7 +16,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_ENCODING};
 use axum::{Extension, Json};
 use http_body_util::BodyExt;
-use protocol::{BlobId, Bytes, JobOptions, Needs, Request, Spec, Status};
+use protocol::{BlobId, Bytes, JobOptions, Needs, Request, Spec, Status, Ticket};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -39,7 +40,7 @@ pub async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Outcome<Json<Answer>> {
-    let mut options = options(&parameters)?;
+    let options = options(&parameters)?;
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
     let is_packed = match headers.get(CONTENT_ENCODING) {
         Some(encoding) if encoding != "zstd" => return Err(bad_input("the only content encoding is zstd")),
@@ -49,59 +50,82 @@ pub async fn submit(
     let assurance = parameters.assurance.unwrap_or(Assurance::Verify);
     let round = parameters.round.clone();
     let mut settings = JobSettings { without: without.collect(), assurance, round, ..JobSettings::default() };
+    settings.owner = Some(user.name);
     settings.without.sort();
     settings.without.dedup();
 
     let (body, _room) = receive(&state, body).await?;
-    let library = state.library.clone();
-    let allow_synthetic = state.allow_synthetic;
-    let peers = state.members().await?.0.into_iter().map(|member| member.memory);
-    let largest = peers.fold(state.memory.for_jobs(), u32::max);
-    let check = move || {
-        let file: Bytes = if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() };
-        if file.len() > protocol::MAX_BLOB_BYTES {
-            return Err(Upload::too_large());
-        }
-        let to_read = mebibytes(bytes_to_read(&file)?);
-        if to_read > largest {
-            return Err(ErrorKind::TooLarge.because(format!(
-                "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
-            )));
-        }
-        let loaded = library.open(&file, &settings)?;
-        // Only here: if workers refused too, a job that one peer accepted would fail on the others.
-        if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
-            return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
-        }
-        loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
-        let notes = maps::brief_notes(&library.unpack(&file, 1)?.0);
-        options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
-        options.settings = JobSettings {
-            assurance: loaded.assurance(assurance),
-            units: loaded.units(),
-            rounded_to: loaded.rounded_to(),
-            start: loaded.start(),
-            notes,
-            owner: Some(user.name),
-            ..settings
-        }
-        .encode();
-        if options.name.is_empty() {
-            options.name = job_name(loaded.name().unwrap_or("unnamed"));
-        }
-        Ok((options, BlobId::of(&file), file))
-    };
-    let (options, blob, file) = state.offload(check).await?;
-
-    let ticket = match ticket {
-        Some(ticket) => ticket,
-        None => ticket::fresh(&state).await?,
-    };
-    entry.set_job(Spec { ticket: ticket.clone(), options: options.clone(), file: blob }.id());
-    entry.begin();
+    let pack = move || Ok(if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() });
+    let (mut draft, _) = Draft::check(&state, options, settings, state.offload(pack).await?).await?;
+    let Dated { ticket, milliseconds } = ticket::or_fresh(&state, ticket).await?;
+    draft.settings.submitted = Some(milliseconds);
+    let (options, file) = draft.finish(&ticket, &entry);
     let view = answer::view(&state, Request::Submit { ticket, options, file }).await?;
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
     answer::describe(&state, &view, Edges::Always).await
+}
+
+/// A job whose file has loaded.
+pub struct Draft {
+    options: JobOptions,
+    settings: JobSettings,
+    file: Bytes,
+    blob: BlobId,
+}
+
+impl Draft {
+    /// Fills in all that depends on the file, which is packed.
+    pub async fn check(
+        state: &State,
+        mut options: JobOptions,
+        settings: JobSettings,
+        file: Bytes,
+    ) -> Outcome<(Self, Loaded)> {
+        let library = state.library.clone();
+        let allow_synthetic = state.allow_synthetic;
+        let peers = state.members().await?.0.into_iter().map(|member| member.memory);
+        let largest = peers.fold(state.memory.for_jobs(), u32::max);
+        let check = move || {
+            if file.len() > protocol::MAX_BLOB_BYTES {
+                return Err(Upload::too_large());
+            }
+            let to_read = mebibytes(bytes_to_read(&file)?);
+            if to_read > largest {
+                return Err(ErrorKind::TooLarge.because(format!(
+                    "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
+                )));
+            }
+            let loaded = library.open(&file, &settings)?;
+            // Only here: if workers refused too, a job that one peer accepted would fail on the others.
+            if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
+                return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
+            }
+            loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
+            let notes = maps::brief_notes(&library.unpack(&file, 1)?.0);
+            options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
+            let settings = JobSettings {
+                assurance: loaded.assurance(settings.assurance),
+                units: loaded.units(),
+                rounded_to: loaded.rounded_to(),
+                start: loaded.start(),
+                notes,
+                ..settings
+            };
+            if options.name.is_empty() {
+                options.name = job_name(loaded.name().unwrap_or("unnamed"));
+            }
+            Ok((Self { options, settings, blob: BlobId::of(&file), file }, loaded))
+        };
+        state.offload(check).await
+    }
+
+    /// From here on the job may come to exist, so the audit log is told.
+    pub fn finish(self, ticket: &Ticket, entry: &Entry) -> (JobOptions, Bytes) {
+        let options = JobOptions { settings: self.settings.encode(), ..self.options };
+        entry.set_job(Spec { ticket: ticket.clone(), options: options.clone(), file: self.blob }.id());
+        entry.begin();
+        (options, self.file)
+    }
 }
 
 /// Carry on from where a job stopped. The reply is the job that does so, which is this one if it runs or is proved
@@ -138,12 +162,14 @@ fn options(parameters: &SubmitParameters) -> Outcome<JobOptions> {
     if name != job_name(&name) {
         return Err(bad_input(format!("a name is up to {MAX_NAME_BYTES} bytes, with no control characters")));
     }
-    let priority = parameters.priority.unwrap_or(0);
-    if !(-MOST_PRIORITY..=MOST_PRIORITY).contains(&priority) {
-        return Err(bad_input(format!("a priority is from -{MOST_PRIORITY} to {MOST_PRIORITY}")));
-    }
+    let priority = priority(parameters.priority.unwrap_or(0))?;
     let (time_limit, gap_ppm) = limits(parameters.time_limit, parameters.gap)?;
     Ok(JobOptions { name, priority, time_limit, gap_ppm, ..JobOptions::default() })
+}
+
+pub fn priority(priority: i8) -> Outcome<i8> {
+    let allowed = Some(priority).filter(|priority| (-MOST_PRIORITY..=MOST_PRIORITY).contains(priority));
+    allowed.ok_or_else(|| bad_input(format!("a priority is from -{MOST_PRIORITY} to {MOST_PRIORITY}")))
 }
 
 fn limits(time_limit: Option<f64>, gap: Option<f64>) -> Outcome<(Option<Duration>, Option<u32>)> {

@@ -3,6 +3,16 @@
 use super::{Outcome, Shared, State, bad_input};
 use axum::Json;
 use protocol::{Reply, Request, Ticket};
+use serde::{Deserialize, Serialize};
+use std::time::SystemTime;
+
+/// The time is part of the ticket, so that a retry at another peer makes the same job. It only orders lists.
+#[derive(Serialize, Deserialize)]
+pub struct Dated {
+    pub ticket: Ticket,
+    /// Since 1970.
+    pub milliseconds: u64,
+}
 
 /// Start a submission that can be retried
 #[utoipa::path(post, path = "/v1/tickets", responses((status = 200, body = api::Ticket), (status = "default", body = api::Error)))]
@@ -12,14 +22,22 @@ pub async fn issue(state: Shared) -> Outcome<Json<api::Ticket>> {
     Ok(Json(api::Ticket { ticket: hex::encode(bytes) }))
 }
 
-pub async fn fresh(state: &State) -> Outcome<Ticket> {
+pub async fn or_fresh(state: &State, given: Option<Dated>) -> Outcome<Dated> {
+    match given {
+        Some(ticket) => Ok(ticket),
+        None => fresh(state).await,
+    }
+}
+
+async fn fresh(state: &State) -> Outcome<Dated> {
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     match state.ask(Request::Ticket).await? {
-        Reply::Ticket(ticket) => Ok(ticket),
+        Reply::Ticket(ticket) => Ok(Dated { ticket, milliseconds: now() }),
         other => Err(other.into()),
     }
 }
 
-pub fn redeem(state: &State, text: &str) -> Outcome<Ticket> {
+pub fn redeem(state: &State, text: &str) -> Outcome<Dated> {
     let open = || {
         let bytes = hex::decode(text).ok()?;
         let (body, mac) = bytes.split_last_chunk::<32>()?;

@@ -231,6 +231,7 @@ impl Keepers {
             epoch: epoch.number(),
             recoveries: epoch.recoveries(),
             keepers: epoch.keepers().to_vec(),
+            margin: chain.iter().map(|epoch| epoch.spare(overlay.roster.looks_running(out))).min()?,
             is_changing: chain.len() > 1,
             has_quorum: self.look_reachable(founding, overlay, out),
         })

@@ -145,6 +145,14 @@ impl Answers {
         self.keepers.unsteady(overlay, out)
     }
 
+    /// Whether a quorum looks alive, or there are no keepers yet.
+    pub fn look_reachable(&self, overlay: &Overlay, out: &Outbox) -> bool {
+        let mut foundings =
+            self.keepers.epochs().installed().filter_map(|epoch| epoch.foundings().first()).peekable();
+        foundings.peek().is_none()
+            || foundings.any(|&founding| self.keepers.look_reachable(founding, overlay, out))
+    }
+
     pub fn view(&self, overlay: &Overlay, out: &Outbox) -> Option<KeepersView> {
         self.keepers.view(overlay, out)
     }

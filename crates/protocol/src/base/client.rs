@@ -16,6 +16,13 @@ pub enum Request {
         options: JobOptions,
         file: Bytes,
     },
+    /// The same, for a job that has come so far already, in this fleet or another.
+    Restore {
+        ticket: Ticket,
+        options: JobOptions,
+        file: Bytes,
+        outcome: Box<crate::Verified>,
+    },
     /// `seen` is the best cost that this client was ever told. It is never told a worse one (rule 9).
     Status {
         job: JobId,
@@ -137,6 +144,22 @@ pub struct JobSample {
     pub share_done: f64,
 }
 
+/// The jobs at one peer, for its metrics. Nothing in it is acknowledged.
+pub struct Census {
+    pub is_leaf: bool,
+    pub running: Vec<RunningJob>,
+    /// Without the forgotten.
+    pub ended: Vec<Status>,
+}
+
+pub struct RunningJob {
+    pub job: JobId,
+    pub options: JobOptions,
+    pub sample: JobSample,
+    pub nodes: u64,
+    pub peers: usize,
+}
+
 /// The last epoch that this peer knows to be installed.
 #[derive(Clone, Debug, PartialEq)]
 pub struct KeepersView {
@@ -147,6 +170,8 @@ pub struct KeepersView {
     pub is_changing: bool,
     /// A hint, some seconds old.
     pub has_quorum: bool,
+    /// How many more could die at once, whichever they are. `None` if too few look alive, by the quicker rule of [`MemberView`].
+    pub margin: Option<usize>,
 }
 
 /// A hint, some seconds old.
@@ -156,7 +181,10 @@ pub struct MemberView {
     pub version: crate::Version,
     pub peer: PeerId,
     pub identity: Identity,
+    pub incarnation: crate::Incarnation,
     pub alive: bool,
+    /// At most. A member of another site is heard of only now and then.
+    pub silent_for: Duration,
     pub threads: u16,
     pub busy: u16,
     pub memory: crate::Mib,

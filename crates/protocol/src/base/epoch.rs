@@ -128,10 +128,26 @@ impl Epoch {
         !self.is_quorum(|keeper| !among(keeper))
     }
 
+    /// How many of these keepers could be lost, whichever they are, and leave a quorum. `None` if they are none.
+    pub fn spare(&self, among: impl Fn(&Process) -> bool) -> Option<usize> {
+        let mut present: Vec<&Process> = self.keepers.iter().filter(|keeper| among(keeper)).collect();
+        present.sort_by_key(|keeper| std::cmp::Reverse(self.weight_at(keeper.peer.site)));
+        (0..present.len())
+            .take_while(|&lost| self.is_quorum(|keeper| present[lost..].contains(&keeper)))
+            .last()
+    }
+
     fn weight(&self, among: impl Fn(&Process) -> bool) -> usize {
-        let of =
-            |site| if self.is_silent(site) { SILENT_SITE_WEIGHT } else { SITE_WEIGHT } / self.count_at(site);
-        self.keepers.iter().filter(|keeper| among(keeper)).map(|keeper| of(keeper.peer.site)).sum()
+        self.keepers
+            .iter()
+            .filter(|keeper| among(keeper))
+            .map(|keeper| self.weight_at(keeper.peer.site))
+            .sum()
+    }
+
+    /// Of each keeper there.
+    fn weight_at(&self, site: Site) -> usize {
+        (if self.is_silent(site) { SILENT_SITE_WEIGHT } else { SITE_WEIGHT }) / self.count_at(site)
     }
 
     pub fn count_at(&self, site: Site) -> usize {
@@ -170,6 +186,19 @@ mod tests {
 
     fn has(epoch: &Epoch, set: u32, keeper: &Process) -> bool {
         epoch.keepers.iter().position(|other| other == keeper).is_some_and(|index| set >> index & 1 == 1)
+    }
+
+    #[test]
+    fn the_margin_counts_the_heaviest_keepers_first() {
+        let spare = |per_site, among: fn(&Process) -> bool| {
+            Epoch::first(Epoch::keepers_for_test(per_site)).spare(among)
+        };
+        assert_eq!(
+            [[5, 5, 5], [1, 1, 1], [1, 5, 5], [1, 1, 0]].map(|sites| spare(sites, |_| true)),
+            [7, 1, 3, 0].map(Some)
+        );
+        assert_eq!(spare([5, 5, 5], |keeper| keeper.peer.site > 0), Some(2));
+        assert_eq!(spare([5, 5, 5], |keeper| keeper.peer.site > 1), None);
     }
 
     #[test]

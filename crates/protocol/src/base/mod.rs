@@ -14,6 +14,7 @@ pub mod load;
 pub mod message;
 pub mod names;
 pub mod outbox;
+pub mod outcome;
 pub mod record;
 mod router;
 pub mod snapshot;

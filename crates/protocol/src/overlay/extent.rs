@@ -46,7 +46,9 @@ impl Roster {
                 };
                 fronts.chain(self.all().filter(is_due)).collect()
             }
-            Extent::Site => self.site(me.site).filter(|member| member.is_fresh(out)).collect(),
+            Extent::Site => {
+                self.site(me.site).filter(|member| member.is_fresh(out) || member.is_news()).collect()
+            }
             Extent::SiteAndFronts => {
                 let rest = self.all().filter(|member| member.is_news() || is_fresh_at_home(member));
                 fronts.chain(rest).collect()
@@ -55,7 +57,7 @@ impl Roster {
         };
         members.sort_by_key(|member| member.place());
         members.dedup_by_key(|member| member.place());
-        let is_alive = self.judge(out);
+        let is_alive = self.word(out);
         members.into_iter().map(|member| member.entry(is_alive(member), out)).collect()
     }
 

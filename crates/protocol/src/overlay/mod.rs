@@ -1,5 +1,6 @@
 //! Who is alive, and who talks to whom. All of it is hints.
 
+mod deaths;
 mod extent;
 mod links;
 mod probing;

@@ -32,6 +32,8 @@ pub struct Member {
     api_port: Since<9, u16>,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
+    /// Its own site has called it dead, and knew of it up to about then.
+    reported_dead: Time,
     /// What this peer last told its own children, and how often it will yet repeat that.
     was_alive: bool,
     repeats_left: u8,
@@ -156,6 +158,9 @@ impl Roster {
     fn update(&mut self, told: impl Iterator<Item = Member>, sender: Sender, out: &Outbox) {
         let (mut newcomers, mut next) = (Vec::new(), 0);
         for mut member in told {
+            if !member.is_vouched_for {
+                member.reported_dead = member.heard + out.timing.beat;
+            }
             member.is_vouched_for &= sender == Sender::Relay;
             // Entries mostly come in the roster's own order, and then need no search.
             let is_next = self.members.get(next).is_some_and(|known| known.place() == member.place());
@@ -165,6 +170,7 @@ impl Roster {
             };
             let known = &mut self.members[index];
             self.unsaved |= known.identity != member.identity && known.heard <= member.heard;
+            known.reported_dead = known.reported_dead.max(member.reported_dead);
             if known.hear(&member, out) {
                 self.last_arrival = out.now();
             }
@@ -197,7 +203,7 @@ impl Roster {
 
     /// Once a beat, finds the members that this peer's children must hear of out of their turn.
     pub fn look_for_news(&mut self, out: &Outbox) {
-        let is_alive = self.judge(out);
+        let is_alive = self.word(out);
         for member in &mut self.members {
             let is_alive = is_alive(member);
             let has_changed = std::mem::replace(&mut member.was_alive, is_alive) != is_alive;
@@ -277,11 +283,25 @@ impl Roster {
     }
 
     pub fn view(&self, out: &Outbox) -> Vec<MemberView> {
-        let is_alive = self.judge(out);
+        self.view_by(self.judge(out), out)
+    }
+
+    pub(super) fn view_by(&self, is_alive: impl Fn(&Member) -> bool, out: &Outbox) -> Vec<MemberView> {
         let view = |member: &Member| {
             let alive = is_alive(member);
             let Member { peer, identity, threads, busy, memory, version, .. } = *member;
-            MemberView { peer, identity, alive, threads, busy, memory, version, api_port: member.api_port.0 }
+            MemberView {
+                peer,
+                identity,
+                incarnation: member.incarnation,
+                silent_for: member.age(out),
+                alive,
+                threads,
+                busy,
+                memory,
+                version,
+                api_port: member.api_port.0,
+            }
         };
         (0..out.config().sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
@@ -323,6 +343,7 @@ impl Member {
             version,
             api_port: entry.api_port,
             is_vouched_for,
+            reported_dead: Time::ZERO,
             was_alive,
             repeats_left,
         }
@@ -359,6 +380,10 @@ impl Member {
 
     pub fn is_lost(&self, out: &Outbox) -> bool {
         self.age(out) > out.timing.lost()
+    }
+
+    pub fn is_reported_dead(&self) -> bool {
+        self.heard < self.reported_dead
     }
 
     fn is_alive_by_age(&self, out: &Outbox) -> bool {

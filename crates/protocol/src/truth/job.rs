@@ -232,6 +232,13 @@ impl Job {
         self.acknowledged.owe();
     }
 
+    /// The host has verified the solutions, so the job need not run for even a moment while its file is parsed.
+    pub fn restore(&mut self, verdict: &Verdict, out: &mut Outbox) {
+        self.verdict.merge_unread(&Verdict { end: None, ..verdict.clone() });
+        self.merge(verdict, out);
+        self.acknowledged.owe();
+    }
+
     /// Reports a failure of this peer's own.
     pub fn set_back(&mut self, activity: Activity, failure: Failure) {
         self.hints.restrictions.resting = true;

@@ -77,6 +77,18 @@ fn every_peer_hears_of_deaths_and_restarts_however_many_they_are() {
 }
 
 #[test]
+fn every_peer_of_every_site_shows_a_death_within_ten_beats() {
+    for seed in 1..=12 {
+        let (mut world, mut dice) = (fleet(seed), Dice::new(seed));
+        let is_victim = |&machine: &usize| if seed <= 2 { machine % 3 == 0 } else { dice.percent(2) };
+        let victims: Vec<usize> = (0..PEERS).filter(is_victim).collect();
+        victims.iter().for_each(|&victim| world.crash(victim, Damage::None));
+        wait(&mut world, 10);
+        assert_eq!(mistakes(&mut world), [0, 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_wave_of_restarts_does_not_double_the_traffic_between_sites() {
     let mut world = fleet(1);
     let calm = wait(&mut world, 10);

@@ -1,0 +1,67 @@
+use crate::exit::Exit;
+use crate::remote::Remote;
+use crate::show;
+use anyhow::{Context, Result};
+use api::{Edges, Status};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+/// Save ended jobs as tar files, each with its instance and its answer, for `restore`
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each job's id, the start of it, or its name
+    #[arg(value_name = "JOB", required_unless_present = "all")]
+    jobs: Vec<String>,
+
+    /// Every job that has ended
+    #[arg(long, conflicts_with = "jobs")]
+    all: bool,
+
+    /// Each is written here as ID.tar
+    #[arg(short, long, value_name = "DIR")]
+    output: PathBuf,
+
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    std::fs::create_dir_all(&args.output).with_context(|| args.output.display().to_string())?;
+    args.remote.session(async |session| {
+        let listed = if args.all { session.client.jobs().await?.jobs } else { Vec::new() };
+        let mut exit = Exit::Done;
+        for wanted in args.jobs.iter().chain(listed.iter().map(|entry| &entry.job)) {
+            let export = async {
+                let job = session.find(wanted).await?;
+                let answer = session.read(&job, Edges::Never).await?;
+                if args.all && (!answer.status.has_ended() || answer.status == Status::Forgotten) {
+                    return Ok(());
+                }
+                anyhow::ensure!(crate::seen::is_job_id(&job), "the peer gave a bad id");
+                let path = args.output.join(format!("{job}.tar"));
+                save(&args.output, &path, &session.client.export(&job).await?)
+                    .with_context(|| path.display().to_string())?;
+                anyhow::Ok(match args.remote.json {
+                    true => show::json(
+                        &serde_json::json!({"job": job, "name": answer.name, "file": path.to_string_lossy()}),
+                    ),
+                    false => show::line(format!("{}: {}, {}", path.display(), answer.name, answer.status)),
+                }?)
+            };
+            if let Err(error) = export.await {
+                eprintln!("error: {wanted}: {error:#}");
+                exit = exit.worst(Exit::of(&error));
+            }
+        }
+        Ok(exit)
+    })
+}
+
+/// Whole and synced, since the job may be forgotten next.
+fn save(directory: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::new_in(directory)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    std::fs::File::open(directory)?.sync_all()
+}

@@ -1,0 +1,67 @@
+use crate::exit::Exit;
+use crate::remote::{Remote, Session, reading};
+use crate::show;
+use anyhow::{Context, Result};
+use api::{Answer, Edges, JobEntry, RestoreParameters};
+use std::path::{Path, PathBuf};
+
+/// Bring exported jobs back, under new ids
+///
+/// This fleet's own exports end as they did. Another's, or those from before `init --rekey`, keep their trees and are
+/// proved again. A job that the fleet still has, or has restored already, is left as it is.
+#[derive(clap::Args)]
+pub struct Args {
+    /// From `gridwise export`
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+
+    /// Take another fleet's word for a proof. The answer then names you as vouching for it
+    #[arg(long)]
+    trust: bool,
+
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    args.remote.session(async |session| {
+        let (held, mut answers, mut exit) = (session.client.jobs().await?.jobs, Vec::new(), Exit::Done);
+        for path in &args.files {
+            match restore(session, path, &held, args.trust).await {
+                Ok(answer) if args.remote.json => show::json(&answer)?,
+                Ok(answer) => answers.push(answer),
+                Err(error) => {
+                    eprintln!("error: {}: {error:#}", path.display());
+                    exit = exit.worst(Exit::of(&error));
+                }
+            }
+        }
+        if !answers.is_empty() {
+            show::jobs(&answers)?;
+        }
+        Ok(exit)
+    })
+}
+
+fn exported_job(export: &[u8]) -> Option<String> {
+    let mut archive = tar::Archive::new(export);
+    let mut entries = archive.entries().ok()?.raw(true).map_while(Result::ok);
+    let answer = entries.find(|entry| *entry.path_bytes() == *b"answer.json")?;
+    serde_json::from_reader(answer).ok().map(|answer: Answer| answer.job)
+}
+
+async fn restore(session: &Session, path: &Path, held: &[JobEntry], trust: bool) -> Result<Answer> {
+    let export = std::fs::read(path)?;
+    let job = exported_job(&export).context("not an export")?;
+    let is_it = |entry: &&JobEntry| entry.job == job || entry.restores.as_ref() == Some(&job);
+    // An admin who vouches for a job that is being proved again wants the shortcut.
+    for entry in held.iter().filter(is_it) {
+        let answer = session.client.status(&entry.job, &reading(&entry.job, Edges::Always)).await?;
+        if answer.status != api::Status::Forgotten
+            && (answer.status.is_proved() || !trust || entry.job == job)
+        {
+            return Ok(answer);
+        }
+    }
+    Ok(session.client.restore(&RestoreParameters { ticket: None, trust: Some(trust) }, export.into()).await?)
+}

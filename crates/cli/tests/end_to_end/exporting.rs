@@ -1,0 +1,139 @@
+//! Exports, and the order of `status`.
+
+use crate::harness::{ENDLESS, Fleet};
+use crate::solve::PATH_OF_THREE;
+use serde_json::Value;
+use std::fs;
+
+/// A fleet with one proved job and one cancelled, both in `saved/`.
+fn exported() -> (Fleet, [Value; 2]) {
+    let fleet = Fleet::of("ab");
+    let [proved, stopped, running] = [PATH_OF_THREE, ENDLESS, ENDLESS].map(|file| fleet.submit(file));
+    let proved = fleet.ask(&format!("result {proved} --wait")).exits(0).answer();
+    fleet.await_job(&stopped, "some nodes", |answer| answer["nodes"].as_u64() > Some(10));
+    let stopped = fleet.ask(&format!("cancel {stopped}")).exits(0).answer();
+    fleet.ask(&format!("export {running} -o saved")).complains(4, "still running");
+    assert_eq!(fleet.ask("export --all -o saved").exits(0).answers().len(), 2);
+    fleet.ask(&format!("cancel {running}")).exits(0);
+    (fleet, [proved, stopped])
+}
+
+fn id(answer: &Value) -> &str {
+    answer["job"].as_str().unwrap()
+}
+
+#[track_caller]
+fn assert_same(one: &Value, other: &Value) {
+    for key in ["name", "owner", "status", "cost", "lower_bound", "edges", "nodes", "seconds"] {
+        assert_eq!(one[key], other[key], "{key}");
+    }
+}
+
+#[test]
+fn a_forgotten_job_comes_back_as_it_was_and_only_once() {
+    let (mut fleet, jobs) = exported();
+    let restore = |fleet: &Fleet, job| fleet.ask(&format!("restore saved/{}.tar", id(job))).exits(0).answer();
+    let restored = jobs.each_ref().map(|job| {
+        assert_eq!(restore(&fleet, job)["job"], job["job"]);
+        fleet.ask(&format!("forget {}", id(job))).exits(0);
+        let restored = restore(&fleet, job);
+        assert_same(&restored, job);
+        assert!(restored["restored"]["job"] == job["job"] && restored["restored"]["vouched_by"].is_null());
+        assert_eq!(restore(&fleet, job)["job"], restored["job"]);
+        restored
+    });
+    fleet.kill_all();
+    fleet.start_all();
+    for job in &restored {
+        assert_same(&fleet.ask_at(&fleet.api(1), &format!("result {}", id(job))).exits(0).answer(), job);
+    }
+    let resumed = fleet.ask(&format!("resume {}", id(&restored[1]))).exits(0).answer();
+    fleet.await_job(id(&resumed), "it is searched", |answer| answer["nodes"].as_u64() > Some(10));
+}
+
+#[test]
+fn rounded_infeasible_and_certified_jobs_come_back_too() {
+    let fleet = Fleet::of("ab");
+    let apart =
+        "SECTION Graph\nNodes 3\nEdges 1\nE 1 2 1\nEND\nSECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\nEOF\n";
+    for (file, flags, status) in [
+        (PATH_OF_THREE, "--round 0", "optimal_rounded"),
+        (apart, "", "infeasible"),
+        (PATH_OF_THREE, "--certify", "optimal"),
+    ] {
+        fleet.desk.write("job.stp", file);
+        let job = fleet.ask(&format!("submit job.stp --wait {flags}")).exits(0).answer();
+        assert_eq!(job["status"], status);
+        fleet.ask(&format!("export {} -o saved", id(&job))).exits(0);
+        fleet.ask(&format!("forget {}", id(&job))).exits(0);
+        let restored = fleet.ask(&format!("restore saved/{}.tar", id(&job))).exits(0).answer();
+        assert_same(
+            &fleet.ask_at(&fleet.api(1), &format!("result {}", id(&restored))).exits(0).answer(),
+            &job,
+        );
+        if flags == "--certify" {
+            fleet.desk.write(
+                "answer.json",
+                fleet.ask(&format!("result {} --certificate proof", id(&restored))).exits(0).stdout,
+            );
+            fleet.desk.run("check job.stp answer.json --certificate proof").exits(0);
+        }
+    }
+}
+
+#[test]
+fn another_fleet_proves_an_export_again_unless_an_admin_vouches_for_it() {
+    let (old, [proved, stopped]) = exported();
+    let restore = |fleet: &Fleet, job, flag| {
+        let file = old.desk.path(format!("saved/{}.tar", id(job)));
+        fleet.ask(&format!("restore {} {flag}", file.display())).exits(0).answer()
+    };
+    let careful = Fleet::of("ab");
+    let again = restore(&careful, &proved, "");
+    assert_eq!(again["edges"], proved["edges"]);
+    let again = careful.ask(&format!("result {} --wait", id(&again))).exits(0).answer();
+    assert!(again["ended_by"].is_string() && again["cost"] == proved["cost"], "{again}");
+    assert_eq!(restore(&careful, &stopped, "")["lower_bound"], 0);
+
+    let vouched = restore(&Fleet::of("a"), &proved, "--trust");
+    assert_same(&vouched, &proved);
+    assert_eq!(vouched["restored"]["vouched_by"], "shared");
+}
+
+#[test]
+fn a_doctored_or_damaged_export_proves_nothing() {
+    let (fleet, [_, stopped]) = exported();
+    let export = fs::read(fleet.desk.path(format!("saved/{}.tar", id(&stopped)))).unwrap();
+    let with = |from: &str, to: &str| {
+        let place = export.windows(from.len()).rposition(|window| window == from.as_bytes()).unwrap();
+        [&export[..place], to.as_bytes(), &export[place + to.len()..]].concat()
+    };
+    let restore =
+        |query, export: &[u8]| crate::http::insist(&fleet, 0, &format!("POST /v1/restore{query}"), export);
+    let (status, answer) = restore("", &with(r#""cancelled""#, r#""optimal"  "#));
+    assert!(status == 200 && answer.contains(r#""status":"running""#), "{answer}");
+    assert_eq!(restore("?trust=true", &with(r#""cancelled""#, r#""forgotten""#)).0, 400);
+    let cost = format!(r#""best":{{"cost":{}"#, stopped["cost"]);
+    assert_eq!(
+        restore("?trust=true", &with(&cost, &cost.replace(|digit: char| digit.is_ascii_digit(), "1"))).0,
+        400
+    );
+    for length in [0, 100, 600, 1600] {
+        assert_eq!(restore("", &export[..length]).0, 400, "{length}");
+    }
+}
+
+#[test]
+fn status_lists_running_jobs_first_and_then_the_newest_even_from_an_empty_disk() {
+    let mut fleet = Fleet::of("ab");
+    let files = [PATH_OF_THREE, ENDLESS, PATH_OF_THREE, ENDLESS, PATH_OF_THREE, PATH_OF_THREE];
+    let jobs = files.map(|file| fleet.submit(file));
+    for job in [0, 2, 4, 5] {
+        fleet.ask(&format!("result {} --wait", jobs[job])).exits(0);
+    }
+    fleet.wipe(0);
+    fleet.start(0);
+    crate::harness::eventually("it has caught up", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    let listed = fleet.ask_at(&fleet.api(0), "status").exits(0).answers();
+    assert_eq!(listed.iter().map(id).collect::<Vec<_>>(), [3, 1, 5, 4, 2, 0].map(|job| &jobs[job]));
+}

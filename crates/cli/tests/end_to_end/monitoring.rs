@@ -1,0 +1,65 @@
+//! Logs, metrics and targets. `scripts/check-alerts` runs Prometheus itself against them.
+
+use crate::harness::{ENDLESS, Fleet, eventually};
+use serde_json::{Value, json};
+
+fn shows(fleet: &Fleet, line: &str) {
+    eventually(line, || fleet.http(0, "GET /metrics", b"").1.contains(line));
+}
+
+#[test]
+fn joins_deaths_and_the_keepers_margin_are_logged_and_counted() {
+    let mut fleet = Fleet::of("abc");
+    fleet.submit(ENDLESS);
+    let logs = |fleet: &Fleet, what: &str, peer| {
+        let is_it = |line: &str| line.contains(what) && line.contains(&fleet.address(peer));
+        eventually(what, || fleet.desk.read("log-0").lines().any(is_it));
+    };
+    logs(&fleet, "peer joined", 2);
+    logs(&fleet, "keepers changed", 2);
+    shows(&fleet, "gridwise_keepers_margin 1\n");
+    fleet.kill(2);
+    logs(&fleet, "peer died", 2);
+    shows(&fleet, "gridwise_dead_peers{site=\"c\"} 1\n");
+    shows(&fleet, "gridwise_keepers_margin 0\n");
+    let targets: Value = serde_json::from_str(&fleet.http(0, "GET /v1/targets", b"").1).unwrap();
+    assert_eq!(targets[2], json!({"targets": [fleet.api(2)], "labels": {"home": "c"}}));
+    fleet.kill(1);
+    shows(&fleet, "gridwise_keepers_margin -1\n");
+    eventually("it warns", || fleet.desk.read("log-0").contains("too few keepers"));
+    fleet.start(2);
+    logs(&fleet, "peer restarted", 2);
+    assert!(
+        !fleet
+            .desk
+            .read("log-0")
+            .lines()
+            .any(|line| line.contains("died") && line.contains(&fleet.address(0)))
+    );
+}
+
+#[test]
+fn every_metric_is_documented_and_every_alert_has_its_metrics() {
+    let fleet = Fleet::of("ab");
+    let (status, answer) =
+        crate::http::insist(&fleet, 0, "POST /v1/jobs?name=a%22%7D%5C", ENDLESS.as_bytes());
+    assert_eq!(status, 200, "{answer}");
+    shows(&fleet, r#",name="a\"}\\",owner="shared"}"#);
+    shows(&fleet, "gridwise_job_gap{");
+    fleet.http(0, "GET /anything", b"");
+    shows(&fleet, "gridwise_http_requests_total{method=\"GET\",route=\"other\",status=\"404\"} 1\n");
+
+    let metrics = fleet.http(0, "GET /metrics", b"").1;
+    let names = metrics.lines().filter_map(|line| line.strip_prefix("# TYPE gridwise_")?.split_once(' '));
+    let names: Vec<_> = names
+        .map(|(name, kind)| format!("{name}{}", if kind == "counter" { "_total" } else { "" }))
+        .collect();
+    let documented = include_str!("../../../../docs/monitoring.md");
+    names
+        .iter()
+        .for_each(|name| assert!(documented.contains(&format!("`{name}`")), "{name} is not documented"));
+    for rest in include_str!("../../../../deploy/prometheus/alerts.yml").split("gridwise_").skip(1) {
+        let name = rest.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_').next().unwrap();
+        assert!(names.iter().any(|known| known == name), "no peer serves {name}");
+    }
+}
