@@ -89,8 +89,8 @@ fn no_depths_prune_an_optimum() {
     for seed in 0..2000 {
         let random = &mut Random::seed_from_u64(seed);
         let graph = tiny_graph(random, 12);
-        let (truth, sinks) = (optimum(&graph), graph.terminal_count() - 1);
         let root = graph.terminals().choose(random).filter(|_| seed % 16 != 0).unwrap_or(0);
+        let (truth, sinks) = (optimum(&graph), graph.terminal_count() - usize::from(graph.is_terminal(root)));
         let mut depths = vec![0; sinks * graph.vertex_count()];
         for _ in 0..random.random_range(0..120) {
             let (mut deeper, column) = (depths.clone(), random.random_range(0..sinks));
@@ -172,6 +172,29 @@ fn no_regions_show_more_than_the_optimum() {
         exact += usize::from(is_exact(&graph, optimum(&graph), method));
     }
     assert!(exact > 2000, "{exact}");
+}
+
+/// A cheap outside leaves the region to decide, and a case of few blocks closes many cycles with its forests.
+#[test]
+fn no_cycle_counts_for_more_than_it_costs() {
+    let mut exact = 0;
+    for seed in 0..3000 {
+        let random = &mut Random::seed_from_u64(seed);
+        let width = random.random_range(3..6);
+        let mut inside: Vec<Ends> = (0..width).map(|place| [place, width + place % 2]).collect();
+        inside.extend(
+            (0..width).map(|_| [random.random_range(0..width), random.random_range(width..width + 3)]),
+        );
+        inside.sort_unstable();
+        inside.dedup();
+        let mut edges: Vec<_> = inside.iter().map(|&edge| (edge, random.random_range(1..12))).collect();
+        edges.extend((0..width).map(|place| ([place, 8 + place % 2], if random.random() { 1 } else { 50 })));
+        let graph = Graph::simplified(10, edges.into_iter(), (0..=width).chain([8]));
+        let regions = vec![region(&graph, inside, random.random_range(1..12), false, random)];
+        let method = Method::Tables { regions, order: shuffled(&graph, random) };
+        exact += usize::from(is_exact(&graph, optimum(&graph), method));
+    }
+    assert!(exact > 300, "{exact}");
 }
 
 /// The cheapest edges for each way of joining the boundary and the terminals, whether or not a tree could use them.

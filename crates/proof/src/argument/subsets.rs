@@ -33,6 +33,7 @@ const NO_CEILING: Ceiling = Ceiling { cost: MAX_COST, anchors: 0 };
 
 struct Set {
     sinks: Sinks,
+    /// Cheapest first, once they have been spread.
     labels: Vec<Label>,
     ceiling: Ceiling,
 }
@@ -160,7 +161,7 @@ impl Program<'_> {
         while let Some((cost, start)) = shore.pop().filter(|_| dry != 0) {
             ceiling = Ceiling { cost, anchors: 1 << dry.trailing_zeros() };
             flood.push(start);
-            while let Some(vertex) = flood.pop() {
+            while let Some(vertex) = flood.pop().filter(|_| dry != 0) {
                 dry &= !self.bits[vertex as usize];
                 for &(next, _) in self.graph.links(vertex) {
                     *work += 5;
@@ -199,10 +200,13 @@ impl Program<'_> {
             for index in ones(ones(set.sinks).fold(met, |left, sink| left & !self.holders[block][sink])) {
                 let other = &self.done[64 * block + index];
                 let (sinks, ceiling) = (set.sinks | other.sinks, set.joint_ceiling(other));
-                let sums = other.labels.iter().map(|&(cost, at)| (cost + self.costs[at as usize], at));
+                let limit = self.target.min(ceiling.cost + 1);
+                let cheap = other.labels.partition_point(|label| label.0 + set.labels[0].0 < limit);
+                let sums =
+                    other.labels[..cheap].iter().map(|&(cost, at)| (cost + self.costs[at as usize], at));
                 labels.clear();
-                labels.extend(sums.filter(|label| label.0 <= ceiling.cost && label.0 < self.target));
-                meter.spend(100 + 2 * other.labels.len() + 30 * labels.len())?;
+                labels.extend(sums.filter(|label| label.0 < limit));
+                meter.spend(100 + 2 * cheap + 30 * labels.len())?;
                 if !labels.is_empty() {
                     self.rest.leave_out(sinks);
                     labels.retain(|&(cost, vertex)| cost + self.rest.through(vertex) < self.target);
