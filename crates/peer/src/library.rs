@@ -4,6 +4,7 @@
 use crate::loader::{JobSettings, Loaded};
 use crate::lock;
 use crate::memory::{MIB, Memory, Room};
+use crate::proofs::gap_file;
 use api::{ErrorKind, Upload};
 use protocol::Digest;
 use search::{Failure, Instance};
@@ -83,8 +84,13 @@ impl Library {
 
 impl protocol::Loader for Library {
     fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
-        match self.open(file, &JobSettings::decode(settings)?) {
-            Ok(loaded) => Ok(Some(loaded.instance())),
+        let settings = JobSettings::decode(settings)?;
+        let (gaps, original) = settings.gaps_of.as_ref().and_then(|_| gap_file::split(file)).unzip();
+        match self.open(original.unwrap_or(file), &settings) {
+            Ok(loaded) => Ok(Some(match gaps {
+                Some(gaps) => gaps.in_place_of(loaded.instance()),
+                None => loaded.instance(),
+            })),
             Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
             Err(error) => Err(Failure(error.message)),
         }

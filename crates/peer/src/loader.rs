@@ -223,6 +223,9 @@ pub struct JobSettings {
     pub submitted: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<api::Origin>,
+    /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::proofs::gap_file`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gaps_of: Option<String>,
 }
 
 impl JobSettings {

@@ -1,8 +1,7 @@
 //! What a certificate says. The order of fields and variants is the wire format.
 
 use crate::allowance::items;
-use crate::search::Problem;
-use crate::{Cost, Vertex, series};
+use crate::{Cost, Receipts, Vertex, series};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -360,9 +359,9 @@ pub enum Method {
         regions: Vec<Region>,
         order: Vec<Vertex>,
     },
-    /// The checker has passed steps that show this bound on this graph, and they were not kept. No bytes say this.
+    /// The checker has passed steps or moves that were not kept. No bytes say this.
     #[serde(skip)]
-    Checked(Arc<Problem>, Cost),
+    Checked(Receipts),
 }
 
 /// The next steps on one piece.

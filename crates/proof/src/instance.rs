@@ -3,7 +3,7 @@
 use crate::format::Ends;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
-use crate::{Checked, Cost, MAX_COST, Vertex};
+use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 use std::collections::BTreeSet;
 
 const MAX_VERTICES: usize = 5_000_000;
@@ -97,6 +97,13 @@ impl Instance {
         }
         ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
         Ok(total)
+    }
+
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(
+            self.edges.iter().copied(),
+            BTreeSet::from_iter(self.terminals.iter().copied()).into_iter(),
+        )
     }
 
     pub fn is_feasible(&self) -> bool {

@@ -13,6 +13,7 @@ pub mod frame;
 mod instance;
 mod leaves;
 mod outline;
+mod receipts;
 pub mod reduce;
 mod rejection;
 pub mod search;
@@ -22,6 +23,7 @@ mod sets;
 pub use check::{Proved, check};
 pub use instance::Instance;
 pub use outline::{Outline, Summary};
+pub use receipts::{Fingerprint, PieceReceipt, Receipts};
 pub use rejection::{Checked, Rejection};
 
 /// The file's vertex `n` is vertex `n - 1`, until a step numbers the vertices afresh.

@@ -339,7 +339,11 @@ fn inner_steps_are_checked_as_outer_ones_are() {
     assert!(is_exact(&path(2), 4, halves(2, [2, 2])));
     assert!(!is_exact(&path(2), 4, halves(2, [3, 2])) && !is_exact(&path(2), 4, halves(1, [2, 2])));
 
-    let checked = |cost| Method::Checked(Piece::first(path(cost)).problem().into(), 2 * cost);
+    let checked = |cost| {
+        let mut piece = Piece::first(path(cost));
+        _ = piece.apply(close(2 * cost));
+        Method::Checked(gridwise_proof::Receipts { roots: Vec::new(), pieces: vec![piece.receipt()] })
+    };
     assert!(is_exact(&path(2), 4, checked(2)) && !is_exact(&path(2), 4, checked(3)));
     assert!(postcard::to_stdvec(&checked(2)).is_err());
     assert!((4..128).all(|variant| postcard::from_bytes::<Method>(&[variant, 0, 0, 0, 0, 0]).is_err()));

@@ -64,9 +64,8 @@ fn drop_empty_fields(value: &mut Value) {
 }
 
 fn samples() -> [String; 2] {
-    let mut trie =
-        Trie::parent(300, Decision::new(200, true), Trie::Finished { nodes: 1000 }, Trie::bounded(500));
-    trie.merge(&Trie::at(&[Decision::new(7, false)], Trie::Finished { nodes: 1 }));
+    let mut trie = Trie::parent(300, Decision::new(200, true), Trie::finished(1000), Trie::bounded(500));
+    trie.merge(&Trie::at(&[Decision::new(7, false)], Trie::finished(1)));
     let resumed = JobOptions::default().next_in_line(Digest::of(b"job")).unwrap().id();
     [format!("a trie: {:?}", trie.to_bytes()), format!("a resumed job's id: {resumed}")]
 }

@@ -46,12 +46,14 @@ impl Archive {
         }))
     }
 
-    /// After an error nothing more is kept, and the search goes on without.
-    pub fn keep(&self, part: usize, fragment: &Fragment) {
+    /// After an error nothing more is kept, and the search goes on without. Returns whether it was kept as news.
+    pub fn keep(&self, part: usize, fragment: &Fragment) -> bool {
         let mut shelves = self.shelves();
+        let before = shelves.written;
         if shelves.trouble.is_none() {
             shelves.trouble = shelves.keep(part, fragment).err();
         }
+        shelves.written > before
     }
 
     pub fn covered(&self, part: usize) -> Trie {

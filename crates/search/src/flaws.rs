@@ -7,6 +7,8 @@
 pub enum Flaw {
     /// Rule 1: tries merge by position, whatever variables they branched on.
     BareBits,
+    /// Rule 1: a node collapses once one of its children is finished.
+    HalfFinishes,
     /// Rule 2: finished codes are merged without the solution that they rest on.
     CodesOutliveBound,
     /// Rule 2: codes that were finished within a gap are stored as if they were exact.
@@ -19,6 +21,8 @@ pub enum Flaw {
     LiftClaimsItsAim,
     /// Rule 3: each run breaks ties in an order of its own.
     PrivateTieBreaks,
+    /// Rule 3: a peer searches another graph than the one that presolve left.
+    DamagedPlan,
     /// Rule 4: a decision of one task leaks into the next.
     LeakyCursor,
     /// Rule 5: a subtree that was given away counts as finished.
@@ -46,7 +50,16 @@ pub enum Flaw {
 }
 
 #[cfg(feature = "flaws")]
-thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = const { std::cell::Cell::new(None) });
+thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = std::cell::Cell::new(of_process()));
+
+/// Tests of whole processes name one of these in `GRIDWISE_TEST_FLAW`.
+#[cfg(feature = "flaws")]
+fn of_process() -> Option<Flaw> {
+    let name = std::env::var("GRIDWISE_TEST_FLAW").ok()?;
+    [Flaw::HalfFinishes, Flaw::DamagedPlan, Flaw::GiftsFinish]
+        .into_iter()
+        .find(|flaw| format!("{flaw:?}") == name)
+}
 
 /// Applies to the calling thread only.
 #[cfg(feature = "flaws")]

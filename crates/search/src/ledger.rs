@@ -1,7 +1,8 @@
 //! The truth about one part: its best solution, and what is finished given that solution.
 
 use crate::flaws::{Flaw, is_planted};
-use crate::{Cost, Failure, Instance, Plan, Problem, Solution, Tolerance, Trie};
+use crate::{Code, Cost, Failure, Instance, Plan, Problem, Solution, Tolerance, Trie};
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// The fields are private so that rule 2 holds by construction: a finished code never outlives its bound.
@@ -13,6 +14,8 @@ pub struct Ledger {
     tolerance: Tolerance,
     /// With a tolerance: what was stored by earlier searches. It may be exact, which `trie` would not remember.
     restored: Trie,
+    /// The last node that was called finished without a receipt, until it is taken.
+    refused: Option<Code>,
 }
 
 /// The codes were finished against a better solution than this ledger holds.
@@ -21,8 +24,8 @@ pub struct NeedsSolution;
 
 impl Ledger {
     pub fn new(problem: Arc<dyn Problem>) -> Self {
-        let (trie, tolerance, restored) = Default::default();
-        Self { best: Arc::new(problem.first_solution()), problem, trie, tolerance, restored }
+        let (trie, tolerance, restored, refused) = Default::default();
+        Self { best: Arc::new(problem.first_solution()), problem, trie, tolerance, restored, refused }
     }
 
     /// One for each part, for a search that may stop within a gap. See [`Tolerance::of_parts`].
@@ -59,7 +62,9 @@ impl Ledger {
 
     /// Whether the best solution is known to be optimal.
     pub fn is_proved(&self) -> bool {
-        self.trie.is_finished() && (self.is_exact() || is_planted(Flaw::GapProves))
+        let is_vouched =
+            self.problem.root().is_none_or(|root| self.trie.receipt().bound_at(root) >= self.cutoff());
+        self.trie.is_finished() && is_vouched && (self.is_exact() || is_planted(Flaw::GapProves))
     }
 
     pub fn lower_bound(&self) -> Cost {
@@ -103,7 +108,29 @@ impl Ledger {
         if cutoff < self.cutoff() && !is_planted(Flaw::CodesOutliveBound) {
             return Err(NeedsSolution);
         }
-        Ok(self.trie.merge(trie))
+        // Within a gap, stored bounds finish nodes too. They have no receipts, and so never give a proof.
+        let Some(root) = self.problem.root().filter(|_| self.tolerance.is_none()) else {
+            return Ok(self.trie.merge(trie));
+        };
+        // Before, so that a false claim displaces no work. And after, since the merge is not trusted either.
+        let (mut trie, cutoff) = (Cow::Borrowed(trie), self.best.cost);
+        for code in trie.unvouched(&trie, root, cutoff) {
+            trie.to_mut().reopen(self.refused.insert(code));
+        }
+        if !self.trie.merge(&trie) {
+            return Ok(false);
+        }
+        for code in self.trie.unvouched(&trie, root, cutoff) {
+            self.trie.reopen(self.refused.insert(code));
+        }
+        Ok(true)
+    }
+
+    /// A node that a merge has left open for want of a receipt, and the words for that. It shows a bug, or damage.
+    pub fn take_refusal(&mut self) -> Option<(Code, Failure)> {
+        let code = self.refused.take()?;
+        let failure = Failure(format!("node {code:?} was called finished without the checker's receipt"));
+        Some((code, failure))
     }
 }
 
@@ -141,11 +168,16 @@ pub fn assemble<'a>(
     let bytes = plan.assemble(&parts);
     let promised = ledgers.iter().fold(plan.fixed_cost(), |sum, ledger| sum.saturating_add(ledger.best.cost));
     let proved = ledgers.iter().all(|ledger| ledger.is_proved());
+    let solution = match instance.cost_of(&bytes) {
+        Some(cost) if cost == promised || (cost < promised && !proved) => Solution { cost, bytes },
+        cost => {
+            return Err(Failure(format!(
+                "the parts add up to {promised}, but their solution costs {cost:?}"
+            )));
+        }
+    };
     if proved {
-        plan.confirm(&ledgers.iter().map(|ledger| ledger.best.cost).collect::<Vec<_>>(), promised)?;
+        plan.confirm(&ledgers.iter().map(|ledger| ledger.trie.receipt()).collect::<Vec<_>>(), &solution)?;
     }
-    match instance.cost_of(&bytes) {
-        Some(cost) if cost == promised || (cost < promised && !proved) => Ok(Solution { cost, bytes }),
-        cost => Err(Failure(format!("the parts add up to {promised}, but their solution costs {cost:?}"))),
-    }
+    Ok(solution)
 }

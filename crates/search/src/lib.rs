@@ -8,6 +8,7 @@ mod code;
 pub mod estimate;
 mod excerpt;
 pub mod flaws;
+mod gaps;
 mod ledger;
 pub mod local;
 mod mix;
@@ -18,16 +19,19 @@ pub mod synthetic;
 mod tolerance;
 mod trie;
 mod trie_codec;
+mod vetting;
 mod walk;
 
 pub use archive::{Archive, ArchiveError, Fragment};
 pub use code::{Code, Decision, MAX_DEPTH};
+pub use gaps::Gaps;
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
 pub use presolver::{Presolved, Presolver, Seat, Slice};
 pub use problem::{
     Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Problem, Solution, Unheeded, Unrounded,
 };
+pub use receipt::{Place, Receipt};
 pub use tolerance::Tolerance;
 pub use trie::{Split, Trie};
 pub use walk::{Step, Walk};

@@ -3,7 +3,7 @@
 //! An [`Instance`] is presolved into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
-use crate::{Decision, Fragment, Presolved, Presolver, presolver};
+use crate::{Decision, Fragment, Place, Presolved, Presolver, Receipt, presolver};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -115,8 +115,8 @@ pub trait Plan: Send + Sync {
     /// Makes a whole solution from one solution for each part. It costs no more than they and the fixed cost.
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8>;
 
-    /// The last check before `cost` is called optimal, given the optimum of each part.
-    fn confirm(&self, _optima: &[Cost], _cost: Cost) -> Result<(), Failure> {
+    /// The last check before a whole solution is called optimal, given the receipt for each part's root.
+    fn confirm(&self, _roots: &[Receipt], _solution: &Solution) -> Result<(), Failure> {
         Ok(())
     }
 
@@ -146,6 +146,11 @@ pub trait Problem: Send + Sync {
     /// A bound on the optimum that is known before any search. It is shown, and finishes nothing.
     fn first_bound(&self) -> Cost {
         0
+    }
+
+    /// If it has one, its cursors give [receipts](Cursor::receipt), and its ledgers take no finished node without.
+    fn root(&self) -> Option<Place> {
+        None
     }
 
     /// One thread's working state. It is reused from task to task.
@@ -182,6 +187,11 @@ pub trait Cursor: Send {
 
     /// Moves to the parent. It never goes above the node of the last `jump`.
     fn ascend(&mut self);
+
+    /// What a checker has shown of the node that was just expanded.
+    fn receipt(&self) -> Option<Receipt> {
+        None
+    }
 
     /// The proof of the nodes closed since the last fragment, if a certificate is wanted and there is enough
     /// of it. A `jump` drops what has not been taken.

@@ -34,6 +34,10 @@ impl Tolerance {
         shares.unwrap_or_else(|| vec![Self::default(); weights.len()])
     }
 
+    pub(crate) fn is_none(self) -> bool {
+        self.gap_ppm == 0
+    }
+
     /// It never rises as `best` falls, so what was finished stays finished.
     pub fn cutoff(self, best: Cost) -> Cost {
         let slack = (i128::from(best) + self.base).max(0) * i128::from(self.gap_ppm).min(MILLION) / MILLION;

@@ -4,13 +4,14 @@
 //! nodes explored. Tries merge in any order, any number of times.
 
 use crate::flaws::{Flaw, is_planted};
-use crate::{Code, Cost, Decision};
+use crate::{Code, Cost, Decision, Receipt};
 use std::cmp::Reverse;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Trie {
     /// `nodes` is the size of the subtree that proved it. It is a statistic, and steers [`Trie::split`].
-    Finished { nodes: u64 },
+    /// The `receipt` is blank unless the search is checked.
+    Finished { nodes: u64, receipt: Receipt },
     /// Nothing wanted below here costs less than `bound`, or than the bound of any ancestor.
     /// There are several `splits` only where two runs branched differently. The one to follow comes first.
     Open { bound: Cost, splits: Vec<Split> },
@@ -51,6 +52,7 @@ impl Split {
 
     fn is_finished(&self) -> bool {
         self.children.iter().all(Trie::is_finished)
+            || is_planted(Flaw::HalfFinishes) && self.children[1].is_finished()
     }
 }
 
@@ -64,6 +66,11 @@ impl Trie {
     /// An open node of which only a bound is known.
     pub fn bounded(bound: Cost) -> Self {
         Self::Open { bound, splits: Vec::new() }
+    }
+
+    /// A finished node without a receipt.
+    pub fn finished(nodes: u64) -> Self {
+        Self::Finished { nodes, receipt: Receipt::default() }
     }
 
     /// An open node of which nothing is known.
@@ -88,6 +95,14 @@ impl Trie {
 
     pub fn is_finished(&self) -> bool {
         matches!(self, Self::Finished { .. })
+    }
+
+    /// Blank unless it is finished.
+    pub fn receipt(&self) -> Receipt {
+        match self {
+            Self::Finished { receipt, .. } => *receipt,
+            Self::Open { .. } => Receipt::default(),
+        }
     }
 
     /// Whether it says nothing at all.
@@ -133,7 +148,8 @@ impl Trie {
     pub(crate) fn settle(&mut self) {
         let Self::Open { splits, .. } = self else { return };
         if let Some(split) = splits.iter().find(|split| split.is_finished()) {
-            *self = Self::Finished { nodes: split.nodes() };
+            let receipt = split.children[0].receipt().join(split.children[1].receipt());
+            *self = Self::Finished { nodes: split.nodes(), receipt };
         } else if splits.len() > 1 {
             splits.sort_by_cached_key(|split| (Reverse(split.rank()), split.variable));
         }
@@ -209,7 +225,7 @@ impl Trie {
     /// The nodes expanded so far, not counting repeats.
     pub fn nodes(&self) -> u64 {
         match self {
-            Self::Finished { nodes } => *nodes,
+            Self::Finished { nodes, .. } => *nodes,
             Self::Open { splits, .. } => splits.iter().map(Split::nodes).max().unwrap_or(0),
         }
     }
@@ -248,7 +264,7 @@ impl Trie {
                 let splits = splits.iter().map(|split| split.map(|child| child.closed_at(cutoff)));
                 Self::Open { bound: *bound, splits: splits.collect() }
             }
-            _ => Self::Finished { nodes: self.nodes().max(1) },
+            _ => Self::finished(self.nodes().max(1)),
         };
         closed.settle();
         closed

@@ -2,24 +2,45 @@
 //!
 //! A finished node is `nodes * 2 + 1`. An open node is `splits * 4 + raised * 2`, then the rise of its bound
 //! over its parent's if `raised`, then for each split `least_rank << 32 | variable` and its two children.
+//!
+//! A trie with receipts begins with [`WITH_RECEIPTS`]. Each finished node then goes on with its receipt's bound, as the
+//! bits in which it differs from the last one's, and four bytes of check.
 
-use crate::{Cost, Decision, MAX_DEPTH, Split, Trie};
+use crate::{Cost, Decision, MAX_DEPTH, Receipt, Split, Trie};
+
+/// A bound that is raised by nothing, which no other trie begins with.
+const WITH_RECEIPTS: [u8; 2] = [2, 0];
 
 impl Trie {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.write(0, &mut bytes);
+        let mut last_bound = self.has_receipts().then_some(0);
+        let mut bytes = last_bound.map_or(Vec::new(), |_| WITH_RECEIPTS.into());
+        self.write(0, &mut last_bound, &mut bytes);
         bytes
     }
 
     /// `None` unless the bytes are exactly one trie. Memory grows only with the bytes consumed.
-    pub fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
-        Self::read(&mut bytes, 0, 0).filter(|_| bytes.is_empty())
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let rest = bytes.strip_prefix(&WITH_RECEIPTS);
+        let mut bytes = rest.unwrap_or(bytes);
+        Self::read(&mut bytes, 0, &mut rest.map(|_| 0), 0).filter(|_| bytes.is_empty())
     }
 
-    fn write(&self, inherited: Cost, bytes: &mut Vec<u8>) {
+    fn has_receipts(&self) -> bool {
+        let Self::Open { splits, .. } = self else { return self.receipt() != Receipt::default() };
+        splits.iter().flat_map(|split| &split.children).any(Self::has_receipts)
+    }
+
+    fn write(&self, inherited: Cost, last_bound: &mut Option<Cost>, bytes: &mut Vec<u8>) {
         match self {
-            Self::Finished { nodes } => write_number(nodes.saturating_mul(2) | 1, bytes),
+            Self::Finished { nodes, receipt } => {
+                write_number(nodes.saturating_mul(2) | 1, bytes);
+                if let Some(last) = last_bound {
+                    let (bound, check) = receipt.to_parts();
+                    write_number(std::mem::replace(last, bound) ^ bound, bytes);
+                    bytes.extend(check.to_le_bytes());
+                }
+            }
             Self::Open { bound, splits } => {
                 let rise = bound.saturating_sub(inherited);
                 write_number(splits.len() as u64 * 4 + u64::from(rise > 0) * 2, bytes);
@@ -28,19 +49,22 @@ impl Trie {
                 }
                 for split in splits {
                     write_number(u64::from(split.least_rank) << 32 | u64::from(split.variable), bytes);
-                    split.children.iter().for_each(|child| child.write(inherited + rise, bytes));
+                    split.children.iter().for_each(|child| child.write(inherited + rise, last_bound, bytes));
                 }
             }
         }
     }
 
-    fn read(bytes: &mut &[u8], inherited: Cost, depth: usize) -> Option<Self> {
+    fn read(bytes: &mut &[u8], inherited: Cost, last_bound: &mut Option<Cost>, depth: usize) -> Option<Self> {
         if depth > MAX_DEPTH {
             return None;
         }
         let head = read_number(bytes)?;
         if head & 1 == 1 {
-            return Some(Self::Finished { nodes: head / 2 });
+            let Some(bound) = last_bound else { return Some(Self::finished(head / 2)) };
+            *bound ^= read_number(bytes)?;
+            let check = u32::from_le_bytes(bytes.split_off(..4)?.try_into().ok()?);
+            return Some(Self::Finished { nodes: head / 2, receipt: Receipt::from_parts(*bound, check) });
         }
         let bound = if head & 2 == 0 { inherited } else { inherited.checked_add(read_number(bytes)?)? };
         let mut splits: Vec<Split> = Vec::with_capacity(usize::from(head >= 4));
@@ -50,7 +74,8 @@ impl Trie {
             if variable > Decision::MAX_VARIABLE || splits.iter().any(|split| split.variable == variable) {
                 return None;
             }
-            let children = [Self::read(bytes, bound, depth + 1)?, Self::read(bytes, bound, depth + 1)?];
+            let mut child = || Self::read(bytes, bound, last_bound, depth + 1);
+            let children = [child()?, child()?];
             splits.push(Split { variable, children, least_rank });
         }
         let mut node = Self::Open { bound, splits };

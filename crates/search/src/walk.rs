@@ -1,7 +1,7 @@
 //! The depth-first search of one subtree, a node at a time. Every worker, local or in a fleet, runs this.
 
 use crate::flaws::{Flaw, is_planted};
-use crate::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Solution, Trie};
+use crate::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Receipt, Solution, Trie};
 use std::sync::Arc;
 
 const SPINE_NODES: u64 = 64;
@@ -12,8 +12,8 @@ pub struct Walk {
     frames: Vec<Frame>,
     /// The current node's bound.
     bound: Cost,
-    /// Once the walk is over: the size of the current node's finished subtree.
-    finished: Option<u64>,
+    /// Once the walk is over: the current node's finished subtree.
+    finished: Option<Finished>,
     /// Whether the cursor is at the current node.
     positioned: bool,
     expanded: u64,
@@ -24,6 +24,8 @@ pub struct Walk {
 /// An ancestor of the current node.
 struct Frame {
     bound: Cost,
+    /// For its bound, if the search is checked.
+    receipt: Option<Receipt>,
     other_child: Sibling,
     /// How many nodes the walk had expanded before this one.
     after: u64,
@@ -33,7 +35,26 @@ struct Frame {
 enum Sibling {
     Open,
     GivenAway,
-    Finished { nodes: u64 },
+    Finished(Finished),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Finished {
+    nodes: u64,
+    receipt: Receipt,
+}
+
+impl From<Finished> for Trie {
+    fn from(Finished { nodes, receipt }: Finished) -> Self {
+        Self::Finished { nodes, receipt }
+    }
+}
+
+impl Frame {
+    /// A receipt may show less than the bound, which an ancestor can have passed down.
+    fn reaches(&self, cutoff: Cost) -> bool {
+        self.bound >= cutoff && self.receipt.is_none_or(|receipt| receipt.to_parts().0 >= cutoff)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +107,12 @@ impl Walk {
             }
             Expansion::Split(decision) => {
                 let decision = if after < self.reversed { decision.complement() } else { decision };
-                self.frames.push(Frame { bound: self.bound, other_child: Sibling::Open, after });
+                self.frames.push(Frame {
+                    bound: self.bound,
+                    receipt: cursor.receipt(),
+                    other_child: Sibling::Open,
+                    after,
+                });
                 self.code.push(decision);
                 cursor.descend(decision);
                 Ok(Step::Expanded)
@@ -96,15 +122,19 @@ impl Walk {
     }
 
     fn backtrack(&mut self, cursor: &mut dyn Cursor, cutoff: Cost) -> Step {
-        let mut nodes = 1;
+        let (mut nodes, mut receipt) = (1, cursor.receipt().unwrap_or_default());
         while let (Some(frame), Some(decision)) = (self.frames.last_mut(), self.code.last_mut()) {
             match frame.other_child {
                 Sibling::GivenAway if is_planted(Flaw::GiftsFinish) => {}
                 Sibling::GivenAway => break,
-                Sibling::Finished { nodes: other } => nodes += other + 1,
-                Sibling::Open if frame.bound >= cutoff => nodes += 1,
+                Sibling::Finished(other) => {
+                    (nodes, receipt) = (nodes + other.nodes + 1, receipt.join(other.receipt))
+                }
+                Sibling::Open if frame.reaches(cutoff) => {
+                    (nodes, receipt) = (nodes + 1, frame.receipt.unwrap_or_default())
+                }
                 Sibling::Open => {
-                    frame.other_child = Sibling::Finished { nodes };
+                    frame.other_child = Sibling::Finished(Finished { nodes, receipt });
                     self.bound = frame.bound;
                     *decision = decision.complement();
                     cursor.ascend();
@@ -116,7 +146,7 @@ impl Walk {
             self.code.pop();
             cursor.ascend();
         }
-        self.finished = Some(nodes);
+        self.finished = Some(Finished { nodes, receipt });
         Step::Done
     }
 
@@ -152,13 +182,13 @@ impl Walk {
     /// Everything that this walk has proved, from the problem's root down.
     pub fn progress(&self) -> Trie {
         let mut trie = match self.finished {
-            Some(nodes) => Trie::Finished { nodes },
+            Some(finished) => finished.into(),
             None => Trie::bounded(self.bound),
         };
         for (index, frame) in self.frames.iter().enumerate().rev() {
             let depth = self.base() + index;
             let sibling = match frame.other_child {
-                Sibling::Finished { nodes } => Trie::Finished { nodes },
+                Sibling::Finished(finished) => finished.into(),
                 Sibling::Open | Sibling::GivenAway => Trie::default(),
             };
             trie = if depth < MAX_DEPTH {

@@ -51,7 +51,7 @@ fn a_panic_in_the_solver_is_a_failure() {
 #[test]
 fn a_ledger_refuses_codes_without_their_solution_and_solutions_with_a_false_cost() {
     let mut ledger = Ledger::new(Arc::new(Synthetic::new(3, 0)));
-    assert_eq!(ledger.merge(&Trie::Finished { nodes: 3 }, Synthetic::OPTIMUM), Err(NeedsSolution));
+    assert_eq!(ledger.merge(&Trie::finished(3), Synthetic::OPTIMUM), Err(NeedsSolution));
     let mut forged = (**ledger.best()).clone();
     forged.cost -= 1;
     assert!(!ledger.offer(&Arc::new(forged)));

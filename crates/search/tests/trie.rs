@@ -19,7 +19,7 @@ fn codes() -> impl Strategy<Value = Vec<Code>> {
 fn finished<'a>(codes: impl IntoIterator<Item = &'a Code>) -> Trie {
     let mut trie = Trie::default();
     for code in codes {
-        trie.merge(&Trie::at(code, Trie::Finished { nodes: 1 }));
+        trie.merge(&Trie::at(code, Trie::finished(1)));
     }
     trie
 }
@@ -90,8 +90,8 @@ fn halves_of_different_splits_do_not_collapse() {
 #[test]
 fn a_stale_split_does_not_displace_one_with_more_work() {
     for (worked, stale) in [(0, 1), (1, 0)] {
-        let mut trie = Trie::at(&[Decision::new(worked, true)], Trie::Finished { nodes: 1000 });
-        trie.merge(&Trie::at(&[Decision::new(stale, true)], Trie::Finished { nodes: 3 }));
+        let mut trie = Trie::at(&[Decision::new(worked, true)], Trie::finished(1000));
+        trie.merge(&Trie::at(&[Decision::new(stale, true)], Trie::finished(3)));
         assert_eq!(trie.frontier(&[]), [[Decision::new(worked, false)]]);
     }
 }
@@ -100,9 +100,9 @@ fn a_stale_split_does_not_displace_one_with_more_work() {
 fn an_excerpt_leaves_out_other_paths_but_not_their_rank() {
     let path =
         |variables: &[u32]| variables.iter().map(|&variable| Decision::new(variable, true)).collect::<Code>();
-    let mut paths = Trie::at(&path(&[0, 1]), Trie::Finished { nodes: 20 });
+    let mut paths = Trie::at(&path(&[0, 1]), Trie::finished(20));
     let mut whole = paths.clone();
-    whole.merge(&Trie::at(&path(&[9, 8, 7]), Trie::Finished { nodes: 1000 }));
+    whole.merge(&Trie::at(&path(&[9, 8, 7]), Trie::finished(1000)));
     paths.merge(&Trie::from_bytes(&whole.excerpt(paths.clone(), &[]).to_bytes()).unwrap());
     assert_eq!((paths.wanted(&path(&[0])), paths.wanted(&path(&[9]))), (None, Some(Trie::blank())));
 }

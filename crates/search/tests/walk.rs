@@ -39,7 +39,7 @@ fn longest_chain_of_steals(begin: fn(Vec<Decision>) -> Walk) -> usize {
         ledger.merge(&walk.progress());
         longest = longest.max(steals);
     }
-    assert_eq!(ledger, Trie::Finished { nodes: 2 * TEETH as u64 + 1 });
+    assert_eq!(ledger, Trie::finished(2 * TEETH as u64 + 1));
     longest
 }
 

@@ -75,6 +75,21 @@ impl Setup {
         self
     }
 
+    /// Other instances, whose searches last as long as before. An endless one becomes like the others.
+    #[cfg(test)]
+    pub fn with_subjects(mut self, mut draw: impl FnMut() -> Subject) -> Self {
+        let nodes = |setup: &Self| setup.subjects.iter().map(|subject| subject.nodes).sum::<u64>() as f64;
+        let before = nodes(&self);
+        for (index, errand) in self.errands.iter_mut().enumerate() {
+            errand.endless = false;
+            self.subjects[index] =
+                errand.resumes.map_or_else(&mut draw, |stopped| self.subjects[stopped].clone());
+        }
+        self.physics.node_time =
+            self.physics.node_time.mul_f64(before / nodes(&self)).min(Duration::from_secs(1));
+        self
+    }
+
     pub fn has_large_site(&self) -> bool {
         self.machines.chunk_by(|(one, _), (other, _)| one == other).any(|site| site.len() > 16)
     }

@@ -1,7 +1,7 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
 use crate::disjoint_sets::DisjointSets;
-use crate::evidence::Derivation;
+use crate::evidence::{Derivation, Reading};
 use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale, Tolls};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::{Assurance, Settings, Start, bitmap, plan, reduce};
@@ -26,7 +26,7 @@ pub struct Instance {
     settings: Settings,
     start: Option<Start>,
     /// Kept only for the checker, which reads it for itself.
-    file: Option<Arc<[u8]>>,
+    file: Option<Arc<Reading>>,
     slice: Option<u64>,
 }
 
@@ -36,15 +36,12 @@ pub(crate) struct Source {
     pub settings: Settings,
     pub start: Option<Solution>,
     pub slice: Option<u64>,
-    /// With the decimals that it was rounded to.
-    file: Option<(Arc<[u8]>, Option<u32>)>,
+    file: Option<Arc<Reading>>,
 }
 
 impl Source {
     pub fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
-        let open =
-            |(file, decimals): &(Arc<[u8]>, _)| Derivation::open(file, *decimals, self.settings.assurance);
-        self.file.as_ref().map(open).transpose()
+        self.file.as_ref().map(|file| Derivation::open(file, self.settings.assurance)).transpose()
     }
 }
 
@@ -71,7 +68,8 @@ impl Instance {
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
         let format::File { name, graph, numbering, costs, coordinates } =
             format::parse(bytes, settings.rounding)?;
-        let file = (settings.assurance != Assurance::Plain).then(|| bytes.into());
+        let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
+        let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
         let start = given.and_then(|given| Start::mend(&graph, &numbering, &costs, &given));
         let tolls = Tolls::read(bytes, &graph, &numbering, costs.scale);
         Ok(Self {
@@ -111,7 +109,7 @@ impl Instance {
     /// The memory that a presolve takes even if it is stopped at once, this instance included.
     pub fn bytes_to_start(&self) -> u64 {
         let (vertices, edges) = (self.graph.vertex_count() as u64, self.graph.edges().len() as u64);
-        let to_check = self.file.as_ref().map_or(0, |file| 2 * file.len() as u64 + 80 * edges);
+        let to_check = self.file.as_ref().map_or(0, |file| 2 * file.file_bytes() as u64 + 80 * edges);
         100 * vertices + 280 * edges + to_check
     }
 
@@ -222,7 +220,7 @@ impl Instance {
 
     fn source(&self) -> Source {
         let start = self.start.as_ref().and_then(|start| start.solution.clone());
-        let file = self.file.clone().map(|file| (file, self.rounded_to()));
+        let file = self.file.clone();
         Source { graph: self.graph.clone(), settings: self.settings, start, slice: self.slice, file }
     }
 
@@ -265,7 +263,7 @@ impl search::Instance for Instance {
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
-        Ok(Arc::new(plan::Plan::open(self.graph.clone(), plan, &self.settings)?))
+        Ok(Arc::new(plan::Plan::open(self.graph.clone(), self.file.clone(), plan, &self.settings)?))
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {

@@ -1,12 +1,14 @@
 //! Presolve's output: the edges that it fixed, the parts that are left, and the way back to the instance.
 
 use crate::branch::{Engine, Part};
-use crate::evidence::{Auditor, Evidence};
+use crate::evidence::{Auditor, Evidence, Reading};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{self, Tree};
 use crate::{Assurance, Settings, bitmap};
-use proof::format::PieceId;
-use search::{Cost, Failure, Problem};
+use proof::Fingerprint;
+use proof::format::{Ends, PieceId};
+use search::flaws::{Flaw, is_planted};
+use search::{Cost, Failure, Problem, Receipt, Solution};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::hash::Hash;
@@ -160,18 +162,27 @@ pub(crate) struct Plan {
     fixed: Vec<EdgeId>,
     parts: Vec<(Arc<Part>, Vec<Vec<EdgeId>>)>,
     problems: Vec<Arc<dyn Problem>>,
-    evidence: Option<Evidence>,
-    pieces: Vec<PieceId>,
+    evidence: Option<(Evidence, Arc<Reading>)>,
+    pieces: Vec<(PieceId, Fingerprint)>,
     assurance: Assurance,
 }
 
 impl Plan {
-    pub fn open(graph: Arc<Graph>, bytes: &[u8], settings: &Settings) -> Result<Self, Failure> {
+    pub fn open(
+        graph: Arc<Graph>,
+        file: Option<Arc<Reading>>,
+        bytes: &[u8],
+        settings: &Settings,
+    ) -> Result<Self, Failure> {
         let Blueprint { fixed_cost, fixed, parts, evidence } = Blueprint::decode(&graph, bytes, *settings)?;
-        let pieces: Vec<PieceId> = parts.iter().filter_map(|part| part.piece).collect();
-        let open = |part: PartBlueprint| {
+        let mut pieces = Vec::new();
+        let open = |mut part: PartBlueprint| {
+            if is_planted(Flaw::DamagedPlan) {
+                part.edges.iter_mut().step_by(2).for_each(|edge| edge.cost += 1);
+            }
             let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
             let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));
+            pieces.extend(part.piece.zip(auditor.as_ref().map(Auditor::fingerprint)));
             (
                 Arc::new(
                     Part::new(graph, part.first_tree, settings)
@@ -182,6 +193,8 @@ impl Plan {
             )
         };
         let parts: Vec<_> = parts.into_iter().map(open).collect();
+        let (evidence, graphs) = (evidence.zip(file), pieces.iter().map(|piece| piece.1).collect::<Vec<_>>());
+        evidence.iter().try_for_each(|(evidence, file)| evidence.check(file, &graphs))?;
         let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();
         Ok(Self {
             graph,
@@ -195,8 +208,9 @@ impl Plan {
         })
     }
 
-    fn targets(&self, optima: &[Cost]) -> Vec<(PieceId, Cost)> {
-        self.pieces.iter().copied().zip(optima.iter().copied()).collect()
+    fn tree_of(&self, solution: &[u8]) -> Vec<Ends> {
+        let tree = bitmap::tree_of(&self.graph, solution).unwrap_or_default().edges;
+        tree.iter().map(|&edge| self.graph.edges()[edge as usize].ends).collect()
     }
 }
 
@@ -225,8 +239,10 @@ impl search::Plan for Plan {
         bitmap::pack(&bitmap::reached(&self.graph, &quick.map_or(edges, |tree| tree.edges)))
     }
 
-    fn confirm(&self, optima: &[Cost], cost: Cost) -> Result<(), Failure> {
-        self.evidence.as_ref().map_or(Ok(()), |evidence| evidence.confirm(&self.targets(optima), cost))
+    fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
+        let Some((evidence, file)) = &self.evidence else { return Ok(()) };
+        let roots = self.pieces.iter().map(|piece| piece.1).zip(roots.iter().copied()).collect();
+        evidence.confirm(file, roots, &self.tree_of(&solution.bytes), solution.cost)
     }
 
     fn is_certifying(&self) -> bool {
@@ -234,8 +250,7 @@ impl search::Plan for Plan {
     }
 
     fn preamble(&self, optima: &[Cost], solution: &[u8]) -> Result<Vec<u8>, Failure> {
-        let tree = bitmap::tree_of(&self.graph, solution).unwrap_or_default().edges;
-        let tree = tree.iter().map(|&edge| self.graph.edges()[edge as usize].ends).collect();
-        self.evidence.as_ref().ok_or_else(no_evidence)?.preamble(Some(tree), self.targets(optima))
+        let targets = self.pieces.iter().map(|piece| piece.0).zip(optima.iter().copied()).collect();
+        self.evidence.as_ref().ok_or_else(no_evidence)?.0.preamble(Some(self.tree_of(solution)), targets)
     }
 }

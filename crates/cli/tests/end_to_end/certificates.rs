@@ -11,12 +11,25 @@ pub const BY_SEARCH: &str = "--without presolve,cut-lp,flow-bound,cover-bound,pa
 
 /// Its terminals are every other corner. The star bound is weak on it, so the search has to branch.
 pub fn hypercube(dimension: u32) -> String {
+    hypercube_costing(dimension, |_, _| 1)
+}
+
+/// With [`BY_LONG_SEARCH`] it takes thousands of nodes, so that every peer of a small fleet gets some.
+pub fn uneven_hypercube() -> String {
+    hypercube_costing(6, |from, to| u64::from(100 + (7 * from * from + 13 * to) % 11))
+}
+
+pub const UNEVEN_OPTIMUM: u64 = 4013;
+pub const BY_LONG_SEARCH: &str =
+    "--without presolve,cut-lp,flow-bound,cover-bound,parent-bound,star-bound,reduced-costs,restarts";
+
+fn hypercube_costing(dimension: u32, cost: fn(u32, u32) -> u64) -> String {
     let corners = 0..1u32 << dimension;
-    let edges = corners.clone().flat_map(|from| (0..dimension).map(move |bit| (from, from ^ 1 << bit, 1)));
+    let edges = corners.clone().flat_map(|from| (0..dimension).map(move |bit| (from, from ^ 1 << bit)));
     let terminals = corners.filter(|corner| corner.count_ones() % 2 == 0).collect();
     Case {
         vertices: 1 << dimension,
-        edges: edges.filter(|(from, to, _)| from < to).collect(),
+        edges: edges.filter(|(from, to)| from < to).map(|(from, to)| (from, to, cost(from, to))).collect(),
         terminals,
         decimals: 0,
     }
@@ -106,6 +119,37 @@ fn a_fleet_searches_again_what_it_has_lost_of_a_proof() {
 
     shelves(&fleet).into_iter().for_each(|shelf| _ = fs::remove_dir_all(shelf));
     certify_at(&fleet, 2);
+}
+
+#[test]
+fn the_whole_fleet_searches_the_gaps_of_a_proof_and_may_lose_a_peer_meanwhile() {
+    let mut fleet = Fleet::of("aaabbc");
+    fleet.desk.write("job.stp", uneven_hypercube());
+    let answer = fleet.ask(&format!("submit job.stp {BY_LONG_SEARCH} --certify --wait")).exits(0).answer();
+    let job = answer["job"].as_str().unwrap();
+    let entries =
+        |directory| fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let shelves: Vec<_> = (0..6).map(|peer| fleet.desk.path(format!("data-{peer}/proofs"))).collect();
+    let logs = |peer: usize| {
+        let files = entries(shelves[peer].clone()).flat_map(entries);
+        files.filter(|file| file.extension().is_some_and(|boot| boot != "0")).collect::<Vec<_>>()
+    };
+    (0..6).flat_map(logs).for_each(|log| fs::remove_file(log).unwrap());
+
+    fleet.http(0, &format!("POST /v1/jobs/{job}/certificate"), b"");
+    let mut helper = None;
+    eventually("another peer searches a gap", || {
+        helper = (1..6).find(|&peer| !logs(peer).is_empty());
+        helper.is_some()
+    });
+    fleet.kill(helper.unwrap());
+    let result = fleet.ask_at(&fleet.api(0), &format!("result {job} --certificate proof")).exits(0);
+    assert_eq!(result.answer()["cost"], UNEVEN_OPTIMUM);
+    fleet.desk.write("answer.json", result.stdout);
+    fleet.desk.run(CHECK).exits(0);
+    eventually("the gaps' job is forgotten", || {
+        (0..6).all(|peer| Some(peer) == helper || logs(peer).is_empty())
+    });
 }
 
 #[test]

@@ -97,6 +97,8 @@ pub struct Fleet {
     peers: Vec<Option<Child>>,
     /// For the peers that are started from now on.
     pub allow_synthetic: bool,
+    /// A bug for them to have, by its name in `search::flaws`.
+    pub flaw: Option<&'static str>,
 }
 
 impl Fleet {
@@ -117,7 +119,7 @@ impl Fleet {
         desk.run(&format!("init . --sites {}", names.join(","))).exits(0);
         let host = Ipv4Addr::new(127, rand::random_range(1..250), rand::random(), rand::random_range(1..250));
         let peers = sites.chars().map(|_| None).collect();
-        Self { desk, host, sites: sites.chars().collect(), peers, allow_synthetic: true }
+        Self { desk, host, sites: sites.chars().collect(), peers, allow_synthetic: true, flaw: None }
     }
 
     pub fn address(&self, peer: usize) -> String {
@@ -152,6 +154,7 @@ impl Fleet {
         let log = fs::File::options().create(true).append(true).open(self.desk.path(format!("log-{peer}")));
         let mut command = self.desk.command(&words);
         command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
+        command.envs(self.flaw.map(|flaw| ("GRIDWISE_TEST_FLAW", flaw)));
         self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
     }

@@ -12,6 +12,7 @@ mod memory;
 mod monitoring;
 mod numbers;
 mod planning;
+mod receipts;
 mod refusals;
 mod resuming;
 mod saves;

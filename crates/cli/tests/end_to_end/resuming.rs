@@ -80,7 +80,8 @@ fn a_certificate_takes_in_what_the_stopped_job_proved() {
     let result = fleet.ask_at(&fleet.api(0), "result job --certificate proof").exits(0);
     fleet.desk.write("answer.json", result.stdout);
     fleet.desk.run("check job.stp answer.json --certificate proof").exits(0);
-    assert!(fleet.desk.read("log-0").contains("collected the proof"), "it was all searched again");
+    let collected = |line: &str| line.contains("collected the proof") && !line.contains("fetched=0");
+    assert!(fleet.desk.read("log-0").lines().any(collected), "it was all searched again");
     assert!(is_on_a_disk(&fleet, &shelf));
     fleet.ask("forget job").exits(0);
     eventually("the fragments are deleted", || !is_on_a_disk(&fleet, &shelf));

@@ -1,6 +1,7 @@
 //! Collecting a job's certificate, and downloading it.
 
 use super::answer::{packed_file, settings, view};
+use super::gap_jobs::GapJobs;
 use super::{JobPath, Outcome, Parameters, Shared, State};
 use crate::proofs::{Certificate, Order};
 use api::{Assurance, ByteRange, Collection, ErrorKind};
@@ -25,7 +26,7 @@ pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Colle
     Ok(Json(Collection::Fetching { fetched: 0, listed: 0 }))
 }
 
-async fn order(state: &State, job: JobId) -> Outcome<Order> {
+async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     let view = view(state, Request::Status { job, seen: None }).await?;
     match view.status {
         Status::Optimal | Status::Infeasible => {}
@@ -39,11 +40,9 @@ async fn order(state: &State, job: JobId) -> Outcome<Order> {
         return Err(ErrorKind::Refused.because("the job was submitted without --certify").into());
     }
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
+    let fleet = Box::new(GapJobs::new(state.clone(), &view, file.clone())?);
     let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
-    let members = state.members().await?.0.into_iter().filter(|member| member.alive);
-    let others = members.map(|member| member.peer).filter(|&peer| peer != state.me);
-    let predecessors = view.options.predecessors().collect();
-    Ok(Order { job, predecessors, instance, peers: others.chain([state.me]).collect() })
+    Ok(Order { job, instance, fleet })
 }
 
 /// Download the certificate that this peer has collected

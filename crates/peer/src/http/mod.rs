@@ -4,6 +4,7 @@ mod answer;
 mod audit;
 mod certificate;
 mod export;
+mod gap_jobs;
 mod gate;
 mod import;
 mod jobs;

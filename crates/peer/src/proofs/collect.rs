@@ -1,4 +1,4 @@
-//! Gathers one job's fragments from the shelves of the fleet, and fills the gaps.
+//! Gathers one job's fragments from the shelves of the fleet, and has the gaps filled.
 
 use super::entry::Entry;
 use super::shelf::{CHUNK_BYTES, Name, Question, Shelf};
@@ -7,7 +7,7 @@ use crate::network::{Network, Topic};
 use futures_util::{StreamExt, stream};
 use protocol::{Digest, JobId, PeerId};
 use search::local::{self, WORKER_STACK_BYTES};
-use search::{Archive, Failure, Fragment, Instance, Ledger, Plan, Trie};
+use search::{Archive, Failure, Fragment, Gaps, Instance, Ledger, Plan, Trie};
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,15 +18,26 @@ use std::time::{Duration, Instant};
 const CHUNK_EVERY: Duration = Duration::from_micros(CHUNK_BYTES * 8 / 16);
 const LISTINGS_AT_ONCE: usize = 64;
 const FIRST_ROUND: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 const ATTEMPTS: usize = 2;
 
-/// A proved job, and the peers that may hold some of its proof.
 pub struct Order {
+    /// It is proved.
     pub job: JobId,
-    /// The jobs that it resumed, whose fragments count too.
-    pub predecessors: Vec<JobId>,
     pub instance: Arc<dyn Instance>,
-    pub peers: Vec<PeerId>,
+    pub fleet: Box<dyn Fleet>,
+}
+
+/// What a collector asks of the fleet. Each call may wait for a reply.
+pub trait Fleet: Send + Sync {
+    fn peers(&self) -> Vec<PeerId>;
+    /// Those whose fragments count towards this proof.
+    fn jobs(&self) -> Vec<JobId>;
+    /// Submits a job that does so. `None` if it is refused.
+    fn search(&self, gaps: &Gaps) -> Option<JobId>;
+    fn has_ended(&self, job: JobId) -> bool;
+    /// Cancels and forgets it.
+    fn dismiss(&self, job: JobId);
 }
 
 /// How far a collection has got, in bytes.
@@ -68,34 +79,89 @@ struct Holding {
 impl Collector<'_> {
     /// Returns the certificate's preamble, unless the archive has trouble.
     pub fn collect(&self) -> Result<Option<Vec<u8>>, Failure> {
-        let (instance, mut holdings) = (&*self.order.instance, self.list());
-        let Some((id, plan)) = self.choose_plan(&holdings) else {
+        let Order { job, instance, fleet } = self.order;
+        let holdings = self.list(&fleet.jobs());
+        let Some((bytes, plan)) = self.choose_plan(&holdings) else {
             // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
             self.tally.has_fetched_all.store(true, Ordering::Relaxed);
             let options = local::Options { threads: self.threads, ..local::Options::default() };
-            return Ok(local::certify(instance, &options, self.archive, |_| true)?.1);
+            return Ok(local::certify(&**instance, &options, self.archive, |_| true)?.1);
         };
+        let (id, ledgers) = (Digest::of(&bytes), plan.parts().iter().cloned().map(Ledger::new));
+        let ledgers = Mutex::new(ledgers.collect::<Vec<_>>());
+        let fetched = self.fetch(holdings, id, &*plan, &ledgers)?;
+        tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "collected the proof");
+        // A peer may die with its share of the gaps too. One that keeps no fragments leaves them all to this one.
+        while self.wants_more(&ledgers)
+            && let gaps = Gaps::of(&bytes, self.archive, &{ lock(&ledgers).clone() })
+            && let Some(helper) = fleet.search(&gaps)
+        {
+            let fetched =
+                self.await_helper(helper, &*plan, &ledgers).and_then(|()| match self.wants_more(&ledgers) {
+                    true => self.fetch(self.list(&[helper]), id, &*plan, &ledgers),
+                    false => Ok(0),
+                });
+            fleet.dismiss(helper);
+            let fetched = fetched?;
+            tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "the fleet searched the proof's gaps");
+            if fetched == 0 {
+                break;
+            }
+        }
+        let ledgers = std::mem::take(&mut *lock(&ledgers));
+        local::fill_gaps(&**instance, &*plan, ledgers, self.archive, self.threads)
+    }
+
+    /// Files the logs of this plan, and returns how many of their bytes were new to the archive.
+    fn fetch(
+        &self,
+        mut holdings: Vec<Holding>,
+        id: Digest,
+        plan: &dyn Plan,
+        ledgers: &Mutex<Vec<Ledger>>,
+    ) -> Result<u64, Failure> {
         holdings.retain(|holding| holding.name.plan == id && holding.name.is_log());
-        self.tally.listed.store(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
-        let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
+        self.tally.listed.fetch_add(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
+        self.tally.has_fetched_all.store(false, Ordering::Relaxed);
+        let file = |logs: &[Holding]| logs.iter().map(|&log| self.file_log(log, ledgers)).sum::<u64>();
         let (near, far) = holdings.split_at(holdings.partition_point(|log| log.peer.site == self.me.site));
-        near.iter().for_each(|&log| self.file_log(log, &ledgers));
-        std::thread::scope(|scope| {
-            let fetch = |site: &[Holding]| site.iter().for_each(|&log| self.file_log(log, &ledgers));
+        let near = file(near);
+        let far = std::thread::scope(|scope| {
             let spawn = |site| {
                 let thread =
                     std::thread::Builder::new().name("collect".into()).stack_size(WORKER_STACK_BYTES);
-                thread.spawn_scoped(scope, move || fetch(site)).ok()
+                thread.spawn_scoped(scope, move || file(site)).ok()
             };
             let sites: Vec<_> = far.chunk_by(|a, b| a.peer.site == b.peer.site).filter_map(spawn).collect();
-            self.search_while(&*plan, &ledgers, &|| !sites.iter().all(|site| site.is_finished()))
+            self.search_while(plan, ledgers, &|| !sites.iter().all(|site| site.is_finished()))?;
+            Ok(sites.into_iter().filter_map(|site| site.join().ok()).sum::<u64>())
         })?;
         self.tally.has_fetched_all.store(true, Ordering::Relaxed);
-        let fetched = self.tally.fetched.load(Ordering::Relaxed);
-        let ledgers = std::mem::take(&mut *lock(&ledgers));
-        let gaps: usize = (0..ledgers.len()).map(|part| self.archive.covered(part).frontier(&[]).len()).sum();
-        tracing::info!(job = %self.order.job, logs = holdings.len(), fetched, gaps, "collected the proof");
-        local::fill_gaps(instance, &*plan, ledgers, self.archive, self.threads)
+        Ok(near + far)
+    }
+
+    /// This peer searches too meanwhile, so a fleet that is cut off or busy holds nothing up.
+    fn await_helper(
+        &self,
+        helper: JobId,
+        plan: &dyn Plan,
+        ledgers: &Mutex<Vec<Ledger>>,
+    ) -> Result<(), Failure> {
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let asking = scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) && !self.order.fleet.has_ended(helper) {
+                    std::thread::sleep(ASK_EVERY);
+                }
+            });
+            let searched = self.search_while(plan, ledgers, &|| !asking.is_finished());
+            is_over.store(true, Ordering::Relaxed);
+            searched
+        })
+    }
+
+    fn gaps(&self, plan: &dyn Plan) -> usize {
+        (0..plan.parts().len()).map(|part| self.archive.covered(part).frontier(&[]).len()).sum()
     }
 
     /// One core makes proof faster than a slow link carries it, so the two race. The search starts afresh at
@@ -132,14 +198,14 @@ impl Collector<'_> {
     }
 
     /// Sorted by site, with this one first.
-    fn list(&self) -> Vec<Holding> {
+    fn list(&self, jobs: &[JobId]) -> Vec<Holding> {
         let of_peer = async |(peer, job): (PeerId, JobId)| {
             let listing = self.ask(peer, Question::List(job)).await.unwrap_or_default();
             let files: Vec<(Name, u64)> = postcard::from_bytes(&listing).unwrap_or_default();
             files.into_iter().map(|(name, length)| Holding { peer, job, name, length }).collect::<Vec<_>>()
         };
-        let jobs = self.order.predecessors.iter().chain([&self.order.job]);
-        let shelves = jobs.flat_map(|&job| self.order.peers.iter().map(move |&peer| (peer, job)));
+        let peers = self.order.fleet.peers();
+        let shelves = jobs.iter().flat_map(|&job| peers.iter().map(move |&peer| (peer, job)));
         let listings = stream::iter(shelves).map(of_peer).buffer_unordered(LISTINGS_AT_ONCE);
         let mut holdings = self.network.runtime.block_on(listings.concat());
         holdings.sort_by_key(|holding| (holding.peer.site != self.me.site, holding.peer));
@@ -147,7 +213,7 @@ impl Collector<'_> {
     }
 
     /// A job may have been presolved twice. The plan with the most fragments is the nearest to a proof.
-    fn choose_plan(&self, holdings: &[Holding]) -> Option<(Digest, Arc<dyn Plan>)> {
+    fn choose_plan(&self, holdings: &[Holding]) -> Option<(Vec<u8>, Arc<dyn Plan>)> {
         let mut weights: BTreeMap<Digest, u64> = BTreeMap::new();
         for log in holdings.iter().filter(|holding| holding.name.is_log()) {
             *weights.entry(log.name.plan).or_default() += log.length;
@@ -158,12 +224,12 @@ impl Collector<'_> {
             let mut bytes = Vec::new();
             self.open(copy).read_to_end(&mut bytes).ok()?;
             let plan = (Digest::of(&bytes) == copy.name.plan).then(|| self.order.instance.open(&bytes))?;
-            Some((copy.name.plan, plan.ok()?))
+            Some((bytes, plan.ok()?))
         })
     }
 
-    fn file_log(&self, log: Holding, ledgers: &Mutex<Vec<Ledger>>) {
-        let mut log = self.open(log);
+    fn file_log(&self, log: Holding, ledgers: &Mutex<Vec<Ledger>>) -> u64 {
+        let (mut log, mut news) = (self.open(log), 0);
         while self.wants_more(ledgers)
             && let Some(Entry { part, best, finished, bytes }) = Entry::read(&mut log)
         {
@@ -173,9 +239,11 @@ impl Collector<'_> {
                 ledger.best().cost <= best.cost
             });
             if let Some(finished) = Trie::from_bytes(&finished).filter(|_| is_backed) {
-                self.archive.keep(part as usize, &Fragment { finished, bytes });
+                let length = bytes.len() as u64;
+                news += length * u64::from(self.archive.keep(part as usize, &Fragment { finished, bytes }));
             }
         }
+        news
     }
 
     fn open(&self, holding: Holding) -> impl Read {

@@ -1,14 +1,15 @@
 //! Certificates on a fleet. The protocol knows nothing of them, so they can never cost an answer.
 //!
 //! Each peer puts what its own workers prove on its [`Shelf`]. The peer that a client asks for a certificate
-//! [`collect`]s what it can reach, and searches the rest again.
+//! [`collect`]s what it can reach, and has the fleet search the rest again.
 
 mod collect;
 mod desk;
 mod entry;
+pub mod gap_file;
 mod reserve;
 mod shelf;
 
-pub use collect::Order;
+pub use collect::{Fleet, Order};
 pub use desk::{Certificate, Desk};
 pub use shelf::Shelf;

@@ -179,7 +179,7 @@ mod tests {
         let shelf = Shelf { free_bytes: |_| Ok(FREE_BYTES.get()), ..Shelf::open(data.path(), u64::MAX) };
         FREE_BYTES.set(1 << 40);
         let (certificate, archive) = shelf.draft().unwrap();
-        let fragment = Fragment { finished: Trie::Finished { nodes: 1 }, bytes: vec![0; 100] };
+        let fragment = Fragment { finished: Trie::finished(1), bytes: vec![0; 100] };
         for (index, spare_bytes, shelved, collected) in [(0, 100, 100, 100), (1, 99, 0, 100)] {
             FREE_BYTES.set((1 << 30) + spare_bytes);
             let job = Digest([index; 16]);

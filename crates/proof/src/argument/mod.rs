@@ -15,7 +15,7 @@ use crate::allowance::Meter;
 use crate::format::{Argument, Method, Run};
 use crate::reduce::{Graph, Piece, Sequel};
 use crate::rejection::{ensure, rejection};
-use crate::{Checked, Cost, MAX_COST, Outline};
+use crate::{Checked, Cost, Fingerprint, MAX_COST, Outline};
 use std::collections::BTreeMap;
 
 impl Argument {
@@ -23,9 +23,8 @@ impl Argument {
         ensure!(self.bound <= MAX_COST, "the bound is too high");
         let (shown, regions) = match &self.method {
             Method::Steps(records) => (follow(graph, records)?, Vec::new()),
-            Method::Checked(problem, bound) => {
-                ensure!(**problem == Piece::first(graph).problem(), "what was checked is another graph");
-                (*bound, Vec::new())
+            Method::Checked(receipts) => {
+                (receipts.lower_bound(Fingerprint::of(graph.edges(), graph.terminals())), Vec::new())
             }
             _ => self.run_program(&graph, &mut Meter::new(self.work))?,
         };

@@ -14,7 +14,7 @@ use crate::argument::OpenSide;
 use crate::format::{Case, Cases, Ends, Move, Noise, PieceId, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Detours, Problem, Search};
-use crate::{Checked, Cost, Instance, MAX_COST, Summary, Vertex};
+use crate::{Checked, Cost, Fingerprint, Instance, MAX_COST, PieceReceipt, Summary, Vertex};
 use cases::{Goal, Supposition};
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -23,6 +23,9 @@ use survey::Survey;
 #[derive(Clone)]
 pub struct Piece {
     id: PieceId,
+    /// As it was made, and the pieces that were detached from it and need a tree.
+    whole: Fingerprint,
+    detached: Vec<Fingerprint>,
     graph: Graph,
     survey: Option<Survey>,
     /// Terminals that have at most one edge in any optimal tree.
@@ -70,6 +73,8 @@ impl Piece {
     fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
         Self {
             id,
+            whole: Fingerprint::of(graph.edges(), graph.terminals()),
+            detached: Vec::new(),
             graph,
             survey: None,
             leaves: FxHashSet::default(),
@@ -89,6 +94,13 @@ impl Piece {
 
     pub fn summary(&self) -> Summary {
         self.summary
+    }
+
+    /// Its summary, for another machine. It is good only once the steps' lemmas have been checked.
+    pub fn receipt(&self) -> PieceReceipt {
+        let edges = self.graph.edges().map(|(ends, cost)| (ends, cost >> self.shift));
+        let left = (self.graph.terminal_count() > 1).then(|| Fingerprint::of(edges, self.graph.terminals()));
+        PieceReceipt::issue(self.whole, self.summary, self.detached.iter().copied().chain(left).collect())
     }
 
     /// The longest stretch on the surveyed way between two terminals.
@@ -284,7 +296,9 @@ impl Piece {
             self.graph.isolate(vertex);
             self.graph.set_terminal(vertex, false);
         }
-        Ok(Self::new(id, Some(self.id), graph))
+        let piece = Self::new(id, Some(self.id), graph);
+        self.detached.extend((piece.graph.terminal_count() > 1).then_some(piece.whole));
+        Ok(piece)
     }
 
     /// From here on nothing is shown about trees that cost `cap` or more.

@@ -21,10 +21,11 @@ use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move};
 use crate::leaves;
 use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
-use crate::{Checked, Cost, Rejection, Vertex};
+use crate::{Checked, Cost, Fingerprint, Rejection, Vertex};
 use inequalities::Proved;
 use known::Known;
 use node::{Node, Packed};
+use receipt::{Place, Receipt};
 use residual::Residual;
 use std::sync::{Arc, OnceLock};
 
@@ -41,6 +42,7 @@ pub struct Problem {
     is_terminal: Vec<bool>,
     /// Every tree costs a multiple of this.
     divisor: Cost,
+    fingerprint: Fingerprint,
     graph: OnceLock<Box<Graph>>,
 }
 
@@ -56,7 +58,13 @@ impl Problem {
         let mut is_terminal = vec![false; vertex_count];
         terminals.for_each(|terminal| is_terminal[terminal as usize] = true);
         let divisor = edges.iter().fold(0, |divisor, &(_, cost)| common_divisor(cost, divisor)).max(1);
-        Self { edges, is_terminal, divisor, graph: OnceLock::new() }
+        let terminals = (0..).zip(&is_terminal).filter(|pair| *pair.1).map(|(vertex, _)| vertex);
+        let fingerprint = Fingerprint::of(edges.iter().copied(), terminals);
+        Self { edges, is_terminal, divisor, fingerprint, graph: OnceLock::new() }
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
     }
 
     /// Each vertex's links come cheapest first.
@@ -118,6 +126,7 @@ pub struct Search {
 
 #[derive(Default)]
 struct Frame {
+    place: Place,
     /// Where its facts start: the assumption, unless it is the root, and then what it has learned.
     first_fact: usize,
     /// What is known before them.
@@ -133,10 +142,10 @@ impl Search {
     pub fn new(problem: Arc<Problem>, target: Cost) -> Self {
         Self {
             known: Known::new(&problem.is_terminal),
+            current: Frame { place: problem.fingerprint.root(), ..Frame::default() },
             problem,
             target,
             above: Vec::new(),
-            current: Frame::default(),
             facts: Vec::new(),
             is_leaf: Vec::new(),
             proved: Vec::new(),
@@ -159,6 +168,12 @@ impl Search {
 
     pub fn is_refuted(&self) -> bool {
         self.current.bound >= self.target
+    }
+
+    /// For the node at this depth of the current path, or else for the current one.
+    pub fn receipt(&self, depth: usize) -> Receipt {
+        let frame = self.above.get(depth).unwrap_or(&self.current);
+        Receipt::issue(frame.place, frame.bound.min(self.target))
     }
 
     /// The depth of the highest node on the current path that is refuted.
@@ -234,6 +249,7 @@ impl Search {
         ensure!(self.depth() < MAX_DEPTH, "the search is too deep");
         let (first_fact, checkpoint) = (self.facts.len(), self.known.checkpoint());
         let child = Frame {
+            place: self.current.place.child(literal.vertex, literal.inside),
             first_fact,
             checkpoint,
             first_inequality: self.proved.len(),

@@ -95,7 +95,7 @@ mod tests {
     fn snapshot(plan: &[u8], work: u8, cost: Cost, finished: &[(u32, bool, u64)]) -> Snapshot {
         let mut trie = Trie::default();
         for &(variable, side, nodes) in finished {
-            trie.merge(&Trie::at(&[Decision::new(variable, side)], Trie::Finished { nodes }));
+            trie.merge(&Trie::at(&[Decision::new(variable, side)], Trie::finished(nodes)));
         }
         let best = Arc::new(Solution { cost, bytes: vec![work] });
         Snapshot {
@@ -124,7 +124,7 @@ mod tests {
         assert!(best.cost == 7 && decode(trie).is_finished());
 
         let mut refusing = left.clone();
-        refusing.add(0, &Trie::Finished { nodes: 1 }, 8);
+        refusing.add(0, &Trie::finished(1), 8);
         assert_eq!(refusing.fingerprint(), left.fingerprint());
 
         let rival = snapshot(b"b", 2, 9, &[(1, true, 1)]);

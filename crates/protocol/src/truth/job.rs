@@ -185,9 +185,20 @@ impl Job {
     }
 
     /// Adds what this peer's own worker proved. Its solutions came first, so the ledger holds one as good.
-    pub fn add_progress(&mut self, part: u32, trie: &Trie, cutoff: Cost) {
-        if let Some(search) = self.plans.search_mut() {
-            _ = search.merge(part, trie, cutoff, true);
+    pub fn add_progress(&mut self, part: u32, trie: &Trie, cutoff: Cost, out: &mut Outbox) {
+        self.report_refusals(out);
+        let Some(search) = self.plans.search_mut() else { return };
+        _ = search.merge(part, trie, cutoff, true);
+        if let Some((part, code, failure)) = search.take_refusal() {
+            let plan = search.offer().id.digest;
+            self.set_back(Activity::Subtree { plan, part, code }, failure);
+        }
+    }
+
+    /// These came from other peers or from the disk, so they are no reason to rest.
+    fn report_refusals(&mut self, out: &mut Outbox) {
+        while let Some((part, _, why)) = self.plans.search_mut().and_then(Search::take_refusal) {
+            out.note(Note::trouble(self.id, format!("part {part}: {why}, and is searched again")));
         }
     }
 
@@ -346,6 +357,7 @@ impl Job {
 
     /// Concludes, loads and saves what is due. Returns whether there is more to wait for.
     pub fn advance(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
+        self.report_refusals(out);
         self.conclude_if_proved(out);
         let (is_admitted, may_load) =
             (self.fit.admission == Admission::Admitted, !self.hints.restrictions.unloaded);

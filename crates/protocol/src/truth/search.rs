@@ -4,7 +4,7 @@ use crate::Bytes;
 use crate::base::message::{PlanOffer, Reach, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use search::{Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Problem, Solution, Standing, Trie};
+use search::{Code, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Problem, Solution, Standing, Trie};
 use std::sync::Arc;
 
 pub struct Search {
@@ -160,6 +160,14 @@ impl Search {
         }
         self.unsaved |= is_news;
         Ok(())
+    }
+
+    /// A node of some part that was called finished without a receipt, and has been left open.
+    pub(super) fn take_refusal(&mut self) -> Option<(u32, Code, Failure)> {
+        let refusal = |(index, part): (u32, &mut PartLedger)| {
+            part.ledger.take_refusal().map(|(code, why)| (index, code, why))
+        };
+        (0..).zip(&mut self.parts).find_map(refusal)
     }
 
     /// For codes that could not be merged: they are, once their solution comes.

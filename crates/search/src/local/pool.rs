@@ -65,7 +65,9 @@ impl Drop for StopOthers<'_> {
 
 impl<'a> Pool<'a> {
     /// It will search what the ledgers leave open.
-    pub fn new(fixed_cost: Cost, ledgers: Vec<Ledger>, archive: Option<&'a Archive>) -> Self {
+    pub fn new(fixed_cost: Cost, mut ledgers: Vec<Ledger>, archive: Option<&'a Archive>) -> Self {
+        // What they have refused so far is open, and will simply be searched.
+        ledgers.iter_mut().for_each(|ledger| drop(ledger.take_refusal()));
         let open = |(part, ledger): (usize, &Ledger)| {
             ledger.trie().frontier(&[]).into_iter().map(move |code| Task::new(part, code))
         };
@@ -208,7 +210,7 @@ impl<'a> Pool<'a> {
         while began.elapsed() < start + PUBLISH_EVERY && !stop() && outlook.step(began.elapsed(), &stop) {}
         let findings = outlook.end(began.elapsed());
         findings.solutions.iter().for_each(|(part, solution)| self.parts[*part as usize].offer(solution));
-        findings.bounds.iter().for_each(|(part, trie)| self.parts[*part as usize].publish(trie));
+        findings.bounds.iter().for_each(|(part, trie)| self.parts[*part as usize].raise_bounds(trie));
         let mut forecast = lock(&self.forecast);
         *forecast = findings.forecast.or(*forecast);
     }
@@ -234,8 +236,7 @@ impl<'a> Pool<'a> {
             let is_over = step != Step::Expanded || stop.load(Relaxed);
             self.keep_fragment(index, cursor, is_over);
             if is_over {
-                part.publish(&walk.progress());
-                return Ok(true);
+                return part.publish(&walk.progress()).map(|()| true);
             }
             if self.idle.load(Relaxed) > self.queued.load(Relaxed)
                 && let Some(code) = walk.give_away()
@@ -244,7 +245,7 @@ impl<'a> Pool<'a> {
                 self.enqueue(Task::new(index, code));
             }
             if published.elapsed() > PUBLISH_EVERY {
-                part.publish(&walk.progress());
+                part.publish(&walk.progress())?;
                 self.look_ahead(cold_start, stop);
                 published = Instant::now();
                 if started.elapsed() > task.turn && self.should_make_way(index) {
@@ -264,10 +265,16 @@ impl SharedPart {
         self.cutoff.store(ledger.cutoff(), Relaxed);
     }
 
-    fn publish(&self, trie: &Trie) {
+    /// For a trie that finishes nothing.
+    fn raise_bounds(&self, trie: &Trie) {
+        _ = lock(&self.ledger).merge(trie, Cost::MAX);
+    }
+
+    fn publish(&self, trie: &Trie) -> Result<(), Failure> {
         let mut ledger = lock(&self.ledger);
         // The cutoff comes from this very ledger, so the merge cannot be refused.
         let _ = ledger.merge(trie, self.cutoff.load(Relaxed));
+        ledger.take_refusal().map_or(Ok(()), |(_, failure)| Err(failure))
     }
 }
 
@@ -290,7 +297,7 @@ impl<F: Fn() -> bool> Context for PartContext<'_, F> {
     }
 
     fn raise_bound(&mut self, bound: Cost) {
-        self.part.publish(&Trie::bounded(bound));
+        self.part.raise_bounds(&Trie::bounded(bound));
     }
 
     fn interrupted(&self) -> bool {

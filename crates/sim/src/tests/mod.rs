@@ -7,6 +7,7 @@ mod leaves;
 mod membership;
 mod memory;
 mod pace;
+mod receipts;
 mod resuming;
 mod sick;
 mod stage;

@@ -56,11 +56,22 @@ enum Kind {
 
 impl Subject {
     pub fn steiner(dice: &mut Dice) -> Self {
+        Self::steiner_with(weak_settings, dice)
+    }
+
+    /// A Steiner instance with a tree that is worth sharing.
+    #[cfg(test)]
+    pub fn searched(assurance: Assurance, dice: &mut Dice) -> Self {
+        let draw = || Self::steiner_with(|dice| weak_settings(dice).with_assurance(assurance), dice);
+        std::iter::repeat_with(draw).find(|subject| subject.nodes >= 20).expect("the draws never end")
+    }
+
+    fn steiner_with(settings: impl Fn(&mut Dice) -> Settings, dice: &mut Dice) -> Self {
         loop {
             let case =
                 dice.pick(&[Case::tied, Case::tied, Case::tied, Case::small, Case::sparse])(dice.number());
             let file = case.stp().into_bytes();
-            let settings = weak_settings(dice);
+            let settings = settings(dice);
             let solver = steiner::Instance::parse(&file, settings).expect("the oracle's files load");
             let solver = Arc::new(solver);
             if let Some(nodes) = reference::tree_size(&*solver, MOST_STEINER_NODES) {

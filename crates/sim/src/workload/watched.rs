@@ -6,8 +6,8 @@ use super::slices::{Course, Sliced};
 use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
-    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolver, Problem, Solution,
-    Trie,
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Place, Plan, Presolver, Problem,
+    Receipt, Solution, Trie,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -143,8 +143,8 @@ impl Plan for WatchedPlan {
         self.inner.assemble(parts)
     }
 
-    fn confirm(&self, optima: &[Cost], cost: Cost) -> Result<(), Failure> {
-        self.inner.confirm(optima, cost)
+    fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
+        self.inner.confirm(roots, solution)
     }
 }
 
@@ -199,6 +199,10 @@ impl Problem for WatchedPart {
         self.inner.first_solution()
     }
 
+    fn root(&self) -> Option<Place> {
+        self.inner.root()
+    }
+
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
         self.meter.cursors.fetch_add(1, Relaxed);
         match self.synthetic {
@@ -241,6 +245,10 @@ impl Cursor for Counting {
 
     fn ascend(&mut self) {
         self.inner.ascend();
+    }
+
+    fn receipt(&self) -> Option<Receipt> {
+        self.inner.receipt()
     }
 }
 

@@ -43,7 +43,7 @@ use crate::settings::{Settings, Technique};
 use crate::share::lock;
 use cursor::PartCursor;
 use explorer::Explorer;
-use search::{Context, Cost, Cursor, Problem, Solution};
+use search::{Context, Cost, Cursor, Place, Problem, Solution};
 use side_cursor::SideCursor;
 use std::sync::{Arc, Mutex};
 
@@ -174,6 +174,10 @@ impl Problem for Part {
 
     fn first_bound(&self) -> Cost {
         self.first_bound
+    }
+
+    fn root(&self) -> Option<Place> {
+        self.auditor.as_ref().map(|auditor| auditor.fingerprint().root())
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {

@@ -10,7 +10,7 @@ use super::position::Position;
 use super::trial::Winner;
 use super::{DepthFirst, Part, Searcher};
 use crate::aside::Aside;
-use crate::evidence::Notes;
+use crate::evidence::{MOST_NOTED_WORK, Notes};
 use crate::graph::{Graph, TOO_DEAR};
 use crate::reduce::Solver;
 use crate::{Assurance, bitmap, heuristic};
@@ -19,9 +19,6 @@ use std::sync::Arc;
 
 /// After a win, the next restart may take this many times the work.
 const GROWTH: u64 = 4;
-
-/// A restart's evidence is held until it wins, and this much work can leave a few hundred megabytes.
-const MOST_NOTED_WORK: u64 = 1 << 32;
 
 pub(super) struct Restart {
     means: Means,

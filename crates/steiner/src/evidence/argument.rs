@@ -3,9 +3,9 @@
 use super::{Derivation, Notes, Trail};
 use crate::Assurance;
 use crate::graph::Graph;
+use proof::Receipts;
 use proof::format::{Argument, Dual, Method, Move, Run, Step};
 use proof::reduce::Piece;
-use proof::search::Problem;
 use search::Cost;
 use std::sync::Arc;
 
@@ -51,7 +51,6 @@ pub(crate) fn cut_off(graph: &Graph, bound: Cost) -> Argument {
 
 /// Follows a solver that some method has started on a graph of its own making.
 pub(crate) struct Inner {
-    problem: Arc<Problem>,
     derivation: Arc<Derivation>,
 }
 
@@ -60,10 +59,7 @@ impl Inner {
     pub fn open(graph: &Graph, assurance: Assurance) -> Option<(Self, Trail)> {
         (assurance != Assurance::Plain).then(|| {
             let (piece, derivation) = (Piece::first(simplified(graph)), Derivation::inner(assurance));
-            (
-                Self { problem: piece.problem().into(), derivation: derivation.clone() },
-                Trail::new(piece, derivation),
-            )
+            (Self { derivation: derivation.clone() }, Trail::new(piece, derivation))
         })
     }
 
@@ -71,7 +67,7 @@ impl Inner {
     pub fn conclude(self, bound: Cost) -> Argument {
         let method = match self.derivation.conclude_inner() {
             Ok((runs, _)) if self.derivation.keeps_steps => Method::Steps(runs),
-            Ok((_, outline)) => Method::Checked(self.problem, outline.lower_bound(&[])),
+            Ok((_, pieces)) => Method::Checked(Receipts { roots: Vec::new(), pieces }),
             Err(why) => {
                 tracing::error!("the checker rejected an inner solver's work: {why}");
                 nothing().method

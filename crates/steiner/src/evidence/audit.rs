@@ -6,9 +6,10 @@ use super::{Rejection, failure, problem_of};
 use crate::aside::Aside;
 use crate::graph::Graph;
 use crate::{Assurance, Settings};
+use proof::Fingerprint;
 use proof::format::{Move, PieceId, Record};
 use proof::search::{Problem, Search};
-use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Trie};
+use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Receipt, Trie};
 use std::sync::Arc;
 
 /// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
@@ -54,6 +55,10 @@ impl Auditor {
             piece,
             keeps_fragments: settings.assurance == Assurance::Certify,
         }
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.problem.fingerprint()
     }
 
     pub fn watch(self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Box<dyn Cursor> {
@@ -117,7 +122,8 @@ impl Audit {
         // An interrupted solver can only jump, so its node stays open whatever the checker knows.
         if let Some(depth) = self.search.refuted_depth().filter(|_| claim != Expansion::Interrupted) {
             if let Some(draft) = self.draft.as_mut().filter(|_| depth <= MAX_DEPTH) {
-                draft.finished.merge(&Trie::at(&self.code[..depth], Trie::Finished { nodes: 1 }));
+                let finished = Trie::Finished { nodes: 1, receipt: self.search.receipt(depth) };
+                draft.finished.merge(&Trie::at(&self.code[..depth], finished));
             }
             return Ok(Expansion::Closed);
         }
@@ -161,6 +167,10 @@ impl Cursor for Audit {
     fn ascend(&mut self) {
         self.solver.ascend();
         self.leave();
+    }
+
+    fn receipt(&self) -> Option<Receipt> {
+        Some(self.search.receipt(self.code.len()))
     }
 
     fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {

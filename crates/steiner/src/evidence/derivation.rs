@@ -1,23 +1,26 @@
 //! What the trails of one presolve add up to, and what of that travels with the plan.
 
 use super::argument::simplified;
-use super::{Trail, failure};
+use super::{Reading, Trail, failure};
 use crate::Assurance;
 use crate::graph::Graph;
 use crate::share::lock;
 use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
 use proof::reduce::Piece;
-use proof::{Outline, Rejection, Summary, frame};
-use search::{Cost, Failure};
+use proof::{Fingerprint, PieceReceipt, Receipts, Rejection, frame};
+use search::{Cost, Failure, Receipt};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 /// Presolve cannot be repeated, so its proof is part of the plan, and is as safe from crashes as the plan.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Evidence {
     file_hash: [u8; 32],
-    pub(super) outline: Outline,
+    /// Each comes after those that it counts on.
+    pub(super) pieces: Vec<PieceReceipt>,
+    pub(super) last_piece: PieceId,
     /// Encoded records. Empty unless a certificate is wanted.
     #[serde(with = "serde_bytes")]
     pub(super) reductions: Vec<u8>,
@@ -25,11 +28,12 @@ pub(crate) struct Evidence {
 
 pub(crate) struct Derivation {
     pub(super) keeps_steps: bool,
-    file: proof::Instance,
+    file: Arc<proof::Instance>,
     /// The steps, if they are about some other graph than the file's, and go into an argument.
     inner: Option<Mutex<Vec<Run>>>,
     last_piece: AtomicU32,
-    evidence: Mutex<Evidence>,
+    receipts: Mutex<BTreeMap<PieceId, PieceReceipt>>,
+    reductions: Mutex<Vec<u8>>,
     rejection: OnceLock<Rejection>,
     /// Reductions by distances that the solver wanted to make, and those of them that had no witness.
     attempts: AtomicU32,
@@ -38,31 +42,30 @@ pub(crate) struct Derivation {
 
 impl Derivation {
     /// The chain starts from the checker's own reading of the file.
-    pub fn open(file: &[u8], decimals: Option<u32>, assurance: Assurance) -> Result<Arc<Self>, Failure> {
-        let file = proof::Instance::parse_rounded(file, decimals).map_err(failure)?;
-        Ok(Self::new(file, None, assurance))
+    pub fn open(file: &Reading, assurance: Assurance) -> Result<Arc<Self>, Failure> {
+        Ok(Self::new(file.instance()?, None, assurance))
     }
 
     /// For what a draft has left of a piece, with that piece's trail. `None` if no evidence is wanted.
     pub fn of_part(graph: &Graph, assurance: Assurance) -> Option<(Arc<Self>, Trail)> {
         (assurance != Assurance::Plain).then(|| {
-            let derivation = Self::new(proof::Instance::default(), None, assurance);
+            let derivation = Self::new(Arc::default(), None, assurance);
             (derivation.clone(), Trail::new(Piece::first(simplified(graph)), derivation))
         })
     }
 
     pub(super) fn inner(assurance: Assurance) -> Arc<Self> {
-        Self::new(proof::Instance::default(), Some(Mutex::default()), assurance)
+        Self::new(Arc::default(), Some(Mutex::default()), assurance)
     }
 
-    fn new(file: proof::Instance, inner: Option<Mutex<Vec<Run>>>, assurance: Assurance) -> Arc<Self> {
-        let evidence = Mutex::new(Evidence { file_hash: file.hash(), ..Evidence::default() });
+    fn new(file: Arc<proof::Instance>, inner: Option<Mutex<Vec<Run>>>, assurance: Assurance) -> Arc<Self> {
         Arc::new(Self {
             keeps_steps: assurance == Assurance::Certify,
             file,
             inner,
             last_piece: 0.into(),
-            evidence,
+            receipts: Mutex::default(),
+            reductions: Mutex::default(),
             rejection: OnceLock::new(),
             attempts: 0.into(),
             refusals: 0.into(),
@@ -96,13 +99,22 @@ impl Derivation {
             // Only costs near the limit should cause any.
             tracing::warn!("presolve left {refusals} of {attempts} reductions undone, for want of a witness");
         }
-        Ok(lock(&self.evidence).clone())
+        Ok(Evidence {
+            file_hash: self.file.hash(),
+            pieces: self.receipts(),
+            last_piece: self.last_piece.load(Ordering::Relaxed),
+            reductions: lock(&self.reductions).clone(),
+        })
     }
 
-    pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Outline), Rejection> {
+    pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Vec<PieceReceipt>), Rejection> {
         self.rejection.get().cloned().map_or(Ok(()), Err)?;
         let runs = self.inner.as_ref().map(|runs| std::mem::take(&mut *lock(runs)));
-        Ok((runs.unwrap_or_default(), std::mem::take(&mut lock(&self.evidence).outline)))
+        Ok((runs.unwrap_or_default(), self.receipts()))
+    }
+
+    fn receipts(&self) -> Vec<PieceReceipt> {
+        lock(&self.receipts).values().rev().cloned().collect()
     }
 
     /// Whether its steps will be checked once they are part of another's.
@@ -131,25 +143,33 @@ impl Derivation {
             return lock(runs).push(Run { piece, steps });
         }
         match frame::encode(&Record::Reductions { piece, steps }) {
-            Ok(bytes) => lock(&self.evidence).reductions.extend(bytes),
+            Ok(bytes) => lock(&self.reductions).extend(bytes),
             Err(error) => self.reject(Rejection(error.to_string())),
         }
     }
 
-    pub(super) fn file_summary(&self, piece: PieceId, summary: Summary) {
-        lock(&self.evidence).outline.0.insert(piece, summary);
+    pub(super) fn file_receipt(&self, piece: PieceId, receipt: PieceReceipt) {
+        lock(&self.receipts).insert(piece, receipt);
     }
 }
 
 impl Evidence {
-    /// Checks that the searched pieces' optima prove that no tree costs less than `cost`.
-    pub fn confirm(&self, targets: &[(PieceId, Cost)], cost: Cost) -> Result<(), Failure> {
-        match self.outline.lower_bound(targets) {
-            bound if bound >= cost => Ok(()),
-            bound => {
-                Err(failure(Rejection(format!("the tree costs {cost}, but the pieces prove only {bound}"))))
-            }
-        }
+    /// Checks that it leads from this file to these parts.
+    pub fn check(&self, file: &Reading, parts: &[Fingerprint]) -> Result<(), Failure> {
+        Receipts::check_plan(&self.pieces, &*file.instance()?, parts).map_err(failure)
+    }
+
+    /// Has the checker say that the tree is optimal, given a receipt for each part's root.
+    pub fn confirm(
+        &self,
+        file: &Reading,
+        roots: Vec<(Fingerprint, Receipt)>,
+        tree: &[Ends],
+        cost: Cost,
+    ) -> Result<(), Failure> {
+        Receipts { roots, pieces: self.pieces.clone() }
+            .confirm(&*file.instance()?, tree, cost)
+            .map_err(failure)
     }
 
     /// A certificate, up to its fragments. No tree means that there is none.

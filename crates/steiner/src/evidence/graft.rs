@@ -2,7 +2,7 @@
 
 use super::Evidence;
 use proof::format::{PieceId, Record, Step};
-use proof::{Summary, frame};
+use proof::frame;
 use search::Failure;
 
 impl Evidence {
@@ -12,14 +12,10 @@ impl Evidence {
         piece: PieceId,
         sequel: Self,
     ) -> Result<impl Fn(PieceId) -> PieceId + use<>, Failure> {
-        let last = self.outline.0.keys().next_back().copied().unwrap_or(0);
+        let last = self.last_piece;
         let renamed = move |own: PieceId| if own == 0 { piece } else { last.saturating_add(own) };
-        for (own, summary) in sequel.outline.0 {
-            let blank = Summary { parent: summary.parent.map(renamed), fixed: 0, cap: summary.cap };
-            let Summary { fixed, cap, .. } = self.outline.0.entry(renamed(own)).or_insert(blank);
-            *cap = (*cap).min(fixed.saturating_add(summary.cap));
-            *fixed = fixed.saturating_add(summary.fixed);
-        }
+        self.last_piece = last.saturating_add(sequel.last_piece);
+        self.pieces.splice(..0, sequel.pieces);
         let unusable =
             |why: &dyn std::fmt::Display| Failure(format!("cannot continue the draft's proof: {why}"));
         let mut records = &sequel.reductions[..];

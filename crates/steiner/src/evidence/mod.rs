@@ -6,11 +6,13 @@
 
 pub(crate) mod argument;
 mod audit;
+mod backlog;
 mod crossing;
 mod derivation;
 mod graft;
 mod layers;
 mod notes;
+mod reading;
 mod size;
 #[cfg(test)]
 mod tests;
@@ -18,9 +20,12 @@ mod trail;
 mod walks;
 
 pub(crate) use audit::Auditor;
+pub(crate) use backlog::Backlog;
 pub(crate) use derivation::{Derivation, Evidence};
 pub(crate) use layers::Raises;
 pub use notes::Notes;
+pub(crate) use reading::Reading;
+pub(crate) use size::{MOST_HELD_NUMBERS, MOST_NOTED_WORK, numbers_of_argument};
 pub(crate) use trail::Trail;
 
 use crate::graph::Graph;

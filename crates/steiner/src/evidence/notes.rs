@@ -76,10 +76,10 @@ impl Notes {
         Self(self.list().map(|list| Arc::new(Mutex::new(list.clone()))))
     }
 
-    /// Forgets what was noted since that copy was made.
+    /// Holds again just what it did when that copy was made.
     pub fn go_back_to(&self, copy: &Self) {
         if let Some((mut list, copy)) = self.list().zip(copy.list()) {
-            list.truncate(copy.len());
+            list.clone_from(&copy);
         }
     }
 

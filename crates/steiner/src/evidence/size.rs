@@ -2,6 +2,11 @@
 
 use proof::format::{Argument, Inequality, Method, Move, Region, Step};
 
+/// An argument is held until it is whole, and must fit in one record of a certificate. It may have this many numbers.
+pub(crate) const MOST_HELD_NUMBERS: usize = 1 << 26;
+/// A search can note about that many in this much work.
+pub(crate) const MOST_NOTED_WORK: u64 = 1 << 33;
+
 const NUMBERS_PER_STEP: usize = 8;
 
 pub(super) fn numbers(next: &Move) -> usize {
@@ -36,7 +41,7 @@ pub(super) fn numbers_of_step(step: &Step) -> usize {
         }
 }
 
-fn numbers_of_argument(argument: &Argument) -> usize {
+pub(crate) fn numbers_of_argument(argument: &Argument) -> usize {
     match &argument.method {
         Method::Steps(runs) => runs.iter().flat_map(|run| &run.steps).map(numbers_of_step).sum(),
         Method::Subsets { depths, .. } => depths.len(),

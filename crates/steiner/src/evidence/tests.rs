@@ -1,6 +1,6 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
-use super::{Auditor, Derivation, Trail};
+use super::{Auditor, Derivation, Reading, Trail};
 use crate::branch::{Engine, Part};
 use crate::{Assurance, Instance, Settings};
 use oracle::Case;
@@ -71,7 +71,8 @@ fn a_false_reduction_fails_presolve_and_is_named() {
     let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
     let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
     let after = |reduce: fn(&mut Trail)| {
-        let derivation = Derivation::open(case.stp().as_bytes(), None, Assurance::Verify).unwrap();
+        let derivation =
+            Derivation::open(&Reading::new(case.stp().as_bytes(), None), Assurance::Verify).unwrap();
         reduce(&mut derivation.first_trail());
         derivation.conclude().err().map(|failure| failure.0).unwrap_or_default()
     };
@@ -97,7 +98,7 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
     let case = Case { vertices: 5, edges, terminals: vec![0, 3, 4], decimals: 0 };
     let settings = Settings::default().with_assurance(Assurance::Verify);
     let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
-    let derivation = Derivation::open(case.stp().as_bytes(), None, Assurance::Verify).unwrap();
+    let derivation = Derivation::open(&Reading::new(case.stp().as_bytes(), None), Assurance::Verify).unwrap();
     let (mut trail, part) = (derivation.first_trail(), Arc::new(Part::new(graph, Vec::new(), &settings)));
     let notes = trail.notes();
     let mut searcher = Engine::Cuts.searcher(part.clone(), notes.clone());

@@ -125,8 +125,6 @@ impl Trail {
         self.with_log(|log| {
             let step = Step::Detach { piece: log.derivation.next_piece(), gate, vertices: in_order(edges) };
             let Some(piece) = log.take(step)? else { return Ok(()) };
-            // Even one that needs no proof has taken a number, which a later slice must not use again.
-            log.derivation.file_summary(piece.id(), piece.summary());
             if piece.graph().terminal_count() > 1 {
                 // The step that makes a piece must be filed before the piece's own.
                 log.flush();
@@ -162,7 +160,7 @@ impl Trail {
 
     /// The piece's number, if `graph` is what is left of it.
     pub fn hand_over(&mut self, graph: &Graph) -> Option<PieceId> {
-        self.with_log(|log| match log.piece.problem() == problem_of(graph) {
+        self.with_log(|log| match log.piece.problem().fingerprint() == problem_of(graph).fingerprint() {
             true => Ok(()),
             false => Err(Rejection("the part is not what the steps have left".into())),
         });
@@ -217,7 +215,7 @@ impl Log {
 
     fn file(&mut self) {
         self.flush();
-        self.derivation.file_summary(self.piece.id(), self.piece.summary());
+        self.derivation.file_receipt(self.piece.id(), self.piece.receipt());
     }
 
     fn flush(&mut self) {

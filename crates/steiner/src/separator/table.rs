@@ -6,7 +6,7 @@ use super::crossings::{self, are_partners};
 use super::region::Region;
 use crate::bitmap;
 use crate::effort::Effort;
-use crate::evidence::argument;
+use crate::evidence::{argument, numbers_of_argument};
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
 use crate::partition::{Partition, members, places};
@@ -66,6 +66,11 @@ impl Table {
     /// The edges of a crossing's forest, by their numbers in the whole graph.
     pub fn whole_edges(&self, crossing: Partition) -> impl Iterator<Item = EdgeId> {
         self.forests[&crossing].edges.iter().map(|&edge| self.region.edges[edge as usize])
+    }
+
+    /// The size of its evidence.
+    pub fn numbers(&self) -> usize {
+        self.cases.iter().map(|case| numbers_of_argument(&case.argument)).sum()
     }
 
     pub fn witness(&self) -> proof::format::Region {

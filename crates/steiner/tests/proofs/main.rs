@@ -4,6 +4,7 @@ mod attack;
 mod chain;
 mod dear;
 mod mutation;
+mod passing;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;

@@ -87,7 +87,7 @@ impl Pool {
         for (part, solution) in findings.solutions {
             self.spread_solution(None, PartId { job: job.id, plan, part }, &solution, job, overlay, out);
         }
-        findings.bounds.iter().for_each(|(part, trie)| job.add_progress(*part, trie, Cost::MAX));
+        findings.bounds.iter().for_each(|(part, trie)| job.add_progress(*part, trie, Cost::MAX, out));
         job.hints.note_forecast(findings.forecast);
     }
 }

@@ -90,7 +90,7 @@ impl Pool {
             (Report::Bound(bound), None) => job.raise_presolve_bound(bound),
             // A bound that is capped by its cutoff holds whatever solution a peer has.
             (Report::Bound(bound), Some(id)) => {
-                job.add_progress(id.part, &Trie::bounded(bound), search::Cost::MAX)
+                job.add_progress(id.part, &Trie::bounded(bound), search::Cost::MAX, out)
             }
             (Report::Needless(Needless { held, ages }), Some(PartId { part, .. })) => {
                 out.note(Note::Needless { job: job.id.to_string(), part, held, ages })
@@ -148,7 +148,7 @@ impl Pool {
     /// Returns whether the worker has work left.
     fn on_progress(&mut self, slot: &mut Slot, progress: Progress, job: &mut Job, out: &mut Outbox) -> bool {
         let Some(part) = slot.subtree.part else { return false };
-        job.add_progress(part, &progress.trie, progress.cutoff);
+        job.add_progress(part, &progress.trie, progress.cutoff, out);
         if let Some(code) = progress.gift {
             slot.asked = None;
             if slot.state != State::Dismissed {

@@ -126,7 +126,7 @@ fn replay(problem: &Arc<proof::search::Problem>, fragment: search::Fragment, tar
         for code in checker.refuted_codes() {
             let code: Vec<_> =
                 code.iter().map(|literal| Decision::new(literal.vertex, literal.inside)).collect();
-            shown.merge(&Trie::at(&code, Trie::Finished { nodes: 1 }));
+            shown.merge(&Trie::at(&code, Trie::finished(1)));
         }
     }
     assert!(fragment.finished.beyond(&shown).is_blank());

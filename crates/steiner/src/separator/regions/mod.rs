@@ -13,12 +13,12 @@ use super::region::Region;
 use super::table::Table;
 use crate::branch::Part;
 use crate::effort::Effort;
-use crate::evidence::argument;
+use crate::evidence::{MOST_HELD_NUMBERS, MOST_NOTED_WORK, argument};
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::partition::Partition;
 use crate::race::{Gap, Method, Turn};
 use crate::reduce::Solver;
-use crate::{bitmap, share};
+use crate::{Assurance, bitmap, share};
 use leaf::Leaf;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -106,6 +106,13 @@ impl Regions {
             self.leaves.insert(id, Leaf::new(table));
             self.refresh(id, effort);
         }
+    }
+
+    /// The shared search has no such limit, since it writes fragments.
+    fn outgrows_a_certificate(&self) -> bool {
+        self.part.settings().assurance == Assurance::Certify
+            && (self.searches.iter().map(|search| search.solver.work()).sum::<u64>() > MOST_NOTED_WORK
+                || self.leaves.values().map(|leaf| leaf.table.numbers()).sum::<usize>() > MOST_HELD_NUMBERS)
     }
 
     fn in_hand(&self, id: RegionId) -> Vec<Partition> {
@@ -229,7 +236,7 @@ impl Method for Regions {
         part.offer(&self.best, context);
         context.raise_bound(self.bound.min(self.cutoff));
         if self.bound < context.cutoff() {
-            return Turn::Paused;
+            return if self.outgrows_a_certificate() { Turn::GaveUp } else { Turn::Paused };
         }
         let method = || proof::format::Method::Tables {
             regions: self.leaves.values().map(|leaf| leaf.table.witness()).collect(),

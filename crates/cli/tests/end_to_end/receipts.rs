@@ -1,0 +1,54 @@
+//! Bugs planted in the engine of real peers. Under `--verify` none gives a wrong answer.
+
+use crate::certificates::{BY_LONG_SEARCH, UNEVEN_OPTIMUM, uneven_hypercube};
+use crate::harness::{Desk, Fleet, eventually};
+
+const REFUSAL: &str = "without the checker's receipt";
+
+/// The first peer has the bug, and is handed the job.
+fn fleet_with(flaw: &'static str) -> Fleet {
+    let mut fleet = Fleet::stopped("abc");
+    for peer in 0..3 {
+        fleet.flaw = (peer == 0).then_some(flaw);
+        fleet.start(peer);
+    }
+    eventually("the fleet forms", || {
+        fleet.http(0, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == 3
+    });
+    fleet.desk.write("job.stp", uneven_hypercube());
+    fleet
+}
+
+#[test]
+fn a_fleet_proves_the_optimum_though_one_peer_has_a_bug_and_another_is_killed() {
+    for (flaw, complaint) in
+        [("GiftsFinish", REFUSAL), ("HalfFinishes", REFUSAL), ("DamagedPlan", "not what presolve left")]
+    {
+        let mut fleet = fleet_with(flaw);
+        fleet.ask(&format!("submit job.stp {BY_LONG_SEARCH} --verify")).exits(0);
+        eventually(complaint, || fleet.desk.read("log-0").contains(complaint));
+        fleet.kill(2);
+        fleet.start(2);
+        let answer = fleet.ask("result job --wait").exits(0).answer();
+        assert_eq!(
+            (&answer["status"], &answer["cost"]),
+            (&"optimal".into(), &UNEVEN_OPTIMUM.into()),
+            "{flaw}"
+        );
+    }
+}
+
+#[test]
+fn one_machine_fails_rather_than_answer_with_such_a_bug() {
+    let desk = Desk::new();
+    desk.write("job.stp", uneven_hypercube());
+    for (flaw, complaint) in
+        [("GiftsFinish", REFUSAL), ("HalfFinishes", REFUSAL), ("DamagedPlan", "not what presolve left")]
+    {
+        let mut command =
+            desk.command(&format!("solve job.stp {BY_LONG_SEARCH} --verify --threads 4 --json"));
+        let ran =
+            crate::harness::Ran::from(command.env("GRIDWISE_TEST_FLAW", flaw).output().unwrap()).exits(1);
+        assert!(ran.answer()["failure"].as_str().unwrap().contains(complaint), "{}", ran.stdout);
+    }
+}

@@ -1,0 +1,81 @@
+//! Has the fleet search the gaps of a proof, as a job like any other. So it is shared, stolen and rescued like one.
+
+use super::answer::{settings, view};
+use super::{Outcome, State, ticket};
+use crate::loader::JobSettings;
+use crate::proofs::{Fleet, gap_file};
+use api::{ErrorKind, job_name};
+use protocol::{Bytes, JobId, JobOptions, JobView, PeerId, Request, Status};
+use search::Gaps;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+
+/// The fleet, as the collector of one job's proof sees it.
+pub struct GapJobs {
+    state: Arc<State>,
+    runtime: Handle,
+    /// The proved job and those that it resumed.
+    originals: Vec<JobId>,
+    options: JobOptions,
+    file: Bytes,
+}
+
+impl GapJobs {
+    pub fn new(state: Arc<State>, proved: &JobView, file: Bytes) -> Outcome<Self> {
+        let options = JobOptions {
+            name: job_name(&format!("gaps in the proof of {}", proved.options.name)),
+            settings: JobSettings { gaps_of: Some(proved.job.to_string()), ..settings(&proved.options)? }
+                .encode(),
+            priority: proved.options.priority,
+            needs: proved.options.needs,
+            ..JobOptions::default()
+        };
+        let originals = proved.options.predecessors().chain([proved.job]).collect();
+        Ok(Self { state, runtime: Handle::current(), originals, options, file })
+    }
+
+    fn ask(&self, request: Request) -> Outcome<JobView> {
+        self.runtime.block_on(view(&self.state, request))
+    }
+
+    fn submit(&self, gaps: &Gaps) -> Outcome<JobId> {
+        let file = gap_file::join(gaps, &self.file).filter(|file| file.len() <= protocol::MAX_BLOB_BYTES);
+        let file =
+            file.ok_or_else(|| ErrorKind::TooLarge.because("the file and its plan are too large together"))?;
+        let ticket = self.runtime.block_on(ticket::fresh(&self.state))?;
+        Ok(self.ask(Request::Submit { ticket, options: self.options.clone(), file: file.into() })?.job)
+    }
+}
+
+impl Fleet for GapJobs {
+    fn peers(&self) -> Vec<PeerId> {
+        let members = self.runtime.block_on(self.state.members()).map(|fleet| fleet.0).unwrap_or_default();
+        let others = members.into_iter().filter(|member| member.alive && member.peer != self.state.me);
+        others.map(|member| member.peer).chain([self.state.me]).collect()
+    }
+
+    /// A collector that died has left its job behind, and that one's fragments count too.
+    fn jobs(&self) -> Vec<JobId> {
+        let all = self.runtime.block_on(self.state.jobs()).unwrap_or_default().into_iter();
+        let helpers =
+            all.filter(|(_, options)| options.settings == self.options.settings).map(|(job, _)| job);
+        self.originals.iter().copied().chain(helpers).collect()
+    }
+
+    fn search(&self, gaps: &Gaps) -> Option<JobId> {
+        let warn = |refusal: &super::Refusal| {
+            tracing::warn!("the fleet cannot search a proof's gaps: {}", refusal.0.message)
+        };
+        self.submit(gaps).inspect_err(warn).ok()
+    }
+
+    fn has_ended(&self, job: JobId) -> bool {
+        let is_running = |view: JobView| matches!(view.status, Status::Queued | Status::Running);
+        self.ask(Request::Status { job, seen: None }).is_ok_and(|view| !is_running(view))
+    }
+
+    fn dismiss(&self, job: JobId) {
+        _ = self.ask(Request::Cancel { job });
+        _ = self.ask(Request::Forget { job });
+    }
+}

@@ -1,0 +1,55 @@
+//! Holds a trie's finished nodes against their [receipts](receipt).
+
+use crate::{Code, Cost, Decision, Trie};
+use receipt::Place;
+
+impl Trie {
+    /// The finished nodes along the paths of `shape` that have no receipt for `cutoff`.
+    pub(crate) fn unvouched(&self, shape: &Self, root: Place, cutoff: Cost) -> Vec<Code> {
+        let mut vetting = Vetting { cutoff, code: Code::new(), unvouched: Vec::new() };
+        vetting.visit(self, shape, root);
+        vetting.unvouched
+    }
+
+    /// Forgets all that it knew at `code`.
+    pub(crate) fn reopen(&mut self, code: &[Decision]) {
+        let (Self::Open { splits, .. }, Some((decision, rest))) = (&mut *self, code.split_first()) else {
+            return *self = Self::default();
+        };
+        for split in splits.iter_mut().filter(|split| split.variable == decision.variable()) {
+            split.children[usize::from(decision.included())].reopen(rest);
+        }
+    }
+}
+
+struct Vetting {
+    cutoff: Cost,
+    code: Code,
+    unvouched: Vec<Code>,
+}
+
+impl Vetting {
+    fn visit(&mut self, node: &Trie, shape: &Trie, place: Place) {
+        match (node, shape) {
+            (Trie::Finished { receipt, .. }, _) if receipt.bound_at(place) < self.cutoff => {
+                self.unvouched.push(self.code.clone());
+            }
+            (Trie::Open { splits, .. }, Trie::Open { splits: paths, .. }) => {
+                for path in paths {
+                    // A merge that has lost a split may have put its contents anywhere below.
+                    let Some(split) = splits.iter().find(|split| split.variable == path.variable) else {
+                        return self.visit(node, node, place);
+                    };
+                    for ((decision, child), shape) in split.branches().zip(&path.children) {
+                        if !shape.is_blank() {
+                            self.code.push(decision);
+                            self.visit(child, shape, place.child(decision.variable(), decision.included()));
+                            self.code.pop();
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A checked ledger takes a finished node only with its receipt.
+
+use gridwise_search::{Cost, Cursor, Decision, Ledger, Place, Problem, Receipt, Solution, Trie};
+use std::sync::Arc;
+
+const BEST: Cost = 100;
+
+struct Checked;
+
+impl Problem for Checked {
+    fn cost_of(&self, _: &[u8]) -> Option<Cost> {
+        None
+    }
+
+    fn first_solution(&self) -> Solution {
+        Solution { cost: BEST, bytes: Vec::new() }
+    }
+
+    fn root(&self) -> Option<Place> {
+        Some(Place::root(1))
+    }
+
+    fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
+        unreachable!()
+    }
+}
+
+/// A variable is included if its number is positive.
+fn code(steps: &[i32]) -> Vec<Decision> {
+    steps.iter().map(|&step| Decision::new(step.unsigned_abs(), step > 0)).collect()
+}
+
+/// Says that `claimed` is finished, with a receipt for `shown`.
+fn claim(claimed: &[i32], shown: &[i32], bound: Cost) -> Trie {
+    let place = shown.iter().fold(Place::root(1), |place, &step| place.child(step.unsigned_abs(), step > 0));
+    Trie::at(&code(claimed), Trie::Finished { nodes: 1, receipt: Receipt::issue(place, bound) })
+}
+
+#[test]
+fn a_false_claim_is_refused_and_costs_no_finished_work() {
+    let mut ledger = Ledger::new(Arc::new(Checked));
+    ledger.merge(&claim(&[1, 2], &[1, 2], BEST + 5), BEST).unwrap();
+    let before = ledger.trie().clone();
+    for (claimed, false_claim) in [
+        (&[][..], Trie::finished(9)),
+        (&[1], claim(&[1], &[1, 2], BEST)),
+        (&[1, -2], claim(&[1, -2], &[1, -3], BEST)),
+        (&[1, -2], claim(&[1, -2], &[1, -2], BEST - 1)),
+    ] {
+        assert_eq!(ledger.merge(&false_claim, BEST), Ok(false));
+        assert_eq!((ledger.take_refusal().unwrap().0, ledger.trie()), (code(claimed), &before));
+    }
+    for rest in [&[1, -2][..], &[-1]] {
+        let bytes = claim(rest, rest, BEST).to_bytes();
+        assert_eq!(ledger.merge(&Trie::from_bytes(&bytes).unwrap(), BEST), Ok(true));
+    }
+    assert_eq!((ledger.take_refusal(), ledger.trie().receipt().bound_at(Place::root(1))), (None, BEST));
+}
+
+/// Ledgers on disks and at older peers hold them.
+#[test]
+fn receipts_keep_their_bytes() {
+    assert_eq!(claim(&[1, -2], &[1, -2], BEST).to_bytes(), [2, 0, 4, 1, 0, 4, 2, 3, 100, 189, 110, 9, 80, 0]);
+}
+
+#[test]
+fn damaged_bytes_never_finish_more() {
+    let mut trie = claim(&[1, 2], &[1, 2], BEST);
+    trie.merge(&claim(&[-1, 3], &[-1, 3], BEST + 300));
+    let bytes = trie.to_bytes();
+    assert_eq!(Trie::from_bytes(&bytes), Some(trie));
+    for (place, byte) in (0..bytes.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+        let (mut damaged, mut ledger) = (bytes.clone(), Ledger::new(Arc::new(Checked)));
+        damaged[place] = byte;
+        ledger.merge(&Trie::from_bytes(&damaged).unwrap_or_default(), BEST).unwrap();
+        let mut nodes = vec![(Vec::new(), ledger.trie())];
+        while let Some((own, node)) = nodes.pop() {
+            assert!(!node.is_finished() || own == code(&[1, 2]) || own == code(&[-1, 3]), "{own:?}");
+            let Trie::Open { splits, .. } = node else { continue };
+            let children = splits.iter().flat_map(|split| split.branches());
+            nodes.extend(children.map(|(decision, child)| ([&own[..], &[decision]].concat(), child)));
+        }
+    }
+}

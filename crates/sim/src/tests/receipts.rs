@@ -1,0 +1,89 @@
+//! Verified jobs among random faults, with a bug in the engine that loses subtrees. Without receipts it breaks a promise.
+
+use crate::checks::Promise;
+use crate::dice::Dice;
+use crate::run::{Onlooker, Run};
+use crate::setup::Setup;
+use crate::workload::Subject;
+use crate::world::{Sighting, World};
+use protocol::{Note, Time};
+use search::flaws::{Flaw, plant};
+use steiner::Assurance;
+
+const SEEDS: u64 = 150;
+
+/// The bug is on every peer, and goes with the other faults. Every job must then reach its proof, unless it has been
+/// set aside for that bug (rule 11).
+struct Planter {
+    flaw: Option<Flaw>,
+    until: Time,
+    refusals: u64,
+    is_set_aside: bool,
+}
+
+impl Onlooker for Planter {
+    fn see(&mut self, _: usize, sighting: &Sighting, world: &World) {
+        plant(self.flaw.filter(|_| world.now() < self.until));
+        if let Sighting::Noted(Note::Trouble { message, .. }) = sighting {
+            let is_refusal = message.contains("without the checker's receipt");
+            self.refusals += u64::from(is_refusal);
+            self.is_set_aside |= is_refusal && message.starts_with("set aside");
+        }
+    }
+}
+
+/// The promise that was broken, and how often a ledger refused a node.
+fn play(seed: u64, flaw: Option<Flaw>, assurance: Assurance) -> (Result<(), (Promise, String)>, u64) {
+    plant(None);
+    let mut dice = Dice::new(seed);
+    let setup = Setup::random(&mut dice).with_subjects(|| Subject::searched(assurance, &mut dice));
+    let mut planter = Planter { flaw, until: setup.calm_at, refusals: 0, is_set_aside: false };
+    let played = Run::new(setup, &mut planter, &mut dice).play();
+    let is_excused =
+        |(_, how): &(Promise, String)| planter.is_set_aside && how.ends_with("is Failed for no reason");
+    (played.or_else(|breach| if is_excused(&breach) { Ok(()) } else { Err(breach) }), planter.refusals)
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("GRIDWISE_TEST_RUNS").map_or(SEEDS, |runs| runs.parse().unwrap())
+}
+
+fn costs_only_time(flaw: Flaw) {
+    let breaks = |seed| play(seed, Some(flaw), Assurance::Plain).0.is_err();
+    assert!((0..2000).any(breaks), "the flaw does no harm");
+    let mut caught = 0;
+    for seed in seeds() {
+        let (played, refusals) = play(seed, Some(flaw), Assurance::Verify);
+        assert_eq!(played, Ok(()), "seed {seed}");
+        caught += u64::from(refusals > 0);
+    }
+    println!("{flaw:?} was caught in {caught} runs");
+    assert!(caught > 0);
+}
+
+#[test]
+fn no_fault_makes_a_ledger_refuse_honest_work() {
+    for seed in seeds() {
+        assert_eq!(play(seed, None, Assurance::Verify), (Ok(()), 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_walk_that_claims_what_it_gave_away() {
+    costs_only_time(Flaw::GiftsFinish);
+}
+
+#[test]
+fn a_cursor_that_searches_less_than_its_task() {
+    costs_only_time(Flaw::LeakyCursor);
+}
+
+#[test]
+fn a_merge_that_collapses_half_a_node() {
+    costs_only_time(Flaw::HalfFinishes);
+}
+
+#[test]
+fn a_merge_of_codes_without_their_solution() {
+    costs_only_time(Flaw::CodesOutliveBound);
+}
