@@ -24,8 +24,12 @@ impl GapJobs {
     pub fn new(state: Arc<State>, proved: &JobView, file: Bytes) -> Outcome<Self> {
         let options = JobOptions {
             name: job_name(&format!("gaps in the proof of {}", proved.options.name)),
-            settings: JobSettings { gaps_of: Some(proved.job.to_string()), ..settings(&proved.options)? }
-                .encode(),
+            settings: JobSettings {
+                gaps_of: Some(proved.job.to_string()),
+                origin: None,
+                ..settings(&proved.options)?
+            }
+            .encode(),
             priority: proved.options.priority,
             needs: proved.options.needs,
             ..JobOptions::default()
@@ -42,7 +46,7 @@ impl GapJobs {
         let file = gap_file::join(gaps, &self.file).filter(|file| file.len() <= protocol::MAX_BLOB_BYTES);
         let file =
             file.ok_or_else(|| ErrorKind::TooLarge.because("the file and its plan are too large together"))?;
-        let ticket = self.runtime.block_on(ticket::fresh(&self.state))?;
+        let ticket = self.runtime.block_on(ticket::or_fresh(&self.state, None))?.ticket;
         Ok(self.ask(Request::Submit { ticket, options: self.options.clone(), file: file.into() })?.job)
     }
 }
