@@ -14,7 +14,7 @@ COUNT_PIXELS = """([pane, red, green, blue]) => {
     const isNear = (at, wanted) => Math.abs(data[at] - wanted) < 8;
     return data.filter((_, at) => at % 4 === 0 && isNear(at, red) && isNear(at + 1, green) && isNear(at + 2, blue)).length;
 }"""
-ROAD, NEW, EXISTING, ADDED = (211, 209, 199), (11, 110, 117), (122, 91, 181), (18, 160, 75)
+ROAD, NEW, EXISTING, ADDED = (211, 209, 199), (11, 110, 117), (122, 91, 181), (22, 104, 216)
 
 
 def road(kind, *course):

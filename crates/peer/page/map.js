@@ -20,9 +20,10 @@ const map = L.map("map", {
   minZoom: 1,
   maxZoom: 20,
 });
-// Each has a canvas of its own under the cables, so that nothing ever covers one.
+// These all lie under the cables, so that nothing ever covers one.
 map.createPane("ground").style.zIndex = 300;
 map.createPane("dots").style.zIndex = 350;
+map.createPane("names").style.zIndex = 360;
 const [ground, dots, cables, labels] = [0, 1, 2, 3].map(() => L.featureGroup().addTo(map));
 const scale = L.control.scale({ position: "topright", imperial: false });
 const tooltip = L.tooltip({ direction: "top" });
@@ -59,10 +60,10 @@ export function showPlan(plan) {
   const isFirst = !place;
   place ??= plan.geographic ? placeOnEarth(positions) : placeOnPlane(positions);
   showLayer("plan", plan);
-  if (isFirst) showGround(plan);
   write(find("#map-notes"), [summarise(plan), ...plan.notes].join(" "));
   write(find("#no-map"), "");
   find("#map-caption").hidden = false;
+  if (isFirst) showGround(plan);
 }
 
 /** `name` is `plan`, `changes` or `findings`. Null takes it away. */
@@ -105,10 +106,9 @@ function placeOnPlane(positions) {
 /** A site that is out of reach may be anywhere, such as where its latitude and longitude were swapped. */
 function showWhole() {
   const wanted = points.filter(({ facts }) => facts.kind && facts.status !== "left_out");
-  const padding = { paddingTopLeft: [20, 20], paddingBottomRight: [20, 80] };
   map.invalidateSize().fitBounds(
     wanted.map(({ course }) => course[0]),
-    { ...padding, maxZoom: isOfRoads(layers.plan) ? 18 : 14, animate: false },
+    { padding: [20, 20], maxZoom: isOfRoads(layers.plan) ? 18 : 14, animate: false },
   );
 }
 
@@ -144,7 +144,7 @@ function restyle() {
   const view = map.getBounds();
   const visible = points.filter(({ course }) => view.contains(course[0]));
   const radius = visible.length > 2000 ? 1.2 : visible.length > 300 ? 2.2 : 3.5;
-  cables.setStyle({ weight: Math.min(radius, 2.5) });
+  cables.setStyle({ weight: Math.min(radius + 0.5, 2.5) });
   dots.eachLayer((dot) => dot.getRadius() !== radius && dot.setRadius(radius));
   labels.clearLayers();
   const hasName = ({ facts }) => facts.name && facts.name !== facts.site;
@@ -158,7 +158,7 @@ function restyle() {
     // Leaflet would take a string for HTML, so it is only ever handed elements.
     const html = element("span", {}, facts.name);
     const icon = L.divIcon({ className: "town-label", iconSize: null, html });
-    labels.addLayer(L.marker(course[0], { icon, interactive: false, keyboard: false }));
+    labels.addLayer(L.marker(course[0], { icon, pane: "names", interactive: false, keyboard: false }));
     if (taken.push(point) === MOST_LABELS) break;
   }
 }
