@@ -201,6 +201,7 @@ def test_a_wrong_token_and_a_dead_fleet_raise(lab, tmp_path):
 def test_a_peer_that_has_a_new_token_already_is_passed_over(lab, tmp_path):
     changed = tmp_path / "fleet.toml"
     changed.write_text(lab.client.with_name("fleet.toml").read_text().replace(lab.token, "n" * 64))
+    changed.chmod(0o600)
     places = ["--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--data", tmp_path / "data"]
     command = [os.environ["GRIDWISE_BINARY"], "peer", "--fleet", changed, "--site=a", "--log-format=json"]
     with subprocess.Popen([*command, *places, "--threads=1"], stderr=subprocess.PIPE) as peer:
