@@ -116,6 +116,7 @@ fn for_moves(moves: &[Move]) -> u64 {
             }
             Move::Parents(_) | Move::Cover(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
             Move::Narrow | Move::Multipliers(_) => bytes += BYTES_PER_COVER_PASS + depth / LEVELS_PER_BYTE,
+            Move::Checked(_) => {}
             Move::Leaves(leaves) => bytes += for_leaves(leaves),
             Move::Solve(argument) => bytes += for_argument(argument) + depth / LEVELS_PER_BYTE,
         }

@@ -208,6 +208,9 @@ pub enum Move {
     Narrow,
     /// Bounds the current node by the cover, and decides the vertices that this settles.
     Multipliers(Multipliers),
+    /// Stands for all earlier moves, which the checker has passed and which were not kept. No bytes say this.
+    #[serde(skip)]
+    Checked(crate::search::Played),
 }
 
 /// Amounts in `unit`s of cost over `scale`, for trees that grow from `root`. Any values give a valid bound.

@@ -4,6 +4,7 @@ use crate::format::Literal;
 use crate::rejection::ensure;
 use crate::{Checked, Vertex};
 
+#[derive(Clone)]
 pub(super) struct Known {
     pub is_required: Vec<bool>,
     pub is_excluded: Vec<bool>,

@@ -12,6 +12,7 @@ mod inequalities;
 mod known;
 mod node;
 mod parents;
+mod played;
 mod residual;
 
 pub use coverage::Coverage;
@@ -25,6 +26,7 @@ use crate::{Checked, Cost, Fingerprint, Rejection, Vertex};
 use inequalities::Proved;
 use known::Known;
 use node::{Node, Packed};
+pub use played::Played;
 use receipt::{Place, Receipt};
 use residual::Residual;
 use std::sync::{Arc, OnceLock};
@@ -106,6 +108,7 @@ fn no_cover() -> Rejection {
     rejection!("no cover has been stated")
 }
 
+#[derive(Clone)]
 pub struct Search {
     problem: Arc<Problem>,
     target: Cost,
@@ -124,7 +127,7 @@ pub struct Search {
     residual: Option<Residual>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Frame {
     place: Place,
     /// Where its facts start: the assumption, unless it is the root, and then what it has learned.
@@ -191,6 +194,7 @@ impl Search {
             }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
             Move::Solve(argument) => self.raise_bound(|search| search.solve(argument)),
+            Move::Checked(played) => played.resume(self),
             Move::Cover(cover) => self.state(cover),
             Move::Narrow => self.raise_bound(|search| {
                 let residual = search.residual.as_mut().ok_or_else(no_cover)?;

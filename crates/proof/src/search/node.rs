@@ -17,12 +17,14 @@ pub(super) struct Node {
 }
 
 /// A node as bits, since a deep search keeps one for each ancestor.
+#[derive(Clone)]
 pub(super) struct Packed {
     /// By the problem's own numbers.
     open: Bits,
     root: Option<Vertex>,
 }
 
+#[derive(Clone)]
 struct Bits(Vec<u64>);
 
 impl Bits {

@@ -7,6 +7,7 @@ use crate::rejection::ensure;
 use crate::{Checked, Cost};
 use std::sync::Arc;
 
+#[derive(Clone)]
 pub(super) struct Residual {
     pub cover: Arc<Cover>,
     vertex_count: usize,
@@ -45,6 +46,7 @@ struct Totals {
     rows: usize,
 }
 
+#[derive(Clone)]
 enum Change {
     Totals(Totals),
     Length(usize, usize),

@@ -6,7 +6,6 @@
 
 pub(crate) mod argument;
 mod audit;
-mod backlog;
 mod crossing;
 mod derivation;
 mod graft;
@@ -20,7 +19,6 @@ mod trail;
 mod walks;
 
 pub(crate) use audit::Auditor;
-pub(crate) use backlog::Backlog;
 pub(crate) use derivation::{Derivation, Evidence};
 pub(crate) use layers::Raises;
 pub use notes::Notes;

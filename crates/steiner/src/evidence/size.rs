@@ -17,7 +17,7 @@ pub(super) fn numbers(next: &Move) -> usize {
         Move::Solve(argument) => return numbers_of_argument(argument),
         Move::Cover(cover) => return cover.rows.iter().map(|row| 2 + row.choices.len()).sum(),
         Move::Multipliers(multipliers) => return 2 + 2 * multipliers.rows.len(),
-        Move::Assume(_) | Move::Retract | Move::Narrow => return 1,
+        Move::Assume(_) | Move::Retract | Move::Narrow | Move::Checked(_) => return 1,
     };
     let in_layers: usize =
         dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();

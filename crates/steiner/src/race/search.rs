@@ -7,7 +7,7 @@ use super::{Gap, Method, Prospect, Pruning, Turn};
 use crate::Assurance;
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Part, Searcher};
-use crate::evidence::{Backlog, Notes};
+use crate::evidence::Notes;
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
 
@@ -19,17 +19,12 @@ const BELIEVED: f64 = 12.0;
 const DIVE: u64 = 4;
 /// A search is long if it has this many times its work so far to go.
 const LONG: f64 = 8.0;
-/// Below the root, notes that no certificate needs are checked and dropped after this much work: some 50 MB of them.
-const HELD_WORK: u64 = if cfg!(test) { 1 << 14 } else { 1 << 30 };
 
 pub(super) struct Search {
-    part: Arc<Part>,
     engine: Engine,
+    part: Arc<Part>,
     searcher: Box<dyn Searcher>,
     notes: Notes,
-    backlog: Option<Backlog>,
-    /// The work at which the notes were last empty, or held only the root's.
-    noted_since: u64,
     /// The root's bound.
     bound: Cost,
     pruning: Option<Pruning>,
@@ -43,18 +38,7 @@ impl Search {
     pub fn new(engine: Engine, part: Arc<Part>, notes: Notes) -> Self {
         let mut searcher = engine.searcher(part.clone(), notes.clone());
         searcher.jump(&[]);
-        Self {
-            part,
-            engine,
-            searcher,
-            notes,
-            backlog: None,
-            noted_since: 0,
-            bound: 0,
-            pruning: None,
-            tree: None,
-            earlier_nodes: 0,
-        }
+        Self { engine, part, searcher, notes, bound: 0, pruning: None, tree: None, earlier_nodes: 0 }
     }
 
     /// Whether that closed it.
@@ -69,27 +53,8 @@ impl Search {
             self.pruning = Some(Pruning { useful, share, work: self.root_work(), notes: self.notes.copy() });
             let (tree, _) = self.tree.insert((DepthFirst::default(), context.cutoff()));
             tree.advance(split, &mut *self.searcher, &self.notes);
-            self.noted_since = self.searcher.work();
         }
         expansion == Some(Expansion::Closed)
-    }
-
-    /// Goes on below the root, and says whether all is finished.
-    fn search(&mut self, context: &mut dyn Context, until: u64) -> bool {
-        let Some((tree, _)) = &mut self.tree else { return false };
-        let held = if self.part.settings().assurance == Assurance::Verify { HELD_WORK } else { u64::MAX };
-        let due = self.noted_since.saturating_add(held);
-        let is_finished =
-            tree.run(&mut *self.searcher, &self.notes, &mut Aside(context, drop), until.min(due));
-        if let Some(backlog) = self.backlog.take_if(|_| is_finished) {
-            backlog.conclude(&self.notes, context.cutoff());
-        } else if !is_finished && self.work() >= due {
-            self.backlog
-                .get_or_insert_with(|| Backlog::new(self.part.graph()))
-                .take(&self.notes, context.cutoff());
-            self.noted_since = self.work();
-        }
-        is_finished
     }
 
     /// A better tree lets the root rule out more, and spoils the estimate.
@@ -101,7 +66,6 @@ impl Search {
             self.earlier_nodes += tree.nodes;
             self.tree = None;
             self.notes.go_back_to(&pruning.notes);
-            self.backlog = None;
             self.searcher.rewind();
         }
     }
@@ -136,11 +100,14 @@ impl Method for Search {
     fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn {
         self.rewind_if_outdated(context.cutoff());
         let until = self.work().saturating_add(budget);
-        let is_finished = match self.tree {
+        let is_finished = match &mut self.tree {
             // The turn ends with the root, since what that rules out may be worth more than the search.
             None => self.expand_root(context, until),
-            Some(_) => self.search(context, until),
+            Some((tree, _)) => tree.run(&mut *self.searcher, &self.notes, &mut Aside(context, drop), until),
         };
+        if !is_finished && self.part.settings().assurance == Assurance::Verify {
+            self.notes.condense(self.part.graph(), context.cutoff());
+        }
         if is_finished { Turn::Proved(self.notes.clone()) } else { Turn::Paused }
     }
 

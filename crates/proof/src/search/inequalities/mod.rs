@@ -17,6 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const MOST: i64 = 1 << 20;
 
 /// The coefficients of the tree's arcs add up to at least `least`, when it is directed away from `root`.
+#[derive(Clone)]
 pub(super) struct Proved {
     root: Vertex,
     /// By the problem's own arcs, which outlast a node's.
