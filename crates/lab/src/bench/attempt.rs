@@ -31,8 +31,8 @@ pub fn alone(bench: &Bench, file: &Path, dir: &Path) -> Result<Attempt> {
     let mut solve = bench.binary.command("solve");
     solve.arg(file).args(["--json", "--threads", &bench.threads.to_string()]);
     solve.args(["--time-limit", &bench.time_limit.as_secs_f64().to_string()]);
-    // Not the flag, which an older `--binary` would not know.
-    solve.env("GRIDWISE_NO_SAVE", "1");
+    // Not the flags, which an older `--binary` would not know.
+    solve.env("GRIDWISE_NO_SAVE", "1").env("GRIDWISE_NO_VERIFY", bench.no_verify.to_string());
     time(solve, dir, bench.time_limit + GRACE, |_| Ok(()))
 }
 
@@ -41,6 +41,7 @@ pub fn on_fleet(bench: &Bench, layout: Layout, files: &[PathBuf], dir: &Path) ->
     fleet.boot()?;
     let mut submit = bench.binary.command("submit");
     submit
+        .env("GRIDWISE_NO_VERIFY", bench.no_verify.to_string())
         .args(files)
         .args(["--wait", "--json", "--peer", &fleet.apis(), "--client"])
         .arg(fleet.client_file());

@@ -54,6 +54,9 @@ pub struct Bench {
     /// Killed peers lose their disks
     #[arg(long, requires = "size")]
     wipe: bool,
+    /// Take the solver's word, as builds before 0.2.0 did by default
+    #[arg(long)]
+    no_verify: bool,
     /// One JSON object for each instance, and one to sum up
     #[arg(long)]
     json: bool,
