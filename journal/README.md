@@ -63,6 +63,7 @@ Read these five first:
 |---|---|
 | [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |
 | [small-certificates](small-certificates.md) | A record must be long enough for the memory and time that it asks for |
+| [certificate-size](certificate-size.md) | Differences, and no more bits than a bound needs |
 | [collecting-proofs](collecting-proofs.md) | Fragments stay out of the protocol, and gaps are searched again |
 
 | The peer and its users | |

@@ -73,8 +73,8 @@ It does nothing for districts, where the LP uses far more hubs than overlaps alo
 ## The proof
 
 A row is a cut, or prices on feeding, which the checker knew. It gained two rules: a layer's sink need not be required, and a dual may
-price the count. Seven planted bugs, four in the model and three in those rules, each failed a test. A node leaves several duals, so
-`--verify` takes three to ten times as long.
+price the count. Seven planted bugs, four in the model and three in those rules, each failed a test. A dual for each closed child took three to ten times as long
+to check as to find, so the checker now [keeps a cover of its own](proof-rules.md).
 
 ## What lost, or is still slow
 

@@ -27,8 +27,7 @@ On one thread, all 319 files of `classic`, `fibre`, `pace` and `branching` kept 
 
 ## What is still slow
 
-- **Hubs and dense graphs under `--verify`.** The checker finds and removes an edge by a scan of its ends' edges. A star
-  of 300,000 takes 14 s, against 0.3 s unverified. An index would cure it, but would make the trusted code longer.
+- **Complete graphs.** The checker finds an edge by a scan of its smaller end: 800,000 edges take 1.3 s, against 0.2 s unverified.
 - **Many terminals on a few hubs.** With 50,000 terminals on 20 hubs, each turn of a dual ascent reads a hub's edges: 45 s.
 - **Remote terminals on a large grid whose costs span many octaves.** All distances fall in one bucket of `Frontier`,
   which then works like the Bellman-Ford algorithm: 11 s for 250,000 vertices, and a stop waits for seconds.

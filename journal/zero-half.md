@@ -52,16 +52,8 @@ On `towers` the cuts can cost more than they gain: `towers-900` went from 8 to 2
 
 ## The checker's rule
 
-It is not built, so the technique is off under `--verify`.
+A dual may bring [inequalities](../docs/certificate.md#inequalities) with it, which its node's descendants inherit: cuts, and halves of sums.
+A half states its own coefficients, and the checker works out the right-hand side that they can have. We first meant to list
+how each arc was rounded. Stating the result needs no such list, and an inequality then takes no more memory than it took bytes.
 
-A node would hold a list of rows, inherited by its children. A step adds one row, which is either
-
-- **basic**: some open arc enters a listed set of vertices that has a required vertex and not the root; the balance or
-  a feed of a vertex, as in a dual; at most one arc enters a vertex; an arc is at most 1; or
-- **rounded**: the sum of listed earlier rows with whole multipliers, divided by a whole number, with every coefficient
-  and the right-hand side rounded up.
-
-A dual could then put a price on any row in the list. Basic rows hold for every tree of the node that has no needless
-leaf, when it is directed away from the root. Arcs are never negative, so rounding coefficients up keeps a row true, and
-its left side is then whole, so its right side can be rounded up too. That covers every Chvátal-Gomory cut. The
-solver would have to keep each cut's parts, which it now forgets.
+Each row keeps its parts. Most cuts never get a dual, so one is told to the checker only when it does. `w13c29` has 511 inequalities in a proof of 78 KB.
