@@ -40,6 +40,7 @@ Read these five first:
 | [scheduler](scheduler.md) | Effort follows measured progress, and no choice of method is final |
 | [presolve-ablation](presolve-ablation.md) | What each reduction buys |
 | [first-tree](first-tree.md) | A good tree in the first tenth of the time |
+| [root-threads](root-threads.md) | How the cut LP and the program over subsets use a machine's threads |
 | [presolve-threads](presolve-threads.md) | What presolve shares among threads, and what stays serial |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
 | [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |

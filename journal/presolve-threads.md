@@ -41,8 +41,8 @@ threads may reduce differently, which design rule 3 allows above the root.
 
 ## What stays serial
 
-By a profile, about a quarter of the work: spanning trees, the Voronoi diagram, applying verdicts, dual ascent and the
-LP's gradient steps. That caps the gain near four.
+By a profile, about a quarter of the work: spanning trees, the Voronoi diagram, applying verdicts and dual ascent.
+That caps the gain near four. The LP has [a page of its own](root-threads.md).
 
 **A wrong turn.** Keeping the largest block in place made the checker reject true proofs. In a certificate a bound on a
 piece also caps the pieces that were detached from it earlier. So under proof every block is still copied.

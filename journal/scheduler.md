@@ -12,8 +12,8 @@ More thresholds would only have moved the cliffs.
 
 ## The design
 
-Every method can be stopped and continued, and counts its work in one unit, about a nanosecond (`effort.rs`). No clock is
-read, so one thread repeats itself. Each method forecasts the work that it needs to *finish the piece*, and the least forecast gets the next turn.
+Every method can be stopped and continued, and counts its work in one unit, about a nanosecond (`effort.rs`). One thread reads
+no clock, so it repeats itself. [Several do](root-threads.md). Each method forecasts the work that it needs to *finish the piece*, and the least forecast gets the next turn.
 
 | Method | Its forecast |
 |---|---|

@@ -9,12 +9,31 @@ pub struct Effort<'a> {
     limit: u64,
     next_poll: u64,
     stopped: bool,
+    threads: usize,
     interrupted: &'a dyn Fn() -> bool,
 }
 
 impl<'a> Effort<'a> {
     pub fn new(limit: u64, interrupted: &'a dyn Fn() -> bool) -> Self {
-        Self { spent: 0, limit, next_poll: 0, stopped: false, interrupted }
+        Self { spent: 0, limit, next_poll: 0, stopped: false, threads: crate::share::threads(), interrupted }
+    }
+
+    pub(crate) fn on_threads(self, threads: usize) -> Self {
+        Self { threads, ..self }
+    }
+
+    /// How many threads its work may be shared among. The work of all counts.
+    pub(crate) fn threads(&self) -> usize {
+        self.threads
+    }
+
+    /// Runs a task that is too small for more threads than these.
+    pub(crate) fn on_at_most<T>(&mut self, threads: usize, task: impl FnOnce(&mut Self) -> T) -> T {
+        let all = self.threads;
+        self.threads = threads.clamp(1, all);
+        let result = task(self);
+        self.threads = all;
+        result
     }
 
     /// Counts work, and says whether to go on.

@@ -4,7 +4,9 @@
 //! a tree with both edges could trade that one for the path. Such a terminal only asks that the tree reach one of
 //! its neighbours, as a group does in the group Steiner problem (Reich and Widmayer 1989).
 
+use crate::effort::Effort;
 use crate::graph::{Graph, Neighbour, Vertex};
+use crate::share::workers_for;
 use proof::format::Leaf;
 use search::Cost;
 use std::cmp::Reverse;
@@ -29,22 +31,33 @@ impl Leaves {
 
     /// Costs must be positive. If `stop` cuts it short, some leaves are missed.
     pub fn find(graph: &Graph, stop: &dyn Fn() -> bool) -> Self {
-        let mut leaves = Self::none(graph);
-        let mut search = Search::new(graph);
+        let effort = &mut Effort::new(u64::MAX, stop).on_threads(workers_for(graph.vertex_count()));
+        let stretches = graph.terminals().chunks(effort.stretch(graph.terminals().len()));
+        let found = effort.share(stretches, |terminals, effort| Self::among(graph, terminals, effort));
+        let mut leaves = Self { work: effort.spent(), ..Self::none(graph) };
+        for leaf in found.into_iter().flatten() {
+            let costs = graph.neighbours(leaf.terminal).iter().map(|link| link.cost);
+            leaves.tolls[leaf.terminal as usize] = costs.min().unwrap_or(0);
+            leaves.witnesses.push(leaf);
+        }
+        leaves
+    }
+
+    fn among(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Vec<Leaf> {
+        let (mut search, mut leaves) = (Search::new(graph), vec![]);
         let most = MOST_PASSES * (40 * graph.vertex_count() + 4 * graph.edges().len()) as u64;
         let mut given_up = 0;
-        for &terminal in graph.terminals().iter().take_while(|_| !stop()) {
+        for &terminal in terminals.iter().take_while(|_| !effort.interrupted()) {
             let (links, until) = (graph.neighbours(terminal), search.work + most);
             if links.len() > 1 && search.has_detours(links, until) {
-                leaves.tolls[terminal as usize] = links.iter().map(|link| link.cost).min().unwrap_or(0);
-                leaves.witnesses.push(Leaf { terminal, centres: search.centres.clone() });
+                leaves.push(Leaf { terminal, centres: search.centres.clone() });
             }
             given_up += u64::from(search.work > until);
             if given_up == MOST_PASSES {
                 break;
             }
         }
-        leaves.work = search.work;
+        effort.spend(search.work);
         leaves
     }
 

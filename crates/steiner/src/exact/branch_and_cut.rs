@@ -160,7 +160,8 @@ impl BranchAndCut {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> Option<Expansion> {
-        let mut has_improved = false;
+        let (mut has_improved, uses_zero_half) = (false, self.settings.uses(Technique::ZeroHalf));
+        node.relaxation.wants_zero_half |= uses_zero_half && node.recorded == 0;
         while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor)
             && let Some(dual) = node.relaxation.evaluate(graph, dearest, &self.notes, effort)
         {
@@ -169,16 +170,19 @@ impl BranchAndCut {
             if effort.interrupted() {
                 return None;
             }
-            let Some(&first) = probing::candidates(relaxation).first() else {
+            if !relaxation.digraph.vertices().any(|vertex| probing::is_undecided(&relaxation.digraph, vertex))
+            {
                 self.close_by_spanning_tree(graph, &relaxation.digraph, held);
                 break;
-            };
+            }
             // The first steps lose some of the ascent's bound, which is no sign of being stuck.
             if std::mem::replace(recorded, relaxation.rounds) < relaxation.rounds {
                 convergence.record(dual.estimate(), relaxation.saddle_value);
             }
-            if first.is_fractional() && relaxation.has_its_cuts() && convergence.settled(dearest)
-                || convergence.stuck(dearest)
+            let is_stuck = convergence.stuck(dearest);
+            if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))
+                && let Some(first) = probing::first_candidate(relaxation)
+                && (is_stuck || first.is_fractional())
             {
                 let decision = effort.to_the_end(|effort| self.split(node, first, held.cutoff(), effort));
                 return Some(Expansion::Split(decision));
@@ -189,9 +193,7 @@ impl BranchAndCut {
             }
             effort.to_the_end(|effort| {
                 let before = effort.spent();
-                if self.settings.uses(Technique::ZeroHalf) && convergence.is_slow(dearest) {
-                    relaxation.add_zero_half_cuts(effort);
-                }
+                relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
                 relaxation.improve(effort);
                 self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
             });

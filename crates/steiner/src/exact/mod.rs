@@ -13,10 +13,13 @@ pub(crate) use branch_and_cut::BranchAndCut;
 pub(crate) use subsets::Subsets;
 pub(crate) use treewidth::Treewidth;
 
+use crate::bound::Direction;
 use crate::bound::dual_ascent::{Dual, dual_ascent};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::lp::digraph::Digraph;
+use crate::share::workers_for;
 use search::Cost;
 
 const ROOTS_TRIED: usize = 4;
@@ -31,11 +34,28 @@ pub(crate) trait Incumbent {
     fn raise_bound(&mut self, bound: Cost);
 }
 
+/// The terminal from which the farthest other is nearest.
+fn most_central(graph: &Graph, effort: &mut Effort) -> Vertex {
+    let terminals = graph.terminals();
+    let lengths: Vec<_> = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
+    let digraph = Digraph::new(graph, terminals[0]).with_arcs_into_root();
+    let measure = |&terminal: &Vertex, effort: &mut Effort| {
+        effort.spend(50 * graph.edges().len() as u64);
+        let sources = if effort.interrupted() { &[][..] } else { &[terminal] };
+        let distances = digraph.distances(sources, Direction::Along, &lengths, Cost::MAX);
+        (terminals.iter().map(|&other| distances[other as usize]).max(), terminal)
+    };
+    let radii =
+        effort.on_at_most(workers_for(graph.vertex_count()), |effort| effort.share(terminals, measure));
+    radii.into_iter().min().expect("a part has terminals").1
+}
+
 /// The best dual ascent from a few of these terminals.
 fn best_dual(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Dual {
     let roots = terminals.iter().step_by(terminals.len().div_ceil(ROOTS_TRIED));
-    let duals = roots.filter_map(|&root| {
+    let ascend = |&root: &Vertex, effort: &mut Effort| {
         dual_ascent(graph, root, &|| effort.interrupted()).inspect(|dual| _ = effort.spend(dual.work))
-    });
-    duals.max_by_key(|dual| dual.bound).expect("a part is connected")
+    };
+    let duals = effort.on_at_most(workers_for(graph.vertex_count()), |effort| effort.share(roots, ascend));
+    duals.into_iter().flatten().max_by_key(|dual| dual.bound).expect("a part is connected")
 }

@@ -7,6 +7,7 @@
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::lp::CutLp;
+use crate::lp::digraph::Digraph;
 use search::Cost;
 
 /// An inflow this close to 0 or 1 is not worth a branch.
@@ -44,11 +45,19 @@ impl Candidate {
     }
 }
 
-/// The undecided vertices that still have edges, with the most at stake first.
-pub fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
+/// A vertex that has lost its edges is decided.
+pub fn is_undecided(digraph: &Digraph, vertex: Vertex) -> bool {
+    !digraph.required[vertex as usize] && !digraph.links(vertex).is_empty()
+}
+
+/// The undecided vertex with the most at stake.
+pub fn first_candidate(relaxation: &CutLp) -> Option<Candidate> {
+    candidates(relaxation).into_iter().max_by(|a, b| a.stake.total_cmp(&b.stake))
+}
+
+fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
     let digraph = &relaxation.digraph;
-    let undecided =
-        |&vertex: &Vertex| !digraph.required[vertex as usize] && !digraph.links(vertex).is_empty();
+    let undecided = |&vertex: &Vertex| is_undecided(digraph, vertex);
     let duals = relaxation.zero_half_duals();
     let cost = |arc: usize| {
         (relaxation.values[arc] + relaxation.values[arc ^ 1])
@@ -63,9 +72,7 @@ pub fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
             stake: doubt * digraph.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
         }
     };
-    let mut candidates: Vec<_> = digraph.vertices().filter(undecided).map(candidate).collect();
-    candidates.sort_unstable_by(|a, b| b.stake.total_cmp(&a.stake));
-    candidates
+    digraph.vertices().filter(undecided).map(candidate).collect()
 }
 
 impl Prober {
@@ -76,9 +83,11 @@ impl Prober {
     /// `None` if no vertex is fractional.
     pub fn choose(&mut self, relaxation: &CutLp, cutoff: Cost, effort: &mut Effort) -> Option<Probe> {
         let bound = relaxation.saddle_value.min(cutoff as f64 - 1.0);
-        let fractional = candidates(relaxation).into_iter().filter(Candidate::is_fractional);
+        let mut fractional: Vec<_> =
+            candidates(relaxation).into_iter().filter(Candidate::is_fractional).collect();
+        fractional.sort_unstable_by(|a, b| b.stake.total_cmp(&a.stake));
         let (mut known, new): (Vec<_>, Vec<_>) =
-            fractional.partition(|candidate| self.scores[candidate.vertex as usize].is_some());
+            fractional.into_iter().partition(|candidate| self.scores[candidate.vertex as usize].is_some());
         let score = |candidate: &Candidate| self.scores[candidate.vertex as usize].unwrap_or(f64::INFINITY);
         known.sort_by(|a, b| score(b).total_cmp(&score(a)));
         let queue: Vec<_> = known
@@ -112,14 +121,19 @@ fn try_both_sides(
     effort: &mut Effort,
 ) -> Probe {
     let gap = cutoff as f64 - bound;
-    let mut product = 1.0;
-    let sides = [false, true].map(|included| {
-        let mut side = relaxation.clone();
-        side.decide(candidate.vertex, included);
-        side.improve(effort);
-        let gain = side.saddle_value - bound;
-        product *= gain.min(gap).max(gap / 100.0);
-        side
-    });
-    Probe { candidate, sides, score: product.sqrt() }
+    let side = |included, effort: &mut Effort| {
+        effort.on_at_most(effort.threads().div_ceil(2), |effort| {
+            let mut side = relaxation.clone();
+            side.decide(candidate.vertex, included);
+            side.improve(effort);
+            side
+        })
+    };
+    let sides: [CutLp; 2] = effort
+        .on_at_most(2 * relaxation.threads(effort), |effort| {
+            effort.beside(|effort| side(false, effort), |effort| side(true, effort))
+        })
+        .into();
+    let gains = sides.iter().map(|side| (side.saddle_value - bound).min(gap).max(gap / 100.0));
+    Probe { candidate, score: gains.product::<f64>().sqrt(), sides }
 }

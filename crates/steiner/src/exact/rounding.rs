@@ -10,30 +10,61 @@ use crate::graph::{Graph, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
 use crate::reduce::Solver;
+use crate::share::{Background, lock};
 use crate::{Settings, Technique, bitmap};
 use search::Cost;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 /// The least value of an edge in the LP's support, and the least difference from the tree that counts.
 const IN_SUPPORT: f64 = 0.1;
 /// The support is searched after this much other work for each terminal. Each failure doubles the pause.
 const FIRST_PAUSE: u64 = 300_000;
+/// A search of it that the LP must wait for gets this share of that work.
+const SUPPORT_SHARE: f64 = 0.3;
 /// These count no work themselves, so they are charged for each edge.
 const PATHS_WORK: u64 = 100;
 const LOCAL_SEARCH_WORK: u64 = 600;
 
 pub struct Rounding {
+    paths: Paths,
+    support: Support,
+    work_since_search: u64,
+    beside: Option<Beside>,
+}
+
+/// Shortest paths, and now and then local search.
+#[derive(Clone, Copy)]
+struct Paths {
     settings: Settings,
     calls: usize,
     next_local_search: usize,
     /// The local searches in a row that ended far from the best tree.
     misses: usize,
-    pause: u64,
-    work_since_search: u64,
 }
+
+#[derive(Clone, Copy)]
+struct Support {
+    settings: Settings,
+    pause: u64,
+}
+
+/// With threads to spare, the LP does not wait for either. One that is still busy misses a round.
+struct Beside {
+    graph: Arc<Graph>,
+    found: Found,
+    paths: Option<Background<Paths>>,
+    support: Option<Background<Support>>,
+}
+
+/// The best tree and the cutoff.
+#[derive(Clone)]
+struct Found(Arc<Mutex<(Tree, Cost)>>);
 
 impl Rounding {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, calls: 0, next_local_search: 2, misses: 0, pause: FIRST_PAUSE, work_since_search: 0 }
+        let paths = Paths { settings, calls: 0, next_local_search: 2, misses: 0 };
+        Self { paths, support: Support { settings, pause: FIRST_PAUSE }, work_since_search: 0, beside: None }
     }
 
     /// To be called after each round of the LP, with the work that it took.
@@ -45,12 +76,89 @@ impl Rounding {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) {
-        self.calls += 1;
         self.work_since_search += work;
+        if relaxation.threads(effort) > 1 || self.beside.is_some() {
+            return self.run_beside(graph, relaxation, held);
+        }
+        self.paths.run(graph, relaxation, held, effort);
+        if self.support.is_due(graph, relaxation, self.work_since_search, held.cutoff()) {
+            let budget = (SUPPORT_SHARE * std::mem::take(&mut self.work_since_search) as f64) as u64;
+            let solve =
+                |solver: &mut Solver, budget, effort: &Effort| solver.run(budget, &|| effort.interrupted());
+            self.support.run(graph, relaxation, budget, held, effort, solve);
+        }
+    }
+
+    fn run_beside(&mut self, graph: &Graph, relaxation: &CutLp, held: &mut dyn Incumbent) {
+        let beside = self.beside.get_or_insert_with(|| {
+            let found = Found(Arc::new(Mutex::new((held.tree(), held.cutoff()))));
+            Beside { graph: Arc::new(graph.clone()), found, paths: None, support: None }
+        });
+        beside.found.exchange(held);
+        let inputs = || (beside.graph.clone(), relaxation.without_rows(), beside.found.clone());
+        if Background::is_over(&mut beside.paths, &mut self.paths) {
+            let (mut paths, (graph, relaxation, mut found)) = (self.paths, inputs());
+            beside.paths = Some(Background::start(move |stop| {
+                with_effort(stop, |effort| paths.run(&graph, &relaxation, &mut found, effort));
+                paths
+            }));
+        }
+        if Background::is_over(&mut beside.support, &mut self.support)
+            && self.support.is_due(graph, relaxation, self.work_since_search, held.cutoff())
+        {
+            let (mut support, (graph, relaxation, mut found)) = (self.support, inputs());
+            let budget = std::mem::take(&mut self.work_since_search);
+            beside.support = Some(Background::start(move |stop| {
+                let solve = |solver: &mut Solver, budget, _: &Effort| solver.run_in_pool(budget, stop);
+                with_effort(stop, |effort| {
+                    support.run(&graph, &relaxation, budget, &mut found, effort, solve)
+                });
+                support
+            }));
+        }
+    }
+}
+
+fn with_effort(stop: &AtomicBool, task: impl FnOnce(&mut Effort)) {
+    task(&mut Effort::new(u64::MAX, &|| stop.load(Ordering::Relaxed)));
+}
+
+impl Found {
+    fn exchange(&self, held: &mut dyn Incumbent) {
+        let (tree, cutoff) = &mut *lock(&self.0);
+        if *cutoff < held.cutoff() {
+            held.offer(tree.clone());
+        } else if held.cutoff() < *cutoff {
+            (*tree, *cutoff) = (held.tree(), held.cutoff());
+        }
+    }
+}
+
+impl Incumbent for Found {
+    fn cutoff(&self) -> Cost {
+        lock(&self.0).1
+    }
+
+    fn tree(&self) -> Tree {
+        lock(&self.0).0.clone()
+    }
+
+    fn offer(&mut self, tree: Tree) {
+        let (best, cutoff) = &mut *lock(&self.0);
+        if tree.cost < *cutoff {
+            (*cutoff, *best) = (tree.cost, tree);
+        }
+    }
+
+    fn raise_bound(&mut self, _: Cost) {}
+}
+
+impl Paths {
+    fn run(&mut self, graph: &Graph, relaxation: &CutLp, held: &mut dyn Incumbent, effort: &mut Effort) {
+        self.calls += 1;
         let Some(mut tree) = follow_values(graph, relaxation, self.calls) else { return };
         effort.spend(PATHS_WORK * graph.edges().len() as u64);
-        let uses_heuristics = self.settings.uses(Technique::Heuristics);
-        if uses_heuristics && self.calls >= self.next_local_search {
+        if self.settings.uses(Technique::Heuristics) && self.calls >= self.next_local_search {
             effort.spend(LOCAL_SEARCH_WORK * graph.edges().len() as u64);
             tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
             // A tree that is twice as far from the LP as the best one says that the next will be no good either.
@@ -59,36 +167,40 @@ impl Rounding {
             self.next_local_search = self.calls + 2 + self.misses;
         }
         held.offer(tree);
-        let is_due = self.work_since_search / graph.terminals().len() as u64 > self.pause;
-        let may_gain =
-            relaxation.is_nearly_feasible() && relaxation.saddle_value + 0.5 < held.cutoff() as f64;
-        if uses_heuristics && self.settings.uses(Technique::LpSupport) && is_due && may_gain {
-            let (cutoff, budget) = (held.cutoff(), std::mem::take(&mut self.work_since_search));
-            self.search_support(graph, relaxation, budget, held, effort);
-            self.pause = if held.cutoff() < cutoff { FIRST_PAUSE } else { 2 * self.pause };
-        }
+    }
+}
+
+impl Support {
+    fn is_due(&self, graph: &Graph, relaxation: &CutLp, other_work: u64, cutoff: Cost) -> bool {
+        self.settings.uses(Technique::Heuristics)
+            && self.settings.uses(Technique::LpSupport)
+            && other_work / graph.terminals().len() as u64 > self.pause
+            && relaxation.is_nearly_feasible()
+            && relaxation.saddle_value + 0.5 < cutoff as f64
     }
 
     /// Solves ever wider neighbourhoods, for as long as that gains and the budget lasts.
-    fn search_support(
-        &self,
+    fn run(
+        &mut self,
         graph: &Graph,
         relaxation: &CutLp,
         budget: u64,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
+        solve: impl Fn(&mut Solver, u64, &Effort),
     ) {
-        let (settings, mut left) = (self.settings.without([Technique::LpSupport]), budget);
+        let (settings, mut left, cutoff) =
+            (self.settings.without([Technique::LpSupport]), budget, held.cutoff());
         for radius in 0.. {
             let best = held.tree();
             // Presolve needs a graph whose optimum fits.
             if best.cost == TOO_DEAR {
-                return;
+                break;
             }
             let support = neighbourhood(graph, relaxation, &best, radius);
-            let mut solver = Solver::new(&support, Cost::MAX, settings, self.calls as u64);
+            let mut solver = Solver::new(&support, Cost::MAX, settings, relaxation.rounds.into());
             solver.start_from(&best.vertices(graph));
-            solver.run(left, &|| effort.interrupted());
+            solve(&mut solver, left, effort);
             let work = solver.work() + PATHS_WORK * graph.edges().len() as u64;
             effort.spend(work);
             let tree = Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()));
@@ -96,9 +208,10 @@ impl Rounding {
             left = left.saturating_sub(work);
             let has_gained = held.tree().cost < best.cost;
             if left <= 2 * work || radius > 0 && !has_gained || effort.interrupted() {
-                return;
+                break;
             }
         }
+        self.pause = if held.cutoff() < cutoff { FIRST_PAUSE } else { 2 * self.pause };
     }
 }
 

@@ -1,6 +1,6 @@
 //! The LP of one node, and the rounds that tighten it.
 
-use super::digraph::Digraph;
+use super::digraph::{Arc, Digraph};
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::inequalities::Inequalities;
@@ -14,8 +14,8 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rustc_hash::FxHashMap;
 use search::Cost;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
 /// For the passes of a round that count no work themselves.
@@ -24,6 +24,7 @@ const ROUND_WORK_PER_ARC: u64 = 60;
 const MOST_IDLE: u8 = 3;
 /// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
 const CREEP_MARGIN: f64 = 4.0;
+const LEAST_CREEP: f64 = 1e-6;
 const FIRST_CREEP_PER_CUT: f64 = 0.3;
 const MOST_CREEP: f64 = 0.02;
 /// An arc without reduced cost gets this many times the creep, and one with this share of its cost gets none.
@@ -38,6 +39,27 @@ const TIGHT: f64 = 0.05;
 /// Below these, the values are close to obeying every cut.
 const SMALL_SHORTFALL: f64 = 0.03;
 const SMALL_CREEP: f64 = 1e-3;
+/// Once the cuts are in, the steps get this many times their share of a round.
+const LATE_STEPS: u64 = 5;
+/// Arcs are ruled out only this many at a time, for each edge, since each time takes a dual to the checker.
+const FEWEST_RULED_OUT: f64 = 0.03;
+/// A round has work for one thread for each so many edges.
+const EDGES_PER_THREAD: usize = 400;
+
+/// How many of these threads a round has work for.
+pub fn threads_for(edges: usize, threads: usize) -> usize {
+    threads.min(edges / EDGES_PER_THREAD).max(1)
+}
+
+/// The rows that some values violate.
+struct Violated {
+    zero_half: Vec<Row>,
+    cuts: Vec<Row>,
+    at_vertices: Vec<Row>,
+    /// The mean over the sinks, and the work of the cuts.
+    shortfall: f64,
+    work: u64,
+}
 
 /// It holds every tree that obeys the decisions, beats the cutoffs that it was shown, and has no needless leaf.
 #[derive(Clone)]
@@ -52,6 +74,10 @@ pub struct CutLp {
     /// A guess at the LP's optimum. Errors in the values and in the duals multiply in it, so it settles long
     /// before the bound does.
     pub saddle_value: f64,
+    /// Whether the next search for violated rows is to include zero-half cuts.
+    pub wants_zero_half: bool,
+    /// If the rows that the values violate have been added, the work of finding the cuts among them.
+    separated: Option<u64>,
     steps: Steps,
     inequalities: Inequalities,
     feeds: bool,
@@ -76,6 +102,8 @@ impl CutLp {
             rounds: 0,
             shortfall: 1.0,
             saddle_value: 0.0,
+            wants_zero_half: false,
+            separated: None,
             steps,
             inequalities: Inequalities::default(),
             feeds,
@@ -102,30 +130,53 @@ impl CutLp {
         }
     }
 
+    /// A copy that is good only for its values.
+    pub fn without_rows(&self) -> Self {
+        let (digraph, values) = (self.digraph.clone(), self.values.clone());
+        Self {
+            digraph,
+            rows: vec![],
+            values,
+            steps: self.steps.clone(),
+            inequalities: Inequalities::default(),
+            random: self.random.clone(),
+            ..*self
+        }
+    }
+
     /// Keeps only the trees with, or without, a vertex.
     pub fn decide(&mut self, vertex: Vertex, included: bool) {
         if !included {
-            self.kill(self.digraph.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect());
+            let arcs = self.digraph.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect();
+            self.kill(arcs, &mut Effort::new(u64::MAX, &|| false).on_threads(1));
         } else if !std::mem::replace(&mut self.digraph.required[vertex as usize], true) {
             self.digraph.sinks.push(vertex);
             self.rows.push(Row::new(Kind::Cut(vertex), self.digraph.incoming(vertex).map(|link| link.1), []));
         }
+        (self.wants_zero_half, self.separated) = (false, None);
         self.steps.loosen();
     }
 
-    fn kill(&mut self, arcs: Vec<u32>) {
+    fn kill(&mut self, arcs: Vec<Arc>, effort: &mut Effort) {
         if arcs.is_empty() {
             return;
         }
         for arc in arcs {
             (self.digraph.alive[arc as usize], self.values[arc as usize]) = (false, 0.0);
         }
-        self.digraph.compact();
-        self.rows.iter_mut().for_each(|row| row.drop_dead_arcs(&self.digraph.alive));
+        let (alive, digraph, rows) = (&self.digraph.alive.clone(), &mut self.digraph, &mut self.rows);
+        let stretch = effort.stretch(rows.len());
+        let drop_dead =
+            |rows: &mut [Row], _: &mut Effort| rows.iter_mut().for_each(|row| row.drop_dead_arcs(alive));
+        effort.beside(|effort| effort.share(rows.chunks_mut(stretch), drop_dead), |_| digraph.compact());
+    }
+
+    pub fn threads(&self, effort: &Effort) -> usize {
+        threads_for(self.digraph.edge_count(), effort.threads())
     }
 
     /// Computes the exact bound, and rules out the arcs that no tree of at most `dearest` can use.
-    /// Returns `None` if there is no such tree.
+    /// Returns `None` if there is no such tree. Spare threads meanwhile find the next round's rows.
     pub fn evaluate(
         &mut self,
         graph: &Graph,
@@ -133,17 +184,18 @@ impl CutLp {
         notes: &Notes,
         effort: &mut Effort,
     ) -> Option<ExactDual> {
-        effort.spend(4 * self.size() as u64 + 150 * self.digraph.edge_count() as u64);
-        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
-        let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room));
-        if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
-            notes.dual(|| {
-                let mut witness = witness(graph, &self.digraph, &self.rows, &dual);
-                self.inequalities.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
-                witness
-            });
-        }
-        self.kill(dear?);
+        let dual = effort.on_at_most(self.threads(effort), |effort| {
+            let seed = (effort.threads() > 1 && self.separated.is_none()).then(|| self.random.random());
+            let mut told = std::mem::take(&mut self.inequalities);
+            let (violated, (dual, dear)) = effort.beside(
+                |effort| seed.map(|seed| self.violated(seed, effort)),
+                |effort| self.exact_dual(graph, dearest, notes, &mut told, effort),
+            );
+            self.inequalities = told;
+            violated.into_iter().for_each(|violated| self.add(violated));
+            self.kill(dear?, effort);
+            Some(dual)
+        })?;
         let digraph = &self.digraph;
         if digraph.sinks.iter().any(|&sink| digraph.incoming(sink).next().is_none()) {
             notes.cut_off(digraph.root);
@@ -152,39 +204,88 @@ impl CutLp {
         Some(dual)
     }
 
-    /// Adds violated rows, and takes one run of gradient steps.
-    pub fn improve(&mut self, effort: &mut Effort) {
-        self.rounds += 1;
-        let before = effort.spent();
-        self.add_cuts(effort);
-        self.rows.extend(violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0));
-        self.purge();
-        effort.spend(ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64);
-        // Once the cuts are in, it is the steps that have more to do.
-        let other_work = (effort.spent() - before) * if self.has_its_cuts() { 2 } else { 1 };
-        self.steps.run(&self.digraph, &mut self.rows, &mut self.values, self.creep, other_work, effort);
-        self.saddle_value = self.lagrangian();
+    /// With the arcs that it rules out, unless it rules out all.
+    fn exact_dual(
+        &self,
+        graph: &Graph,
+        dearest: Cost,
+        notes: &Notes,
+        told: &mut Inequalities,
+        effort: &mut Effort,
+    ) -> (ExactDual, Option<Vec<Arc>>) {
+        effort.spend(4 * self.size() as u64 + 150 * self.digraph.edge_count() as u64);
+        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
+        let mut dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
+        let fewest = FEWEST_RULED_OUT * self.digraph.edge_count() as f64;
+        dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
+        if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
+            notes.dual(|| {
+                let mut witness = witness(graph, &self.digraph, &self.rows, &dual, effort);
+                told.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
+                witness
+            });
+        }
+        (dual, dear)
     }
 
-    fn add_cuts(&mut self, effort: &mut Effort) {
-        let length = |value: &f64| (self.random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
-        let sinks = tour::order(&self.digraph, &self.values.iter().map(length).collect::<Vec<_>>());
-        let cuts = if 2 * self.digraph.leaves().count() > sinks.len() {
-            tour::violated_cuts(&self.digraph, &self.values, &sinks, self.creep, effort)
-        } else {
-            separate::violated_cuts(
-                &self.digraph,
-                self.capacities(),
-                1.0 - self.creep.max(1e-5),
-                &sinks,
-                effort,
+    /// Adds violated rows, and takes one run of gradient steps.
+    pub fn improve(&mut self, effort: &mut Effort) {
+        effort.on_at_most(self.threads(effort), |effort| {
+            if self.separated.is_none() {
+                let seed = self.random.random();
+                let violated = self.violated(seed, effort);
+                self.add(violated);
+            }
+            self.rounds += 1;
+            self.purge(effort);
+            let passes = ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
+            effort.spend(passes);
+            let other_work = (self.separated.take().unwrap_or(0) + passes)
+                * if self.has_its_cuts() { LATE_STEPS } else { 1 };
+            self.steps.run(&self.digraph, &mut self.rows, &mut self.values, self.creep, other_work, effort);
+            self.saddle_value = self.lagrangian(effort);
+        });
+    }
+
+    fn violated(&self, seed: u64, effort: &mut Effort) -> Violated {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let other_random = &mut Pcg64Mcg::from_rng(random);
+        let cuts = |effort: &mut Effort| {
+            let before = effort.spent();
+            let cuts = self.violated_cuts(random, effort);
+            let shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>();
+            (cuts, shortfall / self.digraph.sinks.len() as f64, effort.spent() - before)
+        };
+        let others = |effort: &mut Effort| {
+            effort.beside(
+                |effort| self.zero_half_cuts(other_random, effort),
+                |_| violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0),
             )
         };
-        self.shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks.len() as f64;
-        if self.rounds > 1 && self.shortfall < CREEP_MARGIN * self.creep {
-            self.creep = (self.creep / 2.0).max(1e-6);
+        let ((cuts, shortfall, work), (zero_half, at_vertices)) = effort.beside(cuts, others);
+        Violated { zero_half, cuts, at_vertices, shortfall, work }
+    }
+
+    fn add(&mut self, Violated { zero_half, cuts, at_vertices, shortfall, work }: Violated) {
+        (self.shortfall, self.separated) = (shortfall, Some(work));
+        if self.rounds > 0 && shortfall < CREEP_MARGIN * self.creep {
+            self.creep = (self.creep / 2.0).max(LEAST_CREEP);
         }
-        self.rows.extend(cuts);
+        self.rows.extend([zero_half, cuts, at_vertices].into_iter().flatten());
+    }
+
+    fn violated_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
+        let order = |_: &mut Effort| {
+            let length = |value: &f64| (random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
+            tour::order(&self.digraph, &self.values.iter().map(length).collect::<Vec<_>>())
+        };
+        if 2 * self.digraph.leaves().count() > self.digraph.sinks.len() {
+            tour::violated_cuts(&self.digraph, &self.values, order, self.creep, effort)
+        } else {
+            let (sinks, capacities) = effort.beside(order, |_| Vec::from_iter(self.capacities()));
+            let enough = 1.0 - self.creep.max(1e-5);
+            separate::violated_cuts(&self.digraph, capacities.into_iter(), enough, &sinks, effort)
+        }
     }
 
     /// The LP gets around a cut by the arcs of little reduced cost. A little extra capacity on those, the creep,
@@ -199,10 +300,14 @@ impl CutLp {
         )
     }
 
-    /// For the next round. It adds none until the values are close to obeying the plain cuts.
-    pub fn add_zero_half_cuts(&mut self, effort: &mut Effort) {
-        if self.rounds < 2 || !self.is_nearly_feasible() || self.creep >= ZERO_HALF_CREEP {
-            return;
+    /// There are none until the values are close to obeying the plain cuts.
+    fn zero_half_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
+        if !self.wants_zero_half
+            || self.rounds < 2
+            || !self.is_nearly_feasible()
+            || self.creep >= ZERO_HALF_CREEP
+        {
+            return vec![];
         }
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
         let tight = violated_at_vertices(&self.digraph, &self.values, self.feeds, -TIGHT);
@@ -212,15 +317,21 @@ impl CutLp {
         let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
         let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
         let rows: Vec<_> = others.chain(&tight).collect();
-        let cuts = zero_half::violated_cuts(&rows, &self.values, most_arcs, &mut self.random, effort);
-        self.rows.extend(cuts);
+        zero_half::violated_cuts(&rows, &self.values, most_arcs, random, effort)
     }
 
     /// Drops idle rows and merges equal ones.
-    fn purge(&mut self) {
-        let mut places: HashMap<u64, usize> = HashMap::with_capacity(self.rows.len());
-        for mut row in std::mem::take(&mut self.rows) {
-            row.idle = if row.dual == 0.0 && row.slack(&self.values) > 1e-3 { row.idle + 1 } else { 0 };
+    fn purge(&mut self, effort: &mut Effort) {
+        let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
+        effort.share(self.rows.chunks_mut(stretch), |rows, _| {
+            for row in rows {
+                row.idle = if row.dual == 0.0 && row.slack(values) > 1e-3 { row.idle + 1 } else { 0 };
+            }
+        });
+        let mut places =
+            FxHashMap::<u64, usize>::with_capacity_and_hasher(self.rows.len(), Default::default());
+        let room = Vec::with_capacity(self.rows.len());
+        for row in std::mem::replace(&mut self.rows, room) {
             let always_holds = row.minus().len() as i32 + row.least() <= 0;
             match places.entry(row.fingerprint) {
                 _ if row.idle >= MOST_IDLE || always_holds => {}
@@ -233,15 +344,20 @@ impl CutLp {
         }
     }
 
-    fn lagrangian(&self) -> f64 {
+    fn lagrangian(&self, effort: &mut Effort) -> f64 {
         let cost = self
             .digraph
             .costs
             .iter()
             .zip(self.values.chunks(2))
             .map(|(&cost, arcs)| cost as f64 * (arcs[0] + arcs[1]));
-        self.digraph.tolls() + cost.sum::<f64>()
-            - self.rows.iter().map(|row| row.dual * row.slack(&self.values)).sum::<f64>()
+        let paid = effort.share(self.rows.chunks(effort.stretch(self.rows.len())), |rows, _| {
+            rows.iter()
+                .filter(|row| row.dual > 0.0)
+                .map(|row| row.dual * row.slack(&self.values))
+                .sum::<f64>()
+        });
+        self.digraph.tolls() + cost.sum::<f64>() - paid.iter().sum::<f64>()
     }
 
     /// For each edge, the duals of the zero-half cuts that hold it.

@@ -20,7 +20,7 @@ pub(super) struct Differences {
 
 impl Differences {
     /// Leaves out the arcs that are not `wanted`.
-    pub fn new(rows: &[Row], wanted: &[bool]) -> Self {
+    pub fn new(rows: &[&Row], wanted: &[bool]) -> Self {
         let mut all = Self { entries: vec![], starts: vec![0], links: vec![] };
         let is_wanted = |arc: &&Arc| wanted[**arc as usize];
         // For each arc: the latest cut that holds it, and the latest whose base does.

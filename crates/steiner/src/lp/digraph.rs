@@ -68,6 +68,13 @@ impl Digraph {
         Self { costs: costs.into(), leaves: leaves.into(), ..self }
     }
 
+    /// For distances between any two vertices.
+    #[must_use]
+    pub fn with_arcs_into_root(mut self) -> Self {
+        self.alive.fill(true);
+        self
+    }
+
     pub fn is_leaf(&self, vertex: Vertex) -> bool {
         self.leaves.has(vertex)
     }

@@ -3,6 +3,7 @@
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::bound::Direction;
+use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use search::Cost;
 
@@ -74,9 +75,11 @@ impl ExactDual {
     }
 
     /// The live arcs that lie on no path from the root to a sink with a reduced cost within `room`.
-    pub fn dear_arcs(&self, digraph: &Digraph, room: u64) -> Vec<Arc> {
-        let from_root = digraph.distances(&[digraph.root], Direction::Along, &self.reduced, room);
-        let to_sink = digraph.distances(&digraph.sinks, Direction::Against, &self.reduced, room);
+    pub fn dear_arcs(&self, digraph: &Digraph, room: u64, effort: &mut Effort) -> Vec<Arc> {
+        let (from_root, to_sink) = effort.beside(
+            |_| digraph.distances(&[digraph.root], Direction::Along, &self.reduced, room),
+            |_| digraph.distances(&digraph.sinks, Direction::Against, &self.reduced, room),
+        );
         let mut dear = vec![];
         for head in digraph.vertices() {
             for (tail, arc) in digraph.incoming(head) {

@@ -7,15 +7,16 @@
 //! so the duals leave some reduced cost on the idle arcs. That rules more of them out, and keeps noise in the
 //! duals from making them negative, which would come off the bound.
 
-use super::differences::Differences;
-use super::digraph::Digraph;
-use super::matrix::{Block, LANES, Matrix, SignedVector};
+use super::digraph::{Arc, Digraph};
+use super::places::{PLACES, Places};
 use super::row::Row;
+use super::shard::{Board, Shard};
 use crate::effort::Effort;
-use search::Cost;
+use crate::share::lockstep;
+use std::sync::OnceLock;
 
 const FEWEST_ITERATIONS: f64 = 60.0;
-const MOST_ITERATIONS: f64 = 1000.0;
+const MOST_ITERATIONS: f64 = 2000.0;
 /// The iterations get about this much work for each unit spent on the rest of a round.
 const BALANCE: f64 = 0.4;
 /// The first bit of an arc is cheaper by this share of its cost.
@@ -35,50 +36,31 @@ const MOST_SHARE: f64 = 1e12;
 const DUAL_BIAS: f64 = 0.6;
 /// The least typical dual, as a share of the first gap for each sink.
 const GAP_SHARE: f64 = 0.1;
+/// A shard has rows of at least this size in all, so that an iteration takes far longer than a meeting of threads.
+const LEAST_SHARD: usize = 12000;
 
-/// How the steps are shared between the primal and the dual side.
-#[derive(Clone, Copy)]
+/// How the steps are shared between the primal and the dual side, and among threads.
+#[derive(Clone)]
 pub struct Steps {
     typical_dual: f64,
     dual_share: f64,
+    places: std::sync::Arc<OnceLock<Places>>,
 }
 
-#[derive(Clone, Copy)]
-struct Column {
-    reduced: f64,
-    /// The weight of its rows.
-    load: f64,
-}
-
-/// Eight arcs or eight rows. All are relative to the anchor.
+/// What some rows add up to on an arc.
 #[derive(Clone, Copy, Default)]
-struct Lanes {
-    /// The reduced costs or the slacks at the anchor.
-    slope: Block,
-    step: Block,
-    lowest: Block,
-    highest: Block,
-    /// With the discount, an arc moves to `lift` plus `damping` times its plain move, if that is more.
-    lift: Block,
-    damping: Block,
-    current: Block,
-    projected: Block,
-}
-
-/// One side of the saddle-point problem.
-struct Side {
-    order: Vec<u32>,
-    lanes: Vec<Lanes>,
-    matrix: Matrix,
-    /// A line, and the line whose product is added to its own.
-    links: Vec<(u32, u32)>,
+struct Column {
+    paid: f64,
+    /// Their weight.
+    load: f64,
 }
 
 impl Steps {
     pub fn new(rows: &[Row]) -> Self {
         let mut duals: Vec<f64> = rows.iter().map(|row| row.dual).collect();
         duals.sort_unstable_by(f64::total_cmp);
-        Self { typical_dual: duals.get(duals.len() / 2).copied().unwrap_or(1.0), dual_share: FIRST_SHARE }
+        let typical_dual = duals.get(duals.len() / 2).copied().unwrap_or(1.0);
+        Self { typical_dual, dual_share: FIRST_SHARE, places: Default::default() }
     }
 
     /// Where costs come in two very different sizes, the duals may have to move on the scale of the larger.
@@ -101,35 +83,31 @@ impl Steps {
         other_work: u64,
         effort: &mut Effort,
     ) {
-        let before = effort.spent();
-        let (mut primal, mut dual) = self.sides(digraph, rows, values, thin);
-        let (mut arc_moves, mut row_moves) = (dual.matrix.operand(), primal.matrix.operand());
-        let work = (primal.matrix.size() + dual.matrix.size() + 3 * (primal.order.len() + dual.order.len()))
-            as u64
-            / 2;
-        let work = work + 2 * dual.links.len() as u64;
-        effort.spend(30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>());
-        let count = ((other_work + effort.spent() - before) as f64 * BALANCE / work.max(1) as f64)
-            .clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as u32;
-        let arch = pulp::Arch::new();
-        for iteration in 1..=count {
-            let keep = iteration as f32 / (iteration + 1) as f32;
-            arch.dispatch(
-                #[inline(always)]
-                || {
-                    primal.advance::<true>(&row_moves, &mut arc_moves, keep);
-                    dual.advance::<false>(&arc_moves, &mut row_moves, keep);
-                },
-            );
-            if !effort.spend(work) {
-                break;
+        let (mut shards, owners) = self.shards(digraph, rows, values, thin, effort);
+        let board = Board::new(&mut shards, values.len());
+        let work: u64 = shards.iter().map(Shard::work).sum();
+        let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
+        let count = ((other_work + first_work) as f64 * BALANCE / work.max(1) as f64)
+            .clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as usize;
+        lockstep(&mut shards, count, effort, |shard, iteration| {
+            shard.iterate(iteration, iteration + 1 == count, &board)
+        });
+        effort.spend(first_work + count as u64 * work);
+        let (mut primal_squares, mut dual_squares) = (0.0, 0.0);
+        for (index, shard) in (0..).zip(&shards) {
+            for (line, &arc) in
+                shard.arcs.iter().enumerate().filter(|&(_, &arc)| owners[arc as usize] == index)
+            {
+                let (value, (change, square)) = (&mut values[arc as usize], shard.primal.change(line));
+                (*value, primal_squares) = ((*value + change).clamp(0.0, 1.0), primal_squares + square);
+            }
+            for (line, &row) in shard.rows.iter().enumerate() {
+                let (dual, (change, square)) = (&mut rows[row as usize].dual, shard.dual.change(line));
+                (*dual, dual_squares) = ((*dual + change).max(0.0), dual_squares + square);
             }
         }
-        let primal_distance =
-            primal.finish(|arc, change| values[arc] = (values[arc] + change).clamp(0.0, 1.0));
-        let dual_distance = dual.finish(|row, change| rows[row].dual = (rows[row].dual + change).max(0.0));
-        if primal_distance > 0.0 && dual_distance > 0.0 {
-            let correction = (DUAL_BIAS * dual_distance / primal_distance).clamp(0.1, 10.0).sqrt();
+        if primal_squares > 0.0 && dual_squares > 0.0 {
+            let correction = (DUAL_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
             self.dual_share = (self.dual_share * correction).clamp(LEAST_SHARE, MOST_SHARE);
         }
     }
@@ -138,134 +116,100 @@ impl Steps {
         (row.dual.min(HEAVIEST_ROW * self.typical_dual) + self.typical_dual) / 2.0
     }
 
-    fn columns(&self, costs: &[Cost], rows: &[Row]) -> Vec<Column> {
-        let column = |cost| Column { reduced: cost as f64, load: 1e-3 * self.typical_dual };
-        let mut columns: Vec<Column> = costs.iter().flat_map(|&cost| [column(cost); 2]).collect();
+    /// The rows by region, in about equal shares. A quarter of the threads is left for what runs beside the LP.
+    fn regions(&self, digraph: &Digraph, rows: &[Row], threads: usize) -> Vec<Vec<u32>> {
+        // Most of a long cut is in the one before.
+        let size = |row: &Row| 4 + row.arcs().len().min(10 + row.arcs().len() / 8);
+        let total: usize = rows.iter().map(size).sum();
+        let count = (threads - threads / 4).min(total / LEAST_SHARD);
+        if count <= 1 {
+            return vec![(0..rows.len() as u32).collect()];
+        }
+        let places = self.places.get_or_init(|| Places::new(digraph));
+        let places: Vec<usize> = rows.iter().map(|row| places.of(row)).collect();
+        let (mut sizes, mut before) = ([0; PLACES], 0);
+        places.iter().zip(rows).for_each(|(&place, row)| sizes[place] += size(row));
+        let region_of = sizes.map(|size| {
+            before += size;
+            (before - size / 2) * count / (total + 1)
+        });
+        let mut regions = vec![vec![]; count];
+        (0..).zip(places).for_each(|(row, place)| regions[region_of[place]].push(row));
+        regions
+    }
+
+    /// For the arcs that are in any of these rows.
+    fn columns<'a>(&self, rows: impl Iterator<Item = &'a Row>, arc_count: usize) -> Vec<(Arc, Column)> {
+        let (mut slots, mut columns) = (vec![0u32; arc_count], Vec::new());
         for row in rows {
             let weight = self.row_weight(row);
             for (arcs, dual) in [(row.plus(), row.dual), (row.minus(), -row.dual)] {
                 for &arc in arcs {
-                    let column = &mut columns[arc as usize];
-                    column.reduced -= dual;
-                    column.load += weight;
+                    let slot = &mut slots[arc as usize];
+                    if *slot == 0 {
+                        columns.push((arc, Column::default()));
+                        *slot = columns.len() as u32;
+                    }
+                    let column = &mut columns[*slot as usize - 1].1;
+                    *column = Column { paid: column.paid + dual, load: column.load + weight };
                 }
             }
         }
         columns
     }
 
+    /// Also returns, for each arc, the shard whose copy of it counts.
     /// The steps satisfy the condition of Pock and Chambolle 2011 for any positive weights.
-    fn sides(&self, digraph: &Digraph, rows: &[Row], values: &[f64], thin: f64) -> (Side, Side) {
+    fn shards(
+        &self,
+        digraph: &Digraph,
+        rows: &[Row],
+        values: &[f64],
+        thin: f64,
+        effort: &mut Effort,
+    ) -> (Vec<Shard>, Vec<u16>) {
         let Digraph { costs, alive, .. } = digraph;
-        let arc_weight = |arc: u32| (values[arc as usize] + IDLE_ARC) / (1.0 + IDLE_ARC);
-        let columns = self.columns(costs, rows);
+        let regions = self.regions(digraph, rows, effort.threads());
+        let sum_up = |region: &Vec<u32>, _: &mut Effort| {
+            self.columns(region.iter().map(|&row| &rows[row as usize]), values.len())
+        };
+        let (mut columns, mut owners) = (vec![Column::default(); values.len()], vec![0; values.len()]);
+        for (index, parts) in (0..).zip(effort.share(&regions, sum_up)) {
+            for (arc, Column { paid, load }) in parts {
+                let column = &mut columns[arc as usize];
+                (*column, owners[arc as usize]) =
+                    (Column { paid: column.paid + paid, load: column.load + load }, index);
+            }
+        }
+        let cost = |arc: usize| costs[arc / 2] as f64;
         let hopeless =
-            |arc: usize| values[arc] < 1e-6 && columns[arc].reduced > HOPELESS * costs[arc / 2] as f64;
+            |arc: usize| values[arc] < 1e-6 && cost(arc) - columns[arc].paid > HOPELESS * cost(arc);
         // An arc that costs nothing stays at 1.
         let plays: Vec<bool> =
             (0..values.len()).map(|arc| alive[arc] && costs[arc / 2] > 0 && !hopeless(arc)).collect();
-        let differences = Differences::new(rows, &plays);
-        let mut lengths = vec![0; values.len()];
-        differences.entries().iter().for_each(|entry| lengths[entry.0 as usize] += 1);
-        let arcs = lengths.into_iter().zip(0..).filter(|&(_, arc)| plays[arc as usize]);
-        let mut primal = Side::new(arcs.collect(), rows.len());
-        let mut places = vec![0; values.len()];
-        for place in 0..primal.order.len() {
-            let arc = primal.order[place];
-            let (column, value) = (columns[arc as usize], values[arc as usize]);
-            places[arc as usize] = place as u32;
-            let step = arc_weight(arc) / column.load / self.dual_share;
-            primal.set(place, column.reduced, step, -value, 1.0 - value);
-            primal.set_discount(place, value, step * DISCOUNT * costs[arc as usize / 2] as f64, thin);
-        }
-        let lengths = (0..rows.len()).map(|row| differences.of(row).len() as u32);
-        let mut dual = Side::new(lengths.zip(0..).collect(), primal.order.len());
-        let weights: Vec<f32> =
-            (0..).zip(plays).map(|(arc, plays)| if plays { arc_weight(arc) as f32 } else { 0.0 }).collect();
-        let mut row_places = vec![0; rows.len()];
-        for place in 0..rows.len() {
-            let index = dual.order[place] as usize;
-            row_places[index] = place as u32;
-            for &(arc, negative) in differences.of(index) {
-                dual.matrix.push(place as u32, places[arc as usize], negative);
-                primal.matrix.push(places[arc as usize], place as u32, !negative);
+        let arc_weight = |arc: usize| (values[arc] + IDLE_ARC) / (1.0 + IDLE_ARC);
+        let build = |(index, region): (usize, &Vec<u32>), _: &mut Effort| {
+            let is_stray = |&arc: &usize| values[arc] > 0.0 && plays[arc] && columns[arc].load == 0.0;
+            let strays =
+                (0..if index == 0 { values.len() } else { 0 }).filter(is_stray).map(|arc| arc as Arc);
+            let mut shard = Shard::new(rows, region, &plays, &Vec::from_iter(strays));
+            for (line, arc) in shard.arcs.iter().map(|&arc| arc as usize).enumerate() {
+                let step = arc_weight(arc) / (columns[arc].load + 1e-3 * self.typical_dual) / self.dual_share;
+                shard.primal.set(line, cost(arc) - columns[arc].paid, step, values[arc]);
+                shard.primal.set_arc(line, values[arc], step * DISCOUNT * cost(arc), thin);
             }
-            let row = &rows[index];
-            let load: f32 = row.arcs().iter().map(|&arc| weights[arc as usize]).sum();
-            let step = self.dual_share * self.row_weight(row) / f64::from(load).max(IDLE_ARC);
-            dual.set(place, row.slack(values), step, -row.dual, f64::INFINITY);
-        }
-        let mut depths = vec![0; rows.len()];
-        differences.links.iter().for_each(|&(row, base)| depths[row as usize] = depths[base as usize] + 1u32);
-        let mut links = differences.links;
-        // Neighbours in this order seldom wait for each other.
-        links.sort_by_key(|link| depths[link.0 as usize]);
-        dual.links =
-            links.iter().map(|&(row, base)| (row_places[row as usize], row_places[base as usize])).collect();
-        (primal, dual)
-    }
-}
-
-/// Denormal numbers are very slow, and mean nothing here.
-fn single(value: f64) -> f32 {
-    if value.abs() < 1e-14 { 0.0 } else { value as f32 }
-}
-
-impl Side {
-    /// `lines` holds the length and the index of each.
-    fn new(mut lines: Vec<(u32, u32)>, width: usize) -> Self {
-        lines.sort_by_key(|line| line.0);
-        let (lengths, order): (Vec<u32>, Vec<u32>) = lines.into_iter().unzip();
-        let lanes = vec![Lanes::default(); order.len().div_ceil(LANES)];
-        Self { matrix: Matrix::new(&lengths, width), lanes, order, links: vec![] }
-    }
-
-    fn set(&mut self, place: usize, slope: f64, step: f64, lowest: f64, highest: f64) {
-        let (lanes, lane) = (&mut self.lanes[place / LANES], place % LANES);
-        (lanes.slope[lane], lanes.step[lane]) = (single(slope), step as f32);
-        (lanes.lowest[lane], lanes.highest[lane]) = (single(lowest), single(highest));
-    }
-
-    /// The discount would add `push` to a step that ends at 0, and nothing to one that ends at `thin`.
-    fn set_discount(&mut self, place: usize, value: f64, push: f64, thin: f64) {
-        let (lanes, lane, damping) = (&mut self.lanes[place / LANES], place % LANES, thin / (thin + push));
-        (lanes.lift[lane], lanes.damping[lane]) = (single(damping * (value + push) - value), single(damping));
-    }
-
-    /// Steps against the slope. The primal side shows its reflected point to the dual side, and the dual
-    /// side its next iterate.
-    #[inline(always)]
-    fn advance<const PRIMAL: bool>(&mut self, other: &SignedVector, shown: &mut SignedVector, keep: f32) {
-        let results = shown.values();
-        self.matrix.multiply(other, results);
-        self.links.iter().for_each(|&(line, base)| results[line as usize] += results[base as usize]);
-        for (lanes, results) in self.lanes.iter_mut().zip(results.as_chunks_mut::<LANES>().0) {
-            let mut next = *results;
-            for (lane, result) in next.iter_mut().enumerate() {
-                let moved = lanes.current[lane] - lanes.step[lane] * (lanes.slope[lane] + *result);
-                let lifted = lanes.lift[lane] + lanes.damping[lane] * moved;
-                let moved = if PRIMAL && lifted > moved { lifted } else { moved };
-                let moved = if moved > lanes.lowest[lane] { moved } else { lanes.lowest[lane] };
-                let projected = if moved < lanes.highest[lane] { moved } else { lanes.highest[lane] };
-                let reflected = 2.0 * projected - lanes.current[lane];
-                (lanes.projected[lane], lanes.current[lane]) = (projected, keep * reflected);
-                *result = if PRIMAL { reflected } else { keep * reflected };
+            for (line, row) in shard.rows.iter().map(|&row| &rows[row as usize]).enumerate() {
+                let add = |(sum, load): (f64, f64), &arc: &Arc| {
+                    let (value, plays) = (values[arc as usize], f64::from(u8::from(plays[arc as usize])));
+                    (sum + value, load + plays * (value + IDLE_ARC))
+                };
+                let [plus, minus] = [row.plus(), row.minus()].map(|arcs| arcs.iter().fold((0.0, 0.0), add));
+                let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC);
+                let step = self.dual_share * self.row_weight(row) / load.max(IDLE_ARC);
+                shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least()), step, row.dual);
             }
-            *results = next;
-        }
-        self.links.iter().rev().for_each(|&(line, base)| results[base as usize] += results[line as usize]);
-        shown.negate();
-    }
-
-    /// Reports each line's change, and returns the distance moved in the norm of the steps.
-    fn finish(&self, mut apply: impl FnMut(usize, f64)) -> f64 {
-        let mut squares = 0.0;
-        for (place, &line) in self.order.iter().enumerate() {
-            let (lanes, lane) = (&self.lanes[place / LANES], place % LANES);
-            let change = f64::from(lanes.projected[lane]);
-            apply(line as usize, if lanes.projected[lane] == lanes.lowest[lane] { f64::MIN } else { change });
-            squares += change * change / f64::from(lanes.step[lane]);
-        }
-        squares.sqrt()
+            shard
+        };
+        (effort.share(regions.iter().enumerate(), build), owners)
     }
 }

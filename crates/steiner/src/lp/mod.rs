@@ -11,8 +11,12 @@ mod exact_dual;
 mod gradient;
 mod inequalities;
 mod matrix;
+mod parity;
+mod places;
 pub(crate) mod row;
 mod separate;
+mod shard;
+mod side;
 #[cfg(test)]
 mod tests;
 mod tour;
@@ -20,4 +24,4 @@ mod witness;
 mod zero_half;
 
 pub(crate) use ascent::first_cuts;
-pub use cut_lp::CutLp;
+pub use cut_lp::{CutLp, threads_for};

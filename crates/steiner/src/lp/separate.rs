@@ -8,14 +8,13 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::share::{share_out, workers_for};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
 const MOST_CUTS_PER_SINK: usize = 32;
-/// A worker takes this many neighbouring sinks at a time, and this many times between two looks at the budget.
-const STRETCH: usize = 16;
-const STRETCHES_PER_WORKER: usize = 4;
+/// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
+const STRETCHES_PER_THREAD: usize = 16;
 /// The place of a vertex that an earlier cut has put on the sink's side.
 const ENCLOSED: u32 = u32::MAX;
 
@@ -36,15 +35,12 @@ struct Target {
     inner_excess: i64,
 }
 
-#[repr(align(128))] // Threads that write to one cache line would slow each other.
 struct Flow<'a> {
     digraph: &'a Digraph,
     residual: Vec<i32>,
     states: Vec<State>,
     /// A cut of less than this is violated.
     enough: i32,
-    /// How many sinks have become sources.
-    sinks_passed: usize,
     /// The vertices that can still send flow to the target, nearest first.
     reached: Vec<Vertex>,
     first_place: u32,
@@ -62,40 +58,34 @@ pub fn violated_cuts(
     let units = |share: f64| (share * f64::from(WHOLE)) as i32;
     let capacity = |(capacity, &alive): (f64, &bool)| if alive { units(capacity) } else { 0 };
     let capacities: Vec<i32> = capacities.zip(&digraph.alive).map(capacity).collect();
-    let workers = workers_for(digraph.vertex_count());
-    let mut flows: Vec<_> = (0..workers).map(|_| Flow::new(digraph, &capacities, units(enough))).collect();
-    let stretch = if workers == 1 { 1 } else { STRETCH.min(sinks.len().div_ceil(2 * workers)).max(1) };
-    let batch = if workers == 1 { 1 } else { stretch * STRETCHES_PER_WORKER * workers };
-    let mut rows = vec![];
-    for first in (0..sinks.len()).step_by(batch) {
-        let starts = (first..sinks.len().min(first + batch)).step_by(stretch);
-        let found = share_out(&mut flows, starts, |flow, start| {
-            let turns = start..sinks.len().min(start + stretch);
-            turns.flat_map(|turn| flow.cuts(&sinks[..turn], sinks[turn])).collect::<Vec<_>>()
-        });
-        rows.extend(found.into_iter().flatten());
-        if !effort.spend(flows.iter_mut().map(|flow| std::mem::take(&mut flow.work)).sum()) {
-            break;
+    // A sink's cuts depend only on which sinks come before it, and not on the flow that those have left.
+    let (taken, stretch) = (AtomicUsize::new(0), effort.stretch(sinks.len()).div_ceil(STRETCHES_PER_THREAD));
+    let found = effort.share(0..effort.threads().min(sinks.len()), |_, effort| {
+        let (mut flow, mut rows, mut passed) = (Flow::new(digraph, &capacities, units(enough)), vec![], 0);
+        while let start = taken.fetch_add(stretch, Relaxed)
+            && start < sinks.len()
+        {
+            for index in start..sinks.len().min(start + stretch) {
+                flow.set_sources(&sinks[std::mem::replace(&mut passed, index)..index], true);
+                let (sink, mut own) = (sinks[index], vec![]);
+                flow.serve(sink, Target { border: vec![sink], inner_excess: 0 }, &mut own);
+                rows.append(&mut own);
+                if !effort.spend(std::mem::take(&mut flow.work)) {
+                    return rows;
+                }
+            }
         }
-    }
-    rows
+        rows
+    });
+    found.into_iter().flatten().collect()
 }
 
 impl<'a> Flow<'a> {
     fn new(digraph: &'a Digraph, capacities: &[i32], enough: i32) -> Self {
         let mut states = vec![State::default(); digraph.vertex_count()];
         states[digraph.root as usize].is_source = true;
-        let (residual, work) = (capacities.to_vec(), 5 * capacities.len() as u64);
-        Self { digraph, residual, states, enough, sinks_passed: 0, reached: vec![], first_place: 1, work }
-    }
-
-    /// They depend only on which sinks come `earlier`, and not on the flow that those have left.
-    fn cuts(&mut self, earlier: &[Vertex], sink: Vertex) -> Vec<Row> {
-        self.set_sources(&earlier[self.sinks_passed..], true);
-        self.sinks_passed = earlier.len();
-        let mut rows = vec![];
-        self.serve(sink, Target { border: vec![sink], inner_excess: 0 }, &mut rows);
-        rows
+        let (residual, work) = (capacities.to_vec(), capacities.len() as u64);
+        Self { digraph, residual, states, enough, reached: vec![], first_place: 1, work }
     }
 
     /// Finds the least cut nearest to the target, and then those on either side of it.

@@ -1,6 +1,7 @@
 use super::CutLp;
 use super::differences::Differences;
 use super::digraph::Digraph;
+use super::gradient::Steps;
 use super::row::{Kind, Row};
 use super::separate::violated_cuts;
 use super::zero_half::halve;
@@ -8,6 +9,7 @@ use crate::bound::arc;
 use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::shortest_paths;
+use crate::share::pool;
 use oracle::Case;
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
@@ -65,9 +67,7 @@ fn every_row_holds_for_every_tree_and_zero_half_cuts_halve_the_gap() {
         for (uses_zero_half, open) in [true, false].into_iter().zip(&mut open) {
             let (mut relaxation, mut bound) = (CutLp::new(Digraph::new(&graph, root), true, effort), 0);
             for _ in 0..25 {
-                if uses_zero_half {
-                    relaxation.add_zero_half_cuts(effort);
-                }
+                relaxation.wants_zero_half = uses_zero_half;
                 relaxation.improve(effort);
                 for row in &relaxation.rows {
                     assert!(trees.iter().all(|tree| row.slack(tree) >= 0.0), "seed {seed}: {row:?}");
@@ -91,13 +91,17 @@ fn every_row_holds_for_every_tree_and_zero_half_cuts_halve_the_gap() {
 #[test]
 fn a_sink_gets_cuts_just_if_one_is_violated_whatever_flow_is_left() {
     let (mut served, mut cut_off) = (0, 0);
-    for seed in 0..300 {
-        let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(seed), &mut Effort::new(u64::MAX, &|| false));
+    let pools = [1, 3].map(|threads| pool(threads).unwrap());
+    for seed in 0..600 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
         let graph = covering(5, 6, random).1;
         let digraph = Digraph::new(&graph, graph.terminals()[0]);
         let values: Vec<f64> =
             digraph.alive.iter().map(|_| f64::from(random.random_range(0..8)) / 8.0).collect();
-        let cuts = violated_cuts(&digraph, values.iter().copied(), 0.99, &digraph.sinks, effort);
+        let cuts = pools[seed as usize % 2].install(|| {
+            let effort = &mut Effort::new(u64::MAX, &|| false);
+            violated_cuts(&digraph, values.iter().copied(), 0.99, &digraph.sinks, effort)
+        });
         assert!(cuts.iter().all(|cut| cut.slack(&values) < 0.0), "seed {seed}");
         let mut sources = 1 << digraph.root;
         for &sink in &digraph.sinks {
@@ -125,7 +129,7 @@ fn differences_add_up_to_the_rows_and_are_short_for_nested_cuts() {
         .map(|first| Row::new(Kind::Cut(first % 2), (first..first + 40).map(|arc| 2 * arc + first % 2), []))
         .collect();
     let wanted: Vec<bool> = (0..200).map(|arc| arc % 7 != 0).collect();
-    let differences = Differences::new(&rows, &wanted);
+    let differences = Differences::new(&Vec::from_iter(&rows), &wanted);
     let value = |arc: u32| i64::from(arc).pow(3);
     let signed = |&(arc, is_negative): &(u32, bool)| if is_negative { -value(arc) } else { value(arc) };
     let mut sums: Vec<i64> =
@@ -138,4 +142,27 @@ fn differences_add_up_to_the_rows_and_are_short_for_nested_cuts() {
         );
     }
     assert!(differences.entries().len() < 300);
+}
+
+#[test]
+fn shards_take_the_steps_that_one_thread_would() {
+    let (random, side) = (&mut Pcg64Mcg::seed_from_u64(0), 80);
+    let across = (0..side * side).filter(|vertex| (vertex + 1) % side > 0).map(|vertex| [vertex, vertex + 1]);
+    let ends = across.chain((side..side * side).map(|vertex| [vertex - side, vertex]));
+    let edges = ends.map(|ends| Edge { ends, cost: random.random_range(5..10) }).collect();
+    let graph = Graph::new((side * side) as usize, edges, (0..side * side).step_by(13).collect());
+    let effort = &mut Effort::new(u64::MAX, &|| false);
+    let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+    (0..3).for_each(|_| relaxation.improve(effort));
+    let [alone, shared] = [1, 4].map(|threads| {
+        let CutLp { digraph, mut rows, mut values, .. } = relaxation.clone();
+        pool(threads).unwrap().install(|| {
+            let effort = &mut Effort::new(u64::MAX, &|| false);
+            Steps::new(&rows).run(&digraph, &mut rows, &mut values, 0.01, 0, effort);
+            (values, effort.spent())
+        })
+    });
+    let distance = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| (a - b).abs()).sum::<f64>();
+    assert!(shared.1 > alone.1, "arcs in several shards make more work");
+    assert!(1000.0 * distance(&alone.0, &shared.0) < distance(&alone.0, &relaxation.values));
 }

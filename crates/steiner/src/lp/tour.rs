@@ -17,6 +17,8 @@ const WHOLE: i32 = 1 << 20;
 /// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
 /// It can hide only cuts that are violated by less than the rest.
 const NEARLY_WHOLE: i32 = WHOLE / 10 * 9;
+/// Some stretches of sinks take far longer than others, so each thread gets this many.
+const STRETCHES_PER_THREAD: usize = 2;
 /// The most cuts for one sink.
 const MOST_NESTED: usize = 8;
 
@@ -31,6 +33,7 @@ struct Link {
 }
 
 /// A vertex from which flow enters the present sink.
+#[derive(Clone)]
 struct Inlet {
     vertex: Vertex,
     /// `None` if it is the sink itself.
@@ -48,6 +51,7 @@ struct State {
     is_source: bool,
 }
 
+#[derive(Clone)]
 struct Flow<'a> {
     digraph: &'a Digraph,
     first: Vec<u32>,
@@ -80,32 +84,43 @@ pub fn order(digraph: &Digraph, lengths: &[u64]) -> Vec<Vertex> {
     sinks
 }
 
+/// Shares so many sinks among threads.
+fn stretches(sinks: usize, threads: usize) -> impl Iterator<Item = Range<usize>> {
+    let count = if threads == 1 { 1 } else { sinks.min(STRETCHES_PER_THREAD * threads) };
+    (0..count).map(move |index| index * sinks / count..(index + 1) * sinks / count)
+}
+
 /// The cuts that are violated even with `creep` added to every arc, which favours cuts of few arcs.
 pub fn violated_cuts(
     digraph: &Digraph,
     values: &[f64],
-    sinks: &[Vertex],
+    sinks: impl FnOnce(&mut Effort) -> Vec<Vertex>,
     creep: f64,
     effort: &mut Effort,
 ) -> Vec<Row> {
     let units = |share: f64| (share * f64::from(WHOLE)) as i32;
     let capacity =
         |arc: Arc| if digraph.alive[arc as usize] { units(values[arc as usize] + creep) } else { 0 };
-    let mut flow = Flow::new(digraph, capacity);
-    let mut rows = vec![];
-    for &sink in sinks {
-        if digraph.is_leaf(sink) {
-            let inlet = |(vertex, arc)| Inlet { vertex, arc: Some(arc), capacity: capacity(arc) };
-            flow.inlets.extend(digraph.incoming(sink).map(inlet));
-        } else {
-            flow.inlets.push(Inlet { vertex: sink, arc: None, capacity: WHOLE });
+    let (sinks, empty) = effort.beside(sinks, |_| Flow::new(digraph, capacity));
+    effort.spend(20 * digraph.edge_count() as u64);
+    let found = effort.share(stretches(sinks.len(), effort.threads()), |stretch, effort| {
+        let (mut flow, mut rows) = (empty.clone(), vec![]);
+        flow.pass_over(&sinks[..stretch.start], values);
+        for &sink in &sinks[stretch] {
+            if digraph.is_leaf(sink) {
+                let inlet = |(vertex, arc)| Inlet { vertex, arc: Some(arc), capacity: capacity(arc) };
+                flow.inlets.extend(digraph.incoming(sink).map(inlet));
+            } else {
+                flow.inlets.push(Inlet { vertex: sink, arc: None, capacity: WHOLE });
+            }
+            rows.extend(flow.serve(sink, units(1.0 - creep.max(1e-5))));
+            if !effort.spend(std::mem::take(&mut flow.work)) {
+                break;
+            }
         }
-        rows.extend(flow.serve(sink, units(1.0 - creep.max(1e-5))));
-        if !effort.spend(std::mem::take(&mut flow.work)) {
-            break;
-        }
-    }
-    rows
+        rows
+    });
+    found.into_iter().flatten().collect()
 }
 
 impl<'a> Flow<'a> {
@@ -124,8 +139,23 @@ impl<'a> Flow<'a> {
         let mut states = vec![State::default(); digraph.vertex_count()];
         states[digraph.root as usize].is_source = true;
         let (reached, inlets, widened) = Default::default();
-        let work = 20 * digraph.edge_count() as u64;
-        Self { digraph, first, links, states, reached, first_place: 1, inlets, arrived: 0, widened, work }
+        Self { digraph, first, links, states, reached, first_place: 1, inlets, arrived: 0, widened, work: 0 }
+    }
+
+    /// Makes the sources that serving the `earlier` sinks is likely to have left, as far as the next flow can tell.
+    fn pass_over(&mut self, earlier: &[Vertex], values: &[f64]) {
+        let (digraph, mut found) = (self.digraph, 0);
+        earlier.iter().for_each(|&sink| self.states[sink as usize].is_source = true);
+        for &leaf in earlier.iter().rev().filter(|&&sink| digraph.is_leaf(sink)) {
+            let inflow = |vertex| digraph.incoming(vertex).map(|link| values[link.1 as usize]).sum::<f64>();
+            let sends_all = |&(vertex, arc): &(Vertex, Arc)| {
+                inflow(vertex).min(values[arc as usize]) * f64::from(WHOLE) >= NEARLY_WHOLE.into()
+            };
+            if let Some((vertex, _)) = digraph.incoming(leaf).find(sends_all) {
+                (self.states[vertex as usize].is_source, found) = (true, found + 1);
+            }
+        }
+        self.work += 100 * found;
     }
 
     fn slots(&self, head: Vertex) -> Range<usize> {

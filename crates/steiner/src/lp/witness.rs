@@ -6,12 +6,19 @@
 use super::digraph::{Arc, Digraph};
 use super::exact_dual::ExactDual;
 use super::row::{Kind, Row};
+use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use proof::format::{Dual, Ends, Layer};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-pub(super) fn witness(graph: &Graph, digraph: &Digraph, rows: &[Row], exact: &ExactDual) -> Dual {
+pub(super) fn witness(
+    graph: &Graph,
+    digraph: &Digraph,
+    rows: &[Row],
+    exact: &ExactDual,
+    effort: &mut Effort,
+) -> Dual {
     let mut dual = Dual { root: digraph.root, scale: 1 << exact.shift, ..Dual::default() };
     let mut cuts = Vec::new();
     for (row, &price) in rows.iter().zip(&exact.multipliers).filter(|&(_, &price)| price > 0) {
@@ -23,8 +30,12 @@ pub(super) fn witness(graph: &Graph, digraph: &Digraph, rows: &[Row], exact: &Ex
         }
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);
-    let mut descent = Descent::new(digraph);
-    dual.layers = cuts.chunk_by(|a, b| a.0 == b.0).map(|cuts| descent.layer(cuts)).collect();
+    let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
+    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, _| {
+        let mut descent = Descent::new(digraph);
+        sinks.iter().map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
+    });
+    dual.layers = layers.into_iter().flatten().collect();
     dual.tolls = exact.entries.clone();
     dual
 }

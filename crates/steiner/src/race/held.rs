@@ -5,6 +5,7 @@ use crate::branch::Part;
 use search::{Context, Cost, Problem, Solution};
 use std::sync::Arc;
 
+#[derive(Clone)]
 pub(super) struct Held {
     best: Arc<Solution>,
     gap: Gap,

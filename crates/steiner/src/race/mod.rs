@@ -5,22 +5,27 @@
 
 mod entrant;
 mod held;
+mod pace;
 mod prospect;
 mod search;
+mod weighting;
 
 pub(crate) use entrant::Size;
 
 use crate::Settings;
 use crate::bound::dual_ascent::dual_ascent;
-use crate::branch::{Engine, Improver, Part};
+use crate::branch::{Engine, Part};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
+use crate::lp::threads_for;
 use ::search::{Context, Cost};
 use entrant::Entrant;
 use held::Held;
+use pace::Pace;
 use prospect::Prospect;
 use std::sync::Arc;
+use weighting::Weighting;
 
 /// A turn is this share of the forecast.
 const TURN: f64 = 0.125;
@@ -128,7 +133,8 @@ pub(crate) struct Race {
     part: Arc<Part>,
     held: Held,
     lanes: Vec<Lane>,
-    improver: Improver,
+    paces: [Pace; Entrant::ALL.len()],
+    weighting: Weighting,
     form: Form,
     wants_notes: bool,
     has_ascended: bool,
@@ -158,7 +164,8 @@ impl Race {
         Self {
             held: Held::new(&part, bound),
             lanes: lanes.collect(),
-            improver: Improver::new(0),
+            paces: Default::default(),
+            weighting: Weighting::new(),
             part,
             form,
             wants_notes: notes.are_wanted(),
@@ -193,7 +200,7 @@ impl Race {
 
     /// The work that ending the race would throw away.
     pub fn stake(&self) -> u64 {
-        self.methods().map(|method| method.root_work()).sum()
+        self.methods().map(|method| method.work()).sum()
     }
 
     /// Whether a dynamic program may hold much memory by now. Such a race should end before another's goes on.
@@ -257,7 +264,7 @@ impl Race {
         if matches!(self.lanes[lane], Lane::Waiting { .. }) && !entrant.may_win(&self.part) {
             self.lanes[lane] = Lane::Out { work: 0 };
         } else if matches!(entrant, Entrant::Search(_))
-            && let work @ 1.. = self.improve_cutoff(stop) + self.ascend(stop)
+            && let work @ 1.. = self.improve_cutoff(entrant, stop) + self.ascend(stop)
         {
             return (work, Outcome::Undecided);
         } else if let Lane::Waiting { .. } = self.lanes[lane] {
@@ -268,7 +275,12 @@ impl Race {
         let before = method.work();
         let budget =
             (TURN * forecast).min(LONGEST_TURN).min(if before > 0 { before as f64 } else { f64::MAX });
-        let turn = method.run((budget as u64).saturating_add(1), &mut self.held.context(stop));
+        let turn = self.paces[lane].measure(|| {
+            (
+                method.run((budget as u64).saturating_add(1), &mut self.held.context(stop)),
+                method.work() - before,
+            )
+        });
         let work = method.work();
         tracing::trace!(method = ?entrant, forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));
         let outcome = match turn {
@@ -303,10 +315,19 @@ impl Race {
     }
 
     /// Bounds are judged by their gaps, so a better tree is sought before each of their turns. Returns the work.
-    fn improve_cutoff(&mut self, stop: &dyn Fn() -> bool) -> u64 {
+    fn improve_cutoff(&mut self, next: Entrant, stop: &dyn Fn() -> bool) -> u64 {
         let proving = self.methods().map(|method| method.work()).sum();
-        let work = self.improver.keep_up(&self.part, proving, u64::MAX, &mut self.held.context(stop));
-        tracing::trace!(work, cutoff = self.held.gap().cutoff, "weighting");
+        // The cut LP rounds its own values, and loses nothing by a tree that comes late.
+        if matches!(next, Entrant::Search(Engine::Cuts))
+            && threads_for(self.graph().edges().len(), crate::share::threads()) > 1
+        {
+            self.weighting.keep_up_beside(&self.part, proving, &mut self.held);
+            return 0;
+        }
+        let work = self.weighting.keep_up(&self.part, proving, &mut self.held, stop);
+        if work > 0 {
+            tracing::trace!(work, cutoff = self.held.gap().cutoff, "weighting");
+        }
         work
     }
 
@@ -328,9 +349,12 @@ impl Race {
         })
     }
 
+    /// It is chosen by time, but its forecast is in work, since the reductions use all the threads too.
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
-        least((0..self.lanes.len()).map(|lane| (lane, self.handicap(lane, leader) * self.forecast_of(lane))))
+        let work = |lane| self.handicap(lane, leader) * self.forecast_of(lane);
+        let lane = least((0..self.lanes.len()).map(|lane| (lane, self.paces[lane].factor() * work(lane)))).0;
+        (lane, work(lane))
     }
 
     /// Dual ascent is not counted, since the race has its bound from the start.

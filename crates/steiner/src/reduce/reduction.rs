@@ -157,6 +157,11 @@ impl Yield {
         }
     }
 
+    /// Until it has run, it is not expected to rule out more than a bound of the race just has.
+    pub fn after_stronger_bound(self, pruned: f64) -> Self {
+        if self.has_run { self } else { Self { rate: self.rate.min(pruned.max(LEAST_HOPE)), ..self } }
+    }
+
     pub fn notice_change(&mut self, share: f64) {
         self.unchanged *= 1.0 - share;
     }

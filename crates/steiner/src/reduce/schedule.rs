@@ -111,6 +111,8 @@ fn best_reduction(piece: &Piece, run: Run) -> (Reduction, f64) {
     let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
     let stake = race.map_or(0, Race::stake) as f64;
     let forecast = |(reduction, known): (Reduction, Yield)| {
+        let is_outdone = reduction == Reduction::Deep && race.and_then(Race::pruning).is_some();
+        let known = if is_outdone { known.after_stronger_bound(pruned) } else { known };
         let (share, stake) =
             if reduction.looks_first() { (known.share(0.0), 0.0) } else { (known.share(pruned), stake) };
         (reduction, (known.work(piece.network.edge_count()) + stake) / share)

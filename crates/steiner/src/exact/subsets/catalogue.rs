@@ -63,11 +63,13 @@ impl Catalogue {
         self.entries.push(entry);
     }
 
-    /// The entries that share no sink with `entry` and may share a vertex, and the work that finding them took.
-    pub fn partners(&self, entry: &Entry) -> (Vec<Entry>, u64) {
+    /// The entries that come before this one, share no sink with it and may share a vertex, and the work that finding
+    /// them took.
+    pub fn partners(&self, index: usize) -> (Vec<Entry>, u64) {
+        let entry = &self.entries[index];
         let sinks: Vec<usize> = ones(entry.sinks).collect();
         let (mut partners, mut work) = (vec![], 0);
-        for (holders, entries) in self.holders.chunks(self.sink_count).zip(self.entries.chunks(64)) {
+        for (holders, entries) in self.holders.chunks(self.sink_count).zip(self.entries[..index].chunks(64)) {
             let free = !sinks.iter().fold(0, |clashes, &sink| clashes | holders[sink]);
             let disjoint = ones(free).filter_map(|bit| entries.get(bit));
             partners.extend(disjoint.filter(|other| other.regions & entry.regions != 0).cloned());

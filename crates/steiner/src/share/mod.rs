@@ -1,4 +1,15 @@
-//! Shares tasks of uneven size among workers whose state is too costly to make for each task.
+//! Presolve's threads, and the ways to share work among them.
+
+mod background;
+mod backoff;
+mod helpers;
+mod lockstep;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use background::Background;
+pub(crate) use backoff::Backoff;
+pub(crate) use lockstep::lockstep;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
@@ -42,7 +53,8 @@ pub(crate) fn aside(
     Ok(())
 }
 
-/// Each worker takes the next task whenever it is free. The results come in the order of the tasks.
+/// For workers whose state is too costly to make for each task. Each takes the next task whenever it is free.
+/// The results come in the order of the tasks.
 pub(crate) fn share_out<Worker: Send, Task, Result: Send>(
     workers: &mut [Worker],
     tasks: impl Iterator<Item = Task> + Send,
@@ -61,12 +73,15 @@ pub(crate) fn share_out<Worker: Send, Task, Result: Send>(
     results.into_iter().map(|(_, result)| result).collect()
 }
 
-/// How many workers are worth waking for a network with this many vertices.
 /// Only presolve has a pool: in the search, every thread has nodes of its own.
+pub(crate) fn threads() -> usize {
+    rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads())
+}
+
+/// How many workers are worth waking for a network with this many vertices.
 pub(crate) fn workers_for(vertices: usize) -> usize {
     const VERTICES_PER_WORKER: usize = 128;
-    let is_in_presolve = rayon::current_thread_index().is_some();
-    if is_in_presolve { rayon::current_num_threads().min(1 + vertices / VERTICES_PER_WORKER) } else { 1 }
+    threads().min(1 + vertices / VERTICES_PER_WORKER)
 }
 
 /// A panic reaches the caller through the pool, so poisoning need not report it again.

@@ -1,0 +1,164 @@
+//! The rows of one region and the arcs that they hold: one thread's part of the gradient steps.
+//!
+//! An arc that several shards hold is moved by each of them. They need only tell each other what their own rows add
+//! to its slope, so the threads meet once in an iteration, and little passes between their caches.
+
+use super::differences::Differences;
+use super::digraph::Arc;
+use super::matrix::{Matrix, SignedVector};
+use super::row::Row;
+use super::side::Side;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+const NOWHERE: u32 = u32::MAX;
+
+#[repr(align(128))] // Threads that write to one cache line would slow each other.
+pub(super) struct Shard {
+    /// What each line of a side stands for.
+    pub arcs: Vec<Arc>,
+    pub rows: Vec<u32>,
+    pub primal: Side,
+    pub dual: Side,
+    by_arc: Matrix,
+    by_row: Matrix,
+    /// A row, and the row whose product is added to its own.
+    links: Vec<(u32, u32)>,
+    arc_moves: SignedVector,
+    row_moves: SignedVector,
+    /// The lines that others hold too, and where on the [`Board`] the first is posted.
+    posted: Vec<u32>,
+    first_post: usize,
+    /// A line, and another's post about it.
+    read: Vec<(u32, u32)>,
+}
+
+/// The bits of the shared arcs' products. One half is written while the other is read.
+pub(super) struct Board([Vec<AtomicU32>; 2]);
+
+impl Shard {
+    /// Takes the rows with these `indices`, their arcs that `play`, and some `further` arcs that are in no row.
+    pub fn new(all: &[Row], indices: &[u32], plays: &[bool], further: &[Arc]) -> Self {
+        let differences =
+            Differences::new(&Vec::from_iter(indices.iter().map(|&row| &all[row as usize])), plays);
+        let (mut lengths, mut arcs) = (vec![0; plays.len()], further.to_vec());
+        for &(arc, _) in differences.entries() {
+            arcs.extend((lengths[arc as usize] == 0).then_some(arc));
+            lengths[arc as usize] += 1;
+        }
+        let (arc_lengths, arcs) = by_length(&arcs, |arc| lengths[arc as usize]);
+        let (row_lengths, rows) = by_length(&Vec::from_iter(0..indices.len() as u32), |row| {
+            differences.of(row as usize).len() as u32
+        });
+        let (mut by_arc, mut by_row) =
+            (Matrix::new(&arc_lengths, rows.len()), Matrix::new(&row_lengths, arcs.len()));
+        let (mut arc_lines, mut row_lines) = (lengths, vec![0; rows.len()]);
+        (0..).zip(&arcs).for_each(|(line, &arc)| arc_lines[arc as usize] = line);
+        (0..).zip(&rows).for_each(|(line, &row)| row_lines[row as usize] = line);
+        for (row, &line) in row_lines.iter().enumerate() {
+            for &(arc, negative) in differences.of(row) {
+                by_row.push(line, arc_lines[arc as usize], negative);
+                by_arc.push(arc_lines[arc as usize], line, !negative);
+            }
+        }
+        let mut depths = vec![0; rows.len()];
+        differences.links.iter().for_each(|&(row, base)| depths[row as usize] = depths[base as usize] + 1u32);
+        // Neighbours in this order seldom wait for each other.
+        let links = &differences.links;
+        let order =
+            by_length(&Vec::from_iter(0..links.len() as u32), |link| depths[links[link as usize].0 as usize])
+                .1;
+        let link = |&link: &u32| links[link as usize];
+        Self {
+            links: order
+                .iter()
+                .map(link)
+                .map(|(row, base)| (row_lines[row as usize], row_lines[base as usize]))
+                .collect(),
+            primal: Side::new(arcs.len(), true),
+            dual: Side::new(rows.len(), false),
+            arcs,
+            rows: rows.iter().map(|&row| indices[row as usize]).collect(),
+            arc_moves: by_row.operand(),
+            row_moves: by_arc.operand(),
+            by_arc,
+            by_row,
+            posted: vec![],
+            first_post: 0,
+            read: vec![],
+        }
+    }
+
+    /// Of one iteration.
+    pub fn work(&self) -> u64 {
+        let entries = self.by_arc.size() + self.by_row.size();
+        ((entries + 3 * (self.arcs.len() + self.rows.len())) / 2 + 2 * self.links.len()) as u64
+    }
+
+    pub fn iterate(&mut self, iteration: usize, is_last: bool, board: &Board) {
+        let keep = (iteration + 1) as f32 / (iteration + 2) as f32;
+        let (old, new) = (&board.0[iteration % 2], &board.0[1 - iteration % 2]);
+        let products = self.arc_moves.values();
+        for &(line, post) in &self.read {
+            products[line as usize] += f32::from_bits(old[post as usize].load(Relaxed));
+        }
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            || {
+                self.primal.advance::<true>(self.arc_moves.values(), keep, is_last);
+                self.arc_moves.negate();
+                let rows = self.row_moves.values();
+                self.by_row.multiply(&self.arc_moves, rows);
+                self.links.iter().for_each(|&(line, base)| rows[line as usize] += rows[base as usize]);
+                self.dual.advance::<false>(rows, keep, is_last);
+                self.links.iter().rev().for_each(|&(line, base)| rows[base as usize] += rows[line as usize]);
+                self.row_moves.negate();
+            },
+        );
+        let products = self.arc_moves.values();
+        self.by_arc.multiply(&self.row_moves, products);
+        for (post, &line) in new[self.first_post..].iter().zip(&self.posted) {
+            post.store(products[line as usize].to_bits(), Relaxed);
+        }
+    }
+}
+
+impl Board {
+    /// Introduces the shards that hold the same arc to each other.
+    pub fn new(shards: &mut [Shard], arc_count: usize) -> Self {
+        let mut holders = vec![0u16; arc_count];
+        shards.iter().flat_map(|shard| &shard.arcs).for_each(|&arc| holders[arc as usize] += 1);
+        // Each post's shard and line, and the last post about the same arc.
+        let (mut posts, mut latest) = (Vec::<(usize, u32, u32)>::new(), vec![NOWHERE; arc_count]);
+        for index in 0..shards.len() {
+            let (earlier, [shard, ..]) = shards.split_at_mut(index) else { break };
+            shard.first_post = posts.len();
+            for (line, &arc) in (0..).zip(&shard.arcs).filter(|&(_, &arc)| holders[arc as usize] > 1) {
+                let own = posts.len() as u32;
+                let mut other = std::mem::replace(&mut latest[arc as usize], own);
+                posts.push((index, line, other));
+                shard.posted.push(line);
+                while let Some(&(holder, their_line, before)) = posts.get(other as usize) {
+                    shard.read.push((line, other));
+                    earlier[holder].read.push((their_line, own));
+                    other = before;
+                }
+            }
+        }
+        Self([(); 2].map(|_| posts.iter().map(|_| AtomicU32::new(0)).collect()))
+    }
+}
+
+/// A counting sort. Returns the lengths too.
+fn by_length(items: &[u32], length: impl Fn(u32) -> u32) -> (Vec<u32>, Vec<u32>) {
+    let lengths: Vec<u32> = items.iter().map(|&item| length(item)).collect();
+    let mut starts = vec![0; lengths.iter().max().map_or(0, |&most| most as usize + 2)];
+    lengths.iter().for_each(|&length| starts[length as usize + 1] += 1);
+    (1..starts.len()).for_each(|length| starts[length] += starts[length - 1]);
+    let (mut sorted_lengths, mut sorted) = (vec![0; items.len()], vec![0; items.len()]);
+    for (&item, length) in items.iter().zip(lengths) {
+        let start = &mut starts[length as usize];
+        (sorted_lengths[*start], sorted[*start]) = (length, item);
+        *start += 1;
+    }
+    (sorted_lengths, sorted)
+}
