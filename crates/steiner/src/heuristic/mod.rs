@@ -6,7 +6,7 @@ mod mergeable_heap;
 pub(crate) mod shortest_paths;
 mod tree;
 mod voronoi;
-pub(crate) mod weighting;
+pub mod weighting;
 
 use crate::bound::{arc, dual_ascent::Dual};
 use crate::graph::{Graph, TOO_DEAR};

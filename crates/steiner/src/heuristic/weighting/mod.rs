@@ -34,7 +34,7 @@ const CANDIDATES: usize = 16;
 /// One of the forest's steps, in the units of [`Effort`].
 const STEP_WORK: u64 = 4;
 
-pub(crate) struct Weighting {
+pub struct Weighting {
     forest: Forest,
     strays: Strays,
     gains: Gains,
@@ -75,6 +75,12 @@ impl Weighting {
             candidates: Vec::new(),
             paths: Default::default(),
         }
+    }
+
+    /// Scales how fast the fees rise. A search that has minutes does better with a slower rise.
+    #[must_use]
+    pub fn paced(self, factor: f64) -> Self {
+        Self { rise: factor * self.rise, ..self }
     }
 
     /// Goes on until it comes by a tree that costs less than `cutoff`, or the effort is spent.
