@@ -173,7 +173,7 @@ pub enum Ground {
     Profitable,
 }
 
-/// Whether a vertex is in the tree.
+/// Whether a vertex is in the tree. In a graph of `n` vertices, `n + k` asks instead if it has `k` edges or more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Literal {
     pub vertex: Vertex,
@@ -285,6 +285,8 @@ pub struct Dual {
     pub balances: Vec<(Vertex, u64)>,
     /// Prices on an arc's being used while its tail is entered by no other edge, which never happens.
     pub feeds: Vec<(Ends, u64)>,
+    /// Taken off every arc, and paid back for the fewest edges that the node allows, or for the most if negative.
+    pub rebate: i64,
     /// These join the inequalities of the node and its ancestors.
     #[serde(with = "items")]
     pub inequalities: Vec<Inequality>,

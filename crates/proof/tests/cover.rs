@@ -1,6 +1,6 @@
-//! Random covers and multipliers, against every tree of a tiny graph.
+//! Random covers, multipliers, offers and rebates, against every tree of a tiny graph.
 
-use gridwise_proof::format::{Bundle, Cover, Layer, Literal, Move, Multipliers, Row};
+use gridwise_proof::format::{Bundle, Cover, Dual, Layer, Literal, Move, Multipliers, Offers, Row};
 use gridwise_proof::search::{Problem, Search};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -121,6 +121,61 @@ fn attack(seed: u64) -> usize {
         tight += usize::from(search.bound() == least);
     }
     tight
+}
+
+/// The same for nodes that limit the number of edges. Returns how often a limit lifted a bound above the optimum.
+fn attack_counts(seed: u64) -> usize {
+    let random = &mut Random::seed_from_u64(seed);
+    let tiny = Tiny::new(random);
+    let trees = tiny.trees();
+    let Some(target) = trees.choose(random).map(|tree| tree.1 + random.random_range(0..2)) else { return 0 };
+    let problem = Problem::new(tiny.vertices as usize, tiny.edges.iter().copied(), 0..tiny.terminals);
+    let (mut search, mut code, mut lifted) = (Search::new(problem.into(), target), Vec::new(), 0);
+    for _ in 0..60 {
+        let literal = Literal {
+            vertex: random.random_range(tiny.terminals..2 * tiny.vertices),
+            inside: random.random(),
+        };
+        let (root, scale) = (random.random_range(0..tiny.terminals), random.random_range(1..3));
+        let next = match random.random_range(0..10) {
+            0..3 => Move::Assume(literal),
+            3..7 => Move::Retract,
+            7 => {
+                let prices = (0..tiny.vertices)
+                    .map(|_| random.random_range(0..3) * random.random_range(0..4))
+                    .collect();
+                Move::Parents(Offers { root, scale, unit: 1, bonus: random.random_range(0..3), prices })
+            }
+            _ => {
+                let tolls = (0..tiny.vertices).map(|vertex| (vertex, i64::MAX)).collect();
+                Move::Bound(
+                    Dual { root, scale, tolls, rebate: random.random_range(-6..7), ..Dual::default() }.into(),
+                )
+            }
+        };
+        match (search.make(&next), &next) {
+            (Ok(()), Move::Assume(_)) => code.push(literal),
+            (Ok(()), Move::Retract) => _ = code.pop(),
+            _ => {}
+        }
+        let least = |heeds_counts: bool| {
+            let obeys = |tree: u32, step: &Literal| match step.vertex.checked_sub(tiny.vertices) {
+                Some(edges) => !heeds_counts || (tree.count_ones() > edges) == step.inside,
+                None => (tree >> step.vertex & 1 == 1) == step.inside,
+            };
+            let left = trees.iter().filter(|tree| code.iter().all(|step| obeys(tree.0, step)));
+            left.map(|tree| tree.1).min().unwrap_or(u64::MAX)
+        };
+        assert!(search.bound() <= least(true), "seed {seed}: {next:?}");
+        lifted += usize::from(search.bound() > least(false) && !search.is_refuted());
+    }
+    lifted
+}
+
+#[test]
+fn no_rebate_or_offer_that_passes_overrates_a_node() {
+    let lifted: usize = (0..20_000).map(attack_counts).sum();
+    assert!(lifted > 1000, "only {lifted}");
 }
 
 #[test]

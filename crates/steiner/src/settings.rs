@@ -87,7 +87,7 @@ techniques! {
     StarBound = "star-bound",
     /// The bound by a covering problem that the graph contains, with lookahead.
     CoverBound = "cover-bound",
-    /// Its row that asks for as many non-terminals as any tree must have.
+    /// Its row that asks for as many non-terminals as any tree must have, and branching on their number.
     Counting = "counting",
     /// Local search steered by weights on the terminals, before the search and beside it.
     Weighting = "weighting",

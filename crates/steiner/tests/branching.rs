@@ -198,12 +198,18 @@ fn every_optimum_survives_on_its_own_path() {
         let mut cursor = part.clone().cursor();
         for tree in optima.choose_multiple(&mut random, 4) {
             // Any code at all, which may well contradict itself, and a search that may be cut short.
-            let stray = |_| Decision::new(random.random_range(0..vertices + 1), random.random());
+            let stray = |_| Decision::new(random.random_range(0..2 * vertices + 1), random.random());
             cursor.jump(&(0..3).map(stray).collect::<Code>());
             cursor.expand(&mut Machine { polls_left: (seed % 7).into(), ..Machine::new(&part) }).unwrap();
 
-            let towards = |vertex: u32| Decision::new(vertex, tree[vertex as usize]);
-            cursor.jump(&(0..vertices).filter(|_| random.random_bool(0.2)).map(towards).collect::<Code>());
+            // The variables after the vertices ask for so many edges or more.
+            let edges = tree.iter().filter(|&&inside| inside).count() as u32 - 1;
+            let holds = |variable: u32| {
+                tree.get(variable as usize).copied().unwrap_or_else(|| edges >= variable - vertices)
+            };
+            let towards = |variable| Decision::new(variable, holds(variable));
+            cursor
+                .jump(&(0..2 * vertices).filter(|_| random.random_bool(0.2)).map(towards).collect::<Code>());
             let mut machine = Machine::new(&part);
             while let Expansion::Split(decision) = cursor.expand(&mut machine).unwrap() {
                 cursor.descend(towards(decision.variable()));

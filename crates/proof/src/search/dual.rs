@@ -69,6 +69,9 @@ impl Prices {
             prices.charge_layer(node, entries, dual.root, layer, &mut potential)?;
         }
         prices.charge_table(node, dual.root, &dual.table)?;
+        let edges = if dual.rebate < 0 { node.edge_counts.end - 1 } else { node.edge_counts.start };
+        prices.bound += Scaled::from(dual.rebate) * Scaled::from(edges);
+        prices.reduced.iter_mut().for_each(|reduced| *reduced -= Scaled::from(dual.rebate));
         for &(vertex, price) in &dual.balances {
             ensure!(
                 problem.is_terminal.get(vertex as usize) == Some(&false),

@@ -249,7 +249,6 @@ impl Search {
     }
 
     fn assume(&mut self, literal: Literal) -> Checked {
-        ensure!((literal.vertex as usize) < self.problem.is_terminal.len(), "no such vertex");
         ensure!(self.depth() < MAX_DEPTH, "the search is too deep");
         let (first_fact, checkpoint) = (self.facts.len(), self.known.checkpoint());
         let child = Frame {
@@ -327,7 +326,9 @@ impl Search {
         let mut is_excluded = vec![false; is_terminal.len()];
         for frame in self.above.iter().chain([&self.current]).skip(1) {
             let Literal { vertex, inside } = self.facts[frame.first_fact];
-            (if inside { &mut is_terminal } else { &mut is_excluded })[vertex as usize] = true;
+            // An assumption about the number of edges is left out.
+            let flags = if inside { &mut is_terminal } else { &mut is_excluded };
+            flags.get_mut(vertex as usize).into_iter().for_each(|flag| *flag = true);
         }
         let is_left = |(ends, _): &(Ends, Cost)| ends.iter().all(|&end| !is_excluded[end as usize]);
         let terminals = (0..).zip(&is_terminal).filter(|pair| *pair.1).map(|(vertex, _)| vertex);

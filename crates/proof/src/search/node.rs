@@ -4,6 +4,7 @@ use super::Problem;
 use super::known::Known;
 use crate::format::Ends;
 use crate::{Cost, Vertex};
+use std::ops::Range;
 
 pub(super) struct Node {
     /// In the problem's order. Arc `2 * e + d` runs along edge `e` from its end `d`.
@@ -14,6 +15,7 @@ pub(super) struct Node {
     pub is_open: Vec<bool>,
     root: Option<Vertex>,
     pub is_required: Vec<bool>,
+    pub edge_counts: Range<u32>,
 }
 
 /// A node as bits, since a deep search keeps one for each ancestor.
@@ -56,6 +58,7 @@ impl Packed {
             places,
             root: self.root,
             is_required: Vec::new(),
+            edge_counts: 0..u32::MAX,
         }
     }
 }
@@ -81,6 +84,7 @@ impl Node {
             is_open: vec![true; 2 * problem.edges.len()],
             root: None,
             is_required: Vec::new(),
+            edge_counts: 0..u32::MAX,
         }
     }
 
@@ -90,7 +94,7 @@ impl Node {
         Packed { open: Bits::new(2 * problem.edges.len(), arcs), root: self.root }
     }
 
-    pub fn vertices(&self) -> std::ops::Range<Vertex> {
+    pub fn vertices(&self) -> Range<Vertex> {
         0..self.is_required.len() as Vertex
     }
 
@@ -116,6 +120,7 @@ impl Node {
     /// Takes on what is known, and forgets the edges that the tree cannot have. Every node starts with this.
     pub fn restrict(&mut self, known: &Known) {
         self.is_required.clone_from(&known.is_required);
+        self.edge_counts = known.edge_counts.clone();
         let mut kept = 0;
         for edge in 0..self.edges.len() {
             let (ends, _) = self.edges[edge];

@@ -3,12 +3,17 @@
 //! Each vertex of the tree but the root has a parent. Its edge from there costs at least the price that it offers,
 //! less what the parent earns: the excess of that price over the edge. So the tree costs at least the sum, over its
 //! vertices, of each one's own price less all that it could earn. The root earns only a bonus, for having any child.
+//!
+//! A vertex pays more than its price if its parent's edge is dearer, and it earns nothing from that parent.
 
 use super::known::Known;
 use super::{Problem, Scaled};
 use crate::format::{Literal, Offers};
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
+
+/// No price is higher, so that they can be added up.
+const DEAREST: Scaled = 1 << 96;
 
 /// Returns the node's bound, and decides each vertex whose other case would pass the target.
 pub(super) fn apply(problem: &Problem, known: &mut Known, offers: &Offers, target: Cost) -> Checked<Cost> {
@@ -23,19 +28,25 @@ pub(super) fn apply(problem: &Problem, known: &mut Known, offers: &Offers, targe
 
     let graph = problem.graph();
     let mut prices: Vec<Scaled> = prices.iter().copied().map(in_units).collect();
+    let mut from_root = vec![DEAREST; prices.len()];
     for &(child, cost) in graph.links(root) {
-        prices[child as usize] = prices[child as usize].min(scaled * Scaled::from(cost) - in_units(bonus));
+        from_root[child as usize] = (scaled * Scaled::from(cost) - in_units(bonus)).min(DEAREST);
+        prices[child as usize] = prices[child as usize].min(from_root[child as usize]);
     }
     let mut balances = vec![0; prices.len()];
     for child in others() {
-        balances[child] += prices[child];
+        let (price, mut paid) = (prices[child], from_root[child]);
         for &(parent, cost) in graph.links(child as Vertex) {
-            let excess = prices[child] - scaled * Scaled::from(cost);
-            if excess <= 0 {
+            let cost = scaled * Scaled::from(cost);
+            // The links come cheapest first, and `paid` is never below the price.
+            if cost >= paid {
                 break;
+            } else if parent != root && !is_excluded[parent as usize] {
+                balances[parent as usize] -= (price - cost).max(0);
+                paid = paid.min(cost.max(price) + (prices[parent as usize] - cost).max(0));
             }
-            balances[parent as usize] -= excess;
         }
+        balances[child] += paid;
     }
     let least = |vertex: usize| if is_required[vertex] { balances[vertex] } else { balances[vertex].min(0) };
     let bound = in_units(bonus) + others().map(least).sum::<Scaled>();

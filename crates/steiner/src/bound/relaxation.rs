@@ -6,7 +6,7 @@
 
 use super::subgraph::Subgraph;
 use crate::graph::{EdgeId, Graph, Vertex};
-use proof::format::Dual;
+use proof::format::Move;
 use search::Cost;
 
 pub trait Relaxation: Send + 'static {
@@ -38,10 +38,20 @@ pub trait Relaxation: Send + 'static {
     fn coarsen(&mut self, _node: &Subgraph, _closing: Cost) {}
 
     /// What the checker needs in order to repeat the last pricing.
-    fn witness(&self, node: &Subgraph) -> Dual;
+    fn witness(&self, node: &Subgraph) -> Move;
 
     /// Shows each undecided vertex, with how much of it is used and how much capacity leaves it.
     fn free_vertices(&mut self, node: &Subgraph, visit: impl FnMut(Vertex, f32, f32));
+
+    /// How many edges are in use, if it heeds the node's limits on that.
+    fn edge_count(&self) -> Option<f32> {
+        None
+    }
+
+    /// Whether it has met other limits than its state was made for, since this was last asked.
+    fn take_new_count(&mut self) -> bool {
+        false
+    }
 
     /// The edges in use, and how much of each.
     fn usage(&self) -> Vec<(EdgeId, f32)>;

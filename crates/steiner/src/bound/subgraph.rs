@@ -2,6 +2,10 @@
 
 use crate::graph::{Edge, EdgeId, Graph, Vertex};
 use search::{Cost, Decision};
+use std::ops::Range;
+
+/// The numbers of edges that a tree may have, before any decision on that.
+pub const ANY_COUNT: Range<u32> = 0..u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -22,14 +26,17 @@ pub struct Link {
 #[derive(Clone, Copy)]
 enum Change {
     Decided(Vertex),
+    Counted(u32, u32),
     Closed(EdgeId, u8),
     Dropped(Link),
 }
 
-/// The trees of a node are the arborescences from `root` that use open arcs and hold all that is `In`.
+/// The trees of a node are the arborescences from `root` that use open arcs, hold all that is `In`, and have one of
+/// the `edge_counts`.
 pub struct Subgraph {
     pub root: Vertex,
     status: Vec<Status>,
+    edge_counts: Range<u32>,
     open: Vec<[bool; 2]>,
     links: Vec<Link>,
     trail: Vec<Change>,
@@ -44,6 +51,7 @@ impl Subgraph {
         Self {
             root,
             status: (0..graph.vertex_count() as Vertex).map(status).collect(),
+            edge_counts: ANY_COUNT,
             open: graph.edges().iter().map(|edge| edge.ends.map(|head| head != root)).collect(),
             links: (0..).zip(graph.edges()).map(link).collect(),
             trail: Vec::new(),
@@ -57,6 +65,15 @@ impl Subgraph {
 
     pub fn status(&self, vertex: Vertex) -> Status {
         self.status[vertex as usize]
+    }
+
+    pub fn edge_counts(&self) -> Range<u32> {
+        self.edge_counts.clone()
+    }
+
+    /// The decision that the tree has at least so many edges. Such variables come after the vertices.
+    pub fn at_least(&self, edges: u32) -> Decision {
+        Decision::new(self.status.len() as u32 + edges, true)
     }
 
     /// In no particular order.
@@ -76,7 +93,12 @@ impl Subgraph {
     pub fn decide(&mut self, decision: Decision) -> bool {
         let wanted = if decision.included() { Status::In } else { Status::Out };
         let Some(status) = self.status.get_mut(decision.variable() as usize) else {
-            return !decision.included();
+            let (count, Range { start, end }) =
+                (decision.variable() - self.status.len() as u32, self.edge_counts());
+            self.trail.push(Change::Counted(start, end));
+            self.edge_counts =
+                if decision.included() { start.max(count)..end } else { start..end.min(count) };
+            return !self.edge_counts.is_empty();
         };
         if *status == Status::Free {
             *status = wanted;
@@ -125,6 +147,9 @@ impl Subgraph {
         for change in self.trail.drain(checkpoint..) {
             match change {
                 Change::Decided(vertex) => self.status[vertex as usize] = Status::Free,
+                Change::Counted(start, end) => {
+                    self.edge_counts = self.edge_counts.start.min(start)..self.edge_counts.end.max(end)
+                }
                 Change::Closed(edge, arc) => self.open[edge as usize][arc as usize] = true,
                 Change::Dropped(link) => {
                     self.is_untidy |= link.ends.iter().any(|&end| self.status[end as usize] == Status::Out);

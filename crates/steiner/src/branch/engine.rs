@@ -1,4 +1,5 @@
-//! The bounds that a search can use. All branch on vertices, so each subtree may have its own.
+//! The bounds that a search can use. All branch on vertices, so each subtree may have its own. Only the flow bound
+//! also branches on the number of edges, and the others search such a node as if it had any number.
 
 use super::Part;
 use super::ascent_cursor::AscentCursor;
@@ -35,6 +36,11 @@ pub(crate) trait Searcher: Send {
 
     /// `None` if its work passed `until` first. The next call then goes on from there.
     fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion>;
+
+    /// A better split of the root, which was just split by `rival`: one on the number of edges.
+    fn split_by_count(&mut self, _rival: Decision, _context: &dyn Context) -> Option<Decision> {
+        None
+    }
 
     fn descend(&mut self, decision: Decision);
 

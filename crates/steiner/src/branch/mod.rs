@@ -7,6 +7,7 @@
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
 
 mod ascent_cursor;
+mod counting;
 mod cover;
 mod cursor;
 mod cut_cursor;

@@ -15,6 +15,8 @@ const HOT: f32 = 0.4;
 /// While a node looks closed, each round multiplies the penalty by `COOLING`, down to `COLD` times the hot one.
 const COOLING: f32 = 0.55;
 const COLD: f32 = 0.01;
+/// The penalties that find the price of a limit on the number of edges, in hot ones, and the rounds at each.
+const FEVER: [(f32, usize); 4] = [(64.0, 8), (16.0, 6), (4.0, 4), (1.0, 4)];
 
 pub struct Relaxed<R> {
     pub node: Subgraph,
@@ -65,6 +67,18 @@ impl<R: Relaxation> Relaxed<R> {
 
     pub fn hot_round(&mut self) -> Reading {
         self.relaxation.round(&self.node, self.hot)
+    }
+
+    /// A new limit on the number of edges needs a price of up to a whole edge, and every potential must follow that.
+    /// At the hot penalty it would take hundreds of rounds.
+    pub fn fit_count(&mut self, context: &dyn Context) {
+        if self.relaxation.take_new_count() {
+            let penalties =
+                FEVER.into_iter().flat_map(|(factor, rounds)| std::iter::repeat_n(factor, rounds));
+            for factor in penalties.take_while(|_| !context.interrupted()) {
+                self.relaxation.round(&self.node, factor * self.hot);
+            }
+        }
     }
 
     /// On long paths the primal lags behind the dual, and full dual steps make both swing ever wider.

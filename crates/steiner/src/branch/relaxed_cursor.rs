@@ -3,7 +3,7 @@
 use super::heuristic_budget::HeuristicBudget;
 use super::hints::Hints;
 use super::relaxed::{Outcome, Relaxed, Warming};
-use super::{Part, Searcher};
+use super::{Part, Searcher, counting};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
 use crate::bound::subgraph::Status;
@@ -85,7 +85,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
     }
 
     fn note_dual(&self) {
-        self.notes.dual(|| self.relaxed.relaxation.witness(&self.relaxed.node));
+        self.notes.push(|| self.relaxed.relaxation.witness(&self.relaxed.node));
     }
 
     /// Dual ascent is exact on graphs that are nearly trees, where the method stalls, and it sees the
@@ -152,6 +152,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         if !self.warm_up(context, until) {
             return context.interrupted().then_some(Expansion::Interrupted);
         }
+        self.relaxed.fit_count(context);
         let outcome = self.bound(context);
         if outcome == Outcome::Interrupted {
             return Some(Expansion::Interrupted);
@@ -172,6 +173,11 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         } else {
             Expansion::Closed
         })
+    }
+
+    fn split_by_count(&mut self, rival: Decision, context: &dyn Context) -> Option<Decision> {
+        let state = self.hints.saved_at(self.checkpoints.len())?;
+        counting::split(&mut self.relaxed, &self.part, state, rival, context)
     }
 
     fn descend(&mut self, decision: Decision) {

@@ -126,9 +126,7 @@ impl BranchAndCut {
             self.warm_start = Some(relaxation.clone());
         }
         self.notes.leaves(relaxation.digraph.root, relaxation.digraph.leaves().witnesses());
-        for decision in
-            self.code.iter().filter(|decision| (decision.variable() as usize) < graph.vertex_count())
-        {
+        for decision in &self.code {
             relaxation.decide(decision.variable(), decision.included());
         }
         Some(Node::new(relaxation))

@@ -146,7 +146,10 @@ impl CutLp {
 
     /// Keeps only the trees with, or without, a vertex.
     pub fn decide(&mut self, vertex: Vertex, included: bool) {
-        if !included {
+        if vertex as usize >= self.digraph.required.len() {
+            // This bound does without decisions on the number of edges.
+            return;
+        } else if !included {
             let arcs = self.digraph.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect();
             self.kill(arcs, &mut Effort::new(u64::MAX, &|| false).on_threads(1));
         } else if !std::mem::replace(&mut self.digraph.required[vertex as usize], true) {

@@ -7,6 +7,7 @@
 //!
 //! Floating point only suggests potentials. [`pricing`] rounds them, and bounds the node in integers.
 
+mod count;
 mod pricing;
 mod sweep;
 
@@ -15,7 +16,8 @@ use super::prices::Prices;
 use super::relaxation::{BARRED, Hint, Reading, Relaxation, shuffle};
 use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
-use proof::format::Dual;
+use count::Count;
+use proof::format::Move;
 use search::Cost;
 use std::ops::Range;
 
@@ -59,6 +61,7 @@ pub struct State {
     /// The potentials plus half of the flow that is missing at the vertex.
     pressures: Vec<Lanes>,
     entries: Vec<Entry>,
+    count: Count,
 }
 
 impl Hint for State {
@@ -75,6 +78,7 @@ impl Hint for State {
         self.potentials.clone_from(&other.potentials);
         self.pressures.clone_from(&other.pressures);
         self.entries.clone_from(&other.entries);
+        self.count = other.count;
     }
 }
 
@@ -95,6 +99,8 @@ pub struct Flow {
     rounded: Vec<WholeLanes>,
     row_sums: Vec<i32>,
     ceilings: Vec<WholeLanes>,
+    /// What the last pricing took off every arc.
+    rebate: i64,
     prices: Prices,
     /// For each vertex, the reduced cost below which an arc into it is worth working on, and the links with one.
     thresholds: Vec<i64>,
@@ -175,6 +181,7 @@ impl Relaxation for Flow {
             row_sums: vec![0; vertices],
             ceilings: vec![WholeLanes::default(); width],
             wanted: vec![false; graph.edges().len()],
+            rebate: 0,
             prices: Prices::default(),
             outflow: vec![0.0; vertices],
             thresholds: vec![0; vertices],
@@ -208,6 +215,9 @@ impl Relaxation for Flow {
             entry.least_toll = if status == Status::In && vertex != node.root { -BARRED } else { 0.0 };
             self.live.extend((status != Status::Out).then_some(vertex));
         }
+        self.state
+            .count
+            .enter(node.edge_counts(), self.state.entries.iter().map(|entry| entry.capacity).sum());
         self.freshness = 1.0;
     }
 
@@ -241,8 +251,8 @@ impl Relaxation for Flow {
         }
     }
 
-    fn witness(&self, node: &Subgraph) -> Dual {
-        self.as_dual(node.root)
+    fn witness(&self, node: &Subgraph) -> Move {
+        Move::Bound(self.as_dual(node.root).into())
     }
 
     fn free_vertices(&mut self, node: &Subgraph, mut visit: impl FnMut(Vertex, f32, f32)) {
@@ -253,6 +263,14 @@ impl Relaxation for Flow {
         for vertex in node.vertices(Status::Free) {
             visit(vertex, self.state.entries[vertex as usize].capacity, self.outflow[vertex as usize]);
         }
+    }
+
+    fn edge_count(&self) -> Option<f32> {
+        Some(self.state.count.capacity)
+    }
+
+    fn take_new_count(&mut self) -> bool {
+        std::mem::take(&mut self.state.count.is_new)
     }
 
     fn usage(&self) -> Vec<(EdgeId, f32)> {

@@ -28,7 +28,9 @@ impl Flow {
                 [sink, node.root].map(|end| self.rounded[row(end, self.width)][commodity / LANES]);
             i64::from(top.0[commodity % LANES] - foot.0[commodity % LANES])
         };
-        self.prices.base = self.sinks.iter().enumerate().map(climb).sum();
+        let (rebate, repaid) = self.state.count.rebate(self.prices.scale);
+        self.prices.base = self.sinks.iter().enumerate().map(climb).sum::<i64>() + repaid;
+        self.rebate = rebate;
         self.set_thresholds();
         vectorise!(self.reduce_costs(node));
         self.work += (node.links().len() * (self.width + 12) + 2 * self.live.len() * self.width) as u64;
@@ -47,6 +49,7 @@ impl Flow {
             scale: 1 << scale.up(),
             table: Table { sinks, vertices, unit: 1 << scale.down(), potentials },
             tolls: self.prices.tolls(),
+            rebate: self.rebate << scale.down(),
             ..Dual::default()
         }
     }
@@ -114,7 +117,7 @@ impl Flow {
             {
                 higher.add_larger(simd, first, second);
             }
-            let rest = scale.apply(link.cost) - i64::from(higher.sum());
+            let rest = scale.apply(link.cost) - self.rebate - i64::from(higher.sum());
             let mut is_near = false;
             for (arc, open) in node.open_arcs(link.edge).into_iter().enumerate() {
                 reduced[arc] =

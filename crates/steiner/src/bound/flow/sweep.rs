@@ -41,20 +41,23 @@ impl Flow {
             let reach = [(one / (counts[0] + one)).lanes(), (one / (counts[1] + one)).lanes()];
             let excess = [excess[0].lanes(), excess[1].lanes()];
             let (mut carrying, mut count) = ([0; LANES], 0);
+            let (count_toll, mut growth) = (self.state.count.next_toll(), 0.0);
             for (slot, &index) in batch.iter().enumerate() {
                 let pipe = &mut pipes[index as usize];
                 let before = pipe.capacity[0] + pipe.capacity[1];
                 for arc in 0..2 {
                     let entry = &mut entries[pipe.ends[arc] as usize];
                     // One Newton step towards the capacity at which the excess pays for the arc.
-                    let price = pipe.cost[arc] * inverse_penalty + entry.next_toll();
+                    let price = pipe.cost[arc] * inverse_penalty + count_toll + entry.next_toll();
                     let capacity =
                         larger((excess[arc].0[slot] + pipe.capacity[arc] - price) * reach[arc].0[slot], 0.0);
                     entry.capacity += capacity - std::mem::replace(&mut pipe.capacity[arc], capacity);
                 }
+                growth += pipe.capacity[0] + pipe.capacity[1] - before;
                 carrying[count] = index;
                 count += usize::from(before + pipe.capacity[0] + pipe.capacity[1] > 0.0);
             }
+            self.state.count.capacity += growth;
             for &index in &carrying[..count] {
                 reroute(simd, &pipes[index as usize], &mut flows[row(index, width)], pressures);
             }
@@ -65,6 +68,7 @@ impl Flow {
     #[inline(always)]
     pub(super) fn step_duals<S: Simd>(&mut self, simd: S) {
         let state = &mut self.state;
+        state.count.step(state.stride, self.freshness, state.penalty);
         let fresh = Wide::splat(simd, self.freshness * state.penalty);
         let stale = Wide::splat(simd, 1.0 - self.freshness);
         self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(LEAST_FRESHNESS);
@@ -91,7 +95,7 @@ impl Flow {
     pub(super) fn estimate<S: Simd>(&self, simd: S, root: Vertex) -> f64 {
         let (state, width) = (&self.state, self.width);
         let (table, unit) = (&state.potentials, state.penalty);
-        let mut total = 0.0;
+        let mut total = f64::from(state.count.correction() * unit);
         for (pipe, flows) in state.pipes.iter().zip(state.flows.chunks_exact(width)) {
             let ends = table[row(pipe.ends[0], width)].iter().zip(&table[row(pipe.ends[1], width)]);
             let mut climbs = Wide::splat(simd, 0.0);
@@ -134,6 +138,7 @@ impl Flow {
             pressure.set(pressure.get(simd) + change);
         }
         state.entries.iter_mut().for_each(|entry| entry.toll *= factor);
+        state.count.toll *= factor;
     }
 }
 

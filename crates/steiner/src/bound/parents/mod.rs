@@ -107,9 +107,8 @@ impl Point {
     /// False if the decision contradicts what is known.
     pub fn decide(&mut self, decision: Decision) -> bool {
         let wanted = if decision.included() { Status::In } else { Status::Out };
-        let Some(status) = self.statuses.get_mut(decision.variable() as usize) else {
-            return !decision.included();
-        };
+        // This bound does without decisions on the number of edges.
+        let Some(status) = self.statuses.get_mut(decision.variable() as usize) else { return true };
         if *status == Status::Free {
             *status = wanted;
         }

@@ -12,7 +12,7 @@ use super::prices::Scale;
 use super::relaxation::{Hint, Reading, Relaxation};
 use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
-use proof::format::Dual;
+use proof::format::Move;
 use search::Cost;
 use std::ops::Range;
 
@@ -205,8 +205,8 @@ impl Relaxation for Stars {
         self.fix_centres(node, closing)
     }
 
-    fn witness(&self, node: &Subgraph) -> Dual {
-        self.as_dual(node)
+    fn witness(&self, node: &Subgraph) -> Move {
+        self.as_offers(node).map_or_else(|| Move::Bound(self.as_dual(node).into()), Move::Parents)
     }
 
     fn free_vertices(&mut self, node: &Subgraph, mut visit: impl FnMut(Vertex, f32, f32)) {

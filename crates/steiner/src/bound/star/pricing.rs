@@ -9,7 +9,7 @@ use crate::bound::prices::{CLOSED, Scale};
 use crate::bound::relaxation::larger;
 use crate::bound::subgraph::{Status, Subgraph};
 use crate::graph::Vertex;
-use proof::format::{Dual, Table};
+use proof::format::{Dual, Offers, Table};
 use search::{Cost, Decision};
 
 /// The bits of the largest toll.
@@ -80,7 +80,29 @@ impl Stars {
         gap > 0
     }
 
-    /// The same bound in the checker's terms: what a ray gains is the price of its needing another to feed it.
+    /// The same bound as prices that the terminals offer for a parent, which the checker adds up twenty times faster
+    /// than a dual. `None` if an edge between terminals is worth using, since both its ends might then earn.
+    pub(super) fn as_offers(&self, node: &Subgraph) -> Option<Offers> {
+        let mut edges =
+            self.stars.iter().zip(&self.values).rev().take_while(|(star, _)| star.centre.is_none());
+        if edges.any(|(_, &value)| value < 0) {
+            return None;
+        }
+        let mut prices = vec![0; node.statuses().len()];
+        for (&terminal, &toll) in self.terminals.iter().zip(&self.whole_tolls) {
+            prices[terminal as usize] = toll.min(0).unsigned_abs();
+        }
+        let bonus = std::mem::take(&mut prices[node.root as usize]);
+        Some(Offers {
+            root: node.root,
+            scale: 1 << self.scale.up(),
+            unit: 1 << self.scale.down(),
+            bonus,
+            prices,
+        })
+    }
+
+    /// The same for any graph: what a ray gains is the price of its needing another to feed it.
     pub(super) fn as_dual(&self, node: &Subgraph) -> Dual {
         let (root, unit) = (node.root, 1u64 << self.scale.down());
         let mut feeds = Vec::new();

@@ -128,7 +128,14 @@ impl Cursor for PartCursor {
             self.jumped_at = Some(self.position.code().len());
         }
         let before = self.leader.work();
-        let expansion = self.leader.expand(context, u64::MAX).unwrap_or(Expansion::Interrupted);
+        let mut expansion = self.leader.expand(context, u64::MAX).unwrap_or(Expansion::Interrupted);
+        // It takes the work of a dozen nodes, so the short searches of the race do without.
+        if let Expansion::Split(decision) = &mut expansion
+            && self.position.code().is_empty()
+            && self.part.settings.uses(Technique::Counting)
+        {
+            *decision = self.leader.split_by_count(*decision, context).unwrap_or(*decision);
+        }
         let work = self.leader.work() - before;
         self.position.count_node(work);
         self.credit += (PACE * work) as i64;

@@ -132,3 +132,56 @@ fn replay(problem: &Arc<proof::search::Problem>, fragment: search::Fragment, tar
     assert!(fragment.finished.beyond(&shown).is_blank());
     moves.iter().filter(|next| matches!(next, Move::Solve(_))).count()
 }
+
+/// Words of three letters that differ in one are joined, by an edge that costs more for each terminal that it has.
+fn words(letters: u32, seed: u64) -> oracle::Case {
+    let (random, vertices) = (&mut Pcg64Mcg::seed_from_u64(seed), letters.pow(3));
+    let terminals = (0..vertices).choose_multiple(random, 3 * letters as usize - 4);
+    let letter = |word: u32, place| word / letters.pow(place) % letters;
+    let is_edge =
+        |&[a, b]: &[u32; 2]| (0..3).filter(|&place| letter(a, place) != letter(b, place)).count() == 1;
+    let edge = |[a, b]: [u32; 2]| {
+        let ends = terminals.iter().filter(|&&terminal| terminal == a || terminal == b).count() as Cost;
+        (a, b, 100 * (1 + ends) + random.random_range(1..=10))
+    };
+    let edges = (0..vertices).flat_map(|b| (0..b).map(move |a| [a, b])).filter(is_edge).map(edge).collect();
+    oracle::Case { vertices: vertices as usize, edges, terminals, decimals: 0 }
+}
+
+fn search_below(cursor: &mut dyn Cursor, best: &mut Best, decision: Decision) {
+    for side in [decision, decision.complement()] {
+        cursor.descend(side);
+        if let Expansion::Split(next) = cursor.expand(best).unwrap() {
+            search_below(cursor, best, next);
+        }
+        cursor.ascend();
+    }
+}
+
+/// Any bound may meet such a split, in work that another began.
+#[test]
+fn splits_on_the_number_of_edges_are_chosen_verified_and_followed_by_every_bound() {
+    let mut chosen = 0;
+    for seed in 0..180 {
+        let case = words(3 + seed as u32 % 3, seed);
+        let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
+        let graph = Graph::new(case.vertices, edges, case.terminals.clone());
+        let engine = if case.vertices > 27 { Engine::Flow } else { Engine::ALL[seed as usize / 3 % 6] };
+        let settings = Settings::default().without([Technique::Heuristics]).with_assurance(Assurance::Verify);
+        let auditor = Auditor::new(&graph, 0, &settings);
+        let part = Arc::new(
+            Part::new(graph, Vec::new(), &settings).after_race(Some(engine), 0).audited_by(Some(auditor)),
+        );
+        let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
+        cursor.jump(&[]);
+        if let Expansion::Split(own) = cursor.expand(&mut best).unwrap() {
+            let is_count = own.variable() as usize >= case.vertices;
+            let edges = (2 * case.terminals.len() - seed as usize % 5) as u32;
+            let foreign = Decision::new(case.vertices as u32 + edges, seed % 2 == 0);
+            search_below(&mut *cursor, &mut best, if is_count { own } else { foreign });
+            chosen += usize::from(is_count);
+        }
+        assert_eq!(Some(best.cutoff()), case.optimum(), "seed {seed}");
+    }
+    assert!(chosen > 5, "only {chosen}");
+}
