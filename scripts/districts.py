@@ -132,9 +132,9 @@ def volume(m, size):
 def rivals(m, size):
     """Three wholesalers, each with its own hubs, its own rate and a fee for signing."""
     exchange, *towns = m.district(size)
-    for rate, feed, fee in (1000, 600, 900), (980, 750, 1500), (1020, 500, 400):
+    for rate, feed, fee in (1000, 600, 900), (995, 645, 1500), (1005, 565, 400):
         (contract,) = m.hubs(exchange, 1, fee)
-        m.serve(towns, m.hubs(contract, size // 8, feed), 1, rate)
+        m.serve(towns, m.hubs(contract, size // 4, feed), 1, rate)
 
 
 @kind
@@ -255,7 +255,7 @@ def rings(m, size):
 def downtown(m, size):
     """A street grid at one price a block, with corners closed for works. A town's duct meets one corner."""
     towns = m.district(size)
-    corners = list(m.streets(math.ceil(math.sqrt(8 * size)), 100).values())
+    corners = list(m.streets(math.ceil(math.sqrt(60 * size)), 40).values())
     closed = set(m.some(corners, len(corners) // 12))
     m.links = {ends: price for ends, price in m.links.items() if closed.isdisjoint(ends)}
     m.serve(towns, [v for v in corners if v not in closed], 1, 50)
