@@ -6,7 +6,7 @@ use api::{Client, Collection, Decimal, Edge, ErrorKind};
 use proof::Proved;
 use search::Archive;
 use std::fs::File;
-use std::io::{BufReader, Seek, Write};
+use std::io::{BufReader, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use steiner::format::{Amount, Tolls};
@@ -53,7 +53,7 @@ impl Draft {
         let preamble = preamble.context("the search did not finish")?;
         let mut output = File::create(&self.path).with_context(|| self.path.display().to_string())?;
         output.write_all(&preamble)?;
-        (&self.fragments).rewind()?;
+        (&self.fragments).seek(SeekFrom::Start(self.archive.start()))?;
         std::io::copy(&mut &self.fragments, &mut output)?;
         // The saved run is deleted next. A pipe or a device cannot be synced.
         if output.metadata()?.is_file() {

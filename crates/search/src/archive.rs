@@ -14,12 +14,14 @@ pub struct Fragment {
     pub bytes: Vec<u8>,
 }
 
-/// A certificate is a plan's preamble, followed by what an archive without gaps has written.
+/// A certificate is a plan's preamble, followed by what an archive without gaps has written from its [start](Self::start).
 pub struct Archive(Mutex<Shelves>);
 
 struct Shelves {
     output: Box<dyn Write + Send>,
     written: u64,
+    /// What comes before this is of plans that have been replaced.
+    start: u64,
     limit: u64,
     /// For each part.
     covered: Vec<Trie>,
@@ -40,6 +42,7 @@ impl Archive {
         Self(Mutex::new(Shelves {
             output: Box::new(output),
             written: 0,
+            start: 0,
             limit,
             covered: Vec::new(),
             trouble: None,
@@ -60,6 +63,16 @@ impl Archive {
         self.shelves().covered.get(part).cloned().unwrap_or_default()
     }
 
+    pub fn start(&self) -> u64 {
+        self.shelves().start
+    }
+
+    /// For a new plan, of which the fragments so far prove nothing.
+    pub(crate) fn begin_again(&self) {
+        let mut shelves = self.shelves();
+        (shelves.start, shelves.covered) = (shelves.written, Vec::new());
+    }
+
     /// How many bytes it has written whole, and what those cover of each part.
     pub(crate) fn contents(&self) -> (u64, Vec<Trie>) {
         let shelves = self.shelves();
@@ -67,9 +80,9 @@ impl Archive {
     }
 
     /// For an output that holds an earlier archive's [contents](Self::contents) already.
-    pub(crate) fn restore(&self, written: u64, covered: Vec<Trie>) {
+    pub(crate) fn restore(&self, start: u64, written: u64, covered: Vec<Trie>) {
         let mut shelves = self.shelves();
-        (shelves.written, shelves.covered) = (written, covered);
+        (shelves.start, shelves.written, shelves.covered) = (start, written, covered);
     }
 
     pub fn trouble(&self) -> Option<ArchiveError> {

@@ -23,6 +23,14 @@ pub enum Flaw {
     PrivateTieBreaks,
     /// Rule 3: a peer searches another graph than the one that presolve left.
     DamagedPlan,
+    /// Rule 3: a new plan starts with the ledgers of the one that it replaces.
+    CodesOutlivePlan,
+    /// Rule 3: a worker's last report on a replaced plan counts for the new one.
+    ReportsOutlivePlan,
+    /// Rule 3: a neighbour's ledgers are merged whatever plan it searches.
+    GossipCrossesPlans,
+    /// Rule 5: a draft, which has no parts to search, counts as a finished search.
+    DraftsFinish,
     /// Rule 4: a decision of one task leaks into the next.
     LeakyCursor,
     /// Rule 5: a subtree that was given away counts as finished.

@@ -4,6 +4,7 @@
 //! A [`Ledger`] merges those reports with the best solution. [`local`] does all that on one machine.
 
 mod archive;
+mod challenger;
 mod code;
 pub mod estimate;
 mod excerpt;
@@ -23,6 +24,7 @@ mod vetting;
 mod walk;
 
 pub use archive::{Archive, ArchiveError, Fragment};
+pub use challenger::{Challenge, Challenger, Rival, Turns};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use gaps::Gaps;
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};

@@ -3,7 +3,7 @@
 //! An [`Instance`] is presolved into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
-use crate::{Decision, Fragment, Place, Presolved, Presolver, Receipt, presolver};
+use crate::{Challenger, Decision, Fragment, Place, Presolved, Presolver, Receipt, presolver};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -96,6 +96,11 @@ pub trait Instance: Send + Sync {
         presolver::finish(&mut *self.presolver(seed), threads, context, drop)
     }
 
+    /// What goes on beside the search of this plan, if anything. It does no work until it is run.
+    fn challenger(&self, _plan: &[u8], _seed: u64) -> Option<Box<dyn Challenger>> {
+        None
+    }
+
     /// Decodes the output of [`Instance::presolve`], from this process or another.
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure>;
 
@@ -114,6 +119,11 @@ pub trait Plan: Send + Sync {
 
     /// Makes a whole solution from one solution for each part. It costs no more than they and the fixed cost.
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8>;
+
+    /// The way back: for each part, the solution that is nearest to a whole one, which may come from another plan.
+    fn project(&self, _whole: &[u8]) -> Vec<Option<Solution>> {
+        Vec::new()
+    }
 
     /// The last check before a whole solution is called optimal, given the receipt for each part's root.
     fn confirm(&self, _roots: &[Receipt], _solution: &Solution) -> Result<(), Failure> {

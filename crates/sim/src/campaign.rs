@@ -29,6 +29,8 @@ pub struct Tally {
     pub runs_with_large_sites: u64,
     pub steals: u64,
     pub rescues: u64,
+    /// Times that a peer left the search of one plan for another.
+    pub changes_of_plan: u64,
     pub replies: u64,
     pub jobs: u64,
     /// Jobs that carried on from a stopped one.
@@ -60,6 +62,7 @@ impl Tally {
         self.runs_with_large_sites += other.runs_with_large_sites;
         self.steals += other.steals;
         self.rescues += other.rescues;
+        self.changes_of_plan += other.changes_of_plan;
         self.replies += other.replies;
         self.jobs += other.jobs;
         self.jobs_resumed += other.jobs_resumed;
@@ -85,6 +88,7 @@ impl Onlooker for Counter<'_> {
             Sighting::Noted(Note::Keepers { epoch, .. }) => {
                 self.tally.changes_of_keepers = self.tally.changes_of_keepers.max(epoch - 1)
             }
+            Sighting::Noted(Note::Replanned { .. }) => self.tally.changes_of_plan += 1,
             Sighting::Replied(..) => self.tally.replies += 1,
             Sighting::Sent { message, .. } => {
                 let digest = message

@@ -26,8 +26,12 @@ caught! {
     rule_5_a_gap_that_counts_as_a_proof: GapProves breaks Optimum;
     rule_2_a_lift_that_finishes_its_leaf: LiftFinishes breaks NoSubtreeLost | Optimum;
     rule_3_private_tie_breaks: PrivateTieBreaks breaks NoSubtreeLost | Optimum;
+    rule_3_codes_that_outlive_their_plan: CodesOutlivePlan breaks NoSubtreeLost | Optimum;
+    rule_3_reports_that_outlive_their_plan: ReportsOutlivePlan breaks NoSubtreeLost | Optimum;
+    rule_3_gossip_that_crosses_plans: GossipCrossesPlans breaks NoSubtreeLost | Optimum;
     rule_4_a_leaky_cursor: LeakyCursor breaks NoSubtreeLost | Optimum;
     rule_5_gifts_that_count_as_finished: GiftsFinish breaks NoSubtreeLost | NoEarlyEnd;
+    rule_5_drafts_that_count_as_finished: DraftsFinish breaks NoSubtreeLost | NoEarlyEnd | Optimum;
     rule_6_rounded_bounds: RoundedBounds breaks NoSubtreeLost | Optimum;
     rule_7_records_without_checksums: NoChecksum breaks Optimum | NoEarlyEnd | NoSubtreeLost;
     rule_7_voting_straight_after_a_boot: VotesAtBoot breaks NeverWorse;

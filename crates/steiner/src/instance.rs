@@ -4,8 +4,8 @@ use crate::disjoint_sets::DisjointSets;
 use crate::evidence::{Derivation, Reading};
 use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale, Tolls};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
-use crate::{Assurance, Settings, Start, bitmap, plan, reduce};
-use search::{Cost, Failure, Presolver, Solution, Unrounded};
+use crate::{Assurance, Settings, Start, Technique, bitmap, plan, reduce};
+use search::{Challenger, Cost, Failure, Presolver, Solution, Unrounded};
 use std::sync::Arc;
 
 /// An edge in the file's own vertex numbers: from, to and cost.
@@ -260,6 +260,12 @@ impl search::Instance for Instance {
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
         Box::new(reduce::Presolver::new(self.source(), seed))
+    }
+
+    fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
+        let new = || reduce::Challenger::new(reduce::Presolver::new(self.source(), seed), plan);
+        let is_on = self.settings.uses(Technique::Presolve) && self.settings.uses(Technique::Restarts);
+        is_on.then(|| Box::new(new()) as _)
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {

@@ -239,6 +239,17 @@ impl search::Plan for Plan {
         bitmap::pack(&bitmap::reached(&self.graph, &quick.map_or(edges, |tree| tree.edges)))
     }
 
+    fn project(&self, whole: &[u8]) -> Vec<Option<Solution>> {
+        let Some(tree) = bitmap::tree_of(&self.graph, whole) else { return Vec::new() };
+        let inside = tree.vertices(&self.graph);
+        let nearest = |(part, origins): &(Arc<Part>, Vec<Vec<EdgeId>>)| {
+            let tree = project(&self.graph, &inside, part.graph(), origins.iter())?;
+            let bytes = bitmap::pack(&tree.vertices(part.graph()));
+            Some(Solution { cost: part.cost_of(&bytes)?, bytes })
+        };
+        self.parts.iter().map(nearest).collect()
+    }
+
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
         let Some((evidence, file)) = &self.evidence else { return Ok(()) };
         let roots = self.pieces.iter().map(|piece| piece.1).zip(roots.iter().copied()).collect();

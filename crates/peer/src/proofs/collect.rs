@@ -24,6 +24,8 @@ const ATTEMPTS: usize = 2;
 pub struct Order {
     /// It is proved.
     pub job: JobId,
+    /// The one whose search ended, if that is known. Others may have been given up as hopeless.
+    pub plan: Option<Digest>,
     pub instance: Arc<dyn Instance>,
     pub fleet: Box<dyn Fleet>,
 }
@@ -79,7 +81,7 @@ struct Holding {
 impl Collector<'_> {
     /// Returns the certificate's preamble, unless the archive has trouble.
     pub fn collect(&self) -> Result<Option<Vec<u8>>, Failure> {
-        let Order { job, instance, fleet } = self.order;
+        let Order { job, instance, fleet, .. } = self.order;
         let holdings = self.list(&fleet.jobs());
         let Some((bytes, plan)) = self.choose_plan(&holdings) else {
             // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
@@ -219,6 +221,7 @@ impl Collector<'_> {
             *weights.entry(log.name.plan).or_default() += log.length;
         }
         let mut copies: Vec<_> = holdings.iter().filter(|holding| !holding.name.is_log()).collect();
+        copies.retain(|copy| self.order.plan.is_none_or(|plan| plan == copy.name.plan));
         copies.sort_by_key(|copy| std::cmp::Reverse(weights.get(&copy.name.plan)));
         copies.into_iter().find_map(|&copy| {
             let mut bytes = Vec::new();

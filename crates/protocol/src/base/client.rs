@@ -131,6 +131,8 @@ pub struct JobView {
     pub elapsed: Duration,
     /// Unknown if the end has been through a peer of version 8.
     pub ended_by: Option<PeerId>,
+    /// Of a job that has ended.
+    pub last_plan: Option<crate::Digest>,
     /// Why the job failed.
     pub failure: Option<String>,
 }

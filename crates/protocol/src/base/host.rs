@@ -107,6 +107,8 @@ pub enum Note {
     Rescued { job: String, subtrees: usize, holders: Vec<PeerId>, boots: Vec<u32> },
     /// The peer dropped work that is finished, or that another peer holds.
     Yielded { job: String },
+    /// The peer dropped the search of one plan for another, of so many parts.
+    Replanned { job: String, parts: u32 },
     /// The peer learned that the job's search is over.
     Ended { job: String, status: crate::Status },
     /// The peer learned of new keepers. Those of `silent` sites stay until their sites can replace them.

@@ -55,7 +55,8 @@ impl Outcome {
         let Self { lower_bound, nodes, elapsed, failure, .. } = self;
         let failure =
             failure.map(|text| text[..text.floor_char_boundary(super::tuning::MOST_TEXT_BYTES)].to_owned());
-        verdict.end = Some(End { kind, lower_bound, nodes, elapsed, failure, by: Since(None) });
+        verdict.end =
+            Some(End { kind, lower_bound, nodes, elapsed, failure, by: Since(None), plan: Since(None) });
         Some(Verified(verdict))
     }
 }

@@ -4,8 +4,8 @@ use crate::base::activity::Activity;
 use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
 use search::outlook::{Allowance, Findings, Outlook};
 use search::{
-    Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Seat, Solution, Tolerance,
-    Trie,
+    Challenger, Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Rival, Seat,
+    Solution, Tolerance, Trie,
 };
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -26,7 +26,7 @@ impl Task {
             Work::Search { plan: (plan, _), part, code, .. } => {
                 Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
             }
-            Work::Presolve { .. } | Work::Improve { .. } => Activity::Search,
+            Work::Presolve { .. } | Work::Challenge { .. } | Work::Improve { .. } => Activity::Search,
         };
         Assignment { job: self.job, activity, nodes: self.nodes }
     }
@@ -48,6 +48,12 @@ pub(crate) enum Work {
         seat: Seat,
         threads: usize,
         draft: Option<(BlobId, Bytes)>,
+    },
+    /// The `challenger` is `None` once it has been handed back.
+    Challenge {
+        instance: Arc<dyn Instance>,
+        challenger: Option<Box<dyn Challenger>>,
+        rival: Rival,
     },
     Search {
         problem: Arc<dyn Problem>,
@@ -78,6 +84,8 @@ pub enum Order {
     LookAhead(Errand),
     /// The fleet goes by this one now.
     Draft(BlobId, Bytes),
+    /// How the search that is challenged stands now.
+    Rival(Rival),
     /// Stop after the current node, or step of presolve.
     Yield,
     /// Stop at once.
@@ -126,6 +134,8 @@ pub enum Ending {
     Searched(Progress),
     Planned(BlobId, Bytes, Arc<dyn Plan>),
     Paused(Warm),
+    /// With whether it had nothing to do.
+    Challenged(Box<dyn Challenger>, bool),
     Infeasible,
     Nothing,
 }

@@ -1,7 +1,7 @@
 //! What clients are told of a job: its best whole solution, and how it ended. It only grows.
 
 use super::version::Since;
-use crate::{PeerId, Status};
+use crate::{Digest, PeerId, Status};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -24,6 +24,8 @@ pub struct End {
     pub failure: Option<String>,
     /// The peer that ended it, so that an operator knows whose log to read.
     pub by: Since<9, PeerId>,
+    /// The plan that it searched last, which is the one to collect a proof for.
+    pub plan: Since<9, Digest>,
 }
 
 /// Later kinds beat earlier ones (rule 7).

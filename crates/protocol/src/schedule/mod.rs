@@ -116,6 +116,7 @@ impl Schedule {
         // What it now holds is shared out: among its threads, among the jobs, and to peers with the memory for it.
         pool.even_out(jobs, out);
         sharing::share_fleet(pool, jobs, overlay, out);
+        pool.review_challenges(jobs, overlay, out);
         pool.compare_trees(jobs, overlay, out);
         placement::place_by_memory(pool, jobs, overlay, out);
         pool.send_errand(jobs, overlay, out);
@@ -133,7 +134,9 @@ impl Schedule {
         thief.take_early_gifts(pool, jobs, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
         pool.schedule(jobs, out);
+        pool.challenge(jobs, out);
         victim.serve(pool, jobs, out);
+        sharing::make_way_for_challenger(pool, jobs, overlay, out);
         // Threads that are still free look for work elsewhere, and do spare work while they wait.
         thief.advance(pool, jobs, overlay, out);
         pool.improve_while_idle(jobs, out);

@@ -23,6 +23,15 @@ pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mu
     }
 }
 
+/// Or the peer would have to switch between the challenger and the search at every turn.
+pub fn make_way_for_challenger(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    if let Some(job) = pool.displaced().and_then(|job| jobs.wake(job))
+        && let Some(receiver) = other_holder(job, overlay, out)
+    {
+        give(receiver, job, LARGEST_GIFT, pool, out);
+    }
+}
+
 fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
     let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !pool.holds(job.id)).collect();
     let Some(&job) = lacking.choose(&mut out.rng) else { return };

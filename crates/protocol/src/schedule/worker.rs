@@ -6,8 +6,8 @@ use crate::{
     BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
 };
 use search::{
-    Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Seat, Slice, Solution, Step, Tolerance,
-    Walk,
+    Challenge, Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Rival, Seat, Slice, Solution,
+    Step, Tolerance, Walk,
 };
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -42,6 +42,7 @@ struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
     tolerance: Tolerance,
     draft: RefCell<Option<(BlobId, Bytes)>>,
+    rival: Cell<Option<Rival>>,
     share: Cell<Option<Duration>>,
     /// With when it began, if it has.
     errand: Cell<Option<(Errand, Option<Time>)>>,
@@ -76,6 +77,20 @@ impl Worker {
                     Ok(None) => return true,
                     Ok(Some(presolved)) => open(task.job, &**instance, presolved, line),
                     Err(failure) => Err(failure),
+                }
+            }
+            Work::Challenge { instance, challenger, rival } => {
+                let inbox = &task.inbox;
+                let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
+                let rival = inbox.rival.get().unwrap_or(*rival);
+                let turn = challenger.as_mut().map_or(Ok(Challenge::Idle), |it| it.run(rival, &mut window));
+                let was_idle = matches!(turn, Ok(Challenge::Idle));
+                match turn {
+                    Err(failure) => Err(failure),
+                    _ if window.interrupted() => Ok(Ending::Nothing),
+                    Ok(Challenge::Won(plan)) => open(task.job, &**instance, Presolved::Plan(plan), line),
+                    _ if !was_idle && !inbox.yielding.get() => return true,
+                    _ => Ok(challenger.take().map_or(Ending::Nothing, |it| Ending::Challenged(it, was_idle))),
                 }
             }
             Work::Improve { problem, seed } => {
@@ -224,6 +239,7 @@ impl Inbox {
                 Order::Share(min_age) => self.share.set(Some(min_age)),
                 Order::LookAhead(errand) => self.errand.set(Some((errand, None))),
                 Order::Draft(id, bytes) => *self.draft.borrow_mut() = Some((id, bytes)),
+                Order::Rival(rival) => self.rival.set(Some(rival)),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
             }

@@ -15,6 +15,7 @@ use crate::overlay::{Audience, Overlay};
 use crate::truth::{Job, Jobs, Search};
 use crate::{Digest, JobId, PeerId, Time};
 use search::Trie;
+use search::flaws::{Flaw, is_planted};
 use std::collections::BTreeMap;
 
 const AUDIENCES: [Audience; 4] = [Audience::Parents, Audience::Abroad, Audience::Children, Audience::Leaves];
@@ -151,7 +152,8 @@ impl Gossip {
             }
         }
         // The ledgers of two plans never merge (rule 3).
-        let plan = job.plan().filter(|&plan| Some(plan) == gossip.plan)?;
+        let plan =
+            job.plan().filter(|&plan| Some(plan) == gossip.plan || is_planted(Flaw::GossipCrossesPlans))?;
         job.hints.note_forecast(gossip.forecast.0);
         match scope {
             Scope::Whole => job.plans.search_mut()?.set_totals(Totals::default()),

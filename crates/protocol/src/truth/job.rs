@@ -178,7 +178,18 @@ impl Job {
         let gap_ppm = self.spec.options.gap_ppm.filter(|_| out.config().version == VERSION);
         let offset = self.file.instance().map(|instance| instance.offset());
         let (gap_ppm, offset) = gap_ppm.zip(offset).unwrap_or_default();
-        let search = Search::new(offer, bytes, plan.clone(), Ledger::of_parts(&*plan, gap_ppm, offset));
+        let mut search = Search::new(offer, bytes, plan.clone(), Ledger::of_parts(&*plan, gap_ppm, offset));
+        // Solutions and bounds outlive their plan. Finished codes do not (rule 3).
+        self.presolve_bound = self.standing().lower_bound;
+        for (part, solution) in search.project(self.verdict.best.as_deref()) {
+            search.improve(part, &solution);
+        }
+        if let Some(old) = self.search().filter(|_| is_planted(Flaw::CodesOutlivePlan)) {
+            search.restore(old.snapshot());
+        }
+        if self.search().is_some() {
+            out.note(Note::Replanned { job: self.id.to_string(), parts: search.part_count() });
+        }
         self.hints.on_plan(search.part_count(), out);
         self.plans.adopt(search);
         true
@@ -237,8 +248,15 @@ impl Job {
 
     pub fn end(&mut self, kind: EndKind, failure: Option<String>, out: &mut Outbox) {
         let Standing { lower_bound, nodes, .. } = self.standing();
-        let end =
-            End { kind, lower_bound, nodes, elapsed: self.elapsed(out), failure, by: Since(Some(out.me())) };
+        let end = End {
+            kind,
+            lower_bound,
+            nodes,
+            elapsed: self.elapsed(out),
+            failure,
+            by: Since(Some(out.me())),
+            plan: Since(self.plan()),
+        };
         self.merge(&Verdict { end: Some(end), ..self.verdict.clone() }, out);
         self.acknowledged.owe();
     }

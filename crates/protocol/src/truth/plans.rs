@@ -1,7 +1,7 @@
 //! Which plan to search.
 //!
-//! A job's plans are a chain: drafts, which only a presolve opens, and then one that is searched. Rival chains may
-//! grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
+//! A job's plans are a chain: drafts, which only a presolve opens, then one that is searched, and perhaps others that
+//! a challenger has found far better. Rival chains may grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
 //! get hold of, so all converge on the plan with the most work behind it.
 
 use super::Search;
@@ -12,6 +12,7 @@ use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Load, MAX_BLOB_BYTES, Time};
 use search::Instance;
+use search::flaws::{Flaw, is_planted};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -32,7 +33,7 @@ pub struct Plans {
 
 impl Plans {
     pub fn search(&self) -> Option<&Search> {
-        self.latest().filter(|latest| !latest.offer().is_draft())
+        self.latest().filter(|latest| !latest.offer().is_draft() || is_planted(Flaw::DraftsFinish))
     }
 
     pub fn search_mut(&mut self) -> Option<&mut Search> {
@@ -140,7 +141,8 @@ impl Plans {
     /// A plan that is open now is no longer wanted. Returns its offer if it should replace the one that is searched.
     pub(super) fn weigh(&mut self, id: BlobId) -> Option<PlanOffer> {
         let wanted = self.wanted.take_if(|(wanted, _)| wanted.id == id);
-        let offer = wanted.map_or(PlanOffer::searched(id, None), |(wanted, _)| wanted);
+        let offer = wanted
+            .map_or(PlanOffer::searched(id, self.search().map(Search::offer_now)), |(wanted, _)| wanted);
         let is_better = self.held().is_none_or(|held| held.id != id && held < offer);
         (is_better && !self.has_ended).then_some(offer)
     }

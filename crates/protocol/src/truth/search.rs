@@ -143,6 +143,13 @@ impl Search {
         true
     }
 
+    /// The parts' nearest solutions to a whole one, if that is cheaper than theirs together.
+    pub fn project(&self, whole: Option<&Solution>) -> Vec<(u32, Arc<Solution>)> {
+        let whole = whole.filter(|whole| whole.cost < self.standing().upper_bound);
+        let nearest = whole.map(|whole| self.plan.project(&whole.bytes)).unwrap_or_default();
+        (0..).zip(nearest).filter_map(|(part, solution)| Some((part, Arc::new(solution?)))).collect()
+    }
+
     /// Merges finished codes. Those `from_below` are passed on to this peer's parents.
     pub fn merge(
         &mut self,
@@ -234,7 +241,7 @@ impl Search {
     }
 
     /// The plan, with all the work that is behind it now.
-    fn offer_now(&self) -> PlanOffer {
+    pub(super) fn offer_now(&self) -> PlanOffer {
         self.offer.after(self.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes())))
     }
 }

@@ -4,7 +4,7 @@ use super::pool::Pool;
 use super::{Early, Run, Searching, lock};
 use crate::{Context, Cost, Failure, Ledger, Solution, Trie};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// It holds only for the instance, the settings and the solver that made it. Solutions are checked again,
 /// but the plan and the finished codes are believed, so it must be kept from damage and mix-ups (rule 7).
@@ -19,6 +19,8 @@ pub struct Checkpoint {
     plan: Option<Vec<u8>>,
     parts: Vec<SavedPart>,
     proof_bytes: u64,
+    /// Where the plan's fragments begin among those.
+    proof_start: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +39,7 @@ impl Checkpoint {
 
     /// For when those bytes are lost. What they proved will be searched again.
     pub fn forget_proof(&mut self) {
-        self.proof_bytes = 0;
+        (self.proof_bytes, self.proof_start) = (0, 0);
         self.parts.iter_mut().for_each(|part| part.covered = Trie::default().to_bytes());
     }
 }
@@ -48,9 +50,19 @@ impl Run<'_> {
         let lower_bound = self.progress().lower_bound;
         let Early { best, draft, .. } = lock(&self.early).clone();
         let best = best.map(Arc::unwrap_or_clone);
-        let mut checkpoint =
-            Checkpoint { best, lower_bound, draft, plan: None, parts: Vec::new(), proof_bytes: 0 };
-        let Some(Searching { plan, bytes, pool }) = self.searching.get() else { return checkpoint };
+        let mut checkpoint = Checkpoint {
+            best,
+            lower_bound,
+            draft,
+            plan: None,
+            parts: Vec::new(),
+            proof_bytes: 0,
+            proof_start: 0,
+        };
+        // It is held, so that the archive stays this plan's.
+        let searching = lock(&self.searching);
+        let Some(Searching { plan, bytes, pool }) = searching.as_deref() else { return checkpoint };
+        checkpoint.proof_start = self.archive.map_or(0, |archive| archive.start());
         // The archive first, so that the solutions are as good as those of its fragments' authors (rule 2).
         let (proof_bytes, covered) = self.archive.map(|archive| archive.contents()).unwrap_or_default();
         let ledgers = pool.ledgers();
@@ -92,9 +104,12 @@ impl Run<'_> {
             covered.push(Trie::from_bytes(&part.covered).ok_or_else(misfit)?);
         }
         if let Some(archive) = self.archive {
-            archive.restore(checkpoint.proof_bytes, covered);
+            archive.restore(checkpoint.proof_start, checkpoint.proof_bytes, covered);
         }
         let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
-        Ok(Self { searching: Searching { plan, bytes: Some(bytes), pool }.into(), ..self })
+        Ok(Self {
+            searching: Mutex::new(Some(Arc::new(Searching { plan, bytes: Some(bytes), pool }))),
+            ..self
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! Solves an instance on this machine's threads, with the same walks and ledgers as a fleet.
 
 mod checkpoint;
+mod contest;
 mod pool;
 mod proving;
 
@@ -9,10 +10,11 @@ pub use proving::{certify, fill_gaps, search_gaps};
 
 use crate::outlook::Forecast;
 use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution, presolver};
+use contest::Contest;
 use pool::Pool;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -73,7 +75,7 @@ pub struct Run<'a> {
     early: Mutex<Early>,
     archive: Option<&'a Archive>,
     gap_ppm: u32,
-    searching: OnceLock<Searching<'a>>,
+    searching: Mutex<Option<Arc<Searching<'a>>>>,
 }
 
 struct Searching<'a> {
@@ -102,7 +104,7 @@ impl<'a> Run<'a> {
             early: Mutex::default(),
             archive,
             gap_ppm: 0,
-            searching: OnceLock::new(),
+            searching: Mutex::default(),
         }
     }
 
@@ -157,24 +159,69 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn solve(&self, options: &Options) -> Result<Outcome, Failure> {
-        let threads = options.threads.max(1);
-        let Searching { plan, pool, .. } = match self.searching.get() {
-            Some(restored) => restored,
-            None => {
-                let Presolved::Plan(bytes) = self.presolve(threads, options.seed)? else {
-                    return Ok(Outcome::Infeasible);
-                };
-                let is_whole = !self.interrupted();
-                lock(&self.early).draft = (!is_whole).then(|| bytes.clone());
-                let plan = self.instance.open(&bytes)?;
-                let pool = Pool::new(plan.fixed_cost(), self.new_ledgers(&*plan), self.archive);
-                self.searching.get_or_init(|| Searching { plan, bytes: is_whole.then_some(bytes), pool })
-            }
-        };
-        pool.keep_outlook(threads, options.seed);
-        pool.search(threads, options.seed, &self.stop)?;
+    fn searching(&self) -> Option<Arc<Searching<'a>>> {
+        lock(&self.searching).clone()
+    }
 
+    /// Drops the search of any other plan, but not its solution or its bound.
+    fn adopt(&self, bytes: Vec<u8>, is_whole: bool) -> Result<Arc<Searching<'a>>, Failure> {
+        let plan = self.instance.open(&bytes)?;
+        let pool = Pool::new(plan.fixed_cost(), self.new_ledgers(&*plan), self.archive);
+        self.searching().inspect(|old| self.take_up(old));
+        (&mut &*self).raise_bound(self.progress().lower_bound);
+        lock(&self.early).draft = (!is_whole).then(|| bytes.clone());
+        let new = Arc::new(Searching { plan, bytes: is_whole.then_some(bytes), pool });
+        self.hand_down(&new);
+        let mut searching = lock(&self.searching);
+        self.archive.inspect(|archive| archive.begin_again());
+        Ok(searching.insert(new).clone())
+    }
+
+    /// Gives the search the best whole solution, if that is cheaper than its own.
+    fn hand_down(&self, Searching { plan, pool, .. }: &Searching) {
+        if let Some(best) = self.best().filter(|best| best.cost < pool.standing().upper_bound) {
+            pool.offer(plan.project(&best.bytes));
+        }
+    }
+
+    /// The other way round.
+    fn take_up(&self, Searching { plan, pool, .. }: &Searching) {
+        if pool.standing().upper_bound < self.cutoff()
+            && let Ok(best) = crate::ledger::assemble(self.instance, &**plan, &pool.ledgers())
+        {
+            (&mut &*self).offer(best);
+        }
+    }
+
+    /// Searches one plan after another, and returns the last.
+    fn search(
+        &self,
+        mut searching: Arc<Searching<'a>>,
+        options: &Options,
+    ) -> Result<Arc<Searching<'a>>, Failure> {
+        let threads = options.threads.max(1);
+        loop {
+            let (pool, contest) = (&searching.pool, Contest::new(self, &searching, threads, options.seed));
+            pool.keep_outlook(threads, options.seed);
+            pool.search(threads, options.seed, contest.as_ref().map(|contest| contest as _), &self.stop)?;
+            let is_finished = pool.ledgers().iter().all(|ledger| ledger.trie().is_finished());
+            let Some(winner) = contest.and_then(Contest::into_winner).filter(|_| !is_finished) else {
+                return Ok(searching);
+            };
+            searching = self.adopt(winner, true)?;
+            self.stop.store(self.interrupted(), Ordering::Relaxed);
+        }
+    }
+
+    fn solve(&self, options: &Options) -> Result<Outcome, Failure> {
+        let first = match self.searching() {
+            Some(restored) => restored,
+            None => match self.presolve(options.threads.max(1), options.seed)? {
+                Presolved::Plan(bytes) => self.adopt(bytes, !self.interrupted())?,
+                Presolved::Infeasible => return Ok(Outcome::Infeasible),
+            },
+        };
+        let Searching { plan, pool, .. } = &*self.search(first, options)?;
         let ledgers = pool.ledgers();
         let found = crate::ledger::assemble(self.instance, &**plan, &ledgers)?;
         let Progress { lower_bound, nodes, .. } = self.progress();
@@ -197,11 +244,12 @@ impl<'a> Run<'a> {
             crate::ledger::assemble(self.instance, &**plan, &pool.ledgers()).ok()
         };
         let early = lock(&self.early).best.as_deref().cloned();
-        self.searching.get().and_then(assemble).into_iter().chain(early).min_by_key(|best| best.cost)
+        self.searching().as_deref().and_then(assemble).into_iter().chain(early).min_by_key(|best| best.cost)
     }
 
     pub fn progress(&self) -> Progress {
-        let standing = self.searching.get().map(|searching| searching.pool.standing());
+        let searching = self.searching();
+        let standing = searching.as_ref().map(|searching| searching.pool.standing());
         let early = lock(&self.early);
         let costs =
             [early.best.as_ref().map(|best| best.cost), standing.map(|standing| standing.upper_bound)];
@@ -211,7 +259,7 @@ impl<'a> Run<'a> {
             best,
             lower_bound: standing.lower_bound.max(early.bound).min(best.unwrap_or(Cost::MAX)),
             nodes: standing.nodes,
-            forecast: self.searching.get().and_then(|searching| searching.pool.forecast()),
+            forecast: searching.and_then(|searching| searching.pool.forecast()),
         }
     }
 }

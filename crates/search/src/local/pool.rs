@@ -33,6 +33,12 @@ pub struct Pool<'a> {
     forecast: Mutex<Option<Forecast>>,
 }
 
+/// Other work, for which a thread puts its walk back now and then.
+pub trait Sideline: Sync {
+    fn is_due(&self) -> bool;
+    fn take_turn(&self) -> Result<(), Failure>;
+}
+
 struct Task {
     part: usize,
     walk: Walk,
@@ -100,6 +106,13 @@ impl<'a> Pool<'a> {
         Standing::of(self.fixed_cost, &self.ledgers())
     }
 
+    /// One for each part.
+    pub fn offer(&self, solutions: Vec<Option<Solution>>) {
+        for (part, solution) in self.parts.iter().zip(solutions) {
+            solution.into_iter().for_each(|solution| part.offer(&Arc::new(solution)));
+        }
+    }
+
     pub fn forecast(&self) -> Option<Forecast> {
         *lock(&self.forecast)
     }
@@ -110,12 +123,18 @@ impl<'a> Pool<'a> {
     }
 
     /// Returns when every part is finished, or once `stop` is set.
-    pub fn search(&self, threads: usize, seed: u64, stop: &AtomicBool) -> Result<(), Failure> {
+    pub fn search(
+        &self,
+        threads: usize,
+        seed: u64,
+        sideline: Option<&dyn Sideline>,
+        stop: &AtomicBool,
+    ) -> Result<(), Failure> {
         let seeds = AtomicU64::new(seed);
         thread::scope(|scope| {
             let work = || {
                 let _stop = StopOthers(stop);
-                self.work(&seeds, stop)
+                self.work(&seeds, sideline, stop)
             };
             let others: Vec<_> = (1..threads).filter_map(|_| spawn(scope, work).ok()).collect();
             others.into_iter().fold(work(), |outcome, other| {
@@ -124,7 +143,12 @@ impl<'a> Pool<'a> {
         })
     }
 
-    fn work(&self, seeds: &AtomicU64, stop: &AtomicBool) -> Result<(), Failure> {
+    fn work(
+        &self,
+        seeds: &AtomicU64,
+        sideline: Option<&dyn Sideline>,
+        stop: &AtomicBool,
+    ) -> Result<(), Failure> {
         let mut last: Option<(usize, Box<dyn Cursor>)> = None;
         // How long this thread's first node took.
         let mut cold_start = None;
@@ -132,8 +156,12 @@ impl<'a> Pool<'a> {
             let kept = last.take().filter(|(part, _)| *part == task.part).map(|(_, cursor)| cursor);
             let fresh = || lock(&self.parts[task.part].ledger).problem().clone().cursor();
             let mut cursor = task.cursor.take().or(kept).unwrap_or_else(fresh);
-            if !self.walk(&mut task, &mut *cursor, &mut cold_start, stop)? {
-                self.enqueue(Task { cursor: Some(cursor), turn: 2 * task.turn, ..task });
+            let due = || sideline.filter(|sideline| sideline.is_due());
+            if !self.walk(&mut task, &mut *cursor, &mut cold_start, &|| due().is_some(), stop)? {
+                let due = due();
+                let turn = if due.is_some() { task.turn } else { 2 * task.turn };
+                self.enqueue(Task { cursor: Some(cursor), turn, ..task });
+                due.map_or(Ok(()), Sideline::take_turn)?;
                 continue;
             }
             last = Some((task.part, cursor));
@@ -221,6 +249,7 @@ impl<'a> Pool<'a> {
         task: &mut Task,
         cursor: &mut dyn Cursor,
         cold_start: &mut Option<Duration>,
+        is_called_away: &dyn Fn() -> bool,
         stop: &AtomicBool,
     ) -> Result<bool, Failure> {
         let (index, walk, started) = (task.part, &mut task.walk, Instant::now());
@@ -248,7 +277,7 @@ impl<'a> Pool<'a> {
                 part.publish(&walk.progress())?;
                 self.look_ahead(cold_start, stop);
                 published = Instant::now();
-                if started.elapsed() > task.turn && self.should_make_way(index) {
+                if started.elapsed() > task.turn && self.should_make_way(index) || is_called_away() {
                     self.keep_fragment(index, cursor, true);
                     return Ok(false);
                 }

@@ -20,7 +20,7 @@ pub fn certify(
 impl Run<'_> {
     /// A restored run's ledgers are ahead of its archive, so there may be gaps to fill.
     pub(super) fn preamble(&self, outcome: &Outcome, threads: usize) -> Result<Option<Vec<u8>>, Failure> {
-        match (outcome, self.archive, self.searching.get()) {
+        match (outcome, self.archive, self.searching().as_deref()) {
             (Outcome::Infeasible, Some(_), _) => self.instance.certify_infeasible().map(Some),
             (Outcome::Optimal { .. }, Some(archive), Some(Searching { plan, pool, .. })) => fill_gaps_until(
                 self.instance,
@@ -103,7 +103,7 @@ pub fn search_gaps(
         ledger
     };
     let pool = Pool::new(plan.fixed_cost(), ledgers.iter().enumerate().map(reopen).collect(), Some(archive));
-    let search = || pool.search(threads.max(1), 0, stop);
+    let search = || pool.search(threads.max(1), 0, None, stop);
     thread::scope(|scope| spawn(scope, search)?.join().unwrap_or_else(|_| Err(panicked())))?;
     Ok(pool.ledgers())
 }

@@ -8,6 +8,7 @@ mod membership;
 mod memory;
 mod pace;
 mod receipts;
+mod replanning;
 mod resuming;
 mod sick;
 mod stage;

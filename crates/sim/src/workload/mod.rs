@@ -2,6 +2,8 @@
 
 mod census;
 pub(crate) mod reference;
+#[cfg(test)]
+mod shrinking;
 mod slices;
 mod table;
 mod watched;
@@ -47,6 +49,9 @@ enum Kind {
     Steiner(Case, Arc<steiner::Instance>, Settings),
     /// The instance prices its own solutions.
     Plain,
+    /// It is not watched, since it has no one tree.
+    #[cfg(test)]
+    Shrinking,
     /// Subtrees of up to `grain` nodes are skipped through in one step.
     Synthetic {
         tree: Synthetic,
@@ -137,6 +142,14 @@ impl Subject {
             instance: Arc::new(tree),
             kind: Kind::Synthetic { tree, grain },
         }
+    }
+
+    /// A tree of so many nodes, which so many steps of a challenger replace by one of `fewer`.
+    #[cfg(test)]
+    pub fn shrinking(nodes: u64, fewer: u64, steps: u32) -> Self {
+        let trees = [nodes, fewer].map(|nodes| Synthetic::new(nodes, 2));
+        let instance = Arc::new(shrinking::Shrinking { trees, steps });
+        Self { instance, kind: Kind::Shrinking, ..Self::synthetic(trees[0], 1, 0) }
     }
 
     /// Has presolve take so many steps, with a draft after each `slice` of them. The real solver takes its own.
@@ -279,6 +292,11 @@ impl Loader for Library {
         let is_intact =
             |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
         let subject = settings.parse().ok().filter(is_intact);
-        Ok(Some(self.instances[subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?].clone()))
+        let subject = subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?;
+        #[cfg(test)]
+        if let Subject { kind: Kind::Shrinking, instance, .. } = &self.subjects[subject] {
+            return Ok(Some(instance.clone()));
+        }
+        Ok(Some(self.instances[subject].clone()))
     }
 }

@@ -1,7 +1,11 @@
 //! A presolve that takes many of the simulator's steps, and replays whatever the real clock does.
 
-use search::{Context, Cost, Failure, Presolver, Seat, Slice, Solution, mix};
+use search::{
+    Challenge, Challenger, Context, Cost, Failure, Instance, Presolved, Presolver, Rival, Seat, Slice,
+    Solution, mix,
+};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// How a subject's presolve goes.
 #[derive(Clone, Copy)]
@@ -59,6 +63,40 @@ impl Presolver for Sliced {
         self.drafted = u32::from_le_bytes(*done);
         self.done = self.done.max(self.drafted);
         Ok(())
+    }
+}
+
+/// Challenges a plan for a few steps. Then it may win with whatever another presolve gives, better or not.
+pub(super) struct Fickle {
+    pub instance: Arc<dyn Instance>,
+    /// The solver's own, which goes first.
+    pub real: Option<Box<dyn Challenger>>,
+    pub mood: u64,
+    /// Shared by all the subject's challengers, so that its plans come to rest.
+    pub wins_left: Arc<AtomicU32>,
+}
+
+impl Challenger for Fickle {
+    fn run(&mut self, rival: Rival, context: &mut dyn Context) -> Result<Challenge, Failure> {
+        let (interrupted, best) = (context.interrupted(), context.best());
+        let context = &mut PolledOnce { interrupted, pauses: false, best, context };
+        if let Some(real) = &mut self.real {
+            return real.run(
+                Rival { share_done: 0.0, ..rival },
+                &mut PolledOnce { pauses: true, best: context.best(), interrupted, context },
+            );
+        }
+        self.mood = mix(self.mood);
+        let takes_a_win =
+            || self.wins_left.fetch_update(Relaxed, Relaxed, |wins| wins.checked_sub(1)).is_ok();
+        Ok(match self.mood % 8 {
+            0..4 => Challenge::Paused,
+            4..7 if takes_a_win() => match self.instance.presolve(1, self.mood, context)? {
+                Presolved::Plan(plan) => Challenge::Won(plan),
+                Presolved::Infeasible => Challenge::Idle,
+            },
+            _ => Challenge::Idle,
+        })
     }
 }
 

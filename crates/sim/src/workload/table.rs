@@ -66,6 +66,14 @@ impl Plan for Negated {
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8> {
         parts.concat().iter().map(|row| row ^ self.negated).collect()
     }
+
+    fn project(&self, whole: &[u8]) -> Vec<Option<Solution>> {
+        let nearest = |(part, row): (&Arc<dyn Problem>, &u8)| {
+            let bytes = vec![row ^ self.negated];
+            Some(Solution { cost: part.cost_of(&bytes)?, bytes })
+        };
+        self.parts.iter().zip(whole).map(nearest).collect()
+    }
 }
 
 /// The costs, and how many cursors there have been.

@@ -2,16 +2,19 @@
 
 use super::census::Census;
 use super::reference;
-use super::slices::{Course, Sliced};
+use super::slices::{Course, Fickle, Sliced};
 use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
-    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Place, Plan, Presolver, Problem,
-    Receipt, Solution, Trie,
+    Challenger, Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Place, Plan, Presolver,
+    Problem, Receipt, Solution, Trie,
 };
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Of made-up challengers, on one subject.
+const MOST_WINS: u32 = 3;
 
 /// A run is one thread. The locks and atomics are here only because the solver's traits ask for `Sync`.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -50,6 +53,7 @@ pub(super) struct WatchedInstance {
     synthetic: Option<(Synthetic, u64)>,
     is_rounded: bool,
     course: Course,
+    wins_left: Arc<AtomicU32>,
     meter: Arc<Meter>,
     plans: Mutex<Vec<(Vec<u8>, Arc<WatchedPlan>)>>,
 }
@@ -62,7 +66,15 @@ impl WatchedInstance {
         course: Course,
         meter: Arc<Meter>,
     ) -> Self {
-        Self { inner, synthetic, is_rounded, course, meter, plans: Mutex::default() }
+        Self {
+            inner,
+            synthetic,
+            is_rounded,
+            course,
+            wins_left: Arc::new(MOST_WINS.into()),
+            meter,
+            plans: Mutex::default(),
+        }
     }
 
     pub fn part(&self, problem: &Arc<dyn Problem>) -> Option<Arc<WatchedPart>> {
@@ -110,6 +122,15 @@ impl Instance for WatchedInstance {
         Box::new(Sliced::new(self.inner.presolver(seed), self.course, seed))
     }
 
+    /// Only where presolve is slow, so that most runs search one plan to its end.
+    fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
+        let is_challenged = !matches!(self.course, Course::AtOnce) && self.synthetic.is_none();
+        is_challenged.then(|| {
+            let (instance, wins_left) = (self.inner.clone(), self.wins_left.clone());
+            Box::new(Fickle { real: instance.challenger(plan, seed), instance, mood: seed, wins_left }) as _
+        })
+    }
+
     fn open(&self, bytes: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
         let mut plans = lock(&self.plans);
         if let Some((_, plan)) = plans.iter().find(|(known, _)| known == bytes) {
@@ -141,6 +162,10 @@ impl Plan for WatchedPlan {
 
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8> {
         self.inner.assemble(parts)
+    }
+
+    fn project(&self, whole: &[u8]) -> Vec<Option<Solution>> {
+        self.inner.project(whole)
     }
 
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {

@@ -143,15 +143,35 @@ pub(crate) struct Race {
 enum Choice {
     Turn(usize),
     /// A search that is fit to be shared.
-    Share(usize, Engine),
+    Share(usize),
 }
 
 pub(crate) enum Outcome {
     Undecided,
     /// Nothing beats the cutoff, as the notes show.
     Proved(Notes),
-    /// The best that is left is a long search with this bound.
-    Share(Engine),
+    /// The best that is left is a long search with the leader's bound.
+    Share,
+}
+
+/// What becomes of a long search.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sharing {
+    /// It runs here, to its end.
+    Refused,
+    Offered,
+    /// All workers are at it already. Any other method goes on if its forecast is below the horizon.
+    UnderWay {
+        horizon: f64,
+    },
+}
+
+/// What the leader's root has shown of a long search.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Promise {
+    /// How far it is below the best bound.
+    pub shortfall: Cost,
+    pub node_work: f64,
 }
 
 impl Race {
@@ -194,8 +214,24 @@ impl Race {
         self.held.lower_cutoff(cutoff);
     }
 
-    pub fn forecast(&self) -> f64 {
-        self.favourite().1
+    /// What a reduction has to beat.
+    pub fn forecast(&self, sharing: Sharing) -> f64 {
+        match sharing {
+            Sharing::UnderWay { horizon } if self.promise().is_some() => {
+                self.favourite().1.max(self.runner_up().1.min(horizon))
+            }
+            _ => self.favourite().1,
+        }
+    }
+
+    /// `None` unless the leader's search is long.
+    pub fn promise(&self) -> Option<Promise> {
+        let leader = self.leader()?;
+        let long =
+            |lane| self.prospect(lane).filter(|own| own.engine == leader && own.is_long && own.nodes > 0);
+        (0..self.lanes.len()).find_map(|lane| {
+            Some(Promise { node_work: long(lane)?.node_work, shortfall: self.shortfall(lane)? })
+        })
     }
 
     /// The work that ending the race would throw away.
@@ -253,12 +289,14 @@ impl Race {
         form
     }
 
-    /// Gives the favourite a turn, and returns the work that it did. Unless `may_share`, searches run to their end.
-    pub fn step(&mut self, may_share: bool, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
-        let lane = match self.choose() {
-            Choice::Turn(lane) => lane,
-            Choice::Share(_, engine) if may_share => return (0, Outcome::Share(engine)),
-            Choice::Share(lane, _) => lane,
+    /// Gives the favourite a turn, and returns the work that it did.
+    pub fn step(&mut self, sharing: Sharing, stop: &dyn Fn() -> bool) -> (u64, Outcome) {
+        let is_outdated = |lane| self.prospect(lane).is_some_and(|own| own.is_outdated);
+        let lane = match (self.choose(), sharing) {
+            (Choice::Turn(lane), _) | (Choice::Share(lane), Sharing::Refused) => lane,
+            (Choice::Share(lane), Sharing::UnderWay { .. }) if is_outdated(lane) => lane,
+            (_, Sharing::UnderWay { horizon }) if self.runner_up().1 < horizon => self.runner_up().0,
+            _ => return (0, Outcome::Share),
         };
         let (entrant, forecast) = (Entrant::ALL[lane], self.forecast_of(lane));
         if matches!(self.lanes[lane], Lane::Waiting { .. }) && !entrant.may_win(&self.part) {
@@ -301,17 +339,22 @@ impl Race {
             return Choice::Turn(lane);
         };
         // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
-        let doubted = |other| match Entrant::ALL[other] {
-            Entrant::Search(_) => (other, TRAILING * self.forecast_of(other)),
-            _ => (other, self.forecast_of(other)),
-        };
-        match least((0..self.lanes.len()).filter(|&other| self.is_at_root(other)).map(doubted)) {
+        match self.runner_up() {
             (other, forecast) if forecast < (search.work * self.forecast_of(lane)).sqrt() => {
                 Choice::Turn(other)
             }
             (_, forecast) if forecast.is_finite() && search.is_diving => Choice::Turn(lane),
-            _ => Choice::Share(lane, search.engine),
+            _ => Choice::Share(lane),
         }
+    }
+
+    /// Of the methods that a shared search cannot try on its subtrees.
+    fn runner_up(&self) -> (usize, f64) {
+        let doubted = |lane| match Entrant::ALL[lane] {
+            Entrant::Search(_) => (lane, TRAILING * self.forecast_of(lane)),
+            _ => (lane, self.forecast_of(lane)),
+        };
+        least((0..self.lanes.len()).filter(|&lane| self.is_at_root(lane)).map(doubted))
     }
 
     /// Bounds are judged by their gaps, so a better tree is sought before each of their turns. Returns the work.

@@ -22,6 +22,8 @@ pub(crate) struct Prospect {
     pub is_diving: bool,
     /// Whether starting it afresh would lose next to nothing.
     pub is_long: bool,
+    /// Whether a better tree has been found since its root was split.
+    pub is_outdated: bool,
 }
 
 /// `None` if a bound that is not racing, with a gap of `least_gap` and nodes of `least_work`, would beat them all.

@@ -129,6 +129,7 @@ impl Method for Search {
             tree_size: self.tree_size(gap.cutoff),
             work: self.estimate(gap.cutoff),
             has_dived,
+            is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
             is_diving: !has_dived && self.work() < DIVE * self.root_work(),
             // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
             is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),

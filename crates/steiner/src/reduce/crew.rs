@@ -4,6 +4,7 @@ use super::piece::Piece;
 use super::progress::{News, Progress};
 use super::{Run, first_tree, schedule};
 use crate::graph::Graph;
+use crate::race::Sharing;
 use crate::share::{self, POLL_INTERVAL, lock};
 use crate::{Settings, Technique, bitmap};
 use search::{Context, Cost, Failure};
@@ -43,6 +44,7 @@ impl Trees {
 pub(super) struct Crew<'a> {
     pub graph: &'a Graph,
     pub settings: Settings,
+    pub sharing: Sharing,
     pub trees: &'a Trees,
     /// Asked after each step, with the work so far and the edges that are still open.
     pub is_enough: &'a (dyn Fn(u64, usize) -> bool + Sync),
@@ -74,7 +76,7 @@ impl Crew<'_> {
             (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
         let run = Run {
             settings: self.settings,
-            may_share: true,
+            sharing: self.sharing,
             patience: f64::INFINITY,
             stop,
             work: &AtomicU64::new(0),

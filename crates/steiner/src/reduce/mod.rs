@@ -4,6 +4,7 @@
 //! next for a [`piece::Piece`], a [`crew`] runs the pieces side by side, and the [`presolver`] makes drafts of them.
 
 mod bottleneck;
+mod challenger;
 mod crew;
 mod degree;
 mod distances;
@@ -26,10 +27,12 @@ mod solver;
 mod split;
 mod terminal_distances;
 
+pub(crate) use challenger::Challenger;
 pub(crate) use presolver::Presolver;
 pub(crate) use solver::Solver;
 
 use crate::Settings;
+use crate::race::Sharing;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -40,8 +43,7 @@ const GRACE: f64 = 0.5;
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
     pub settings: Settings,
-    /// Whether a piece that needs a long search is left to all the workers.
-    may_share: bool,
+    sharing: Sharing,
     stop: &'a AtomicBool,
     /// The forecast of the method that is waiting for this step to end.
     patience: f64,
@@ -94,7 +96,7 @@ mod tests {
                     &mut network,
                     Run {
                         settings: Settings::default(),
-                        may_share: true,
+                        sharing: Sharing::Offered,
                         patience: f64::INFINITY,
                         stop,
                         work: &AtomicU64::new(0),

@@ -153,6 +153,7 @@ impl Piece {
     pub fn leave_race(&mut self) -> Option<Box<Race>> {
         let race = self.race.take()?;
         (self.course.form, self.engine) = (race.form(), race.leader());
+        self.course.promise = None;
         Some(race)
     }
 

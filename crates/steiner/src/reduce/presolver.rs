@@ -6,15 +6,18 @@ use super::lot::Lot;
 use super::network::Network;
 use super::piece::Piece;
 use super::progress::Progress;
+use super::{Run, schedule};
 use crate::evidence::{Derivation, Evidence};
 use crate::graph::{EdgeId, Graph};
 use crate::instance::Source;
 use crate::plan::{Blueprint, PartBlueprint};
+use crate::race::Sharing;
 use crate::{Settings, bitmap};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Context, Failure, Presolved, Seat, Slice};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 /// The least work behind a draft: about half a second.
 const SLICE: u64 = 150_000_000;
@@ -82,8 +85,8 @@ impl Presolver {
     fn work(
         &mut self,
         lots: &mut [Lot],
-        seat: Seat,
-        threads: usize,
+        (seat, threads): (Seat, usize),
+        sharing: Sharing,
         context: &mut dyn Context,
     ) -> Result<bool, Failure> {
         let chosen = choose(lots, seat, threads);
@@ -96,12 +99,16 @@ impl Presolver {
             }
         }
         let derivations: Vec<_> = lots.iter().filter_map(|lot| lot.derivation.clone()).collect();
-        let (due, before) = (self.draft_due(), self.undrafted);
+        let (due, before, slice) = (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(SLICE));
         let crew = Crew {
             graph: self.graph(),
             settings: self.settings(),
+            sharing,
             trees: &self.trees,
-            is_enough: &|work, edges| seat == Seat::FIRST && due(before + work, edges),
+            is_enough: &|work, edges| match sharing {
+                Sharing::UnderWay { .. } => work >= slice,
+                _ => seat == Seat::FIRST && due(before + work, edges),
+            },
             has_failed: &|| derivations.iter().any(|derivation| derivation.has_failed()),
         };
         let (pieces, is_interrupted) = crew.run(active, (progress, news), threads, context)?;
@@ -163,8 +170,40 @@ impl Presolver {
             } else if has_worked && context.wants_pause() {
                 return Ok(Slice::Paused);
             }
-            (has_worked, is_interrupted) = (true, self.work(lots, seat, threads, context)?);
+            (has_worked, is_interrupted) =
+                (true, self.work(lots, (seat, threads), Sharing::Offered, context)?);
         }
+    }
+}
+
+/// Beside the search of a plan that it has followed.
+impl Presolver {
+    pub(super) fn lots(&self) -> &[Lot] {
+        self.lots.as_deref().unwrap_or_default()
+    }
+
+    /// Works for a slice on what has been handed over. Returns whether it was interrupted.
+    pub(super) fn go_on(&mut self, horizon: f64, context: &mut dyn Context) -> Result<bool, Failure> {
+        let mut lots = self.lots.take().unwrap_or_default();
+        lots.iter_mut().flat_map(|lot| &mut lot.pieces).for_each(|piece| piece.is_handed_over = false);
+        let is_interrupted = self.work(&mut lots, (Seat::FIRST, 1), Sharing::UnderWay { horizon }, context);
+        self.lots = Some(lots);
+        is_interrupted
+    }
+
+    /// The plan of all that is left.
+    pub(super) fn hand_over(&mut self) -> Result<Vec<u8>, Failure> {
+        let run = Run {
+            settings: self.settings(),
+            sharing: Sharing::Offered,
+            stop: &AtomicBool::new(false),
+            patience: f64::INFINITY,
+            work: &AtomicU64::new(0),
+            first_tree: &OnceLock::new(),
+        };
+        let mut lots = self.lots.take().unwrap_or_default();
+        lots.iter_mut().flat_map(|lot| &mut lot.pieces).for_each(|piece| schedule::hand_over(piece, run));
+        self.blueprint(&mut lots)?.with_few_parts().encode()
     }
 }
 

@@ -8,7 +8,7 @@ use super::piece::Piece;
 use super::reduction::{Reduction, Yield, apply, tidy};
 use super::{Run, degree, split};
 use crate::Technique;
-use crate::race::{Form, Outcome, Race};
+use crate::race::{Form, Outcome, Promise, Race, Sharing};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicU64;
 
@@ -20,6 +20,8 @@ const STEP_WORK: u64 = 20_000;
 pub(super) struct Course {
     yields: [Yield; Reduction::ALL.len()],
     pub form: Form,
+    /// While the piece is fit to be searched as it is.
+    pub promise: Option<Promise>,
     has_begun: bool,
     knows_first_tree: bool,
     /// Until bounds are in use, mending the tree after every step would only cost time.
@@ -31,6 +33,7 @@ impl Course {
         Self {
             yields: Reduction::ALL.map(Yield::guess),
             form: Form::default(),
+            promise: None,
             has_begun: false,
             knows_first_tree: false,
             keeps_a_tree: false,
@@ -49,6 +52,7 @@ impl Course {
     }
 
     fn notice_change(&mut self, share: f64) {
+        self.promise.take_if(|_| share > 0.0);
         self.yields.iter_mut().for_each(|known| known.notice_change(share));
     }
 }
@@ -79,7 +83,7 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
         return vec![piece];
     }
     let racing = match &piece.race {
-        Some(race) => race.forecast(),
+        Some(race) => race.forecast(run.sharing),
         None => piece.course.form.forecast(piece.network.size(), run.settings),
     };
     match best_reduction(&piece, run) {
@@ -143,22 +147,31 @@ fn take_turn(piece: &mut Piece, run: Run) {
     assert_eq!(piece.network.edge_count(), race.graph().edges().len(), "a change ends the race");
     race.lower_cutoff(piece.ceiling.saturating_sub(piece.network.fixed_cost));
     let cutoff = race.gap().cutoff;
-    let (work, outcome) = race.step(run.may_share, &|| run.stopped());
+    let (work, outcome) = race.step(run.sharing, &|| run.stopped());
     run.count(work);
     let gap = race.gap();
     if gap.cutoff < cutoff {
         piece.adopt(race.graph(), &race.tree());
     }
     piece.raise_bound(gap.bound);
+    piece.course.promise = race.promise();
     match outcome {
         Outcome::Undecided => piece.race = Some(race),
         Outcome::Proved(notes) => piece.settle(&race.tree(), &notes),
-        Outcome::Share(engine) => {
-            piece.race = Some(race);
-            end_race(piece, run);
-            (piece.engine, piece.is_handed_over) = (Some(engine), true);
+        Outcome::Share => {
+            (piece.race, piece.is_handed_over) = (Some(race), true);
+            if run.sharing == Sharing::Offered {
+                hand_over(piece, run);
+            }
         }
     }
+}
+
+/// Ends the race, and leaves the piece to a search with the bound that led it.
+pub(super) fn hand_over(piece: &mut Piece, run: Run) {
+    let promise = piece.course.promise;
+    end_race(piece, run);
+    (piece.course.promise, piece.is_handed_over) = (promise, true);
 }
 
 fn start_race(piece: &mut Piece, run: Run) -> Option<Box<Race>> {

@@ -91,7 +91,7 @@ mod tests {
     fn with_run(assurance: Assurance, act: impl FnOnce(Run)) {
         act(Run {
             settings: Settings::default().without([Technique::Degree]).with_assurance(assurance),
-            may_share: false,
+            sharing: crate::race::Sharing::Refused,
             patience: f64::INFINITY,
             stop: &AtomicBool::new(false),
             work: &AtomicU64::new(0),

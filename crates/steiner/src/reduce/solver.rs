@@ -6,6 +6,7 @@ use super::piece::Piece;
 use super::{Run, schedule};
 use crate::evidence::argument::{self, Inner};
 use crate::graph::{EdgeId, Graph};
+use crate::race::Sharing;
 use crate::{Assurance, Settings};
 use proof::format::Argument;
 use search::Cost;
@@ -76,7 +77,7 @@ impl Solver {
         let (first_tree, work) = (&OnceLock::new(), &AtomicU64::new(0));
         let run = Run {
             settings: self.settings,
-            may_share: false,
+            sharing: Sharing::Refused,
             patience: f64::INFINITY,
             stop,
             work,

@@ -7,8 +7,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::local::{self, Options, Outcome};
-use search::{Archive, Context, Cost, Instance as _, Ledger, Presolved, Seat, Slice, Solution};
+use search::{
+    Archive, Challenge, Context, Cost, Instance as _, Ledger, Presolved, Rival, Seat, Slice, Solution,
+};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Shares the best tree, and pauses after every step.
 #[derive(Default)]
@@ -89,28 +92,67 @@ fn race(instance: &Instance, fleet: &mut Fleet, random: &mut Pcg64Mcg) -> (Vec<u
     }
 }
 
+fn assert_proves(case: &Case, instance: &Instance, plan: &[u8], fleet: &Fleet, seed: u64) {
+    let plain = Instance::parse(case.stp().as_bytes(), Settings::default()).unwrap();
+    let Ok(Outcome::Optimal { best, .. }) = local::solve(&plain, &Options::default(), |_| true) else {
+        panic!("seed {seed} is not solved")
+    };
+    assert!(fleet.bound <= best.cost, "seed {seed}");
+
+    let (plan, fragments) = (instance.open(plan).unwrap(), Memory::default());
+    let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
+    let preamble = local::fill_gaps(instance, &*plan, ledgers, &Archive::new(fragments.clone(), u64::MAX), 1);
+    let certificate = [preamble.unwrap().unwrap(), fragments.0.lock().unwrap().clone()].concat();
+    assert_eq!(proves(case, Some(best.cost), &certificate, 1), Ok(true), "seed {seed}");
+}
+
+/// Challenges a search that looks endless. Returns the plan that wins, if any does.
+fn challenge(instance: &Instance, plan: &[u8], fleet: &mut Fleet) -> Option<Vec<u8>> {
+    let mut challenger = instance.challenger(plan, 0)?;
+    let rival = Rival { effort: Duration::from_secs(1), nodes: 1 << 20, share_done: 0.0 };
+    loop {
+        match challenger.run(rival, fleet).unwrap() {
+            Challenge::Paused => {}
+            Challenge::Idle => return None,
+            Challenge::Won(plan) => return Some(plan),
+        }
+    }
+}
+
+/// A draft is a plan too, and one that leaves a challenger much to win.
+#[test]
+fn a_challengers_plan_ends_in_a_certificate() {
+    let mut wins = 0;
+    for seed in 0..100 {
+        let (case, fleet) = (blocks(seed), &mut Fleet::default());
+        let instance = Instance::parse(case.stp().as_bytes(), settings(seed)).unwrap().with_slice(1);
+        let mut presolver = instance.presolver(seed);
+        let mut plan = loop {
+            if let Slice::Draft(plan) | Slice::Done(Presolved::Plan(plan)) =
+                presolver.run(Seat::FIRST, 1, fleet).unwrap()
+            {
+                break plan;
+            }
+        };
+        while !instance.open(&plan).unwrap().parts().is_empty()
+            && let Some(winner) = challenge(&instance, &plan, fleet)
+        {
+            (plan, wins) = (winner, wins + 1);
+        }
+        assert_proves(&case, &instance, &plan, fleet, seed);
+    }
+    assert!(wins > 40, "{wins}");
+}
+
 #[test]
 fn a_chain_of_rival_drafts_ends_in_a_certificate() {
     let mut all_drafts = 0;
     for seed in 0..200 {
         let (case, fleet) = (blocks(seed), &mut Fleet::default());
-        let parse = |settings| Instance::parse(case.stp().as_bytes(), settings).unwrap();
-        let Ok(Outcome::Optimal { best, .. }) =
-            local::solve(&parse(Settings::default()), &Options::default(), |_| true)
-        else {
-            panic!("seed {seed} is not solved")
-        };
-        let instance = parse(settings(seed)).with_slice(1);
+        let instance = Instance::parse(case.stp().as_bytes(), settings(seed)).unwrap().with_slice(1);
         let (plan, drafts) = race(&instance, fleet, &mut Pcg64Mcg::seed_from_u64(seed));
         all_drafts += drafts;
-        assert!(fleet.bound <= best.cost, "seed {seed}");
-
-        let (plan, fragments) = (instance.open(&plan).unwrap(), Memory::default());
-        let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
-        let preamble =
-            local::fill_gaps(&instance, &*plan, ledgers, &Archive::new(fragments.clone(), u64::MAX), 1);
-        let certificate = [preamble.unwrap().unwrap(), fragments.0.lock().unwrap().clone()].concat();
-        assert_eq!(proves(&case, Some(best.cost), &certificate, 1), Ok(true), "seed {seed}");
+        assert_proves(&case, &instance, &plan, fleet, seed);
     }
     assert!(all_drafts > 1000, "{all_drafts}");
 }

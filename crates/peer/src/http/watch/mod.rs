@@ -109,6 +109,7 @@ fn running_job() -> protocol::JobView {
         seconds_left: None,
         elapsed: std::time::Duration::from_secs(3),
         ended_by: None,
+        last_plan: None,
         failure: None,
     }
 }

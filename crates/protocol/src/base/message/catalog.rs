@@ -47,7 +47,8 @@ impl Summary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanOffer {
     /// Its rank, a signed byte that travels with the plan and never falls. Drafts count up from the least. A plan
-    /// that is searched has the order of magnitude of its nodes, or one more than the plan that it replaced.
+    /// that is searched has the order of magnitude of its nodes, or two more than the plan that it
+    /// replaced. So that one cannot catch up while the news is on its way.
     pub work: u8,
     pub id: BlobId,
 }
@@ -58,7 +59,7 @@ impl PlanOffer {
     }
 
     pub fn searched(id: BlobId, after: Option<Self>) -> Self {
-        Self::ranked(after.map_or(0, |last| last.rank().saturating_add(1).max(0)), id)
+        Self::ranked(after.map_or(0, |last| last.rank().saturating_add(2).max(0)), id)
     }
 
     pub fn is_draft(self) -> bool {

@@ -28,6 +28,10 @@ pub(super) struct Errands {
 }
 
 impl Errands {
+    pub fn is_crowded(&self) -> bool {
+        !self.crowded_by.is_empty()
+    }
+
     /// Returns whether that frees anything.
     pub fn give_up(&mut self, jobs: &Jobs) -> bool {
         self.crowded_by = jobs.running().map(|job| job.id).collect();
@@ -42,11 +46,11 @@ impl Pool {
         self.errands.crowded_by.retain(|&job| jobs.get(job).is_some_and(Job::is_running));
         // A death on an errand would be laid to the worker's own job.
         let has_suspects = jobs.running().any(|job| job.hints.restrictions.alone);
-        if overlay.is_leaf() || has_suspects || !self.errands.crowded_by.is_empty() {
+        if overlay.is_leaf() || has_suspects || self.errands.is_crowded() {
             return;
         }
         for job in jobs.running().filter(|job| job.is_ready()) {
-            let surveys = surveyor(job, overlay, out) == Some(out.me());
+            let surveys = drawn(job, Duty::Survey, overlay, out) == Some(out.me());
             let Some(plan) = job.plan().filter(|_| surveys || self.holds(job.id)) else { continue };
             let new = || (Arc::new(Mutex::new(Outlook::new(out.rng.random()))), Allowance::default());
             let (outlook, mut earned) = known
@@ -97,9 +101,15 @@ fn with_ledgers(site: Site, overlay: &Overlay) -> &[PeerId] {
     Some(overlay.backbone(site)).filter(|backbone| !backbone.is_empty()).unwrap_or(overlay.usable(site))
 }
 
-/// It is drawn by the job's hash, so that it seldom changes. A new one begins its samples again.
-fn surveyor(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
-    let draw = |number: u64| mix(number ^ u128::from_le_bytes(job.id.0) as u64);
+#[derive(Clone, Copy)]
+pub(super) enum Duty {
+    Survey,
+    Challenge,
+}
+
+/// A peer with whole ledgers, for a duty. It is drawn by the job's hash, so that it seldom changes.
+pub(super) fn drawn(job: &Job, duty: Duty, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
+    let draw = |number: u64| mix(number ^ (u128::from_le_bytes(job.id.0) as u64).wrapping_add(duty as u64));
     let sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty());
     let site = sites.min_by_key(|&site| draw(site.into()))?;
     with_ledgers(site, overlay).iter().copied().min_by_key(|peer| draw(peer.rank()))

@@ -4,6 +4,7 @@
 //! foreseen, so the host measures it. When memory runs short all workers stop, and half as many start again.
 //! A job that is too much for one thread alone has outgrown this peer.
 
+use super::challenges::Contest;
 use super::{Pool, State};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
@@ -38,7 +39,8 @@ impl Pool {
             std::mem::take(&mut self.paused).into_keys().map(|job| (job, None)).collect();
         let is_crowded =
             requests.saturating_add(jobs.drop_idle_instances()) > out.config().memory / HELD_FRACTION;
-        let had_errands = self.errands.give_up(jobs);
+        let had_challengers = std::mem::take(&mut self.contests).values().any(Contest::holds_memory);
+        let had_errands = self.errands.give_up(jobs) || had_challengers;
         let Some(first) = self.slots.values().next() else { return };
         let is_heuristic = first.is_spare && first.plan.is_some();
         let is_alone =

@@ -1,5 +1,6 @@
 //! This peer's workers, and what each of them holds.
 
+mod challenges;
 mod errands;
 mod memory;
 mod presolves;
@@ -28,6 +29,7 @@ pub struct Pool {
     slots: BTreeMap<WorkerId, Slot>,
     last_worker: WorkerId,
     errands: errands::Errands,
+    contests: challenges::Contests,
     throttle: memory::Throttle,
     paused: BTreeMap<JobId, presolves::Paused>,
     /// The job whose presolve this peer is about to race.
@@ -91,11 +93,15 @@ impl Slot {
 impl Pool {
     /// Workers that are searching or presolving.
     pub fn busy(&self) -> usize {
-        self.slots.values().filter(|slot| !slot.is_spare && slot.state != State::Dismissed).count()
+        let is_busy =
+            |slot: &&Slot| (!slot.is_spare || slot.is_challenging()) && slot.state != State::Dismissed;
+        self.slots.values().filter(is_busy).count()
     }
 
     pub fn free_threads(&self, out: &Outbox) -> usize {
-        out.threads().saturating_sub(self.slots.values().filter(|slot| slot.is_working()).count())
+        let is_taken =
+            |slot: &&Slot| slot.state == State::Active && (!slot.is_spare || slot.is_challenging());
+        out.threads().saturating_sub(self.slots.values().filter(is_taken).count())
     }
 
     pub fn workers_on(&self, job: JobId) -> usize {

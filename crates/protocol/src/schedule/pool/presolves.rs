@@ -67,9 +67,9 @@ impl Pool {
         self.paused
             .retain(|&job, _| jobs.get(job).is_some_and(|job| job.is_running() && job.search().is_none()));
         let has_work = self.queue.len() > 0 || self.slots.values().any(Slot::is_working);
-        for (&worker, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.plan.is_none()) {
+        for (&worker, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.subtree.part.is_none()) {
             let Some(job) = jobs.get(slot.job).filter(|_| slot.state == State::Active) else { continue };
-            if slot.is_spare && has_work {
+            if slot.is_spare && !slot.is_challenging() && has_work {
                 slot.stop(worker, Order::Yield, State::Dismissed, out);
                 continue;
             }

@@ -12,6 +12,7 @@ use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
 use crate::{Effect, Ending, Note, Order, PeerId, Progress, Report, WorkerId};
+use search::flaws::{Flaw, is_planted};
 use search::{Code, Solution, Trie};
 use std::sync::Arc;
 
@@ -36,6 +37,14 @@ impl Pool {
         }
     }
 
+    /// Hands the job's best whole solution to the search.
+    fn project_best(&self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
+        let Some((plan, search)) = job.plan().zip(job.search()) else { return };
+        for (part, solution) in search.project(job.verdict().best.as_deref()) {
+            self.spread_solution(None, PartId { job: job.id, plan, part }, &solution, job, overlay, out);
+        }
+    }
+
     pub fn on_report(
         &mut self,
         worker: WorkerId,
@@ -56,7 +65,8 @@ impl Pool {
         let Some(mut slot) = self.slots.remove(&worker) else { return };
         slot.heard = out.now();
         let ended = matches!(report, Report::Ended(_));
-        if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && job.plan() == slot.plan) {
+        let is_stale = |job: &Job| job.plan() != slot.plan && !is_planted(Flaw::ReportsOutlivePlan);
+        if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && !is_stale(job)) {
             self.apply(&mut slot, report, job, overlay, out);
         } else if let Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) = &report
             && let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.subtree.part)
@@ -74,7 +84,9 @@ impl Pool {
             (Report::Found(solution), None) => {
                 slot.cutoff = slot.cutoff.min(solution.cost);
                 job.found_whole(solution, out);
-                if slot.is_spare {
+                if slot.is_challenging() {
+                    self.project_best(job, overlay, out);
+                } else if slot.is_spare {
                     tell_holder(job, overlay, out);
                 }
             }
@@ -113,12 +125,15 @@ impl Pool {
                     job.hints.hurry();
                 }
             }
+            (Report::Ended(Ok(Ending::Challenged(challenger, was_idle))), _) => {
+                self.end_turn(slot, challenger, was_idle, out.since(slot.since))
+            }
             (Report::Ended(Ok(Ending::Infeasible)), _) => job.end(EndKind::Infeasible, None, out),
             (Report::Ended(Ok(ending @ (Ending::Nothing | Ending::Paused(_)))), None) => {
                 if let (Ending::Paused(warm), false) = (ending, slot.aborted) {
                     self.pause(slot, warm, out);
                 }
-                if slot.state == State::Stopping {
+                if slot.state == State::Stopping && !slot.is_challenging() {
                     self.queue.push(job, Subtree::default(), slot.generation, out);
                 }
             }

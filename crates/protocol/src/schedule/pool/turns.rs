@@ -28,7 +28,7 @@ impl Slot {
     }
 
     /// How long this worker runs before a job with no worker here gets one.
-    fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
+    pub(super) fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
         let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
         let weight = job.weight() / waiting.weight();
         let slices = if waiting.hints.last_served != Time::ZERO {
@@ -160,12 +160,15 @@ impl Pool {
             return has_thread;
         }
         let mut must_yield = |slot: &Slot| {
-            slot.is_spare
-                || Some(slot.job) == overserved
+            (slot.is_spare && !slot.is_challenging())
+                || (!slot.is_spare && Some(slot.job) == overserved)
                 || (starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)))
         };
         let able = self.slots.iter_mut().filter(|(_, slot)| slot.state == State::Active && must_yield(slot));
         match able.min_by_key(|(_, slot)| (!slot.is_spare, slot.since)) {
+            Some((&worker, slot)) if slot.is_challenging() => {
+                slot.stop(worker, Order::Yield, State::Dismissed, out)
+            }
             Some((&worker, slot)) if slot.is_spare => slot.stop(worker, Order::Abort, State::Dismissed, out),
             Some((&worker, slot)) => slot.stop(worker, Order::Yield, State::Stopping, out),
             None => return false,
@@ -199,6 +202,10 @@ impl Pool {
                 };
                 (work, Some(ledger.best().clone()), None)
             }
+            None if job.search().is_some() => match self.take_challenger(job) {
+                Some(work) => (work, job.verdict().best.clone(), None),
+                None => return,
+            },
             None => match self.presolve(job, is_spare, out) {
                 Some((work, patience)) => (work, job.verdict().best.clone(), patience),
                 None => return,

@@ -1,0 +1,97 @@
+//! Presolve beside the search: it takes up the parts again, and judges whether what it has made of them is far better.
+//!
+//! The logarithm of a tree's size goes by the gap at its root, so the search's own size tells what a new gap is worth.
+
+use super::lot::Lot;
+use super::piece::Piece;
+use super::presolver::Presolver;
+use crate::race::Promise;
+use search::{Challenge, Context, Cost, Failure, Presolver as _, Rival};
+
+/// A new plan must be smaller by this factor at least, so that a job changes plans only a few times.
+const SHRINKING: f64 = 0.75;
+
+pub(crate) struct Challenger {
+    presolver: Presolver,
+    /// Until its first turn.
+    plan: Option<Vec<u8>>,
+    /// For each lot, the search that it was handed over to.
+    searched: Vec<Searched>,
+}
+
+/// A graph that is left to the search.
+#[derive(Clone, Copy)]
+struct Searched {
+    edges: usize,
+    root_bound: Cost,
+    node_work: f64,
+}
+
+impl Searched {
+    /// `None` if no search is known to suit the piece as it is now.
+    fn of(piece: &Piece) -> Option<Self> {
+        let Promise { shortfall, node_work } = piece.course.promise?;
+        let root_bound = piece.lower_bound().saturating_sub(shortfall);
+        Some(Self { edges: piece.network.edge_count(), root_bound, node_work })
+    }
+
+    /// For want of a measure, its search is taken to be like any other.
+    fn guess(piece: &Piece) -> Self {
+        let edges = piece.network.edge_count();
+        Self { edges, root_bound: piece.lower_bound(), node_work: edges as f64 }
+    }
+
+    fn gap(&self, best: Cost) -> f64 {
+        best.saturating_sub(self.root_bound).max(1) as f64
+    }
+}
+
+impl Challenger {
+    pub fn new(presolver: Presolver, plan: &[u8]) -> Self {
+        Self { presolver, plan: Some(plan.to_vec()), searched: Vec::new() }
+    }
+
+    /// The work of searching what is left now, as a share of the searched plan's. `None` if it is not fit to be searched.
+    fn share(&self, lots: &[Lot], rival: Rival) -> Option<f64> {
+        let best = |piece: &Piece| piece.best.as_ref().map(|best| best.cost);
+        let best_of_lot = |lot: &Lot| lot.pieces.iter().map(best).sum::<Option<Cost>>();
+        let open = lots.iter().flat_map(|lot| &lot.pieces).filter(|piece| !piece.is_solved());
+        let new: Vec<_> = open.map(|piece| Searched::of(piece).zip(best(piece))).collect::<Option<_>>()?;
+        if new.is_empty() {
+            return Some(0.0);
+        }
+        let old = self.searched.iter().zip(lots).map(|(&searched, lot)| Some((searched, best_of_lot(lot)?)));
+        let old: Vec<_> = old.collect::<Option<_>>()?;
+        let widest = old.iter().map(|(part, best)| part.gap(*best)).fold(1.0, f64::max);
+        let growth = (rival.nodes.max(1) as f64 * rival.growth()).ln() / widest;
+        let work = |plan: &[(Searched, Cost)]| -> f64 {
+            plan.iter().map(|(part, best)| part.node_work * (growth * part.gap(*best)).exp()).sum()
+        };
+        // A split counts as shrinking.
+        let size = |plan: &[(Searched, Cost)]| -> f64 {
+            plan.iter().map(|(part, _)| (part.edges as f64).powi(2)).sum()
+        };
+        (size(&new) < SHRINKING * size(&old)).then(|| work(&new) / work(&old))
+    }
+}
+
+impl search::Challenger for Challenger {
+    fn run(&mut self, rival: Rival, context: &mut dyn Context) -> Result<Challenge, Failure> {
+        if let Some(plan) = self.plan.take() {
+            self.presolver.follow(&plan)?;
+            let pieces = self.presolver.lots().iter().flat_map(|lot| &lot.pieces);
+            self.searched =
+                pieces.map(|piece| Searched::of(piece).unwrap_or_else(|| Searched::guess(piece))).collect();
+        }
+        if self.presolver.go_on(rival.horizon().as_nanos() as f64, context)? {
+            return Ok(Challenge::Idle);
+        }
+        let lots = self.presolver.lots();
+        let share = self.share(lots, rival);
+        tracing::trace!(?share, ?rival, "challenge");
+        if share.is_some_and(|share| rival.is_beaten_by(share)) {
+            return self.presolver.hand_over().map(Challenge::Won);
+        }
+        Ok(if lots.iter().all(|lot| lot.open_edges() == 0) { Challenge::Idle } else { Challenge::Paused })
+    }
+}
