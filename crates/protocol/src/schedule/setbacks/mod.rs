@@ -38,6 +38,7 @@ struct Case {
     resting_until: Time,
     failed_to_load: bool,
     runs_alone: bool,
+    has_passed_on: bool,
     next_report: Time,
     /// Whether the evidence has changed since it was last weighed.
     is_fresh: bool,
@@ -125,6 +126,7 @@ impl Setbacks {
         if on_beat || has_just_failed {
             self.hand_on(pool, jobs, overlay, out);
         }
+        self.pass_to_untried_site(pool, jobs, overlay, out);
         if on_beat {
             self.cases.retain(|&id, case| {
                 case.evidence.forget_before(out.now() - out.timing.setback_memory());
@@ -205,6 +207,31 @@ impl Setbacks {
                 && give(receiver, job, SMALL_GIFT, pool, out)
             {}
         });
+    }
+
+    /// A dead peer's presolve is rescued in its own site, and might kill all of that before another site had tried it.
+    /// Each peer does this once, since that site may be unable to take it.
+    fn pass_to_untried_site(
+        &mut self,
+        pool: &mut Pool,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        for id in pool.queue.jobs().collect::<Vec<_>>() {
+            let Some((case, job)) = self.cases.get(&id).zip(jobs.wake(id)) else { continue };
+            let tried: BTreeSet<_> =
+                case.evidence.standing(job, out.me()).map(|(peer, _)| peer.site).collect();
+            if job.search().is_none()
+                && !case.has_passed_on
+                && tried.contains(&out.me().site)
+                && let Some(receiver) =
+                    self.receiver(job, overlay, out).filter(|peer| !tried.contains(&peer.site))
+                && give(receiver, job, SMALL_GIFT, pool, out)
+            {
+                self.cases.entry(id).and_modify(|case| case.has_passed_on = true);
+            }
+        }
     }
 
     /// The peer that has failed least, in the site that has. `None` if all have failed more than this one.
