@@ -29,8 +29,9 @@ Read these five first:
 | [silent-sites](silent-sites.md) | A silent site's work is claimed at once, and searched last |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it runs dry |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
-| [idle-fleets](idle-fleets.md) | A roll call and backups of presolve, so that an idle fleet waits for no lease |
+| [idle-fleets](idle-fleets.md) | A roll call, so that an idle fleet waits for no lease |
 | [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |
+| [chain](chain.md) | Presolve in slices, raced by idle peers, and continued beside the search |
 | [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
 | [memory](memory.md) | A job's start is predicted, the rest is measured, and roles go to the largest peers |
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |

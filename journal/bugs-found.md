@@ -76,4 +76,6 @@
 | A job's first claim was dropped if it overtook the news of the job, so one ticket at two peers still made two roots: in 3%, 6% and 44% of about 190 simulated trials each, with 3, 6 and 20 peers a site | sim: `a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root`, when a change reshuffled its runs | The claim is asked for again, and whoever sees a dispute tells the loser. That leaves 0%, 1% and 9%, which repeat a few nodes |
 | A wiped site's second gateway fetched the history from abroad until the first had said that it was refilling, so a third of it crossed twice | sim: `catching_up_costs_what_is_missing`, when a change reshuffled its runs | It gives the first time to say so |
 | The lab recorded a kill once the process had gone, which on a busy disk is up to 10 s after the signal. The peer seemed to fall silent, and its recovery seemed shorter | lab: `tessera-900-batch`, in every run | [It records the signal](overload.md#traces-that-fell-silent) |
+| A presolve that killed every peer that loaded it was rescued in the dead peer's site again and again. It went through whole sites of 20, and was not set aside in 150 s for want of a third site's word | sim: `a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on`, when a change reshuffled its runs | A peer whose site has failed at a presolve passes it to a site that has not |
+| A later slice of presolve reused the number of a piece that had needed no proof, and the checker refused the certificate | `a_chain_of_rival_drafts_ends_in_a_certificate`, seed 74 | Every piece is in the outline |
 | A job that old disks had set running again kept its better trees from its successor, which showed a dearer one until the first job ended | sim: `a_successor_gets_the_trees_of_a_job_that_old_disks_have_set_running_again` | Trees are handed on from a running job too |

@@ -21,7 +21,7 @@ A lease was 6 s, or 2.5 s at an idle first gateway, which is itself the victim o
 | Search a suspect's subtree beside it, with no claim | Not built. An idle peer cannot tell a long node from a dead peer, and would make rival splits of every long node |
 | A busy first gateway of a small site also waits only 2.5 s | Simulated, 60 seeds: 12.50 s against 12.47. While others have work, waiting costs nothing |
 | **Ask** | Chosen, for subtrees |
-| **Run it twice from the start** | Chosen, for presolve, which loses everything with its peer however soon that is noticed |
+| **Run it twice from the start** | Chosen for presolve, while that lost everything with its peer |
 
 ## The roll call
 
@@ -41,8 +41,7 @@ lifeline, so a death left its neighbour idle for 3 s. There are now two.
 
 ## Backups of presolve
 
-One peer of each site, chosen by the job's hash, also runs a presolve that it has waited for. It claims nothing, and drops
-it for any real work. If it is then handed that presolve, it carries on.
+[Slices and racers](chain.md) have replaced these. One peer of each site also ran a presolve that it had waited for.
 
 The difficulty is that two plans, or two roots of one plan, must not appear together. A batch of 40 on 150 paced peers:
 

@@ -26,8 +26,8 @@ The second buys nothing. The roll call, which came later, acts sooner than the s
 90 peers in waves the job took 17.2 s with it and 16.7 s without, each give or take 0.2, and 1.3% was repeated either way.
 
 **Decision.** One rule finds orphans: *work under no lease that stands is rescued*. A lease stands until it runs out or misses a roll call,
-and is the same length for everyone. Folding further lost. Leases alone take short jobs 2.6 times as long. The reserve and the backups
-stay, and are not ways of finding orphans: one orders what was rescued, and the other starts before anything is lost.
+and is the same length for everyone. Folding further lost. Leases alone take short jobs 2.6 times as long. The reserve
+stays, and is not a way of finding orphans: it orders what was rescued.
 
 ## Fitted to one machine
 

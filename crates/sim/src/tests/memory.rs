@@ -126,7 +126,6 @@ fn a_queued_job_is_not_parsed_by_peers_that_have_no_work_on_it() {
     let mut fleet = Stage::new(3, 4, Duration::from_secs(20), vec![job(1, 0)]);
     fleet.submit(fleet.ranked[0], 0..1);
     fleet.wait(15.0);
-    // The presolve, and its backup in each site.
     assert!((1..=4).contains(&fleet.world.machines.iter().filter(|machine| machine.parses > 0).count()));
 }
 
