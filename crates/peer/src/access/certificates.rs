@@ -75,19 +75,25 @@ pub struct Pem {
 pub fn new_authority(fleet: &str, names: &[Name]) -> Result<Pem> {
     let own = OWN_NAMES.iter().map(|name| name.parse()).collect::<Result<Vec<Name>>>()?;
     let permitted_subtrees = own.iter().chain(names).map(Name::subtree).collect();
-    let (mut parameters, key) = (authority(fleet), KeyPair::generate()?);
+    let (mut parameters, key) = (authority(fleet), new_key()?);
     parameters.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
     Ok(Pem { certificate: parameters.self_signed(&key)?.pem(), key: key.serialize_pem() })
 }
 
 pub fn new_machine(fleet: &str, authority_key: &str, name: &str, mut hosts: Vec<String>) -> Result<Pem> {
     hosts.extend(OWN_NAMES.map(str::to_owned));
-    let (mut parameters, key) = (CertificateParams::new(hosts)?, KeyPair::generate()?);
+    let (mut parameters, key) = (CertificateParams::new(hosts)?, new_key()?);
     parameters.distinguished_name.push(DnType::CommonName, format!("Gridwise machine {name}"));
     parameters.use_authority_key_identifier_extension = true;
     parameters.extended_key_usages = uses();
     let issuer = Issuer::new(authority(fleet), KeyPair::from_pem(authority_key)?);
     Ok(Pem { certificate: parameters.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
+}
+
+/// An idle fleet makes thousands of handshakes when a job arrives. The default, P-384, made that take seconds, and
+/// browsers refuse Ed25519.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn authority(fleet: &str) -> CertificateParams {
