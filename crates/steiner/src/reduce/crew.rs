@@ -126,7 +126,7 @@ impl Crew<'_> {
 impl<'a> Shift<'a> {
     /// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
     fn work_on<'s>(&'s self, mut piece: Piece, scope: &rayon::ScopeFifo<'s>) {
-        let (name, lot, edges) = (piece.name, piece.lot, piece.network.edge_count());
+        let (name, lot) = (piece.name, piece.lot);
         if self.pause.load(Relaxed) && self.work.load(Relaxed) > 0 {
             return self.progress.rest(piece);
         }
@@ -138,7 +138,7 @@ impl<'a> Shift<'a> {
         let (work, mut pieces) = schedule::advance(piece, self.run);
         pieces.iter_mut().for_each(|piece| piece.lot = lot);
         pieces.iter_mut().take(1).for_each(|piece| piece.work = unbooked + work);
-        let (pieces, open_edges) = self.progress.update(name, edges, pieces, self.run.stopped());
+        let (pieces, open_edges) = self.progress.update(name, work, pieces, self.run.stopped());
         let work = self.work.fetch_add(work, Relaxed) + work;
         self.pause.fetch_or((self.crew.is_enough)(work, open_edges), Relaxed);
         for piece in pieces {

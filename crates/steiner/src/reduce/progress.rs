@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// A whole solution takes a pass over the instance, so one is made only after this many times less work.
-const CHEAPER_THAN_A_STEP: usize = 16;
+/// A whole solution takes some passes over the instance. With this much work between two, for each of its edges,
+/// they take a few percent.
+const WORK_BETWEEN_SUMS: u64 = 2_000;
 
 pub(super) enum News {
     Solution(Solution),
@@ -36,8 +37,8 @@ struct Tally {
     bound: Cost,
     open_edges: usize,
     offered: Option<Cost>,
-    /// Edges in the steps taken since the trees were last added up.
-    work: usize,
+    /// Since the trees were last added up.
+    work: u64,
     resting: Vec<Piece>,
 }
 
@@ -57,15 +58,9 @@ impl<'a> Progress<'a> {
         lock(&self.tally).resting.push(piece);
     }
 
-    /// A step on `work` edges has turned the named piece into `pieces`. Returns those that should go on, and the
+    /// A step of so much `work` has turned the named piece into `pieces`. Returns those that should go on, and the
     /// open edges of all.
-    pub fn update(
-        &self,
-        name: u32,
-        work: usize,
-        pieces: Vec<Piece>,
-        is_stopped: bool,
-    ) -> (Vec<Piece>, usize) {
+    pub fn update(&self, name: u32, work: u64, pieces: Vec<Piece>, is_stopped: bool) -> (Vec<Piece>, usize) {
         let mut tally = lock(&self.tally);
         tally.forget(name);
         let unfinished = pieces.into_iter().filter_map(|piece| tally.enter(piece, is_stopped)).collect();
@@ -74,9 +69,9 @@ impl<'a> Progress<'a> {
         (unfinished, open_edges)
     }
 
-    fn add_up(&self, mut tally: MutexGuard<Tally>, work: usize) {
+    fn add_up(&self, mut tally: MutexGuard<Tally>, work: u64) {
         tally.work += work;
-        if tally.all_finished() || tally.work >= self.graph.edges().len() / CHEAPER_THAN_A_STEP {
+        if tally.all_finished() || tally.work >= self.graph.edges().len() as u64 * WORK_BETWEEN_SUMS {
             tally.work = 0;
             let (bound, trees) = (tally.bound, tally.better_trees());
             drop(tally);
