@@ -66,6 +66,8 @@ The first version is d9cde2c.
 - **Judging a new root by an inherited bound.** After a small reduction the cut LP starts again, far below the bound that it had itself
   just shown. On one relabelling of fnl4461fst it was taken for a thousand times weaker than the best, and got no turn for 150 s. The race now
   remembers how near each bound came, and that file takes 60 s.
+- **That dominance must come first,** before other tests spoil a cover. On `fibre` it then took 7% of the time, on graphs that the next pass shrank
+  fourfold. After that pass it serves `tariffs` as well (0.63 s against 0.71). Adding up the pieces' trees after every few steps cost another 6%.
 - **Presolving what the LP has left of a node**, and not only what the decisions have left. On the files where restarts matter, the LP had
   ruled out only 2% to 9% of the edges, and nothing was won.
 - **Rounding bounds to the costs that an optimum can have.** In `blocks` a drop costs 1,000 and a street 400, so trees whose premises are

@@ -58,7 +58,7 @@ impl Reduction {
     fn guess(self) -> (f64, f64) {
         match self {
             Self::Cheap => (300.0, 0.5),
-            Self::Dominance => (600.0, 0.3),
+            Self::Dominance => (1_500.0, 0.05),
             Self::Light => (1_500.0, 0.1),
             Self::Shallow => (5_000.0, 0.1),
             Self::Deep => (15_000.0, 0.1),
