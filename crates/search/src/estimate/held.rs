@@ -23,6 +23,11 @@ impl<'a> Held<'a> {
         Self { best: Some(best), stop, ..self }
     }
 
+    /// How far the last node's bound was below the cutoff.
+    pub fn gap(&self) -> Cost {
+        self.cutoff().saturating_sub(self.bound)
+    }
+
     pub fn best_cost(&self) -> Cost {
         self.best.as_ref().map_or(Cost::MAX, |best| best.cost)
     }

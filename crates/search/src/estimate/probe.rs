@@ -1,21 +1,26 @@
 //! A probe is a depth-first search that abandons subtrees at random. One that is kept with chance `p` counts
 //! `1 / p` times, so every probe's total is unbiased, as in Knuth's estimator. The chances are chosen so that a
-//! probe keeps about one node of each depth, as in Chen's, which tames the variance on lopsided trees.
+//! probe keeps about one node of each stratum, as in Chen's, which tames the variance on lopsided trees. A node is in
+//! two strata: those of its depth and of its gap. Real trees are combs, whose spine only its wide gap gives away.
 
-use crate::{Cursor, Decision, Expansion, mix};
+use crate::{Cost, Cursor, Decision, Expansion, mix};
+
+const GAP_STRATA: f64 = 16.0;
 
 /// What the probes of one subtree have learnt of its shape.
 #[derive(Clone)]
 pub struct Profile {
-    /// By depth, the weight of all the nodes that probes have met there.
-    met: Vec<f64>,
+    /// The weight of all the nodes that probes have met in each stratum.
+    by_depth: Vec<f64>,
+    by_gap: Vec<f64>,
+    root_gap: Option<Cost>,
     probes: u32,
     random: u64,
 }
 
 impl Profile {
     pub fn new(seed: u64) -> Self {
-        Self { met: Vec::new(), probes: 0, random: mix(seed) }
+        Self { by_depth: Vec::new(), by_gap: Vec::new(), root_gap: None, probes: 0, random: mix(seed) }
     }
 }
 
@@ -36,10 +41,10 @@ impl Probe {
         self.path.last().map_or(1.0, |&(weight, _)| weight)
     }
 
-    /// Moves on from the node that was just expanded. Returns false once the probe is over.
-    pub fn advance(&mut self, expansion: Expansion, cursor: &mut dyn Cursor) -> bool {
+    /// Moves on from the node that was just expanded, whose bound was `gap` below the cutoff. Returns false once the probe is over.
+    pub fn advance(&mut self, expansion: Expansion, gap: Cost, cursor: &mut dyn Cursor) -> bool {
         if let Expansion::Split(decision) = expansion {
-            let chance = self.chance_to_keep();
+            let chance = self.chance_to_keep(gap);
             self.profile.random = self.profile.random.wrapping_add(1);
             if mix(self.profile.random) as f64 <= chance * u64::MAX as f64 {
                 self.path.push((self.weight() / chance, Some(decision.complement())));
@@ -62,12 +67,17 @@ impl Probe {
         self.profile
     }
 
-    /// The node's share of the weight that a probe brings to its depth, going by the probes so far.
-    fn chance_to_keep(&mut self) -> f64 {
+    /// The node's share of the weight that a probe brings to its rarer stratum, going by the probes so far.
+    fn chance_to_keep(&mut self, gap: Cost) -> f64 {
         let (depth, weight) = (self.path.len(), self.weight());
-        let met = &mut self.profile.met;
-        met.resize(met.len().max(depth + 1), 0.0);
-        met[depth] += weight;
-        (weight * f64::from(self.profile.probes) / met[depth]).min(1.0)
+        let Profile { by_depth, by_gap, root_gap, probes, .. } = &mut self.profile;
+        let width = (gap as f64 / *root_gap.get_or_insert(gap.max(1)) as f64).min(1.0);
+        let meet = |met: &mut Vec<f64>, stratum: usize| {
+            met.resize(met.len().max(stratum + 1), 0.0);
+            met[stratum] += weight;
+            met[stratum]
+        };
+        let met = meet(by_depth, depth).min(meet(by_gap, (width * GAP_STRATA) as usize));
+        (weight * f64::from(*probes) / met).min(1.0)
     }
 }

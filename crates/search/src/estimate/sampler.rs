@@ -38,7 +38,6 @@ impl<'a> Sampler<'a> {
     pub fn probe(&mut self) -> Result<(), Failure> {
         let mut work = Work::default();
         self.cursor.jump(&[]);
-        self.held.bound = 0;
         let mut probe = Probe::new(self.profile.clone());
         while self.visit(&mut probe, &mut work)? {}
         self.profile = probe.into_profile();
@@ -60,6 +59,7 @@ impl<'a> Sampler<'a> {
     /// Expands the probe's node. Returns whether there is another.
     fn visit(&mut self, probe: &mut Probe, work: &mut Work) -> Result<bool, Failure> {
         let started = Instant::now();
+        self.held.bound = 0;
         let expansion = self.cursor.expand(&mut self.held)?;
         if work.nodes == 0.0 {
             let bound = if expansion == Expansion::Closed { self.held.cutoff() } else { self.held.bound };
@@ -68,7 +68,7 @@ impl<'a> Sampler<'a> {
         work.nodes += probe.weight();
         work.seconds += probe.weight() * started.elapsed().as_secs_f64();
         self.nodes_sampled += 1;
-        Ok(probe.advance(expansion, &mut *self.cursor))
+        Ok(probe.advance(expansion, self.held.gap(), &mut *self.cursor))
     }
 
     fn mean(&self, figure: impl Fn(&Work) -> f64) -> Mean {

@@ -19,11 +19,12 @@ impl Forecast {
         if share >= 0.0 { share.min(1.0) } else { 0.0 }
     }
 
-    /// The least and the most that is probable, at the pace of late.
+    /// The least and the most that is probable, at the pace of late. A search that has outrun the range has none.
     pub fn seconds_left(&self, nodes: u64) -> Option<[f64; 2]> {
         let seconds = self.left_after(nodes) / f64::from(self.nodes_per_second);
         let range = [seconds / f64::from(self.spread), seconds * f64::from(self.spread)];
-        (0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
+        let is_outrun = nodes.saturating_sub(self.done) as f32 > self.left * self.spread;
+        (!is_outrun && 0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
     }
 
     /// A search that outlasts an old forecast is not therefore over.
@@ -43,6 +44,7 @@ mod tests {
         assert_eq!((forecast.share_done(100), forecast.seconds_left(100)), (0.25, Some([15.0, 60.0])));
         assert_eq!((forecast.share_done(200), forecast.seconds_left(200)), (0.5, Some([10.0, 40.0])));
         assert!(forecast.share_done(500) < 0.8);
+        assert!(forecast.seconds_left(700).is_some() && forecast.seconds_left(701).is_none());
         for left in [f32::NAN, f32::INFINITY, -500.0] {
             let nonsense = Forecast { left, ..forecast };
             assert!((0.0..=1.0).contains(&nonsense.share_done(100)) && nonsense.seconds_left(100).is_none());

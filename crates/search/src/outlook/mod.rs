@@ -121,7 +121,7 @@ struct Scene<'a> {
 
 impl Scene<'_> {
     /// Runs `work` on a part with a cutoff of at most `most`, and keeps any better solution that it finds.
-    fn within<T>(&mut self, part: usize, most: Cost, work: impl FnOnce(&mut dyn Context) -> T) -> T {
+    fn within<T>(&mut self, part: usize, most: Cost, work: impl FnOnce(&mut Held) -> T) -> T {
         let ledger = &mut self.ledgers[part];
         let problem = ledger.problem().clone();
         let cost_of = |solution: &[u8]| problem.cost_of(solution);

@@ -15,7 +15,9 @@ const SHORTFALL: f64 = 1.2;
 /// The range is this wide each way however many probes there are, since the pace and the tree both change.
 const LEAST_SPREAD: f64 = 2.0;
 /// The logarithm of the spread, with one probe. It falls with the root of their number.
-const ONE_PROBE: f64 = 3.0;
+const ONE_PROBE: f64 = 4.0;
+/// With fewer, the range would be too wide to say anything.
+const FEWEST_PROBES: f64 = 6.0;
 /// With as good as this many probes, more would not narrow the range.
 const ENOUGH_PROBES: f64 = 400.0;
 /// Of the sibling's nodes: 1, 4, 16 and so on.
@@ -123,12 +125,14 @@ impl Survey {
             return false;
         };
         let Some(cursor) = self.cursor.get() else { return false };
-        match scene.within(attempt.part, Cost::MAX, |context| cursor.expand(context)) {
-            Ok(Expansion::Interrupted) => {}
+        match scene.within(attempt.part, Cost::MAX, |held| {
+            cursor.expand(held).map(|expansion| (expansion, held.gap()))
+        }) {
+            Ok((Expansion::Interrupted, _)) => {}
             Err(_) => self.cursor = Kept::default(),
-            Ok(expansion) => {
+            Ok((expansion, gap)) => {
                 attempt.nodes += attempt.probe.weight();
-                if attempt.probe.advance(expansion, cursor) {
+                if attempt.probe.advance(expansion, gap, cursor) {
                     self.attempt = Some(attempt);
                 } else {
                     let (nodes, probes) =
@@ -149,7 +153,7 @@ impl Survey {
     pub fn forecast(&self, ledgers: &[Ledger]) -> Option<Forecast> {
         let (&(then, before), &(now, done)) = self.pace.front().zip(self.pace.back())?;
         let Size { nodes, probes } = self.left(ledgers);
-        (probes >= 1.0).then(|| Forecast {
+        (probes >= FEWEST_PROBES).then(|| Forecast {
             done,
             left: (nodes * SHORTFALL) as f32,
             spread: (ONE_PROBE / probes.sqrt()).exp().max(LEAST_SPREAD) as f32,
@@ -165,7 +169,7 @@ impl Survey {
             // One unlucky probe must not rule a leaf out.
             let own = self.sampled(leaf.key).unwrap_or_default();
             let Size { nodes, probes } = own.pooled(Size { probes: 1.0, ..guesses[leaf.class] });
-            nodes / probes.sqrt()
+            (nodes + like_its_sibling(leaf.class)) / probes.sqrt()
         };
         let doubts: Vec<f64> = self.leaves.iter().map(doubt).collect();
         self.random = self.random.wrapping_add(1);
@@ -197,9 +201,7 @@ impl Survey {
         }
         std::array::from_fn(|class| match classes[class] {
             // With nothing else to go by, it is as large as its sibling.
-            (_, 0.0, unprobed) => {
-                Size { nodes: 2.0 * 4f64.powi(class as i32), probes: 0.25 / unprobed.max(1.0) }
-            }
+            (_, 0.0, unprobed) => Size { nodes: like_its_sibling(class), probes: 0.25 / unprobed.max(1.0) },
             (nodes, probed, unprobed) => {
                 Size { nodes: nodes / probed, probes: probed / unprobed.max(probed) }
             }
@@ -227,7 +229,9 @@ impl Survey {
         let below = children.fold(Size::default(), Size::plus);
         let Some(whole) = self.sampled(key) else { return below };
         let nodes = (whole.nodes - node.nodes() as f64).max(0.0);
-        below.pooled(Size { nodes, probes: whole.probes * (nodes / whole.nodes).powi(2) })
+        // Its error is that of the whole, so it matters less as less is left. One lucky probe makes far too much seem left.
+        let weight = nodes * nodes.min(below.nodes) / whole.nodes.powi(2);
+        below.pooled(Size { nodes, probes: whole.probes * weight })
     }
 
     fn time(&mut self, now: Duration, done: u64) {
@@ -241,6 +245,10 @@ impl Survey {
             self.pace.pop_front();
         }
     }
+}
+
+fn like_its_sibling(class: usize) -> f64 {
+    2.0 * 4f64.powi(class as i32)
 }
 
 fn root_key(part: usize) -> Key {
