@@ -42,7 +42,10 @@ pub fn summary(answer: &Answer) -> String {
     if !answer.status.is_proved() && answer.share_done > 0.0 {
         parts.push(format!("about {:.0}% done", (answer.share_done * 100.0).floor()));
     }
-    parts.extend(answer.time_left.map(|left| format!("{} to {} left", span(left.least), span(left.most))));
+    parts.extend(answer.time_left.map(|left| match [left.least, left.most].map(span) {
+        [least, most] if least == most => format!("{most} left"),
+        [least, most] => format!("{least} to {most} left"),
+    }));
     parts.push(format!("{} node{}", answer.nodes, if answer.nodes == 1 { "" } else { "s" }));
     parts.push(format!("{:.2} s", answer.seconds));
     match answer.assurance {
