@@ -1,0 +1,35 @@
+# A lower bound that moves, and a gap that prunes
+
+**Problem.** A depth-first search leaves its largest subtrees for last, so the job's bound is that of a node near the root until
+the end. cc3-11p's stood still from 45 s to 720 s. `--gap` only watched that bound, so it stopped a job hardly sooner than the proof did.
+
+## Raising the bound
+
+| Option | |
+|---|---|
+| Some workers search best first | The work counts towards the proof. But each such node opens two leaves, so the ledger grows with the work, which is the brief's second failure |
+| Ramp up breadth first | The bound rises once, to the depth that the fleet's size gives |
+| **Iterative deepening beside the search** (`search/outlook/lift.rs`) | An open leaf is searched as if a tree a little above the bound were known. Only the leaf's new bound is kept. The ledger does not grow, and nothing is claimed |
+
+Only the last was built. It is given 1% of the workers' time, all of which is lost to the proof. The bound rises with the logarithm of that time, so
+more would buy little. A step is a twelfth of the gap, and is halved when a leaf takes more nodes than all lifts before it.
+
+## Pruning at a gap
+
+A job with a gap prunes at a cutoff below its best tree. Codes travel with the cutoff that they rest on, as they did with the tree's cost, so rule 2 is
+unchanged. On disk they are stored as open, with that cutoff for a bound. A job that is resumed with a smaller gap therefore searches them again, and one with
+the same gap closes them at once. The simulator catches both mistakes: storing them as finished, and taking such a search for a proof.
+
+## Measured
+
+Real, one thread, one run each on a loaded machine, without verifying: 757f38c, against the commit "Stratify probes by their gap too". The two maps are 6,000 towns with hard districts of 700.
+
+| | Gap asked | Before | After |
+|---|---|---|---|
+| bip42p | 0.5% | The whole proof, 76,535 nodes | 2,601 nodes |
+| i640-345 | 0.2% | Still 0.66% after 80,000 nodes | 3,133 nodes |
+| A `lease` map | 0.1% | Still 0.35% after 525,000 nodes | 156,000 nodes |
+| An `entangled` map | 0.05% | Still 0.16% after 527,000 nodes | 74,000 nodes |
+| cc3-11p's bound after 200 s, under a tree of 15,582 | none | 15,488 | 15,515 |
+
+The price of a gap is the tree: bip42p stopped with one 0.13% dearer than the optimum, and i640-345 with one 0.01% dearer.
