@@ -5,7 +5,7 @@ use proof::format::Ends;
 use proof::reduce::Graph;
 use search::Cost;
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashSet, VecDeque};
+use std::collections::BinaryHeap;
 
 /// Scratch space for searches around one vertex.
 #[derive(Default)]
@@ -59,10 +59,7 @@ impl Walker {
         radius: Cost,
         mut go_on: impl FnMut(&Reached) -> bool,
     ) -> Ball {
-        self.places.resize(graph.vertex_count(), 0);
-        self.places[centre as usize] = 0;
-        self.queue.clear();
-        self.queue.push(Reverse((0, 0)));
+        self.start_at(graph, centre);
         let mut reached = vec![Reached { vertex: centre, distance: 0, previous: 0 }];
         while let Some(Reverse((distance, place))) = self.queue.pop() {
             let from = reached[place as usize];
@@ -103,24 +100,40 @@ impl Walker {
         let limit = graph.cost(edge)?;
         // A hub is quickly found, and slowly left.
         edge.sort_unstable_by_key(|&end| graph.links(end).len());
-        // Each stop, with the way to it and the number of the stop before.
-        let mut stops = vec![(vec![edge[0]], 0)];
-        let (mut pending, mut seen) = (VecDeque::from([(edge[0], 0)]), HashSet::from([edge[0]]));
-        while let Some((centre, mut stop)) = pending.pop_front() {
-            let ball = self.ball(graph, centre, Some(edge), limit, |reached| reached.vertex != edge[1]);
-            if let Some(place) = ball.place_of(edge[1]) {
-                let mut walk = ball.way_back(place);
-                while stop > 0 {
-                    walk.extend(&stops[stop].0[1..]);
-                    stop = stops[stop].1;
-                }
-                return Some(walk);
+        // Distances start afresh at each terminal, so a vertex is listed again whenever a new one is nearer to it.
+        let mut reached = vec![Reached { vertex: edge[0], distance: 0, previous: 0 }];
+        self.start_at(graph, edge[0]);
+        while let Some(Reverse((distance, place))) = self.queue.pop() {
+            let from = reached[place as usize].vertex;
+            if self.places[from as usize] != place {
+                continue;
             }
-            for (place, reached) in ball.terminals(graph).filter(|(_, reached)| seen.insert(reached.vertex)) {
-                pending.push_back((reached.vertex, stops.len()));
-                stops.push((ball.way_back(place), stop));
+            for &(vertex, cost) in graph.links(from) {
+                let length = distance.saturating_add(cost);
+                let distance = if graph.is_terminal(vertex) { 0 } else { length };
+                let is_beaten = |known: &Reached| known.vertex == vertex && known.distance <= distance;
+                let slot = &mut self.places[vertex as usize];
+                if length > limit
+                    || [from, vertex] == edge
+                    || reached.get(*slot as usize).is_some_and(is_beaten)
+                {
+                    continue;
+                }
+                *slot = reached.len() as u32;
+                self.queue.push(Reverse((distance, *slot)));
+                reached.push(Reached { vertex, distance, previous: place });
+                if vertex == edge[1] {
+                    return Some(Ball { reached }.way_back(*slot as usize));
+                }
             }
         }
         None
+    }
+
+    fn start_at(&mut self, graph: &Graph, centre: Vertex) {
+        self.places.resize(graph.vertex_count(), 0);
+        self.places[centre as usize] = 0;
+        self.queue.clear();
+        self.queue.push(Reverse((0, 0)));
     }
 }
