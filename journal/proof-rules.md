@@ -1,8 +1,8 @@
 # Proofs: a few rules for many techniques
 
-**The problem.** The solver has some twenty techniques and gains more. A rule for each would not fit in a checker that
-can be read in an afternoon, and a witness from each would tie every speed-up to the proof.
-[The format](../docs/certificate.md) has nine steps and one kind of dual, and its checker has 1,880 lines.
+**The problem.** The solver has some thirty-five techniques and gains more. A rule for each would not fit in a checker that
+can be read in a day, and a witness from each would tie every speed-up to the proof.
+[The format](../docs/certificate.md) began with nine steps and one kind of dual, in a checker of 1,880 lines. With every technique covered, that has about 5,500.
 
 **Only lower bounds are proved.** The tree is checked against the file by itself, so no step has to say how to lift a solution.
 A bound test needs no tree either: it caps what the piece can claim.
@@ -18,45 +18,42 @@ The solver now passes its own tolls.
 **Ties.** Below the root every move is a deduction about one fixed optimum, so design rule 3 holds by construction. In presolve an
 exchange may settle a tie only on edges that exist. Extended tests need [noise](breaking-ties.md), which has a step of its own.
 
-**Who finds the witness.** Local tests do not explain themselves. A `Trail` hears what changes, and finds the walk, the cut or the
-cases on the checker's copy of the graph. If it finds none for a simple test, the job fails. For an extended test the change is refused.
+**Who finds the witness.** For a contraction or a tie, a `Trail` hears what changes, and finds the cut or the walk on the checker's copy of the graph.
+At first it searched for the cases of extended tests too, so that no test had to explain itself. That was most of the cost on `fibre`, and it missed up to 80% of them.
+Now those tests write their own cases (`reduce/extension/script.rs`).
 
-| Under `--verify`, CPU seconds | I001 | I003 | G207 |
-|---|---|---|---|
-| With no rule for the LP or extended tests | over 5 | over 5 | over 5 |
-| With the LP (25ca3a8) | 4.4 | over 11 | 4.7 |
-| With cases for extended tests too (f2cb7fa; the schedule changed as well) | 2.3 | 5.3 | 2.0 |
-| Plain, then | 1.0 | 1.6 | 0.7 |
-
-The search for cases refused 13% of the solver's verdicts on I001 when its searches were as narrow as the solver's, 9% at 24 vertices and 5% at
-64. Over 16 fibre instances those took 47, 37 and 40 s, so it is 24. Iterative deepening made no difference to time that we could measure. Having the
-solver's own search write the cases would save most of the overhead on `fibre`, at the price of that tie; it was not built.
+**Rules of their own.** Covers and parents can be told as duals, but a dual takes a pass over the graph and their nodes take microseconds, so that took up to ten times as long.
+Profits are a third way to price a walk, and reduced costs in extension are one more kind of case. [Zero-half cuts](zero-half.md#the-checkers-rule) are inequalities that a dual may price.
+No technique is off when an answer is verified.
 
 ## What it costs
 
-One thread on a loaded machine, in CPU seconds, as geometric means shifted by 1 s, at 52dcea2. Two runs differ by about 10%.
-Every answer matched the published optimum, and every certificate was checked.
+Verified time over plain time, on one thread with a limit of 60 s, at 0f69337. Each is a ratio of geometric means of CPU seconds, shifted by 1 s, and the ratio of
+the totals is in brackets. The three runs were on three machines, each solving a file plainly and then verified, eight files at a time. Every optimum matched the table.
 
-| | Certified | Plain | Plain, less what has no rule | `--verify` | `--certificate` | `check` | Proofs in all |
-|---|---|---|---|---|---|---|---|
-| `classic` | 39 of 39 | 0.039 | 0.043 | 0.092 | 0.093 | 0.016 | 4.9 MB |
-| `fibre` | 49 of 49 | 0.69 | 0.82 | 1.70 (2.5×; target 3) | 1.85 | 0.25 | 142 MB |
-| `branching` | 31 of 31 | 1.49 | 1.41 | 1.76 (1.2×; target 1.5) | 1.83 | 0.42 | 903 MB |
-| `pace`, 10 s | 199 of 200, as plain | 0.11 | 0.19 | 0.23 | 0.24 | 0.03 | 96 MB |
+| | Files | Plain, s | Run 1 | Run 2 | Run 3 | Round 1 |
+|---|---|---|---|---|---|---|
+| `fibre` | 49 | 0.7 to 0.9 | 1.33 (1.33) | 1.35 (1.37) | 1.27 (1.29) | 2.5 |
+| `pace` | 201 | 0.08 | 1.27 (1.31) | 1.27 (1.25) | 1.28 (1.28) | 2.1 |
+| `branching` | 31 | 0.7 to 0.9 | 1.13 (1.30) | 1.18 (1.30) | 1.24 (1.38) | 1.2 |
+| `tariffs` | 30 | 1.0 to 1.2 | 1.14 (1.12) | 1.14 (1.11) | 1.21 (1.14) | |
+| `frontier` | 29 | 4.1 to 4.8 | 1.17 (1.04) | 1.20 (1.18) | 1.19 (1.16) | |
+| `streets` | 5 | 4.9 to 5.9 | 1.11 (1.17) | 0.98 (0.97) | 1.11 (1.14) | |
 
-- With no rule are `profits`, `extension-bounds`, `subsets`, `all-subsets` and `treewidth`. That hurts most where there are few terminals:
-  track1-113 takes 7 s for 0.05.
-- Single instances miss the targets: up to 3.7× on `fibre`, and 2.1× on hc7p, whose nodes take only 30 µs. Checking hc7p takes as long as a plain solve.
-- A node takes 0.9 KB on hc7p, and 26 KB on average over the rest of `branching`. The checker held at most 76 MB, or 202 MB on `pace`.
+The aim was 1.5, so verifying is the default. The [main job](../docs/benchmarks.md#the-main-job) took 1.90, 1.57 and 1.57 s with it, and 1.64, 1.39 and 1.39 s without,
+on nine peers that shared eight cores. One to three files of `frontier` were unproved either way.
 
-The flow bound's potentials are nearly all of that, and have 22 bits. With fewer, the solver's own bound is coarser too:
+Single files miss the aim: track2-175 takes 5 times as long (0.7 s), track2-161 4 times, and searches by covers or parents, such as hc7p, 1.5 to 2 times.
 
-| Bits | 22 | 16 | 14 | 12 |
-|---|---|---|---|---|
-| i320-311: MB, seconds | 23, 2.4 | 15, 2.2 | 11, 2.6 | 12, 3.3 |
-| i640-243 | 7.9, 2.7 | 5.6, 3.4 | 7.2, 6.4 | 18, 17.5 |
+**Hubs** were quadratic in finding witnesses: each contraction beside a hub read all of its edges. A side now grows from whichever end has read fewer.
 
-A third off is not worth a second setting, so it stays at 22.
+| Seconds | Plain | Verified, before | Now |
+|---|---|---|---|
+| 50,000 terminals, each joined to two hubs | 0.1 | 19.4 | 0.1 |
+| A wheel of 200,000 | 1.5 | over 20 | 1.9 |
+
+**Memory.** Presolve checks a search only if it wins its race, so its notes piled up: 700 MB on `fnl4461fst`, which takes 80 MB plainly. Long notes are now checked early, and
+replaced by the checker's state. That leaves 220 MB. Keeping just the root's bound was built too (609b4c3), but that cannot serve for a root that is unfinished.
 
 ## Under attack
 
@@ -66,6 +63,14 @@ the hash patched. About a third claim a valid tree that is not optimal, or that 
 That alone shows little of any one rule, since a mutation seldom lands where it matters. So `proof/tests/rules.rs` draws 4 million steps blindly on tiny
 graphs, and holds each that passes against brute force. We then weakened the checker in 25 ways, such as `<=` for `<`. That test caught 23. One of the other two now has
 a test of its own. The last was a condition that soundness does not need, and it is gone.
+
+The later rules have attacks of the same kind, and had holes planted too:
+
+| Rule | Attack | Holes caught |
+|---|---|---|
+| Inequalities | `search/inequalities/tests.rs` holds each that passes against every tree | 11 of 11 |
+| Profits | `tests/subtrees.rs` tries to have a part of an optimal tree ruled out | 6 of 7. The limit of one walk that earns and reaches a terminal has a test of its own |
+| Reduced costs in cases | The same | 4 of 5. The fifth only lets through cycles, which no tree has |
 
 **Bugs planted in the solver**, each off by a unit or two, on 48 instances:
 
@@ -83,5 +88,15 @@ right under `--verify`. But nine plain solves, those three among them, ran until
 presolve went on for ever with a piece that it could not finish. It now counts the terminals whenever it renumbers a piece, and fails the job at once.
 That showed a second bug: a panic in the solver ended `solve` with no answer, where it should say `failed`.
 
-**Refusals are counted**, and presolve logs the count. It cannot be a failure, since the correct solver has from none to 80% of its extended
-reductions refused, depending on the file. But a bug shows as a jump on one file: from none to 392 of 683 on c09, and from under 1% to 20% on e19.
+Coarser bugs, for the later rules, with some techniques off so that these are used:
+
+| Bug in | Files | Plain: wrong answers | Plain: failed | Verified: wrong answers | Verified: noticed |
+|---|---|---|---|---|---|
+| Zero-half cuts | 12 | 6 | 0 | 0 | 7 rejected |
+| Profits | 39 | 0 | 10 | 0 | 12 warned |
+| Reduced costs in extension | 46 | 1 | 3 | 0 | 17 warned |
+
+With every technique on, the last bug changed nothing on 78 files. Nor did switching that technique off change the size of any of 12 certificates: the race ends most pieces first.
+
+**False rejections.** A reduction by distances whose cases fail is only left undone, with a warning. Any other rejection fails the job, says why, and keeps the best tree.
+A differential fuzzer met neither a rejection nor a wrong answer in 290,000 runs on 36,000 new graphs.
