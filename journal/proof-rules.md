@@ -99,4 +99,4 @@ Coarser bugs, for the later rules, with some techniques off so that these are us
 With every technique on, the last bug changed nothing on 78 files. Nor did switching that technique off change the size of any of 12 certificates: the race ends most pieces first.
 
 **False rejections.** A reduction by distances whose cases fail is only left undone, with a warning. Any other rejection fails the job, says why, and keeps the best tree.
-A differential fuzzer met neither a rejection nor a wrong answer in 290,000 runs on 36,000 new graphs.
+A differential fuzzer met neither a rejection nor a wrong answer in 350,000 runs on 44,000 new graphs.

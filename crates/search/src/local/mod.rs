@@ -173,7 +173,8 @@ impl<'a> Run<'a> {
         let new = Arc::new(Searching { plan, bytes: is_whole.then_some(bytes), pool });
         self.hand_down(&new);
         let mut searching = lock(&self.searching);
-        self.archive.inspect(|archive| archive.begin_again());
+        // What an archive holds before the first plan is of that plan.
+        self.archive.filter(|_| searching.is_some()).inspect(|archive| archive.begin_again());
         Ok(searching.insert(new).clone())
     }
 
