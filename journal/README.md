@@ -21,6 +21,7 @@ Read these five first:
 | [resuming](resuming.md) | A stopped job's ledgers converge on disk, and a new job with a derived id takes them over |
 | [keepers](keepers.md) | Keepers that move, and reads that never go back, without consensus |
 | [membership](membership.md) | What the roster costs when hundreds boot or restart, and what an idle peer costs |
+| [deaths](deaths.md) | A site says who of its own has died |
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
 | [excerpts](excerpts.md) | Leaves hold only their own paths |
 | [catching-up](catching-up.md) | A peer pulls what it lacks, and is ready once it has it |
@@ -74,6 +75,7 @@ Read these five first:
 | [credentials](credentials.md) | Credentials are signed, so that no peer keeps a list of users |
 | [revocations](revocations.md) | No news overtakes a revocation |
 | [exports](exports.md) | An export's tree is verified, and its proof is sealed |
+| [alerts](alerts.md) | Alerts are tried as they are shipped |
 | [store](store.md) | One file a key, against an embedded database |
 | [joining-lines](joining-lines.md) | Where drawn routes meet, and what a piece of one costs |
 | [saved-runs](saved-runs.md) | A local solve is always saved, and continued only on request |

@@ -26,6 +26,9 @@ called `shared`, so trials and companies run the same code, and no peer has the 
 check for the name `gridwise`. Browsers did, and now need `--names` or a company's certificate. An authority that could sign for all private addresses
 would have kept it, and could have posed as any machine of the company's network.
 
+**A mistake.** The first keys were the library's default, P-384. It took 36% of all CPU while 200 peers started and took a job, and nearly doubled the
+start of 300: 28 to 39 CPU seconds, against 16 to 20 before. With P-256 it is 16 to 19. No test of a small fleet could show that.
+
 **A machine is revoked by its key**, not by a hash of its certificate. Anyone can turn an ECDSA signature (r, s) into (r, −s), which is as valid and hashes differently.
 
 **An owner travels in the job's settings**, which the protocol carries without reading, so no message or record changed.

@@ -28,6 +28,9 @@ site alive" already means "this peer holds what that site held seven seconds ago
 A peer remembers which fingerprints it covers, and computes each from the set that it received. Taking the sender's word would let a stolen machine
 claim the fingerprint of the set that revokes it, hand over an empty one, and so keep its neighbours from ever asking.
 
+With 300 real peers on three cores and no slow links, each of three revocations reached all within 0.42 s of the first. The command took 1.6 to 2.0 s to hear that all had stored it.
+With 900 idle peers there, one took 1.7 s and 3.8 s. All 900 had accepted the token before, and all refused it afterwards.
+
 ## What is left
 
 Peers of two sites that all missed a revocation, and are cut off together, accept the credential. Closing that would take a quorum
