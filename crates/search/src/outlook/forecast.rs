@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The range is this wide each way however many probes there are, since the pace and the tree both change.
+pub(super) const LEAST_SPREAD: f64 = 2.0;
+/// A wider range is not shown. Its forecast still replaces the last, which the new probes have put in doubt.
+const MOST_SPREAD: f32 = 5.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
     /// The nodes that had been searched when it was made. A later one has more.
@@ -13,9 +18,10 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// Once so many nodes have been searched.
+    /// Once so many nodes have been searched. The less sure it is, the less it claims.
     pub fn share_done(&self, nodes: u64) -> f64 {
-        let share = nodes as f64 / (nodes as f64 + self.left_after(nodes));
+        let left = self.left_after(nodes) * f64::from(self.spread) / LEAST_SPREAD;
+        let share = nodes as f64 / (nodes as f64 + left);
         if share >= 0.0 { share.min(1.0) } else { 0.0 }
     }
 
@@ -24,7 +30,8 @@ impl Forecast {
         let seconds = self.left_after(nodes) / f64::from(self.nodes_per_second);
         let range = [seconds / f64::from(self.spread), seconds * f64::from(self.spread)];
         let is_outrun = nodes.saturating_sub(self.done) as f32 > self.left * self.spread;
-        (!is_outrun && 0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
+        let is_telling = self.spread <= MOST_SPREAD && !is_outrun;
+        (is_telling && 0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
     }
 
     /// A search that outlasts an old forecast is not therefore over.
@@ -45,6 +52,8 @@ mod tests {
         assert_eq!((forecast.share_done(200), forecast.seconds_left(200)), (0.5, Some([10.0, 40.0])));
         assert!(forecast.share_done(500) < 0.8);
         assert!(forecast.seconds_left(700).is_some() && forecast.seconds_left(701).is_none());
+        let unsure = Forecast { spread: 6.0, ..forecast };
+        assert_eq!((unsure.share_done(100), unsure.seconds_left(100)), (0.1, None));
         for left in [f32::NAN, f32::INFINITY, -500.0] {
             let nonsense = Forecast { left, ..forecast };
             assert!((0.0..=1.0).contains(&nonsense.share_done(100)) && nonsense.seconds_left(100).is_none());

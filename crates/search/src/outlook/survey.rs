@@ -4,6 +4,7 @@
 //! the probed ones of its class: those whose siblings have had about as many nodes. Once the search enters a
 //! leaf, its old probes count for ever less beside those of the new leaves below it.
 
+use super::forecast::LEAST_SPREAD;
 use super::{Forecast, Kept, Scene};
 use crate::estimate::probe::{Probe, Profile};
 use crate::{Code, Cost, Decision, Expansion, Ledger, Trie, mix};
@@ -12,12 +13,8 @@ use std::time::Duration;
 
 /// The sizes of subtrees are heavy-tailed, so most samples come out too low, by about this factor.
 const SHORTFALL: f64 = 1.2;
-/// The range is this wide each way however many probes there are, since the pace and the tree both change.
-const LEAST_SPREAD: f64 = 2.0;
 /// The logarithm of the spread, with one probe. It falls with the root of their number.
 const ONE_PROBE: f64 = 4.0;
-/// With fewer, the range would be too wide to say anything.
-const FEWEST_PROBES: f64 = 6.0;
 /// With as good as this many probes, more would not narrow the range.
 const ENOUGH_PROBES: f64 = 400.0;
 /// Of the sibling's nodes: 1, 4, 16 and so on.
@@ -153,7 +150,7 @@ impl Survey {
     pub fn forecast(&self, ledgers: &[Ledger]) -> Option<Forecast> {
         let (&(then, before), &(now, done)) = self.pace.front().zip(self.pace.back())?;
         let Size { nodes, probes } = self.left(ledgers);
-        (probes >= FEWEST_PROBES).then(|| Forecast {
+        (probes >= 1.0).then(|| Forecast {
             done,
             left: (nodes * SHORTFALL) as f32,
             spread: (ONE_PROBE / probes.sqrt()).exp().max(LEAST_SPREAD) as f32,
