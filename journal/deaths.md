@@ -31,4 +31,7 @@ Keepers, placement and the setting aside of jobs keep the patient rule. A mistak
 | Now | 8 | 6.7 to 7.3 | 7.8 | 7.8 to 8.7 | 9.2 | 0.122 |
 
 The ten peers at the deciles logged the 24 deaths and no others, but for one that logged 21. The margin to 10 s is thin: it is seven beats, and up to one for each of three hops.
-With 900 peers and a job on the same three cores, the fleet was overloaded, lost its quorum and called hundreds of live peers dead. That run says nothing of 900 machines, where this is not yet measured.
+
+**Open.** With 900 peers and a job on the same three cores, the fleet was overloaded in both of two runs: it refused the job, and called hundreds of live peers dead.
+757f38c took the job and kept its roster, in one run. The cause is not known, and much else changed in between. Logging the roster took about a tenth of the CPU, and
+now stops at a fingerprint when nothing has changed. The run has not been repeated since. Dearer handshakes, and the news of doubts that now crosses sites, are the other suspects.

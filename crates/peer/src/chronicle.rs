@@ -22,13 +22,15 @@ pub struct Chronicle {
     me: PeerId,
     /// Those that have been seen alive, and whether they still are.
     known: BTreeMap<PeerId, (Incarnation, bool)>,
+    /// Of the live members at the last look. Most looks find no change, and need go no further.
+    fingerprint: u64,
     has_quorum: bool,
     next_look: Time,
 }
 
 impl Chronicle {
     pub fn new(sites: Vec<String>, me: PeerId) -> Self {
-        Self { sites, me, known: BTreeMap::new(), has_quorum: true, next_look: Time::ZERO }
+        Self { sites, me, known: BTreeMap::new(), fingerprint: 0, has_quorum: true, next_look: Time::ZERO }
     }
 
     pub fn look(&mut self, peer: &Peer, now: Time) {
@@ -61,6 +63,11 @@ impl Chronicle {
 
     fn changes(&mut self, members: &[MemberView]) -> BTreeMap<(Fate, protocol::Site), Vec<PeerId>> {
         let mut changes = BTreeMap::<_, Vec<_>>::new();
+        let live = members.iter().filter(|member| member.alive);
+        let fingerprint = live.fold(0u64, |sum, member| sum.wrapping_add(member.incarnation));
+        if std::mem::replace(&mut self.fingerprint, fingerprint) == fingerprint {
+            return changes;
+        }
         for member in members.iter().filter(|member| member.peer != self.me) {
             let fate = match (self.known.get(&member.peer), member.alive) {
                 (None, true) => Fate::Joined,
