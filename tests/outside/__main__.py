@@ -19,6 +19,7 @@ from functools import partial
 from pathlib import Path
 
 import alone
+import attacks
 import instances
 import on_fleets
 from harness import Bench
@@ -27,8 +28,8 @@ SCENARIOS = Path(__file__).parents[2] / "scenarios"
 # Those beside scenarios/promises that the ordinary tests do not play, or that matter most.
 ALSO = ["large-sites", "wiped-while-catching-up", "old-disk", "lone-survivor"]
 COMMAND_LINE_PEERS = 30
-# The history checker sees to it that a job stops at a limit only if it has one.
-ENDS = ("optimal", "time_limit")
+# The history checker sees to it that a job stops at a limit only if it has one, and is rounded only if it asked.
+ENDS = ("optimal", "optimal_rounded", "time_limit")
 
 
 @dataclass
@@ -102,8 +103,8 @@ class Check:
         _, failures = self.report("sim", "sim", *flags)
         self.note("sim", failures, f"{self.options.runs} seeds from {seed}")
 
-    def drive_the_command_line(self):
-        bench = Bench(self.binary, self.out / "command-line")
+    def tell_stories(self, name, in_turn, together):
+        bench = Bench(self.binary, self.out / name)
 
         def tell(story):
             try:
@@ -112,15 +113,13 @@ class Check:
                 bench.expect(False, story.__name__, traceback.format_exc())
 
         try:
-            for story in alone.STORIES:
+            for story in in_turn:
                 tell(story)
-            with ThreadPoolExecutor(len(on_fleets.STORIES)) as pool:
-                pool.map(tell, on_fleets.STORIES)
+            with ThreadPoolExecutor(len(together)) as pool:
+                pool.map(tell, together)
         finally:
             bench.close()
-        self.note(
-            "command-line", [f"\n    {failure}" for failure in bench.failed], f"{len(bench.held)} checks held"
-        )
+        self.note(name, [f"\n    {failure}" for failure in bench.failed], f"{len(bench.held)} checks held")
 
     def with_real_instances(self, template):
         """Writes the instances that a template names beside a copy of it, which has their optima."""
@@ -141,7 +140,8 @@ class Check:
             peers = fleet.get("sites", 3) * fleet.get("peers_per_site", 3)
             play = self.play_after_control if is_real else self.play
             yield Task(path.stem, peers, is_real, partial(play, scenario, self.seeds.randrange(1 << 31)), is_real)
-        yield Task("command-line", COMMAND_LINE_PEERS, True, self.drive_the_command_line)
+        for name, *stories in [("command-line", alone.STORIES, on_fleets.STORIES), ("attacks", [], attacks.STORIES)]:
+            yield Task(name, COMMAND_LINE_PEERS, True, partial(self.tell_stories, name, *stories))
         yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))
 
     def fits(self, task):
@@ -186,7 +186,7 @@ class Check:
 def main():
     parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
     add = parser.add_argument
-    add("only", nargs="*", help="scenarios by name, `command-line` or `sim` (default: all)")
+    add("only", nargs="*", help="scenarios by name, `command-line`, `attacks` or `sim` (default: all)")
     add("--skip", action="append", default=[], metavar="NAME", help="leave one of them out")
     add("--binary", type=Path, required=True)
     add("--out", type=Path, help="an empty folder for the records (default: a new temporary one)")

@@ -123,11 +123,12 @@ class Peer:
         port = next(bench.ports)
         self.listen, self.api = f"{bench.host}:{port}", f"{bench.host}:{port + 1}"
         self.data = data or bench.folder / f"data-{port}"
+        self.machine, self.flags = "fleet", []
         bench.peers.append(self)
 
     def command(self):
         place = ["--site", self.site, "--listen", self.listen, "--api", self.api, "--data", self.data]
-        return ["peer", "--fleet", f"{self.keys}/fleet.toml", *place, "--threads", "1"]
+        return ["peer", "--fleet", f"{self.keys}/{self.machine}.toml", *place, "--threads", "1", *self.flags]
 
     def start(self, contacts):
         bench = self.bench
