@@ -26,7 +26,7 @@ from harness import Bench
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 # Those beside scenarios/promises that the ordinary tests do not play, or that matter most.
-ALSO = ["large-sites", "wiped-while-catching-up", "old-disk", "lone-survivor"]
+ALSO = ["large-sites", "wiped-while-catching-up", "old-disk", "lone-survivor", "sick-peers"]
 COMMAND_LINE_PEERS = 30
 # The history checker sees to it that a job stops at a limit only if it has one, and is rounded only if it asked.
 ENDS = ("optimal", "optimal_rounded", "time_limit")
@@ -128,8 +128,10 @@ class Check:
             instance = instances.glued(pieces)
             (self.out / f"{template.stem}-{name}.stp").write_text(instance.text())
             text = text.replace(f'"@{name}"', f'"{template.stem}-{name}.stp"\noptimum = {instance.optimum}')
-        (self.out / "cube.stp").write_text(instances.hypercube(11).text())
-        (self.out / template.name).write_text(text.replace('"@cube"', '"cube.stp"'))
+        for name, instance in (("cube", instances.hypercube(11)), ("uneven", instances.uneven_hypercube(9))):
+            (self.out / f"{template.stem}-{name}.stp").write_text(instance.text())
+            text = text.replace(f'"@{name}"', f'"{template.stem}-{name}.stp"')
+        (self.out / template.name).write_text(text)
         return self.out / template.name
 
     def tasks(self):

@@ -318,7 +318,7 @@ def a_reader_that_does_not_read(bench, pieces):
     job, peer = fleet.job("ann", padded), fleet.peers[0]
     fleet.call(peer, "ann", "GET", f"/v1/jobs/{job}?wait=30")
     download = f"GET /v1/jobs/{job}/file HTTP/1.1\r\nAuthorization: Bearer {fleet.tokens['rita']}\r\n\r\n"
-    held = [crowd(each, 60, download, pause=0.03) for each in fleet.peers]
+    held = [crowd(each, 30, download, pause=0.03) for each in fleet.peers * 4]
     for when in ("while a reader stalls", "once that reader is revoked"):
         time.sleep(15)
         code, answer = fleet.call(peer, "bob", "POST", "/v1/jobs", pieces.easy[1].text())
@@ -326,7 +326,8 @@ def a_reader_that_does_not_read(bench, pieces):
             answer = fleet.call(peer, "bob", "GET", f"/v1/jobs/{answer['job']}?wait=35")[1]
         bench.expect(is_right(answer, pieces.easy[1]), f"a planner's job is proved {when}", answer.get("failure", answer))
         fleet.revoke("user", "rita", peer)
-    bench.expect(peak_mib(peer) <= 256, f"--memory holds against {len(held[0])} unread files", peak_mib(peer))
+    bench.expect(peak_mib(peer) <= 256, "--memory holds against unread files", peak_mib(peer))
+    held.clear()
     fleet.close()
 
 

@@ -58,6 +58,13 @@ def hypercube(dimensions, optimum=None):
     return Instance(len(corners), edges, terminals, optimum)
 
 
+def uneven_hypercube(dimensions):
+    """Like SteinLib's hc6p to hc12p, whose edges cost from 100 to 110."""
+    cube = hypercube(dimensions)
+    cube.edges = [(one, other, random.randint(100, 110)) for one, other, _ in cube.edges]
+    return cube
+
+
 def incidence(seed, vertices, edges, terminals, optimum):
     """Edges cost about 100, and 100 more for each end at a terminal. The optima below passed `check --certificate`."""
     # Of Python's generator only `random` is promised never to change.
