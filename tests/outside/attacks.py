@@ -199,6 +199,25 @@ def a_revoked_user_and_a_peer_that_missed_it(bench, _):
     fleet.close()
 
 
+def a_revoked_user_waits_at_a_frozen_peer(bench, _):
+    """Its requests are in the peer's sockets when that wakes, long after it last heard of the fleet."""
+    fleet = Company(bench, "frozen", sites="abcc")
+    frozen, job = fleet.peers[-1], fleet.job("ann", ENDLESS)
+    soon(lambda: fleet.status(frozen, job))
+    frozen.process.send_signal(signal.SIGSTOP)
+    time.sleep(9)
+    fleet.revoke("user", "ann", fleet.peers[0])
+    head = f"HTTP/1.1\r\nAuthorization: Bearer {fleet.tokens['ann']}\r\nContent-Length: 0\r\n\r\n"
+    held = [crowd(frozen, 1, f"{line} {head}")[0] for line in (f"POST /v1/jobs/{job}/cancel", "GET /v1/jobs") * 5]
+    frozen.process.send_signal(signal.SIGCONT)
+    codes = [connection.recv(99).split()[1] for connection in held]
+    bench.expect(set(codes) <= {b"401", b"503"}, "a peer that wakes serves no revoked user", codes)
+    time.sleep(3)
+    status = soon(lambda: fleet.status(fleet.peers[0], job))
+    bench.expect(status in ("queued", "running"), "and takes no order from one", status)
+    fleet.close()
+
+
 def a_revoked_machine_waits_for_a_wipe(bench, _):
     """Its thief owns its API, and so asks there for whatever it likes. That must never reach the fleet."""
     fleet = Company(bench, "stolen", sites="abcab")
@@ -350,6 +369,7 @@ STORIES = [
     roles_and_forged_tokens,
     forged_lines_in_logs,
     a_revoked_user_and_a_peer_that_missed_it,
+    a_revoked_user_waits_at_a_frozen_peer,
     a_revoked_machine_waits_for_a_wipe,
     altered_exports,
     strangers_and_slow_uploads,

@@ -32,8 +32,11 @@ impl Onlooker for Planter {
     }
 }
 
-/// The promise that was broken, and how often a ledger refused a node.
-fn play(seed: u64, flaw: Option<Flaw>, assurance: Assurance) -> (Result<(), (Promise, String)>, u64) {
+/// Whether the run was cut short by a job that was set aside, or else the promise that was broken.
+type Outcome = Result<bool, (Promise, String)>;
+
+/// Also says how often a ledger refused a node.
+fn play(seed: u64, flaw: Option<Flaw>, assurance: Assurance) -> (Outcome, u64) {
     plant(None);
     let mut dice = Dice::new(seed);
     let setup = Setup::random(&mut dice).with_subjects(|| Subject::searched(assurance, &mut dice));
@@ -41,7 +44,8 @@ fn play(seed: u64, flaw: Option<Flaw>, assurance: Assurance) -> (Result<(), (Pro
     let played = Run::new(setup, &mut planter, &mut dice).play();
     let is_excused =
         |(_, how): &(Promise, String)| planter.is_set_aside && how.ends_with("is Failed for no reason");
-    (played.or_else(|breach| if is_excused(&breach) { Ok(()) } else { Err(breach) }), planter.refusals)
+    let excuse = |breach| if is_excused(&breach) { Ok(true) } else { Err(breach) };
+    (played.map(|()| false).or_else(excuse), planter.refusals)
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -51,20 +55,21 @@ fn seeds() -> std::ops::Range<u64> {
 fn costs_only_time(flaw: Flaw) {
     let breaks = |seed| play(seed, Some(flaw), Assurance::Plain).0.is_err();
     assert!((0..2000).any(breaks), "the flaw does no harm");
-    let mut caught = 0;
+    let (mut caught, mut set_aside) = (0, 0);
     for seed in seeds() {
         let (played, refusals) = play(seed, Some(flaw), Assurance::Verify);
-        assert_eq!(played, Ok(()), "seed {seed}");
+        set_aside += u64::from(played.unwrap_or_else(|breach| panic!("seed {seed}: {breach:?}")));
         caught += u64::from(refusals > 0);
     }
     println!("{flaw:?} was caught in {caught} runs");
-    assert!(caught > 0);
+    // A fleet that gave up at the first refusal would pass too.
+    assert!(caught > 2 * set_aside, "{set_aside} of those were set aside");
 }
 
 #[test]
 fn no_fault_makes_a_ledger_refuse_honest_work() {
     for seed in seeds() {
-        assert_eq!(play(seed, None, Assurance::Verify), (Ok(()), 0), "seed {seed}");
+        assert_eq!(play(seed, None, Assurance::Verify), (Ok(false), 0), "seed {seed}");
     }
 }
 
