@@ -19,6 +19,9 @@ Each looked right to its author.
 | With a deadline by the ledger's nodes, the client cancelled any job past 3,000 nodes and ten times its expected size | A search that never converged. Seed 49281 itself passed that way | The cancel is gone, and a synthetic tree's ledger earns it no time |
 | The client gave up past 100,000 nodes if `dual-ascent` was off (f810d47) | A tree that blew up under another bound, with no report counting it | All node bounds must be off (9760f3b), and reports count `jobs_given_up` |
 | A miss of `throughput` was excused if the workers were busy (63c858c) | A fleet at half its speed | [Nodes are weighed](weighing-nodes.md) |
+| With a bug on every peer, a run of the receipts' tests may end in a job that is set aside | A fleet that gave up at the first refusal | Fewer than half of the runs that catch the bug may end so. It is 31 of 125 at most |
+| `real-small`, `real-large` and `limits` switch the cut LP off, to keep their faults in the search (d970ad4) | Any fault of the default presolve, which no scenario then had on a real graph | `real-presolve` has every technique on |
+| `rounded-and-resumed` rounds a graph that is full of ties (adc330e) | A rounded graph that cannot be resumed: all four are now proved in 1.4 s, before their limit and the first fault | `real-presolve` stops and resumes one |
 
 The first three tightenings found no new bug in 33,000 seeds, and the next two none in 245,000.
 
@@ -56,3 +59,27 @@ that did end in those seeds had 34,361, hence the 100,000.
 | The 900-peer batch has a planted optimum and `lures` | Yes. In all six jobs that raised the alarm, the better solution came from a second visit to a leaf | Stricter on the answer, with more solutions expected in every tenth of a search. A job's last solution falls in its last tenth less often: 10% against 18% |
 | The simulator counts a job as given up only once its cancel is sent | It is a count, not a check | Yes |
 | A stall is excused while every open job first reached a live disk under 45 s ago (482b709) | Yes. In seed 356786318 a job was sent again at 40.07 s and proved in presolve. The rule of the time allowed no answer before 70.17 s, and the limit ran out at 69.14 | Yes, for every job that a live disk held when the calm began. A peer that took a late job, and put off writing it for under a minute, would gain that time |
+
+## Since the first release
+
+A separate review read every change to a scenario or a check since the tag `round-1`.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `lone-survivor`, `one-leaf-survives` and `keepers-gone` expect a refusal, and then `recover` or the keepers' return (41b441f) | Yes, once the promise changed. They expected an answer without a quorum, which could go back | Stricter on answers, with the same timeouts. They ask less of liveness, as the promise now does. `recover` fails the run unless it was needed |
+| The history checker loses both gaps of promise 4, and `awaiting_second_site` is a refusal | Yes | Stricter. Nothing that goes back is excused, and a refusal that calls a search over is held to the earliest time of its proof |
+| The simulator's one limit of promise 4 follows the disks that the keepers relied on | Yes | Only since 96cca0d. Before it, a recovery excused every job. Its operator may still recover a fleet after any loss, so that the keepers mend themselves rests on `tests::keepers` |
+| `one-leaf-survives` picks its victims before the job begins (6c82371) | Yes. The search could end while they were picked | Yes. The kill comes at the same moment, and `expect running` stays |
+| Throughput's recovery lasts until it stays back (2a847e4) | The figure was | Yes. The verdict's rule is the same, and no longer allows 30 s for keepers |
+| Three real graphs switch the cut LP off (d970ad4) | Weak, not wrong | For the search, yes. **No** for presolve, see above |
+| The tests of proof fragments switch presolve and four bounds off (2c7b0b9), and the command line's check has hc11u for hc9u, and hc8u without counting | Yes. Nothing was left to search | Yes. No assertion or limit changed |
+| `presolve_does_not_begin_again_when_its_peer_dies` has 80 steps for one (469d8d2) | Yes. Backups are gone | Yes. It has the same second to spare, and takes 8.2 s of 9.1 at five moments between two drafts. A racer carries on in both, so neither shows that drafts arrive |
+| An easy job waits behind presolves of 400 steps, and has the larger file (469d8d2) | Yes. The rule by size is gone | Stricter on the file, and it waits 1.1 s, not 41. It presumes short steps, so the check [times easy jobs](../docs/promises.md#the-last-check) behind real ones |
+| The simulator groups a real presolve's steps to fit the length that it drew (seed 730012225) | Yes. Its limit on stalls counts nodes, and a healthy presolve of 85 s has none | Yes. No limit moved and the seed is kept, though its workload is now shorter. No seed has a presolve of over a minute; `real-presolve` has |
+| The receipts' tests accept a job that is set aside for the planted bug (609b4c3) | Yes. A job that fails everywhere must be set aside | **No**, see above |
+| `coverage` compares the cutoff with the optimum (7bdb536) | Yes, for a job with a gap | Stricter. Without a gap the cutoff must be the best cost, and a job that stops at a gap must be within it |
+| `never_early` counts no nodes in a tree that `prunes` | Such trees are new | Yes. Every older tree is counted as before |
+| Two planted flaws that 2,000 seeds missed are caught by directed tests | They were never on main | Yes, but the seeds do not reach a lift that claims its aim, or a checkpoint that outlives its plan |
+| The simulator's scenarios are in the lab's format (f560a3b) | No | Yes: the same limits and number of deaths. Restarts take 15 beats, not 0 to 30, which the seeds still draw |
+| A new fleet passes `/readyz` eventually, not at once (77c9a09) | Yes. Ready now means caught up | Yes, and two new tests demand that it fails |
+| A Python test makes its copy of `fleet.toml` private (d3a74e2) | Yes. It read the new warning for the line that it awaited | Yes. Nothing else changed |
