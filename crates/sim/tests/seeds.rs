@@ -12,6 +12,7 @@ fn no_promise_is_broken() {
     // Runs in which nothing happens would pass too.
     assert!(tally.faults > 4 * tally.runs && tally.nodes > 50 * tally.runs, "{tally:?}");
     assert!(tally.steals > tally.runs && tally.rescues > tally.runs, "{tally:?}");
+    assert!(tally.changes_of_plan * 2 > tally.runs, "{tally:?}");
     assert!(tally.jobs_resumed * 10 > tally.runs, "{tally:?}");
     assert!(tally.runs_with_moves.min(tally.runs_with_replacements) * 20 > tally.runs, "{tally:?}");
     assert!(tally.runs_with_large_sites * 50 > tally.runs, "{tally:?}");
@@ -28,7 +29,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn seeds_that_once_broke_a_promise_keep_it() {
-    let seeds = [10018644, 10223977, 10111742, 10417950, 10318968, 10417066];
+    let seeds = [10018644, 10223977, 10111742, 10417950, 10318968, 10417066, 730012225, 730013747];
     let broken = seeds.into_iter().flat_map(|seed| play(seed, None).promises_broken);
     assert_eq!(broken.map(|broken| broken.to_string()).collect::<Vec<_>>(), [""; 0]);
 }

@@ -25,7 +25,7 @@ pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mu
 
 /// Or the peer would have to switch between the challenger and the search at every turn.
 pub fn make_way_for_challenger(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    if let Some(job) = pool.displaced().and_then(|job| jobs.wake(job))
+    if let Some(job) = pool.take_displaced().and_then(|job| jobs.wake(job))
         && let Some(receiver) = other_holder(job, overlay, out)
     {
         give(receiver, job, LARGEST_GIFT, pool, out);

@@ -121,7 +121,8 @@ impl Thief {
         if free <= pool.shares_due(out) {
             return self.stop(out);
         }
-        let ready = ready_jobs(jobs);
+        let mut ready = ready_jobs(jobs);
+        ready.retain(|&(job, _)| jobs.get(job).is_some_and(|job| !pool.is_too_full_for(job, jobs, out)));
         if ready.is_empty() {
             *self = Self { early_gifts: std::mem::take(&mut self.early_gifts), ..Self::default() };
             return;

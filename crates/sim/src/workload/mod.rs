@@ -152,10 +152,14 @@ impl Subject {
         Self { instance, kind: Kind::Shrinking, ..Self::synthetic(trees[0], 1, 0) }
     }
 
-    /// Has presolve take so many steps, with a draft after each `slice` of them. The real solver takes its own.
+    /// Has presolve take so many steps, with a draft after each `slice` of them. The real solver makes its own drafts.
     pub fn slow_presolve(&mut self, steps: u32, slice: u32) {
         let is_real = matches!(self.kind, Kind::Steiner(..));
-        self.presolve = if is_real { Course::Stepwise } else { Course::Delayed { steps, slice } };
+        self.presolve = if is_real {
+            Course::Stepwise { stride: slices::count_steps(&*self.instance).div_ceil(steps) }
+        } else {
+            Course::Delayed { steps, slice }
+        };
     }
 
     /// Each takes as long as a node.
@@ -247,7 +251,7 @@ impl Library {
             let synthetic =
                 if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
             let instance = match (&subject.kind, subject.presolve) {
-                (&Kind::Steiner(.., settings), Course::Stepwise) => {
+                (&Kind::Steiner(.., settings), Course::Stepwise { .. }) => {
                     let solver = steiner::Instance::parse(&subject.file, settings);
                     Arc::new(solver.expect("it has loaded before").with_slice(1))
                 }

@@ -2,7 +2,7 @@
 
 use search::{
     Challenge, Challenger, Context, Cost, Failure, Instance, Presolved, Presolver, Rival, Seat, Slice,
-    Solution, mix,
+    Solution, Unheeded, mix,
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -11,8 +11,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 #[derive(Clone, Copy)]
 pub(super) enum Course {
     AtOnce,
-    /// The solver's own steps, with its own drafts.
-    Stepwise,
+    /// The solver's own steps, so many at a time, with its own drafts.
+    Stepwise {
+        stride: u32,
+    },
     /// So many steps do nothing first. A draft says how many are done, and is made after every `slice` of them.
     Delayed {
         steps: u32,
@@ -49,10 +51,12 @@ impl Presolver for Sliced {
                 self.drafted = self.done;
                 Ok(Slice::Draft([&self.done.to_le_bytes()[..], &self.seed.to_le_bytes()].concat()))
             }
-            course => {
-                let pauses = matches!(course, Course::Stepwise);
-                self.inner.run(seat, 1, &mut PolledOnce { interrupted, pauses, best, context })
+            Course::Stepwise { stride } => {
+                let context = &mut PolledOnce { interrupted, pauses: true, best, context };
+                let mut slices = (0..stride).map(|_| self.inner.run(seat, 1, context));
+                slices.find(|slice| !matches!(slice, Ok(Slice::Paused))).unwrap_or(Ok(Slice::Paused))
             }
+            _ => self.inner.run(seat, 1, &mut PolledOnce { interrupted, pauses: false, best, context }),
         }
     }
 
@@ -64,6 +68,15 @@ impl Presolver for Sliced {
         self.done = self.done.max(self.drafted);
         Ok(())
     }
+}
+
+/// How many of its own steps the solver's presolve takes alone.
+pub(super) fn count_steps(instance: &dyn Instance) -> u32 {
+    let (mut presolver, context) = (instance.presolver(0), &mut Unheeded(|| false));
+    let context = &mut PolledOnce { interrupted: false, pauses: true, best: None, context };
+    let is_last =
+        |_: &u32| !matches!(presolver.run(Seat::FIRST, 1, context), Ok(Slice::Paused | Slice::Draft(_)));
+    (1..=u32::MAX).find(is_last).unwrap_or(u32::MAX)
 }
 
 /// Challenges a plan for a few steps. Then it may win with whatever another presolve gives, better or not.

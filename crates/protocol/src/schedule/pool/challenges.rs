@@ -45,6 +45,7 @@ impl Slot {
 impl Pool {
     /// Once a beat: adds up the searches' effort, tells challengers of it, and ends their turns.
     pub fn review_challenges(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        self.has_made_way = false;
         let mut known = std::mem::take(&mut self.contests);
         jobs.for_each_running(|job| {
             let is_mine =
@@ -103,11 +104,15 @@ impl Pool {
         }
     }
 
-    /// The job that a challenger has taken this peer's last worker from.
-    pub fn displaced(&self) -> Option<JobId> {
+    /// The job that a challenger has taken this peer's last worker from. It is named once a beat at most, or
+    /// two challengers could pass one subtree to and fro.
+    pub fn take_displaced(&mut self) -> Option<JobId> {
         let challenger =
             self.slots.values().find(|slot| slot.is_challenging() && slot.state == State::Active);
-        challenger.map(|slot| slot.job).filter(|&job| self.workers_on(job) == 0 && self.queue.len_of(job) > 0)
+        let job = challenger
+            .map(|slot| slot.job)
+            .filter(|&job| self.workers_on(job) == 0 && self.queue.len_of(job) > 0)?;
+        (!std::mem::replace(&mut self.has_made_way, true)).then_some(job)
     }
 
     pub(super) fn take_challenger(&mut self, job: &Job) -> Option<Work> {

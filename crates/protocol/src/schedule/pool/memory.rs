@@ -5,7 +5,7 @@
 //! A job that is too much for one thread alone has outgrown this peer.
 
 use super::challenges::Contest;
-use super::{Pool, State};
+use super::{Pool, Slot, State};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
 use crate::truth::{Admission, Job, Jobs};
@@ -130,6 +130,13 @@ impl Pool {
         self.paused.contains_key(&job.id)
             || (self.throttle.limit.as_ref().is_none_or(|&(workers, _)| others.len() < workers)
                 && (job.search().is_some() || needs.fold(0, Mib::saturating_add) <= out.config().memory))
+    }
+
+    /// Whether presolves that it holds leave no room for this one. Two such peers would steal it from each other without end.
+    pub fn is_too_full_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        self.slots.values().any(Slot::is_presolving)
+            && job.search().is_none()
+            && !self.has_memory_for(job, jobs, out)
     }
 
     /// Racers give way to work that has no room beside them.

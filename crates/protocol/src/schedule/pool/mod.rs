@@ -30,6 +30,8 @@ pub struct Pool {
     last_worker: WorkerId,
     errands: errands::Errands,
     contests: challenges::Contests,
+    /// For a challenger, in this beat.
+    has_made_way: bool,
     throttle: memory::Throttle,
     paused: BTreeMap<JobId, presolves::Paused>,
     /// The job whose presolve this peer is about to race.

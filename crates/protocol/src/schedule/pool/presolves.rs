@@ -48,8 +48,10 @@ impl Pool {
         self.paused.insert(slot.job, Paused { warm, kept_until });
     }
 
+    /// While a racer here is pausing to take it over, too. Two such peers would pass it to and fro.
     pub fn is_kept_from_thieves(&self, job: &Job, out: &Outbox) -> bool {
-        job.is_ready() && self.paused.get(&job.id).is_some_and(|paused| out.now() < paused.kept_until)
+        let is_warm = self.paused.get(&job.id).is_some_and(|paused| out.now() < paused.kept_until);
+        job.is_ready() && job.search().is_none() && (is_warm || self.is_pausing(job.id, out))
     }
 
     /// Whether a worker that does not count as the job's is about to hand back its presolve.
