@@ -79,5 +79,6 @@
 | A presolve that killed every peer that loaded it was rescued in the dead peer's site again and again. It went through whole sites of 20, and was not set aside in 150 s for want of a third site's word | sim: `a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on`, when a change reshuffled its runs | A peer whose site has failed at a presolve passes it to a site that has not |
 | Two racers that were both pausing passed the presolve to and fro, thousands of times a second | sim: seed 730013747 | It stays with a peer whose racer is pausing. Two like cases were closed with it: peers with no memory left for it, and two challengers |
 | A test was wrong: the solver's own presolve ignored the number of steps that was drawn for it, and 85 steps of a second passed for a stall | sim: seed 730012225 | It takes several of its steps at a time. The limits are unchanged |
+| A draft outlived every copy of its file. A wiped peer fetches no plan without the file, so it never became ready | sim: seed 731041874 | A draft is offered only with its file |
 | A later slice of presolve reused the number of a piece that had needed no proof, and the checker refused the certificate | `a_chain_of_rival_drafts_ends_in_a_certificate`, seed 74 | Every piece is in the outline |
 | A job that old disks had set running again kept its better trees from its successor, which showed a dearer one until the first job ended | sim: `a_successor_gets_the_trees_of_a_job_that_old_disks_have_set_running_again` | Trees are handed on from a running job too |

@@ -140,7 +140,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         spec: with_spec.then(|| job.spec.clone()),
         elapsed: job.elapsed(out),
         has_file: job.file.is_held(),
-        plan: job.plans.latest().map(Search::offer),
+        plan: job.offered().map(Search::offer),
         kept: job.kept.offer(),
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
         ended: Some(job.verdict().mark()).filter(|mark| mark.end.is_some()),

@@ -82,6 +82,11 @@ impl Job {
         self.plans.search()
     }
 
+    /// The search or the draft that neighbours may count on. A draft can outlive every copy of its file, and is then of no use.
+    pub fn offered(&self) -> Option<&Search> {
+        self.search().or(self.plans.latest().filter(|_| self.file.is_held()))
+    }
+
     /// The plan's parts, or `None` for the presolve while there is no plan.
     pub fn parts(&self) -> impl Iterator<Item = Option<u32>> + use<> {
         let count = self.search().map(Search::part_count);

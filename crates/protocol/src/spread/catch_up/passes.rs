@@ -81,7 +81,7 @@ impl Passes {
             }
         }
         let running = jobs.running().filter(|_| wants_reach);
-        let reach = running.filter_map(|job| Some((job.id, job.plans.latest()?.reach()))).collect();
+        let reach = running.filter_map(|job| Some((job.id, job.offered()?.reach()))).collect();
         let source = Source { incarnation: out.config().incarnation, completeness };
         let is_refilling = self.is_refilling();
         let differences = Differences { round, source, is_refilling, parts, summaries, more, reach };
