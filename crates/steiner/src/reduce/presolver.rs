@@ -104,6 +104,7 @@ impl Presolver {
             graph: self.graph(),
             settings: self.settings(),
             sharing,
+            seat,
             trees: &self.trees,
             is_enough: &|work, edges| match sharing {
                 Sharing::UnderWay { .. } => work >= slice,
@@ -196,6 +197,7 @@ impl Presolver {
         let run = Run {
             settings: self.settings(),
             sharing: Sharing::Offered,
+            seat: Seat::FIRST,
             stop: &AtomicBool::new(false),
             patience: f64::INFINITY,
             work: &AtomicU64::new(0),
