@@ -20,7 +20,7 @@ pub enum Slice {
     Done(Presolved),
 }
 
-/// Which of those who presolve one instance at the same time this is. Each seat does what the others do not.
+/// Which of those who presolve one instance at the same time this is. The others race the first with seeds of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seat(pub u32);
 

@@ -8,7 +8,6 @@ mod held;
 mod pace;
 mod prospect;
 mod search;
-mod taste;
 mod weighting;
 
 pub(crate) use entrant::Size;
@@ -20,13 +19,12 @@ use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lp::threads_for;
-use ::search::{Context, Cost, Seat};
+use ::search::{Context, Cost};
 use entrant::Entrant;
 use held::Held;
 use pace::Pace;
 use prospect::Prospect;
 use std::sync::Arc;
-use taste::Taste;
 use weighting::Weighting;
 
 /// A turn is this share of the forecast.
@@ -138,7 +136,6 @@ pub(crate) struct Race {
     paces: [Pace; Entrant::ALL.len()],
     weighting: Weighting,
     form: Form,
-    taste: Taste,
     wants_notes: bool,
     has_ascended: bool,
 }
@@ -188,17 +185,12 @@ impl Race {
             held: Held::new(&part, bound),
             lanes: lanes.collect(),
             paces: Default::default(),
-            weighting: Weighting::new(0),
-            taste: Taste::Even,
+            weighting: Weighting::new(),
             part,
             form,
             wants_notes: notes.are_wanted(),
             has_ascended: bound > 0,
         }
-    }
-
-    pub fn at_seat(self, seat: Seat) -> Self {
-        Self { taste: Taste::of(seat), weighting: Weighting::new(seat.0.into()), ..self }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -367,7 +359,7 @@ impl Race {
 
     /// Bounds are judged by their gaps, so a better tree is sought before each of their turns. Returns the work.
     fn improve_cutoff(&mut self, next: Entrant, stop: &dyn Fn() -> bool) -> u64 {
-        let proving = self.taste.weigh(self.methods().map(|method| method.work()).sum());
+        let proving = self.methods().map(|method| method.work()).sum();
         // The cut LP rounds its own values, and loses nothing by a tree that comes late.
         if matches!(next, Entrant::Search(Engine::Cuts))
             && threads_for(self.graph().edges().len(), crate::share::threads()) > 1
@@ -404,8 +396,7 @@ impl Race {
     fn favourite(&self) -> (usize, f64) {
         let leader = self.leader();
         let work = |lane| self.handicap(lane, leader) * self.forecast_of(lane);
-        let bias = |lane: usize| self.paces[lane].factor() * self.taste.handicap(Entrant::ALL[lane]);
-        let lane = least((0..self.lanes.len()).map(|lane| (lane, bias(lane) * work(lane)))).0;
+        let lane = least((0..self.lanes.len()).map(|lane| (lane, self.paces[lane].factor() * work(lane)))).0;
         (lane, work(lane))
     }
 

@@ -14,8 +14,8 @@ pub(super) struct Weighting {
 }
 
 impl Weighting {
-    pub fn new(seed: u64) -> Self {
-        Self { here: Some(Improver::new(seed)), away: None }
+    pub fn new() -> Self {
+        Self { here: Some(Improver::new(0)), away: None }
     }
 
     /// Does what is due beside `proving` work, and returns the work that the caller has waited for.

@@ -7,7 +7,7 @@ use crate::graph::Graph;
 use crate::race::Sharing;
 use crate::share::{self, POLL_INTERVAL, lock};
 use crate::{Settings, Technique, bitmap};
-use search::{Context, Cost, Failure, Seat};
+use search::{Context, Cost, Failure};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -45,7 +45,6 @@ pub(super) struct Crew<'a> {
     pub graph: &'a Graph,
     pub settings: Settings,
     pub sharing: Sharing,
-    pub seat: Seat,
     pub trees: &'a Trees,
     /// Asked after each step, with the work so far and the edges that are still open.
     pub is_enough: &'a (dyn Fn(u64, usize) -> bool + Sync),
@@ -78,7 +77,6 @@ impl Crew<'_> {
         let run = Run {
             settings: self.settings,
             sharing: self.sharing,
-            seat: self.seat,
             patience: f64::INFINITY,
             stop,
             work: &AtomicU64::new(0),

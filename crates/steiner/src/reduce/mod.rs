@@ -33,7 +33,6 @@ pub(crate) use solver::Solver;
 
 use crate::Settings;
 use crate::race::Sharing;
-use search::Seat;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -45,7 +44,6 @@ const GRACE: f64 = 0.5;
 pub(crate) struct Run<'a> {
     pub settings: Settings,
     sharing: Sharing,
-    seat: Seat,
     stop: &'a AtomicBool,
     /// The forecast of the method that is waiting for this step to end.
     patience: f64,
@@ -99,7 +97,6 @@ mod tests {
                     Run {
                         settings: Settings::default(),
                         sharing: Sharing::Offered,
-                        seat: Seat::FIRST,
                         patience: f64::INFINITY,
                         stop,
                         work: &AtomicU64::new(0),

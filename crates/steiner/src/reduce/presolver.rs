@@ -81,7 +81,7 @@ impl Presolver {
         Ok(Some(Lot::whole(Piece::new(network, self.seed), derivation)))
     }
 
-    /// Works on the lots that are the seat's. Returns whether it was interrupted.
+    /// Returns whether it was interrupted.
     fn work(
         &mut self,
         lots: &mut [Lot],
@@ -89,13 +89,12 @@ impl Presolver {
         sharing: Sharing,
         context: &mut dyn Context,
     ) -> Result<bool, Failure> {
-        let chosen = choose(lots, seat, threads);
         let (progress, news) = Progress::new(self.graph(), self.history.clone(), &self.fixed);
         let mut active = Vec::new();
         for (index, lot) in lots.iter_mut().enumerate() {
             for mut piece in lot.pieces.drain(..) {
                 piece.lot = index;
-                active.extend(progress.enter(piece, !chosen.contains(&index)));
+                active.extend(progress.enter(piece));
             }
         }
         let derivations: Vec<_> = lots.iter().filter_map(|lot| lot.derivation.clone()).collect();
@@ -104,7 +103,6 @@ impl Presolver {
             graph: self.graph(),
             settings: self.settings(),
             sharing,
-            seat,
             trees: &self.trees,
             is_enough: &|work, edges| match sharing {
                 Sharing::UnderWay { .. } => work >= slice,
@@ -197,7 +195,6 @@ impl Presolver {
         let run = Run {
             settings: self.settings(),
             sharing: Sharing::Offered,
-            seat: Seat::FIRST,
             stop: &AtomicBool::new(false),
             patience: f64::INFINITY,
             work: &AtomicU64::new(0),
@@ -211,17 +208,6 @@ impl Presolver {
 
 fn finished_work(lots: &[Lot]) -> u64 {
     lots.iter().filter(|lot| lot.open_edges() == 0).map(|lot| lot.work).sum()
-}
-
-/// The first seat takes all lots in turn. The others spread out over them, and each finishes one before the next.
-fn choose(lots: &[Lot], seat: Seat, threads: usize) -> Vec<usize> {
-    if seat == Seat::FIRST {
-        return (0..lots.len()).collect();
-    }
-    let open: Vec<usize> = (0..lots.len()).filter(|&index| lots[index].open_edges() > 0).collect();
-    let begun = open.iter().position(|&index| lots[index].work > 0);
-    let first = begun.unwrap_or(threads * seat.0 as usize);
-    (0..threads.min(open.len())).map(|step| open[(first + step) % open.len()]).collect()
 }
 
 /// Where the lot for a part of a new draft comes from.

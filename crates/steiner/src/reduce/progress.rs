@@ -49,9 +49,9 @@ impl<'a> Progress<'a> {
         (Self { graph, history, fixed, news, tally: Tally { bound, ..Tally::default() }.into() }, listener)
     }
 
-    /// Returns the piece, unless it is finished or `rests`.
-    pub fn enter(&self, piece: Piece, rests: bool) -> Option<Piece> {
-        lock(&self.tally).enter(piece, rests)
+    /// Returns the piece, unless it is finished.
+    pub fn enter(&self, piece: Piece) -> Option<Piece> {
+        lock(&self.tally).enter(piece, false)
     }
 
     pub fn rest(&self, piece: Piece) {

@@ -177,10 +177,14 @@ pub(super) fn hand_over(piece: &mut Piece, run: Run) {
 fn start_race(piece: &mut Piece, run: Run) -> Option<Box<Race>> {
     let (graph, tree) = piece.snapshot()?;
     let bound = piece.lower_bound() - piece.network.fixed_cost;
-    Some(Box::new(
-        Race::new(graph, tree, bound, piece.course.form, run.settings, &piece.network.trail.notes())
-            .at_seat(run.seat),
-    ))
+    Some(Box::new(Race::new(
+        graph,
+        tree,
+        bound,
+        piece.course.form,
+        run.settings,
+        &piece.network.trail.notes(),
+    )))
 }
 
 /// Keeps what the race has shown, and deletes what it has ruled out.

@@ -92,7 +92,6 @@ mod tests {
         act(Run {
             settings: Settings::default().without([Technique::Degree]).with_assurance(assurance),
             sharing: crate::race::Sharing::Refused,
-            seat: search::Seat::FIRST,
             patience: f64::INFINITY,
             stop: &AtomicBool::new(false),
             work: &AtomicU64::new(0),

@@ -9,7 +9,7 @@ use crate::graph::{EdgeId, Graph};
 use crate::race::Sharing;
 use crate::{Assurance, Settings};
 use proof::format::Argument;
-use search::{Cost, Seat};
+use search::Cost;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -78,7 +78,6 @@ impl Solver {
         let run = Run {
             settings: self.settings,
             sharing: Sharing::Refused,
-            seat: Seat::FIRST,
             patience: f64::INFINITY,
             stop,
             work,
