@@ -56,6 +56,7 @@ Read these five first:
 | [flow-bound](flow-bound.md) | An LP bound at every node, without a simplex |
 | [star-bound](star-bound.md) | A weaker bound wins on covering problems |
 | [cover-bound](cover-bound.md) | Search the covering problem that a graph contains, sixteen children at a time |
+| [counting](counting.md) | Count the non-terminals, and branch on their number. What the [records](../records/README.md) needed |
 | [parent-bound](parent-bound.md) | Dense graphs are facility location, and need only each vertex's cheapest edges |
 | [starting-trees](starting-trees.md) | A starting tree travels in front of the file, so the protocol does not change |
 | [finding-trees](finding-trees.md) | Weights on the terminals, rounding and dives, and how much work they get |

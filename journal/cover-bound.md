@@ -66,9 +66,9 @@ node, and is dropped where the LP is far above it. Dropping it wherever it was s
 | hc8p | 0.6% done after 65,000 nodes | 4,000 nodes, 0.6 s |
 | hc9u | open in the tables that we could find | its root bound is the best tree's 292: 0.2 s, verified |
 | hc10u | the same | its root bound is the best tree's 575 |
-| hc9p | | not proved: the optimum is found, and 1.8 million nodes in 350 s are about 5% of the tree |
+| hc9p | | 10.2 million nodes: 235 s on 8 threads, verified |
 
-It does nothing for districts, where the LP uses far more hubs than overlaps alone demand. Branching on the count was not built.
+It does nothing for districts, where the LP uses far more hubs than overlaps alone demand. [Branching on the count](counting.md) is left to the flow bound.
 
 ## The proof
 

@@ -47,8 +47,7 @@ machine. The proofs were not told the cost. Most ran at c485377, on [separate ma
 
 **Seven of the eight `open` instances are proved**, and cc3-10p's tree is 2 cheaper than the table's best. The table
 dates from 2020, and others may have closed them since. "With a certificate" means that `gridwise check` accepted one
-(cc3-10p's is 2.1 GB). "Verified" means proved again under `--verify`. cc9-2p was proved four times, but only its tree
-was checked.
+(cc3-10p's is 2.1 GB). "Verified" means proved again under `--verify`. [The records](../records/README.md) have what was proved since.
 
 The four i640 instances together were estimated at 21.5 core-hours, and took 24.3. Of the 17 estimates that could be
 tested, 13 are within a factor of 2 in nodes, and nearly all are **too low**, for two reasons. Subtree sizes are
