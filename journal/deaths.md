@@ -34,4 +34,4 @@ The ten peers at the deciles logged the 24 deaths and no others, but for one tha
 
 **Open.** With 900 peers and a job on the same three cores, the fleet was overloaded in both of two runs: it refused the job, and called hundreds of live peers dead.
 757f38c took the job and kept its roster, in one run. The cause is not known, and much else changed in between. Logging the roster took about a tenth of the CPU, and
-now stops at a fingerprint when nothing has changed. The run has not been repeated since. Dearer handshakes, and the news of doubts that now crosses sites, are the other suspects.
+now stops at a fingerprint when nothing has changed. In one run since, the job was taken, but four of ten peers still doubted 23 to 207 live peers of their site 25 s later. Dearer handshakes, and the news of doubts that now crosses sites, are the other suspects.
