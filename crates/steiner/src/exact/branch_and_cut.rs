@@ -16,6 +16,7 @@ use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
+use std::ops::ControlFlow;
 
 /// The most rounds that go into the warm start.
 const WARM_ROUNDS: u32 = 40;
@@ -25,13 +26,15 @@ struct Node {
     convergence: Convergence,
     /// The rounds that `convergence` has heard of.
     recorded: u32,
+    /// If it has been judged since its last round, the dearest tree that was wanted then.
+    paused_at: Option<Cost>,
     /// The vertex that it was split on, and where probing left each side.
     probed: Option<(Vertex, [Option<CutLp>; 2])>,
 }
 
 impl Node {
     fn new(relaxation: CutLp) -> Self {
-        Self { relaxation, convergence: Convergence::default(), recorded: 0, probed: None }
+        Self { relaxation, convergence: Convergence::default(), recorded: 0, paused_at: None, probed: None }
     }
 }
 
@@ -160,43 +163,62 @@ impl BranchAndCut {
     ) -> Option<Expansion> {
         let (mut has_improved, uses_zero_half) = (false, self.settings.uses(Technique::ZeroHalf));
         node.relaxation.wants_zero_half |= uses_zero_half && node.recorded == 0;
-        while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor)
-            && let Some(dual) = node.relaxation.evaluate(graph, dearest, &self.notes, effort)
-        {
-            held.raise_bound(dual.bound().next_multiple_of(self.divisor));
-            let Node { relaxation, convergence, recorded, .. } = node;
-            if effort.interrupted() {
-                return None;
-            }
-            if !relaxation.digraph.vertices().any(|vertex| probing::is_undecided(&relaxation.digraph, vertex))
+        while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor) {
+            if node.paused_at.take() != Some(dearest)
+                && let ControlFlow::Break(end) = self.judge(graph, node, dearest, held, effort)
             {
-                self.close_by_spanning_tree(graph, &relaxation.digraph, held);
-                break;
-            }
-            // The first steps lose some of the ascent's bound, which is no sign of being stuck.
-            if std::mem::replace(recorded, relaxation.rounds) < relaxation.rounds {
-                convergence.record(dual.estimate(), relaxation.saddle_value);
-            }
-            let is_stuck = convergence.stuck(dearest);
-            if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))
-                && let Some(first) = probing::first_candidate(relaxation)
-                && (is_stuck || first.is_fractional())
-            {
-                let decision = effort.to_the_end(|effort| self.split(node, first, held.cutoff(), effort));
-                return Some(Expansion::Split(decision));
+                return end;
             }
             // Every call makes a round, however little effort it has.
             if std::mem::replace(&mut has_improved, true) && !effort.remains() {
+                node.paused_at = Some(dearest);
                 return None;
             }
+            let Node { relaxation, convergence, .. } = node;
             effort.to_the_end(|effort| {
-                let before = effort.spent();
                 relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
+                let before = effort.spent();
                 relaxation.improve(effort);
                 self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
             });
         }
         Some(Expansion::Closed)
+    }
+
+    /// Goes on if the node needs another round.
+    fn judge(
+        &mut self,
+        graph: &Graph,
+        node: &mut Node,
+        dearest: Cost,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) -> ControlFlow<Option<Expansion>> {
+        let Node { relaxation, convergence, recorded, .. } = node;
+        let Some(dual) = relaxation.evaluate(graph, dearest, &self.notes, effort) else {
+            return ControlFlow::Break(Some(Expansion::Closed));
+        };
+        held.raise_bound(dual.bound().next_multiple_of(self.divisor));
+        if effort.interrupted() {
+            return ControlFlow::Break(None);
+        }
+        if !relaxation.digraph.vertices().any(|vertex| probing::is_undecided(&relaxation.digraph, vertex)) {
+            self.close_by_spanning_tree(graph, &relaxation.digraph, held);
+            return ControlFlow::Break(Some(Expansion::Closed));
+        }
+        // The first steps lose some of the ascent's bound, which is no sign of being stuck.
+        if std::mem::replace(recorded, relaxation.rounds) < relaxation.rounds {
+            convergence.record(dual.estimate(), relaxation.saddle_value);
+        }
+        let is_stuck = convergence.stuck(dearest);
+        if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))
+            && let Some(first) = probing::first_candidate(relaxation)
+            && (is_stuck || first.is_fractional())
+        {
+            let decision = effort.to_the_end(|effort| self.split(node, first, held.cutoff(), effort));
+            return ControlFlow::Break(Some(Expansion::Split(decision)));
+        }
+        ControlFlow::Continue(())
     }
 
     /// Only the required vertices are left, so their spanning tree is the best one here.
