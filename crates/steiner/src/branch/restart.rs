@@ -10,7 +10,7 @@ use super::position::Position;
 use super::trial::Winner;
 use super::{DepthFirst, Part, Searcher};
 use crate::aside::Aside;
-use crate::evidence::{MOST_NOTED_WORK, Notes};
+use crate::evidence::{MOST_HELD_NUMBERS, MOST_NOTED_WORK, Notes};
 use crate::graph::{Graph, TOO_DEAR};
 use crate::reduce::Solver;
 use crate::{Assurance, bitmap, heuristic};
@@ -19,11 +19,17 @@ use std::sync::Arc;
 
 /// After a win, the next restart may take this many times the work.
 const GROWTH: u64 = 4;
+/// Its notes are held until it ends, and each thread may have a restart. One whose notes outgrow this has lost.
+const MOST_NUMBERS: usize = MOST_HELD_NUMBERS / 4;
+/// They are counted after each stretch of this much work.
+const STRETCH: u64 = 1 << 26;
 
 pub(super) struct Restart {
     means: Means,
     /// Why the node is closed, once it is.
     notes: Notes,
+    /// Their moves and numbers, when last counted.
+    noted: (usize, usize),
     depth: usize,
     /// How much higher the next one will be.
     levels: usize,
@@ -68,7 +74,7 @@ impl Restart {
 
     fn new(means: Means, notes: Notes, depth: usize, allowance: u64) -> Self {
         let allowance = if notes.are_wanted() { allowance.min(MOST_NOTED_WORK) } else { allowance };
-        Self { means, notes, depth, levels: 1, work: 0, allowance }
+        Self { means, notes, noted: (0, 0), depth, levels: 1, work: 0, allowance }
     }
 
     pub fn notes(&self) -> &Notes {
@@ -102,7 +108,17 @@ impl Restart {
             }
             Means::Search(searcher, search) => {
                 let (before, context) = (searcher.work(), &mut Aside(context, drop));
-                let is_finished = search.run(&mut **searcher, &self.notes, context, before + budget);
+                let is_finished = loop {
+                    let until = (before + budget).min(searcher.work() + STRETCH);
+                    let is_finished = search.run(&mut **searcher, &self.notes, context, until);
+                    let (moves, more) = self.notes.size_from(self.noted.0);
+                    self.noted = (moves, self.noted.1 + more);
+                    self.allowance = if self.noted.1 > MOST_NUMBERS { 0 } else { self.allowance };
+                    if is_finished || until == before + budget || self.allowance == 0 || context.interrupted()
+                    {
+                        break is_finished;
+                    }
+                };
                 (searcher.work() - before, is_finished)
             }
         };

@@ -89,6 +89,11 @@ impl Notes {
         }
     }
 
+    /// How many moves there are, and how many numbers those from `first` on hold.
+    pub fn size_from(&self, first: usize) -> (usize, usize) {
+        self.list().map_or((0, 0), |list| (list.len(), list.iter().skip(first).map(numbers).sum()))
+    }
+
     /// If they have grown long, has them checked now, and keeps only what they show about trees below `cutoff`.
     /// That is no use to a certificate. Moves that are rejected stay, to be rejected again if they are relied on.
     pub fn condense(&self, graph: &Graph, cutoff: Cost) {
