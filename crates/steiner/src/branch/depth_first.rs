@@ -12,6 +12,7 @@ pub(crate) struct DepthFirst {
     pub leaves: u64,
     /// The finished share, if every split were even.
     weight: f64,
+    deepest: usize,
 }
 
 impl DepthFirst {
@@ -52,11 +53,26 @@ impl DepthFirst {
 
     /// An estimate of all the nodes (Kilby, Slaney, Thiébaux and Walsh 2006). The current one counts as two leaves.
     pub fn size(&self) -> f64 {
-        2.0 * (self.leaves + 2) as f64 / (self.weight + self.weight_of_node())
+        let even = 2.0 * (self.leaves + 2) as f64 / (self.weight + self.weight_of_node());
+        if crate::knob(16) {
+            return even.min(self.size_by_levels().max(32.0 * self.nodes as f64));
+        }
+        if crate::knob(32) {
+            return even.min((even * self.size_by_levels()).sqrt());
+        }
+        if crate::knob(1) { even.min(self.size_by_levels()) } else { even }
+    }
+
+    /// The same if splits are uneven: each level above what is finished multiplies the leaves as those below it did.
+    pub fn size_by_levels(&self) -> f64 {
+        let above = -(self.weight + self.weight_of_node()).log2();
+        let below = (self.deepest as f64 - above).max(1.0);
+        2.0 * ((self.leaves + 2) as f64).powf(1.0 + above / below)
     }
 
     fn backtrack(&mut self, searcher: &mut dyn Searcher, notes: &Notes) -> Option<Decision> {
         (self.leaves, self.weight) = (self.leaves + 1, self.weight + self.weight_of_node());
+        self.deepest = self.deepest.max(self.path.len());
         loop {
             let (decision, is_second) = self.path.pop()?;
             searcher.ascend();
