@@ -35,10 +35,3 @@ pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};
 pub use settings::{Assurance, Settings, Technique};
 pub use start::Start;
-
-/// Switches between estimates of a tree, to time them.
-pub(crate) fn knob(bit: u32) -> bool {
-    static K: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("GRIDWISE_ESTIMATES").map_or(0, |v| v.parse().unwrap()));
-    *K & bit != 0
-}

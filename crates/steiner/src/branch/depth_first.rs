@@ -4,6 +4,10 @@ use super::Searcher;
 use crate::evidence::Notes;
 use search::{Context, Decision, Expansion};
 
+/// The estimate by levels is right only to a few powers of two, so it may not put the end nearer than this many
+/// times the nodes so far.
+const NEAREST_BY_LEVELS: f64 = 32.0;
+
 #[derive(Default)]
 pub(crate) struct DepthFirst {
     /// Each decision on the way to the current node, and whether its complement is finished.
@@ -12,6 +16,7 @@ pub(crate) struct DepthFirst {
     pub leaves: u64,
     /// The finished share, if every split were even.
     weight: f64,
+    /// The depth of the deepest leaf.
     deepest: usize,
 }
 
@@ -51,23 +56,16 @@ impl DepthFirst {
         false
     }
 
-    /// An estimate of all the nodes (Kilby, Slaney, Thiébaux and Walsh 2006). The current one counts as two leaves.
+    /// An estimate of all the nodes. The current one counts as two leaves.
     pub fn size(&self) -> f64 {
-        let even = 2.0 * (self.leaves + 2) as f64 / (self.weight + self.weight_of_node());
-        if crate::knob(16) {
-            return even.min(self.size_by_levels().max(32.0 * self.nodes as f64));
-        }
-        if crate::knob(32) {
-            return even.min((even * self.size_by_levels()).sqrt());
-        }
-        if crate::knob(1) { even.min(self.size_by_levels()) } else { even }
-    }
-
-    /// The same if splits are uneven: each level above what is finished multiplies the leaves as those below it did.
-    pub fn size_by_levels(&self) -> f64 {
-        let above = -(self.weight + self.weight_of_node()).log2();
-        let below = (self.deepest as f64 - above).max(1.0);
-        2.0 * ((self.leaves + 2) as f64).powf(1.0 + above / below)
+        let (leaves, weight) = ((self.leaves + 2) as f64, self.weight + self.weight_of_node());
+        // As if every split were even (Kilby, Slaney, Thiébaux and Walsh 2006). A first dive into the deep side of
+        // an uneven tree makes that too high by many powers of ten.
+        let even = 2.0 * leaves / weight;
+        // As if each level above what is finished multiplied the leaves as those below it did.
+        let above = -weight.log2();
+        let by_levels = 2.0 * leaves.powf(1.0 + above / (self.deepest as f64 - above).max(1.0));
+        even.min(by_levels.max(NEAREST_BY_LEVELS * self.nodes as f64))
     }
 
     fn backtrack(&mut self, searcher: &mut dyn Searcher, notes: &Notes) -> Option<Decision> {
@@ -86,4 +84,15 @@ impl DepthFirst {
     fn weight_of_node(&self) -> f64 {
         0.5f64.powf(self.path.len() as f64).max(1e-200)
     }
+}
+
+#[test]
+fn an_uneven_tree_is_not_taken_for_an_even_one_of_its_depth() {
+    // Of a Fibonacci tree of 60 levels, deep side first, the lowest 15 are finished.
+    let leaves = |levels| (1..levels).fold((1u64, 2), |(one, other), _| (other, one + other)).1;
+    let path = vec![(Decision::new(0, true), false); 46];
+    let search =
+        DepthFirst { path, nodes: 2 * leaves(15), leaves: leaves(15), weight: 0.5f64.powi(45), deepest: 60 };
+    let ratio = search.size() / (2 * leaves(60)) as f64;
+    assert!((0.1..10.0).contains(&ratio), "{ratio}");
 }

@@ -354,14 +354,7 @@ impl Race {
             Entrant::Search(_) => (lane, TRAILING * self.forecast_of(lane)),
             _ => (lane, self.forecast_of(lane)),
         };
-        let leader = self.leader();
-        let trailing = (0..self.lanes.len()).filter_map(|lane| {
-            let own = self
-                .prospect(lane)
-                .filter(|own| crate::knob(2) && own.has_dived && Some(own.engine) != leader)?;
-            Some((lane, own.own_work))
-        });
-        least((0..self.lanes.len()).filter(|&lane| self.is_at_root(lane)).map(doubted).chain(trailing))
+        least((0..self.lanes.len()).filter(|&lane| self.is_at_root(lane)).map(doubted))
     }
 
     /// Bounds are judged by their gaps, so a better tree is sought before each of their turns. Returns the work.

@@ -17,7 +17,6 @@ pub(crate) struct Prospect {
     pub tree_size: f64,
     /// The work that is left by that estimate, which is too low until a dive has ended.
     pub work: f64,
-    pub own_work: f64,
     pub has_dived: bool,
     /// Whether that dive is still cheap enough to wait for.
     pub is_diving: bool,
@@ -37,11 +36,6 @@ pub(super) fn best(prospects: &[Prospect], least_gap: f64, least_work: f64) -> O
     let log_work = |gap: f64, node_work: f64| if growth > 0.0 { node_work.ln() + growth * gap } else { gap };
     let of = |prospect: &Prospect| log_work(prospect.gap, prospect.node_work);
     let best = prospects.iter().min_by(|a, b| of(a).total_cmp(&of(b)))?;
-    let dived = prospects.iter().filter(|other| other.has_dived && best.nodes > 0 && crate::knob(4));
-    let shortest = dived.min_by(|a, b| a.own_work.total_cmp(&b.own_work));
-    if let Some(other) = shortest.filter(|other| 4.0 * other.own_work < best.own_work) {
-        return Some(other.engine);
-    }
     // At its root a bound may still rise.
     let is_outdone =
         prospects.iter().all(|other| other.gap > least_gap) && log_work(least_gap, least_work) < of(best);

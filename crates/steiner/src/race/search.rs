@@ -128,12 +128,6 @@ impl Method for Search {
             nodes: self.tree.as_ref().map_or(0, |(tree, _)| tree.nodes),
             tree_size: self.tree_size(gap.cutoff),
             work: self.estimate(gap.cutoff),
-            own_work: self.tree.as_ref().map_or(f64::INFINITY, |(tree, _)| {
-                let size = tree.size().min(tree.size_by_levels());
-                self.node_work()
-                    * (size - tree.nodes as f64)
-                        .max(tree.nodes as f64 * if crate::knob(8) { 6.0 } else { 0.5 })
-            }),
             has_dived,
             is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
             is_diving: !has_dived && self.work() < DIVE * self.root_work(),
