@@ -82,3 +82,4 @@
 | A draft outlived every copy of its file. A wiped peer fetches no plan without the file, so it never became ready | sim: seed 731041874 | A draft is offered only with its file |
 | A later slice of presolve reused the number of a piece that had needed no proof, and the checker refused the certificate | `a_chain_of_rival_drafts_ends_in_a_certificate`, seed 74 | Every piece is in the outline |
 | A job that old disks had set running again kept its better trees from its successor, which showed a dearer one until the first job ended | sim: `a_successor_gets_the_trees_of_a_job_that_old_disks_have_set_running_again` | Trees are handed on from a running job too |
+| Under `--verify` a restart held the witnesses of its whole search, and a vertex cover took 2.2 GB in 30 s | `scripts/districts.py pairs 862 1` | A restart that outgrows its notes has lost. On a like map that took 1.5 GB to 0.27 |

@@ -53,6 +53,26 @@ So forecasts are worth a factor of 2 to 3 over a plain portfolio, and the cost o
 slower. **The last two rows are as good as ours on these files.** We expected worse of them, since an earlier build with separate estimates gave
 `blocks` and `towers` to the cover bound. Trials below the root may now mend that. We keep turns for the bounds that trail as an insurance, which costs 2%.
 
+## Estimating an uneven tree
+
+`scripts/districts.py` was written without sight of the solver, to break it. Half of its kinds were kept back, and the other half showed that the
+cut LP led on vertex covers (`pairs`), where the cover bound is up to ten times faster. The cover's first dive goes into the deep side of a very
+uneven tree, so an estimate that takes all splits for even gave 4e10 nodes for a tree of 6,500. Extrapolating by levels gave 9,600.
+
+Real, one thread, 25 s, two seeds, shifted means (b6fbf18):
+
+| Estimate | 39 such maps | `branching` | `tariffs`, 28 files |
+|---|---|---|---|
+| Even splits | 5.14 s | 1.03 s | 0.89 s |
+| By levels, where that is less | 4.53 | 1.09 | 0.88 |
+| ...and a bound that trails delays the hand-over if its own estimate is small | 4.55 | 1.08 | 0.96, and one lost |
+| ...and may lead by it | 4.46 | 1.11 | 0.89 |
+| The geometric mean of the two estimates | 5.22 | 1.03 | 0.84 |
+| **By levels, but no nearer than 32 times the nodes so far** | 4.54 | 1.01 | 0.84 |
+
+With no floor, a comb always looked nearly finished, and i640-213 took 8 s for 2. What is left: on `patching` and `branches` the cut LP still leads where
+a cheaper bound is 2 to 4 times faster, and a cover's tree can grow eightfold with a reduction that happens not to have run before the hand-over.
+
 ## Wrong guesses
 
 The first version is d9cde2c.
