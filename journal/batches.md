@@ -28,6 +28,8 @@ alternating runs from a quiet one.
 The noise is as large as the last step, which we kept because every slow run ended with one large presolve that had begun late.
 Dead sources were timed apart, on 40 paced jobs of 700 KB with five of twelve peers killed: 19.6, 23.7 and 22.9 s fell to 12.2, 11.8 and 13.1.
 
+[Slices](chain.md) have since replaced the rules by file size, and the backups.
+
 **What did not help.**
 
 - **Submitting the largest first**: 7.8 s against 8.4 while the link was the limit, and 7.1 against 6.3 afterwards. The peers choose the order
