@@ -83,3 +83,5 @@
 | A later slice of presolve reused the number of a piece that had needed no proof, and the checker refused the certificate | `a_chain_of_rival_drafts_ends_in_a_certificate`, seed 74 | Every piece is in the outline |
 | A job that old disks had set running again kept its better trees from its successor, which showed a dearer one until the first job ended | sim: `a_successor_gets_the_trees_of_a_job_that_old_disks_have_set_running_again` | Trees are handed on from a running job too |
 | Under `--verify` a restart held the witnesses of its whole search, and a vertex cover took 2.2 GB in 30 s | `scripts/districts.py pairs 862 1` | A restart that outgrows its notes has lost. On a like map that took 1.5 GB to 0.27 |
+| An altered export came back as a false `optimal`: its settings named it a search of a proof's gaps, so the workers took the plan that came with its file. Its owner could be any text | outside: `altered_exports`; end to end: `a_doctored_or_damaged_export_proves_nothing` | A restore takes only listed settings, and refuses such a record |
+| A revoked machine's file could still seal an export, which came back as a false `optimal` | An attack by hand; end to end: `rounded_infeasible_and_certified_jobs_come_back_too` | [No export is believed](exports.md) unless an admin vouches for it |

@@ -70,7 +70,7 @@ pub struct ResumeParameters {
 pub struct RestoreParameters {
     /// As for a submission.
     pub ticket: Option<String>,
-    /// Vouch for an export that this fleet has not sealed, so that it is not proved again.
+    /// Vouch for the export, so that it is not proved again.
     pub trust: Option<bool>,
 }
 

@@ -7,15 +7,15 @@ use std::path::{Path, PathBuf};
 
 /// Bring exported jobs back, under new ids
 ///
-/// This fleet's own exports end as they did. Another's, or those from before `init --rekey`, keep their trees and are
-/// proved again. A job that the fleet still has, or has restored already, is left as it is.
+/// They keep their trees, and those that were proved are proved again, unless you vouch for them with `--trust`.
+/// A job that the fleet still has, or has restored already, is left as it is.
 #[derive(clap::Args)]
 pub struct Args {
     /// From `gridwise export`
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 
-    /// Take another fleet's word for a proof. The answer then names you as vouching for it
+    /// Take the file's word for a proof. The answer then names you as vouching for it
     #[arg(long)]
     trust: bool,
 
@@ -57,8 +57,9 @@ async fn restore(session: &Session, path: &Path, held: &[JobEntry], trust: bool)
     // An admin who vouches for a job that is being proved again wants the shortcut.
     for entry in held.iter().filter(is_it) {
         let answer = session.client.status(&entry.job, &reading(&entry.job, Edges::Always)).await?;
+        let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
         if answer.status != api::Status::Forgotten
-            && (answer.status.is_proved() || !trust || entry.job == job)
+            && (answer.status.is_proved() || is_vouched_for || !trust || entry.job == job)
         {
             return Ok(answer);
         }

@@ -32,13 +32,14 @@ fn assert_same(one: &Value, other: &Value) {
 #[test]
 fn a_forgotten_job_comes_back_as_it_was_and_only_once() {
     let (mut fleet, jobs) = exported();
-    let restore = |fleet: &Fleet, job| fleet.ask(&format!("restore saved/{}.tar", id(job))).exits(0).answer();
+    let restore =
+        |fleet: &Fleet, job| fleet.ask(&format!("restore --trust saved/{}.tar", id(job))).exits(0).answer();
     let restored = jobs.each_ref().map(|job| {
         assert_eq!(restore(&fleet, job)["job"], job["job"]);
         fleet.ask(&format!("forget {}", id(job))).exits(0);
         let restored = restore(&fleet, job);
         assert_same(&restored, job);
-        assert!(restored["restored"]["job"] == job["job"] && restored["restored"]["vouched_by"].is_null());
+        assert!(restored["restored"]["job"] == job["job"] && restored["restored"]["vouched_by"] == "shared");
         assert_eq!(restore(&fleet, job)["job"], restored["job"]);
         restored
     });
@@ -67,10 +68,12 @@ fn rounded_infeasible_and_certified_jobs_come_back_too() {
         fleet.ask(&format!("export {} -o saved", id(&job))).exits(0);
         fleet.ask(&format!("forget {}", id(&job))).exits(0);
         let restored = fleet.ask(&format!("restore saved/{}.tar", id(&job))).exits(0).answer();
-        assert_same(
-            &fleet.ask_at(&fleet.api(1), &format!("result {}", id(&restored))).exits(0).answer(),
-            &job,
-        );
+        let again =
+            fleet.ask_at(&fleet.api(1), &format!("result {} --wait", id(&restored))).exits(0).answer();
+        for key in ["name", "owner", "status", "cost", "lower_bound", "edges", "assurance"] {
+            assert_eq!(again[key], job[key], "{key}");
+        }
+        assert!(again["ended_by"].is_string(), "not even its own fleet believes an export: {again}");
         if flags == "--certify" {
             fleet.desk.write(
                 "answer.json",
@@ -118,6 +121,10 @@ fn a_doctored_or_damaged_export_proves_nothing() {
         restore("?trust=true", &with(&cost, &cost.replace(|digit: char| digit.is_ascii_digit(), "1"))).0,
         400
     );
+    let owner = r#""owner":"shared""#;
+    for forged in [r#""owner":"x\nfor""#, r#""gaps_of":"0000""#] {
+        assert_eq!(restore("", &with(owner, forged)).0, 400, "{forged}");
+    }
     for length in [0, 100, 600, 1600] {
         assert_eq!(restore("", &export[..length]).0, 400, "{length}");
     }

@@ -24,7 +24,7 @@ pub struct FleetFile {
     pub id: String,
     pub sites: Vec<String>,
     pub machine: String,
-    /// The same on all machines. It seals tickets and exports, and admits nobody.
+    /// The same on all machines. It marks tickets, and admits nobody.
     pub(super) secret: String,
     /// Only in the shared file. A machine's own has the hash.
     pub(super) client_token: Option<String>,

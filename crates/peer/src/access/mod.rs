@@ -14,7 +14,7 @@ pub use authority::{Authority, Issued};
 pub use certificates::Name;
 pub use fleet_file::FleetFile;
 pub use revocations::{Fingerprint, Revocations};
-pub use statement::{Holder, Kind, User};
+pub use statement::{Holder, Kind, User, check_name};
 
 /// What the machine of `fleet.toml` and the user of `client.toml` are called.
 pub const SHARED: &str = "shared";

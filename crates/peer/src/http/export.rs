@@ -1,13 +1,13 @@
 //! An ended job as a tar file, and back.
 //!
-//! A tree can be verified by anyone, but a bound rests on a search. So an export is sealed with the fleet's secret,
-//! and one that is not this fleet's own is proved again, unless an admin vouches for it.
+//! A tree can be verified by anyone, but a bound rests on a search. So a job that was proved is proved again,
+//! unless an admin vouches for its export.
 
 use super::answer::{describe, packed_file, settings, view};
 use super::audit::Entry;
 use super::submit::{Draft, receive};
 use super::{JobPath, Outcome, Parameters, Shared, bad_input, ticket};
-use crate::access::User;
+use crate::access::{User, check_name};
 use crate::loader::JobSettings;
 use api::{Answer, Assurance, Edges, ErrorKind, Origin, RestoreParameters, job_name};
 use axum::body::Body;
@@ -19,7 +19,6 @@ use std::sync::Arc;
 
 const FORMAT: u32 = 1;
 const RECORD: &str = "job.json";
-const SEAL: &str = "seal";
 const INSTANCE: &str = "instance.zst";
 /// For people and for `gridwise check`. Restoring does not read it.
 const ANSWER: &str = "answer.json";
@@ -32,10 +31,6 @@ struct Record {
     priority: i8,
     settings: JobSettings,
     outcome: Ending,
-}
-
-fn seal(key: &[u8; 32], record: &[u8], instance: &[u8]) -> blake3::Hash {
-    blake3::Hasher::new_keyed(key).update(blake3::hash(record).as_bytes()).update(instance).finalize()
 }
 
 /// Download an ended job as a tar file, which can be restored
@@ -57,22 +52,18 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
         settings: settings(&view.options)?,
         outcome: Ending::of(&view),
     };
-    let (file, key, memory) =
-        (packed_file(&state, job).await?, state.fleet.key("exports"), state.memory.clone());
+    let (file, memory) = (packed_file(&state, job).await?, state.memory.clone());
     let pack = move || {
         let _room = memory.take(file.len() as u64)?;
-        pack(&key, &record, &answer, &file).map_err(|error| ErrorKind::Unavailable.because(error))
+        pack(&record, &answer, &file).map_err(|error| ErrorKind::Unavailable.because(error))
     };
     state.offload(pack).await
 }
 
-fn pack(key: &[u8; 32], record: &Record, answer: &Answer, instance: &[u8]) -> io::Result<Vec<u8>> {
+fn pack(record: &Record, answer: &Answer, instance: &[u8]) -> io::Result<Vec<u8>> {
     let (record, answer) = (serde_json::to_vec(record)?, serde_json::to_vec(answer)?);
-    let seal = seal(key, &record, instance).to_string();
     let mut archive = tar::Builder::new(Vec::new());
-    for (name, bytes) in
-        [(ANSWER, &answer[..]), (RECORD, &record), (SEAL, seal.as_bytes()), (INSTANCE, instance)]
-    {
+    for (name, bytes) in [(ANSWER, &answer[..]), (RECORD, &record), (INSTANCE, instance)] {
         let mut header = tar::Header::new_ustar();
         header.set_size(bytes.len() as u64);
         header.set_mode(0o644);
@@ -81,24 +72,26 @@ fn pack(key: &[u8; 32], record: &Record, answer: &Answer, instance: &[u8]) -> io
     archive.into_inner()
 }
 
-/// Also says whether it bears this key's seal.
-fn unpack(key: &[u8; 32], archive: &[u8]) -> io::Result<(Record, Vec<u8>, bool)> {
-    let mut parts: [Vec<u8>; 3] = Default::default();
+fn unpack(archive: &[u8]) -> io::Result<(Record, Vec<u8>)> {
+    let mut parts: [Vec<u8>; 2] = Default::default();
     // Raw entries are only as large as the archive. A sparse one could be of any size.
     for entry in tar::Archive::new(archive).entries()?.raw(true) {
         let mut entry = entry?;
-        let place = [RECORD, SEAL, INSTANCE].iter().position(|name| entry.path_bytes() == name.as_bytes());
+        let place = [RECORD, INSTANCE].iter().position(|name| entry.path_bytes() == name.as_bytes());
         if let Some(place) = place.filter(|_| entry.header().entry_type().is_file()) {
             entry.read_to_end(&mut parts[place])?;
         }
     }
-    let [record, sealed, instance] = parts;
-    let is_ours = blake3::Hash::from_hex(sealed).is_ok_and(|sealed| sealed == seal(key, &record, &instance));
+    let [record, instance] = parts;
     let record: Record = serde_json::from_slice(&record)?;
     if record.format != FORMAT || record.job.parse::<protocol::JobId>().is_err() {
         return Err(io::Error::other(format!("this release reads only format {FORMAT}")));
     }
-    Ok((record, instance, is_ours))
+    if record.settings.gaps_of.is_some() {
+        return Err(io::Error::other("its job searched only the gaps of another's proof"));
+    }
+    record.settings.owner.as_deref().map(check_name).transpose().map_err(io::Error::other)?;
+    Ok((record, instance))
 }
 
 /// Make a job of an export. The reply comes once it is acknowledged
@@ -115,18 +108,19 @@ pub async fn restore(
     body: Body,
 ) -> Outcome<Json<Answer>> {
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
-    let ((body, _room), key) = (receive(&state, body).await?, state.fleet.key("exports"));
-    let unpack = move || unpack(&key, &body).map_err(|error| bad_input(format!("not an export: {error}")).0);
-    let (Record { job, name, priority, mut settings, mut outcome, .. }, file, is_ours) =
-        state.offload(unpack).await?;
+    let (body, _room) = receive(&state, body).await?;
+    let unpack = move || unpack(&body).map_err(|error| bad_input(format!("not an export: {error}")).0);
+    let (Record { job, name, priority, settings, outcome, .. }, file) = state.offload(unpack).await?;
 
-    let mut vouched_by = settings.origin.take().and_then(|origin| origin.vouched_by).filter(|_| is_ours);
-    if !is_ours && parameters.trust == Some(true) {
-        (vouched_by, settings.assurance) = (Some(user.name), Assurance::Plain);
-    } else if !is_ours {
-        outcome = outcome.unproved();
-    }
-    settings.origin = Some(Origin { job, vouched_by });
+    // Only what a submitter could have chosen is taken over, and whose job it was since when.
+    let JobSettings { without, round, assurance, owner, submitted, .. } = settings;
+    let (vouched_by, assurance, outcome) = match parameters.trust {
+        Some(true) => (Some(user.name), Assurance::Plain, outcome),
+        _ => (None, assurance, outcome.unproved()),
+    };
+    let origin = Some(Origin { job, vouched_by });
+    let settings =
+        JobSettings { without, round, assurance, owner, submitted, origin, ..JobSettings::default() };
     let options = JobOptions {
         name: job_name(&name),
         priority: super::submit::priority(priority)?,
