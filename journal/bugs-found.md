@@ -85,3 +85,4 @@
 | Under `--verify` a restart held the witnesses of its whole search, and a vertex cover took 2.2 GB in 30 s | `scripts/districts.py pairs 862 1` | A restart that outgrows its notes has lost. On a like map that took 1.5 GB to 0.27 |
 | An altered export came back as a false `optimal`: its settings named it a search of a proof's gaps, so the workers took the plan that came with its file. Its owner could be any text | outside: `altered_exports`; end to end: `a_doctored_or_damaged_export_proves_nothing` | A restore takes only listed settings, and refuses such a record |
 | A revoked machine's file could still seal an export, which came back as a false `optimal` | An attack by hand; end to end: `rounded_infeasible_and_certified_jobs_come_back_too` | [No export is believed](exports.md) unless an admin vouches for it |
+| A test was wrong: the clients made one more side job just as the run ended, never sent it, and then missed its acknowledgement | lab: `roles-churn`, seed 621037333 (history: `jobs_end`) | The load has stopped before the wait for its jobs begins |

@@ -1,11 +1,11 @@
 //! A stream of small side jobs, whose optima the brute force knows.
 
 use super::client::Client;
+use super::lock;
 use crate::{Job, Optimum};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use std::sync::atomic::Ordering;
 
 /// The stream holds back while so many jobs await acknowledgement, as during an outage.
 const MOST_UNACKNOWLEDGED: usize = 8;
@@ -13,12 +13,16 @@ const MOST_UNACKNOWLEDGED: usize = 8;
 pub fn generate(mut source: Client) {
     let shared = source.shared.clone();
     let (mut due, mut seed): (_, u64) = (shared.recorder.now(), source.random.random());
-    while !shared.is_stopped() && !shared.load_stopped.load(Ordering::Relaxed) {
+    while !shared.is_stopped() {
         let jobs = shared.jobs();
         let unacknowledged = jobs.iter().filter(|tracked| tracked.receipt.get().is_none()).count();
         if shared.recorder.now() < due || unacknowledged >= MOST_UNACKNOWLEDGED {
             source.pause();
             continue;
+        }
+        let is_over = lock(&shared.load_stopped);
+        if *is_over {
+            return;
         }
         let gap = 1.0 / shared.workload.load_jobs_per_second;
         due = (due + gap).max(shared.recorder.now() - gap);

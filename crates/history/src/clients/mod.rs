@@ -63,7 +63,8 @@ struct Shared {
     /// The only peers that clients call. With none, they call any.
     confined_to: Mutex<BTreeSet<PeerIndex>>,
     clients_made: AtomicUsize,
-    load_stopped: AtomicBool,
+    /// Locked while a side job is made, so that none appears once the wait for the last has begun.
+    load_stopped: Mutex<bool>,
     stopped: AtomicBool,
 }
 
@@ -93,7 +94,7 @@ impl Clients {
             threads: Mutex::default(),
             confined_to: Mutex::default(),
             clients_made: AtomicUsize::new(0),
-            load_stopped: AtomicBool::new(false),
+            load_stopped: Mutex::new(false),
             stopped: AtomicBool::new(false),
         });
         for index in 0..shared.workload.clients {
@@ -141,7 +142,7 @@ impl Clients {
     /// several running peers, and closes the history. What is not done within `timeout` counts as never done.
     pub fn finish(self, timeout: Duration) {
         let (shared, deadline) = (&self.0, Instant::now() + timeout);
-        shared.load_stopped.store(true, Ordering::Relaxed);
+        *lock(&shared.load_stopped) = true;
         while Instant::now() < deadline && !shared.jobs().iter().all(|tracked| shared.has_ended(tracked)) {
             thread::sleep(Duration::from_millis(20));
         }
