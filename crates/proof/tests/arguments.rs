@@ -292,6 +292,17 @@ fn no_sides_lose_the_optimum() {
     assert!(shrunk > 1500, "{shrunk}");
 }
 
+/// The argument for sides needs what is optimal to be a tree. No attack has found a graph on which that matters.
+#[test]
+fn sides_are_refused_where_an_edge_is_free() {
+    let keep = |cost| {
+        Piece::first(Graph::simplified(2, [([0, 1], cost)].into_iter(), 0..2))
+            .apply(Step::Sides(Vec::new()))
+            .is_ok()
+    };
+    assert!(keep(1) && !keep(0));
+}
+
 #[test]
 fn an_argument_at_a_node_is_about_its_assumptions() {
     for seed in 0..2000 {

@@ -37,9 +37,13 @@ type Outcome = Result<bool, (Promise, String)>;
 
 /// Also says how often a ledger refused a node.
 fn play(seed: u64, flaw: Option<Flaw>, assurance: Assurance) -> (Outcome, u64) {
+    play_with(seed, flaw, |dice| Subject::searched(assurance, dice))
+}
+
+fn play_with(seed: u64, flaw: Option<Flaw>, draw: impl Fn(&mut Dice) -> Subject) -> (Outcome, u64) {
     plant(None);
     let mut dice = Dice::new(seed);
-    let setup = Setup::random(&mut dice).with_subjects(|| Subject::searched(assurance, &mut dice));
+    let setup = Setup::random(&mut dice).with_subjects(|| draw(&mut dice));
     let mut planter = Planter { flaw, until: setup.calm_at, refusals: 0, is_set_aside: false };
     let played = Run::new(setup, &mut planter, &mut dice).play();
     let is_excused =
@@ -70,6 +74,13 @@ fn costs_only_time(flaw: Flaw) {
 fn no_fault_makes_a_ledger_refuse_honest_work() {
     for seed in seeds() {
         assert_eq!(play(seed, None, Assurance::Verify), (Ok(false), 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_fleet_searches_the_gaps_of_a_proof_and_what_a_fragment_falsely_claims() {
+    for seed in seeds() {
+        assert_eq!(play_with(seed, None, Subject::gaps), (Ok(false), 0), "seed {seed}");
     }
 }
 

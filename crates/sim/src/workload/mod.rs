@@ -71,6 +71,16 @@ impl Subject {
         std::iter::repeat_with(draw).find(|subject| subject.nodes >= 20).expect("the draws never end")
     }
 
+    /// The gaps in the proof of such an instance.
+    #[cfg(test)]
+    pub fn gaps(dice: &mut Dice) -> Self {
+        let whole = Self::searched(Assurance::Certify, dice);
+        Self {
+            instance: reference::gaps(&*whole.instance, dice).in_place_of(whole.instance.clone()),
+            ..whole
+        }
+    }
+
     fn steiner_with(settings: impl Fn(&mut Dice) -> Settings, dice: &mut Dice) -> Self {
         loop {
             let case =

@@ -80,6 +80,31 @@ pub(super) fn tree_size(instance: &dyn Instance, most: u64) -> Option<u64> {
         .filter(|&nodes| nodes <= most)
 }
 
+/// What a search that stopped early and lost fragments has left. One fragment falsely claims a subtree that was left open.
+#[cfg(test)]
+pub(super) fn gaps(instance: &dyn Instance, dice: &mut crate::dice::Dice) -> search::Gaps {
+    use search::{Archive, Fragment, Ledger, Trie};
+    let (bytes, archive) =
+        (presolve(instance).expect("it has a tree"), Archive::new(std::io::sink(), u64::MAX));
+    let mut search = |(part, problem): (usize, &Arc<dyn Problem>)| {
+        let (mut walk, mut cursor) = (Walk::new(Vec::new()), problem.clone().cursor());
+        let mut alone = Alone::holding(problem.first_solution());
+        for _ in 0..dice.below(20) {
+            walk.step(&mut *cursor, &mut alone).expect("the solver works alone");
+            cursor.take_fragment(true).filter(|_| dice.percent(70)).map(|kept| archive.keep(part, &kept));
+        }
+        if let Some(code) = walk.give_away() {
+            archive.keep(part, &Fragment { finished: Trie::at(&code, Trie::finished(1)), bytes: Vec::new() });
+        }
+        let mut ledger = Ledger::new(problem.clone());
+        alone.best.iter().for_each(|best| _ = ledger.offer(best));
+        ledger
+    };
+    let plan = instance.open(&bytes).expect("a fresh plan opens");
+    let ledgers: Vec<_> = plan.parts().iter().enumerate().map(&mut search).collect();
+    search::Gaps::of(&bytes, &archive, &ledgers)
+}
+
 pub(super) fn optimum(problem: &Arc<dyn Problem>) -> Cost {
     Alone::holding(problem.first_solution()).search(problem, &[], |_| false).cutoff
 }
