@@ -42,7 +42,7 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
     let fleet = Box::new(GapJobs::new(state.clone(), &view, file.clone())?);
     let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
-    Ok(Order { job, plan: view.last_plan, instance, fleet })
+    Ok(Order { job, took: view.elapsed, plan: view.last_plan, instance, fleet })
 }
 
 /// Download the certificate that this peer has collected

@@ -26,6 +26,8 @@ pub struct Order {
     pub job: JobId,
     /// The one whose search ended, if that is known. Others may have been given up as hopeless.
     pub plan: Option<Digest>,
+    /// From its submission to its proof.
+    pub took: Duration,
     pub instance: Arc<dyn Instance>,
     pub fleet: Box<dyn Fleet>,
 }
@@ -89,20 +91,22 @@ impl Collector<'_> {
             let options = local::Options { threads: self.threads, ..local::Options::default() };
             return Ok(local::certify(&**instance, &options, self.archive, |_| true)?.1);
         };
-        let (id, ledgers) = (Digest::of(&bytes), plan.parts().iter().cloned().map(Ledger::new));
-        let ledgers = Mutex::new(ledgers.collect::<Vec<_>>());
-        let fetched = self.fetch(holdings, id, &*plan, &ledgers)?;
+        let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
+        let id = Digest::of(&bytes);
+        let fetch = |mut holdings: Vec<Holding>, patience| {
+            holdings.retain(|holding| holding.name.plan == id && holding.name.is_log());
+            self.fetch(&holdings, patience, &*plan, &ledgers)
+        };
+        let fetched = fetch(holdings, self.order.took)?;
         tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "collected the proof");
-        // A peer may die with its share of the gaps too. One that keeps no fragments leaves them all to this one.
+        // Each round brings at least what this site searched, which no slow link holds up.
         while self.wants_more(&ledgers)
             && let gaps = Gaps::of(&bytes, self.archive, &{ lock(&ledgers).clone() })
-            && let Some(helper) = fleet.search(&gaps)
+            && let (started, Some(helper)) = (Instant::now(), fleet.search(&gaps))
         {
-            let fetched =
-                self.await_helper(helper, &*plan, &ledgers).and_then(|()| match self.wants_more(&ledgers) {
-                    true => self.fetch(self.list(&[helper]), id, &*plan, &ledgers),
-                    false => Ok(0),
-                });
+            let fetched = self.await_helper(helper, &*plan, &ledgers).and_then(|()| {
+                if self.wants_more(&ledgers) { fetch(self.list(&[helper]), started.elapsed()) } else { Ok(0) }
+            });
             fleet.dismiss(helper);
             let fetched = fetched?;
             tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "the fleet searched the proof's gaps");
@@ -110,29 +114,35 @@ impl Collector<'_> {
                 break;
             }
         }
+        if self.wants_more(&ledgers) {
+            fetch(self.list(&fleet.jobs()), Duration::MAX)?;
+        }
         let ledgers = std::mem::take(&mut *lock(&ledgers));
         local::fill_gaps(&**instance, &*plan, ledgers, self.archive, self.threads)
     }
 
-    /// Files the logs of this plan, and returns how many of their bytes were new to the archive.
+    /// Files the logs, and returns how many of their bytes were new to the archive. Those of other sites get only as long
+    /// as the fleet took to make them, its `patience`, since it can then make them again sooner.
     fn fetch(
         &self,
-        mut holdings: Vec<Holding>,
-        id: Digest,
+        holdings: &[Holding],
+        patience: Duration,
         plan: &dyn Plan,
         ledgers: &Mutex<Vec<Ledger>>,
     ) -> Result<u64, Failure> {
-        holdings.retain(|holding| holding.name.plan == id && holding.name.is_log());
         self.tally.listed.fetch_add(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
         self.tally.has_fetched_all.store(false, Ordering::Relaxed);
-        let file = |logs: &[Holding]| logs.iter().map(|&log| self.file_log(log, ledgers)).sum::<u64>();
+        let file = |logs: &[Holding], patience: Duration| {
+            let started = Instant::now();
+            logs.iter().map(|&log| self.file_log(log, ledgers, &|| started.elapsed() < patience)).sum::<u64>()
+        };
         let (near, far) = holdings.split_at(holdings.partition_point(|log| log.peer.site == self.me.site));
-        let near = file(near);
+        let near = file(near, Duration::MAX);
         let far = std::thread::scope(|scope| {
             let spawn = |site| {
                 let thread =
                     std::thread::Builder::new().name("collect".into()).stack_size(WORKER_STACK_BYTES);
-                thread.spawn_scoped(scope, move || file(site)).ok()
+                thread.spawn_scoped(scope, move || file(site, patience.max(FIRST_ROUND))).ok()
             };
             let sites: Vec<_> = far.chunk_by(|a, b| a.peer.site == b.peer.site).filter_map(spawn).collect();
             self.search_while(plan, ledgers, &|| !sites.iter().all(|site| site.is_finished()))?;
@@ -231,9 +241,10 @@ impl Collector<'_> {
         })
     }
 
-    fn file_log(&self, log: Holding, ledgers: &Mutex<Vec<Ledger>>) -> u64 {
+    fn file_log(&self, log: Holding, ledgers: &Mutex<Vec<Ledger>>, has_time: &dyn Fn() -> bool) -> u64 {
         let (mut log, mut news) = (self.open(log), 0);
-        while self.wants_more(ledgers)
+        while has_time()
+            && self.wants_more(ledgers)
             && let Some(Entry { part, best, finished, bytes }) = Entry::read(&mut log)
         {
             let best = Arc::new(best);
