@@ -66,9 +66,11 @@ Read these five first:
 | Proofs | |
 |---|---|
 | [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |
+| [proving-programs](proving-programs.md) | The checker runs dynamic programs again, and one kind of argument serves sides, regions and restarts |
+| [receipts](receipts.md) | Checksums that add up check a fleet's plans, merges and coverage |
 | [small-certificates](small-certificates.md) | A record must be long enough for the memory and time that it asks for |
 | [certificate-size](certificate-size.md) | Differences, and no more bits than a bound needs |
-| [collecting-proofs](collecting-proofs.md) | Fragments stay out of the protocol, and gaps are searched again |
+| [collecting-proofs](collecting-proofs.md) | Fragments stay out of the protocol, and the fleet searches the gaps again |
 
 | The peer and its users | |
 |---|---|
