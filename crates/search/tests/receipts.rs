@@ -1,5 +1,6 @@
 //! A checked ledger takes a finished node only with its receipt.
 
+use gridwise_search::flaws::{Flaw, plant};
 use gridwise_search::{Cost, Cursor, Decision, Ledger, Place, Problem, Receipt, Solution, Trie};
 use std::sync::Arc;
 
@@ -55,6 +56,18 @@ fn a_false_claim_is_refused_and_costs_no_finished_work() {
         assert_eq!(ledger.merge(&Trie::from_bytes(&bytes).unwrap(), BEST), Ok(true));
     }
     assert_eq!((ledger.take_refusal(), ledger.trie().receipt().bound_at(Place::root(1))), (None, BEST));
+}
+
+#[test]
+fn a_merge_that_confuses_two_splits_finishes_nothing() {
+    plant(Some(Flaw::BareBits));
+    for (mine, theirs) in [(&[1][..], &[-2][..]), (&[3, 1, 4], &[3, -2])] {
+        let mut ledger = Ledger::new(Arc::new(Checked));
+        ledger.merge(&claim(mine, mine, BEST), BEST).unwrap();
+        ledger.merge(&claim(theirs, theirs, BEST), BEST).unwrap();
+        let (refused, _) = ledger.take_refusal().unwrap();
+        assert!(ledger.trie().wanted(&refused).is_some());
+    }
 }
 
 /// Ledgers on disks and at older peers hold them.
