@@ -86,3 +86,5 @@
 | An altered export came back as a false `optimal`: its settings named it a search of a proof's gaps, so the workers took the plan that came with its file. Its owner could be any text | outside: `altered_exports`; end to end: `a_doctored_or_damaged_export_proves_nothing` | A restore takes only listed settings, and refuses such a record |
 | A revoked machine's file could still seal an export, which came back as a false `optimal` | An attack by hand; end to end: `rounded_infeasible_and_certified_jobs_come_back_too` | [No export is believed](exports.md) unless an admin vouches for it |
 | A test was wrong: the clients made one more side job just as the run ended, never sent it, and then missed its acknowledgement | lab: `roles-churn`, seed 621037333 (history: `jobs_end`) | The load has stopped before the wait for its jobs begins |
+| A cursor that searched less than its task had its closed nodes refused, but its bounds still reached the ledger, and one was above the optimum | sim: `receipts`, seed 237 with that bug planted | A walk takes a bound only as far as there is a receipt for the node that it means |
+| An altered export could name itself the gaps of a proof, and so bring a forged plan that ended in a false `optimal` | An attack from outside | Only a collector sets that mark |

@@ -176,8 +176,12 @@ impl Cursor for GapsCursor {
         self.code.pop();
     }
 
-    fn receipt(&self) -> Option<Receipt> {
-        if self.gap_depth.is_some() { self.original.receipt() } else { Some(self.covered().receipt()) }
+    fn receipt(&self) -> Option<(Place, Receipt)> {
+        if self.gap_depth.is_some() {
+            self.original.receipt()
+        } else {
+            Some((self.part.root()?, self.covered().receipt()))
+        }
     }
 
     fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {

@@ -198,8 +198,8 @@ pub trait Cursor: Send {
     /// Moves to the parent. It never goes above the node of the last `jump`.
     fn ascend(&mut self);
 
-    /// What a checker has shown of the node that was just expanded.
-    fn receipt(&self) -> Option<Receipt> {
+    /// The problem's [root](Problem::root), and what a checker has shown of the current node.
+    fn receipt(&self) -> Option<(Place, Receipt)> {
         None
     }
 

@@ -1,7 +1,9 @@
 //! The depth-first search of one subtree, a node at a time. Every worker, local or in a fleet, runs this.
 
 use crate::flaws::{Flaw, is_planted};
-use crate::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Receipt, Solution, Trie};
+use crate::{
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, MAX_DEPTH, Place, Receipt, Solution, Trie,
+};
 use std::sync::Arc;
 
 const SPINE_NODES: u64 = 64;
@@ -24,8 +26,8 @@ pub struct Walk {
 /// An ancestor of the current node.
 struct Frame {
     bound: Cost,
-    /// For its bound, if the search is checked.
-    receipt: Option<Receipt>,
+    /// If the search is checked: where it is, and the receipt for its bound.
+    checked: Option<(Place, Receipt)>,
     other_child: Sibling,
     /// How many nodes the walk had expanded before this one.
     after: u64,
@@ -53,7 +55,7 @@ impl From<Finished> for Trie {
 impl Frame {
     /// A receipt may show less than the bound, which an ancestor can have passed down.
     fn reaches(&self, cutoff: Cost) -> bool {
-        self.bound >= cutoff && self.receipt.is_none_or(|receipt| receipt.to_parts().0 >= cutoff)
+        self.bound >= cutoff && self.checked.is_none_or(|(place, receipt)| receipt.bound_at(place) >= cutoff)
     }
 }
 
@@ -97,32 +99,43 @@ impl Walk {
         if !std::mem::replace(&mut self.positioned, true) {
             cursor.jump(&self.code);
         }
-        let mut node = NodeContext { outer: context, bound: &mut self.bound, is_root: self.code.is_empty() };
+        let (is_root, mut raised) = (self.code.is_empty(), 0);
+        let passes_on = is_root && cursor.receipt().is_none();
+        let expansion = cursor.expand(&mut NodeContext { outer: context, bound: &mut raised, passes_on })?;
+        // A checked bound counts only as far as there is a receipt for it, at the node that this walk means.
+        let checked = cursor.receipt().map(|(root, receipt)| (self.place(root), receipt));
+        self.bound =
+            checked.map_or(raised, |(place, receipt)| receipt.bound_at(place).min(raised)).max(self.bound);
+        if is_root && !passes_on {
+            context.raise_bound(self.bound);
+        }
         let after = self.expanded;
         self.expanded += 1;
-        match cursor.expand(&mut node)? {
+        match expansion {
             Expansion::Interrupted => {
                 self.positioned = false;
                 Ok(Step::Interrupted)
             }
             Expansion::Split(decision) => {
                 let decision = if after < self.reversed { decision.complement() } else { decision };
-                self.frames.push(Frame {
-                    bound: self.bound,
-                    receipt: cursor.receipt(),
-                    other_child: Sibling::Open,
-                    after,
-                });
+                self.frames.push(Frame { bound: self.bound, checked, other_child: Sibling::Open, after });
                 self.code.push(decision);
                 cursor.descend(decision);
                 Ok(Step::Expanded)
             }
-            Expansion::Closed => Ok(self.backtrack(cursor, context.cutoff())),
+            Expansion::Closed => Ok(self.backtrack(checked.unwrap_or_default().1, cursor, context.cutoff())),
         }
     }
 
-    fn backtrack(&mut self, cursor: &mut dyn Cursor, cutoff: Cost) -> Step {
-        let (mut nodes, mut receipt) = (1, cursor.receipt().unwrap_or_default());
+    fn place(&self, root: Place) -> Place {
+        let parent = self.frames.last().and_then(|frame| frame.checked);
+        let (start, way) =
+            parent.map_or((root, &self.code[..]), |(place, _)| (place, &self.code[self.code.len() - 1..]));
+        way.iter().fold(start, |place, decision| place.child(decision.variable(), decision.included()))
+    }
+
+    fn backtrack(&mut self, mut receipt: Receipt, cursor: &mut dyn Cursor, cutoff: Cost) -> Step {
+        let mut nodes = 1;
         while let (Some(frame), Some(decision)) = (self.frames.last_mut(), self.code.last_mut()) {
             match frame.other_child {
                 Sibling::GivenAway if is_planted(Flaw::GiftsFinish) => {}
@@ -131,7 +144,7 @@ impl Walk {
                     (nodes, receipt) = (nodes + other.nodes + 1, receipt.join(other.receipt))
                 }
                 Sibling::Open if frame.reaches(cutoff) => {
-                    (nodes, receipt) = (nodes + 1, frame.receipt.unwrap_or_default())
+                    (nodes, receipt) = (nodes + 1, frame.checked.unwrap_or_default().1)
                 }
                 Sibling::Open => {
                     frame.other_child = Sibling::Finished(Finished { nodes, receipt });
@@ -217,7 +230,8 @@ impl Walk {
 struct NodeContext<'a> {
     outer: &'a mut dyn Context,
     bound: &'a mut Cost,
-    is_root: bool,
+    /// Whether the whole problem has that bound at once.
+    passes_on: bool,
 }
 
 impl Context for NodeContext<'_> {
@@ -236,7 +250,7 @@ impl Context for NodeContext<'_> {
     fn raise_bound(&mut self, bound: Cost) {
         let bound = bound.saturating_add(is_planted(Flaw::RoundedBounds).into());
         *self.bound = bound.max(*self.bound);
-        if self.is_root {
+        if self.passes_on {
             self.outer.raise_bound(bound);
         }
     }

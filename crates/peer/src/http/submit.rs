@@ -109,6 +109,8 @@ impl Draft {
                 rounded_to: loaded.rounded_to(),
                 start: loaded.start(),
                 notes,
+                // Workers would search the plan that such a file brings, and its receipts are easy to forge.
+                gaps_of: None,
                 ..settings
             };
             if options.name.is_empty() {

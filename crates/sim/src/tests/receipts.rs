@@ -95,6 +95,11 @@ fn a_cursor_that_searches_less_than_its_task() {
 }
 
 #[test]
+fn a_leaky_cursors_bounds_are_not_taken_for_those_of_its_task() {
+    assert_eq!(play(237, Some(Flaw::LeakyCursor), Assurance::Verify).0, Ok(()));
+}
+
+#[test]
 fn a_merge_that_collapses_half_a_node() {
     costs_only_time(Flaw::HalfFinishes);
 }

@@ -272,7 +272,7 @@ impl Cursor for Counting {
         self.inner.ascend();
     }
 
-    fn receipt(&self) -> Option<Receipt> {
+    fn receipt(&self) -> Option<(Place, Receipt)> {
         self.inner.receipt()
     }
 }

@@ -9,7 +9,9 @@ use crate::{Assurance, Settings};
 use proof::Fingerprint;
 use proof::format::{Move, PieceId, Record};
 use proof::search::{Problem, Search};
-use search::{Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Receipt, Trie};
+use search::{
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Place, Receipt, Trie,
+};
 use std::sync::Arc;
 
 /// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
@@ -169,8 +171,8 @@ impl Cursor for Audit {
         self.leave();
     }
 
-    fn receipt(&self) -> Option<Receipt> {
-        Some(self.search.receipt(self.code.len()))
+    fn receipt(&self) -> Option<(Place, Receipt)> {
+        Some((self.problem.fingerprint().root(), self.search.receipt(self.code.len())))
     }
 
     fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {
