@@ -24,5 +24,20 @@ machine that never returns, and a site cut off for 12 s. The search took about a
 We had expected the search to be the slow part. It is the link: fetching took longer than solving the whole job again on one core would have. So the
 two race, and the collector stops as soon as either has closed the last gap. One chunk of 128 KiB is in flight for each site, behind all of the protocol's messages.
 
-**What is left.** Gaps are searched on one machine, not by the fleet. A proof within the default limit is an hour or two of one core, so that is bearable.
-Anything larger is what `--verify` is for.
+**Who searches the gaps?** At first the collector did, alone. Reopening the job's ledgers would break the rule that they only grow. So the gaps are a job of their own, with the same file and plan, whose
+cursors pass through what is covered (`search/gaps.rs`). Stealing, rescue and receipts then come for nothing, and the protocol has not changed. The collector searches too meanwhile, so it never depends on that job.
+
+One such job is not enough, since what other sites make of it must cross the slow links again. With six peers on three cores, and two sites wiped after bip42u was proved, the job brought 139 and 154 MB of the
+430 that were missing. Collecting took 35 and 36 s, against 28 and 29 s for the collector alone (d8bd21d, two runs each). So the collector now fetches from other sites only for as long as the fleet took to make
+those fragments, and then submits what is still missing. Each round brings at least its own site's share, and all together cost the fleet about three times the gaps.
+
+`scenarios/certificate-gaps.toml` with bip42u, on 24 peers with a core each, three runs alternately:
+
+| | Proved in | Certificate | Collected in | Rounds |
+|---|---|---|---|---|
+| The collector alone (655e5ea) | 2.5 to 2.9 s | 640 MB | 22.9, 23.4, 26.0 s | |
+| The fleet, in rounds | 1.4 to 1.5 s | 29 MB | 4.7, 5.3, 5.4 s | 2 or 3, which brought 11 to 12 MB |
+
+**That is no clean comparison.** The solver changed between the two, and both its search and its proof shrank. Collecting went from about nine times the job's own time to under four.
+
+**What is left.** Keeping a gaps' job within the collector's site would save two thirds of its work, but the scheduler has no such notion. A fleet that shares few cores is slower than the collector alone.

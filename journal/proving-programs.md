@@ -16,7 +16,14 @@ When nothing is kept, an inner solver's steps are checked as they are taken, and
 
 ## What it costs
 
-SPEED
+`--verify` over `--no-verify`, in CPU seconds on one thread of a loaded machine, three times alternately, with every technique on in both. Every answer matched the reference.
+
+| | Shifted geometric mean | Sum | Worst that takes over 0.3 s |
+|---|---|---|---|
+| `pace`, all 201 | 1.15, 1.18, 1.17 | 1.12, 1.18, 1.17 | track1-023, 1.8 to 2.5 |
+| `tariffs`, the 28 of 30 that both prove in 25 s | 1.24, 1.25, 1.25 | 1.03, 1.05, 1.03 | blocks-260, 2.4 to 3.2 |
+
+track2-070 takes 0.51 to 0.59 s against 0.40 to 0.50: 1.08, 1.28 and 1.29 times.
 
 Programs that lose their race are never checked, which is why the suites cost far less than twice. Where one program is nearly all of the time, the ratio nears 2:
 in a profile of track1-189 the checker's subsets took more than the solver's, and on track1-023 the two programs over all subsets were equal.

@@ -96,7 +96,7 @@ fn a_cursor_that_searches_less_than_its_task() {
 
 #[test]
 fn a_leaky_cursors_bounds_are_not_taken_for_those_of_its_task() {
-    assert_eq!(play(237, Some(Flaw::LeakyCursor), Assurance::Verify).0, Ok(()));
+    assert_eq!(play(237, Some(Flaw::LeakyCursor), Assurance::Verify).0.err(), None);
 }
 
 #[test]
