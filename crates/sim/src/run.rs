@@ -107,7 +107,8 @@ impl<'a> Run<'a> {
         self.clients.loss_percent = 0;
         self.digest()?;
         self.calm_at = self.world.now();
-        if self.checks.durability.saw_damage || self.world.live().count() < self.world.machines.len() {
+        let has_lost_records = self.checks.durability.saw_damage || self.checks.recovery.lost_unsaved_work;
+        if has_lost_records || self.world.live().count() < self.world.machines.len() {
             self.excuse_lost_work();
         }
         for job in &mut self.clients.jobs {

@@ -87,6 +87,7 @@ impl Checks {
                 self.durability.damaged(machine);
                 self.reads.lost_disks.damaged(machine, *damage);
             }
+            Sighting::Stopped => self.recovery.stopped(machine, world),
             Sighting::Booted => self.reads.lost_disks.booted(machine, world),
             Sighting::Synced(key) => self.durability.synced(machine, *key, world),
             Sighting::Noted(note) => {

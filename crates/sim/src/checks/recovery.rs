@@ -14,11 +14,18 @@ const WINDOW: Duration = Duration::from_secs(5);
 pub(crate) struct Recovery {
     window_start: Time,
     useful: Duration,
+    /// The last live peer has stopped while its disk was full, so no record may be left of what it did meanwhile.
+    pub lost_unsaved_work: bool,
 }
 
 impl Recovery {
     pub fn searched(&mut self, time: Duration) {
         self.useful += time;
+    }
+
+    pub fn stopped(&mut self, machine: usize, world: &World) {
+        let is_alone = world.live().all(|other| other == machine);
+        self.lost_unsaved_work |= is_alone && world.now() < world.machines[machine].disk.full_until;
     }
 
     /// Whether throughput is back, for a fleet that has more work than it can finish.
@@ -30,7 +37,7 @@ impl Recovery {
         let threads: usize = world.live().map(|machine| world.machines[machine].threads).sum();
         let share = self.useful.as_secs_f64() / (window.as_secs_f64() * threads as f64);
         let counts = self.window_start >= calm_since + SETTLED;
-        *self = Self { window_start: world.now(), useful: Duration::ZERO };
+        (self.window_start, self.useful) = (world.now(), Duration::ZERO);
         if counts { in_time(share, world.now() - calm_since).map(|()| share >= 0.9) } else { Ok(false) }
     }
 }
