@@ -32,11 +32,11 @@ In the simulator each bug is on every peer for as long as the other faults last.
 
 | Bug | Runs | Caught in | Wrong answers, or ledgers that lost a subtree |
 |---|---|---|---|
-| A walk counts what it gave away as finished | 300 | 207 | 0 |
-| A cursor searches less than its task | 300 | 150 | 0 |
-| A merge collapses a node with one finished child | 300 | 243 | 0 |
-| Codes are merged without their solution | 300 | 55 | 0 |
-| None | 300 | 0 | 0 |
+| A walk counts what it gave away as finished | 1,000 | 712 | 0 |
+| A cursor searches less than its task | 1,000 | 534 | 0 |
+| A merge collapses a node with one finished child | 1,000 | 820 | 0 |
+| Codes are merged without their solution | 1,000 | 208 | 0 |
+| None | 1,000 | 0 | 0 |
 
 Some of those runs end with the job set aside. At first the second bug still put a bound above the optimum into a ledger, in seed 237. A walk now holds its bounds against their receipts too,
 though ledgers keep no receipts for bounds.
