@@ -86,6 +86,17 @@ def test_a_job_is_given_a_priority_and_deleted(page, lab):
     expect(page.locator("#no-map")).to_contain_text("it has been deleted")
 
 
+def test_a_running_jobs_priority_is_changed_and_follows_other_peoples_changes(page, lab):
+    job = json.loads(lab.request("/v1/jobs?name=long&priority=1", ENDLESS))["job"]
+    expect(page.locator("#set-priority")).to_have_value("1")
+    page.select_option("#set-priority", "-2")
+    expect(page.locator("#job-priority")).to_have_text(", priority -2")
+    assert lab.run("priority", job, 4)["priority"] == 4
+    expect(page.locator("#set-priority")).to_have_value("4")
+    lab.run("cancel", job)
+    expect(page.locator("#set-priority")).to_be_hidden()
+
+
 def test_it_links_to_other_peers_when_its_own_dies(browser, lab):
     job = json.loads(lab.request("/v1/jobs?name=long", ENDLESS))["job"]
     lab.request("/v1/jobs?name=newer", ENDLESS)

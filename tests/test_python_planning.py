@@ -108,8 +108,10 @@ def test_a_job_is_submitted_now_and_collected_later_from_another_peer(lab, tmp_p
     endless = gridwise.submit(*hard_case(), on=first)
     lab.signal(signal.SIGKILL, 0)
     assert others.progress(endless).status in ("queued", "running")
+    others.set_priority(endless, -3)
     others.cancel(endless)
     assert others.progress(endless).status == "cancelled"
+    assert lab.run("status", endless)["priority"] == -3
     with pytest.raises(ValueError, match="another graph"):
         gridwise.collect(job, graph, terminals[1:], on=others)
     tree = gridwise.collect(job, graph, terminals[::-1], on=others, certificate=tmp_path)

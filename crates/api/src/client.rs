@@ -3,8 +3,8 @@
 
 use crate::connection::{Call, Connections};
 use crate::{
-    Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, ReadParameters,
-    Recovery, RestoreParameters, ResumeParameters, Revoked, SubmitParameters, Ticket, Upload,
+    Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, PriorityParameters,
+    ReadParameters, Recovery, RestoreParameters, ResumeParameters, Revoked, SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -76,6 +76,10 @@ impl Client {
 
     pub async fn cancel(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
         self.json(call(Method::POST, format!("/v1/jobs/{job}/cancel?{}", query(parameters)?))).await
+    }
+
+    pub async fn set_priority(&self, job: &str, parameters: &PriorityParameters) -> Result<Answer, Error> {
+        self.json(call(Method::POST, format!("/v1/jobs/{job}/priority?{}", query(parameters)?))).await
     }
 
     /// Returns the job that carries on, once that is acknowledged.

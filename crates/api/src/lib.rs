@@ -22,6 +22,6 @@ pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};
 pub use fleet::{Fleet, Keepers, Member, Recovery, Site};
 pub use request::{
-    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, ReadParameters, RestoreParameters, ResumeParameters,
-    SubmitParameters, Ticket, Upload, job_name,
+    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, ReadParameters, RestoreParameters,
+    ResumeParameters, SubmitParameters, Ticket, Upload, job_name,
 };

@@ -67,6 +67,16 @@ pub struct ResumeParameters {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub struct PriorityParameters {
+    /// From -8 to 8. Each step up doubles the job's share of the fleet.
+    pub priority: i8,
+    #[param(inline)]
+    pub edges: Option<Edges>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct RestoreParameters {
     /// As for a submission.
     pub ticket: Option<String>,

@@ -46,6 +46,9 @@ pub fn summary(answer: &Answer) -> String {
         [least, most] if least == most => format!("{most} left"),
         [least, most] => format!("{least} to {most} left"),
     }));
+    if answer.priority != 0 && matches!(answer.status, Status::Queued | Status::Running) {
+        parts.push(format!("priority {}", answer.priority));
+    }
     parts.push(format!("{} node{}", answer.nodes, if answer.nodes == 1 { "" } else { "s" }));
     parts.push(format!("{:.2} s", answer.seconds));
     match answer.assurance {

@@ -26,6 +26,8 @@ const ACKNOWLEDGEMENTS = {
   without_quorum: "Stored at two sites, without a quorum.",
 };
 
+const MOST_PRIORITY = 8;
+
 let shown = null;
 /** Counts changes of job, each of which clears the chart and the map. */
 let visits = 0;
@@ -34,6 +36,9 @@ let plan = null;
 let changes = null;
 
 const [compareWith, wantsFindings] = [find("#compare-with"), find("#findings")];
+const priority = find("#set-priority");
+/** The job and the priority that the control was last set from. An answer that repeats them leaves a choice alone. */
+let shownPriority = null;
 
 /** Loads again whenever the version changes, one load at a time, and drops a load for a job since left. */
 function follower(load, show, fail) {
@@ -113,7 +118,6 @@ function offerComparisons(others) {
   return kept;
 }
 
-
 /** With no job, `absence` says why. */
 export function showJob(job, jobs, absence) {
   if (job?.job !== shown?.job || !job) {
@@ -166,6 +170,9 @@ function showFigures(job) {
   find("#resume").hidden = !["cancelled", "time_limit", "failed"].includes(answer?.status);
   find("#cancel").hidden = !format.isSearching(answer);
   find("#delete").hidden = !format.hasEnded(answer);
+  find("#priority").hidden = !format.isSearching(answer);
+  if (shownPriority !== `${job.job} ${answer?.priority}`) priority.value = answer?.priority ?? 0;
+  shownPriority = `${job.job} ${answer?.priority}`;
 }
 
 /** The peer first has to fetch its pieces from the whole fleet. */
@@ -191,6 +198,21 @@ for (const button of document.querySelectorAll("[data-download]")) {
     save(await api.request(DOWNLOADS[kind](job), { seconds: 3600 }), `${name}.${kind}`);
   });
 }
+
+for (let step = MOST_PRIORITY; step >= -MOST_PRIORITY; step--) {
+  const share = step === 0 ? "the usual share" : `${step > 0 ? "" : "1/"}${2 ** Math.abs(step)} × the usual share`;
+  priority.add(new Option(`${step}: ${share}`, step));
+}
+
+priority.onchange = async () => {
+  write(find("#job-error"), "");
+  try {
+    await api.request(`jobs/${shown.job}/priority?priority=${priority.value}&edges=false`, { method: "POST" });
+  } catch (error) {
+    complain(error);
+    shownPriority = null;
+  }
+};
 
 onClick(find("#resume"), async ({ job }) => {
   const resumed = await api.json(`jobs/${job}/resume?edges=false`, { method: "POST" });

@@ -161,7 +161,7 @@ impl Peer {
     pub fn census(&self) -> Census {
         let running = self.jobs.running().map(|job| RunningJob {
             job: job.id,
-            options: job.spec.options.clone(),
+            options: job.options(),
             sample: job_sample(job, &self.out),
             nodes: job.nodes(),
             peers: job.holders(&self.out),

@@ -2,8 +2,10 @@
 
 use crate::answers::{Answers, Waiter};
 use crate::base::outbox::Outbox;
+use crate::base::priority::PriorityChange;
 use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::EndKind;
+use crate::base::version::PRIORITY_CHANGES;
 use crate::overlay::Overlay;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
@@ -16,6 +18,8 @@ pub struct Requests {
     waiting: Vec<(RequestId, Request, Time)>,
     /// Jobs that were resumed here, whose search this peer starts once it has opened their plans.
     resumed: Vec<JobId>,
+    /// Changes of priority that have been made, and wait for the disk.
+    unsaved: Vec<(RequestId, JobId, PriorityChange, Time)>,
 }
 
 /// What became of a request.
@@ -28,7 +32,7 @@ enum Handled {
 
 impl Requests {
     pub fn add(&mut self, id: RequestId, request: Request, out: &mut Outbox) {
-        if self.waiting.len() < MOST_WAITING_REQUESTS {
+        if self.waiting.len() + self.unsaved.len() < MOST_WAITING_REQUESTS {
             self.waiting.push((id, request, out.now() + out.timing.request));
         } else {
             out.emit(Effect::Reply(id, overloaded()));
@@ -44,6 +48,7 @@ impl Requests {
         out: &mut Outbox,
     ) {
         self.resumed.retain(|&job| !start(job, jobs, schedule, overlay, out));
+        self.follow_priorities(jobs, out);
         for (id, request, deadline) in std::mem::take(&mut self.waiting) {
             let handled = match request {
                 Request::Ticket => {
@@ -63,6 +68,20 @@ impl Requests {
                 Request::Resume { job, time_limit, gap_ppm } => {
                     self.resume(id, job, (time_limit, gap_ppm), jobs, answers, out)
                 }
+                Request::SetPriority { job: changed, priority, clock }
+                    if let Some(job) = jobs.wake(changed).filter(|job| job.is_running()) =>
+                {
+                    if out.version() < PRIORITY_CHANGES {
+                        let why =
+                            "a priority cannot change while a peer of the previous release may be alive";
+                        Handled::NotYet(request, Reply::Unavailable(why.into()))
+                    } else {
+                        let change = PriorityChange::after(job.priority_change(), priority, clock);
+                        job.merge_priority(Some(change));
+                        self.unsaved.push((id, changed, change, deadline));
+                        Handled::Passed
+                    }
+                }
                 Request::List => Handled::Replied(list(jobs, out)),
                 Request::Fleet => Handled::Replied(Reply::Fleet(
                     overlay.roster.view_for_operators(out),
@@ -75,6 +94,7 @@ impl Requests {
                 Request::Status { job, .. }
                 | Request::StatusWithoutQuorum { job }
                 | Request::Cancel { job }
+                | Request::SetPriority { job, .. }
                 | Request::Forget { job }
                 | Request::File { job } => about_job(id, job, request, deadline, jobs, answers, out),
             };
@@ -85,6 +105,22 @@ impl Requests {
                     out.emit(Effect::Reply(id, refusal));
                 }
                 Handled::NotYet(request, _) => self.waiting.push((id, request, deadline)),
+            }
+        }
+    }
+
+    /// Once a change is on the disk, what is left of its request is a read.
+    fn follow_priorities(&mut self, jobs: &Jobs, out: &mut Outbox) {
+        for (id, job, change, deadline) in std::mem::take(&mut self.unsaved) {
+            if jobs.get(job).is_some_and(|job| job.has_saved_priority(change)) {
+                self.waiting.push((id, Request::Status { job, seen: None }, deadline));
+            } else if out.is_due(deadline) {
+                out.emit(Effect::Reply(
+                    id,
+                    Reply::Unavailable("this peer's disk has not stored the change".into()),
+                ));
+            } else {
+                self.unsaved.push((id, job, change, deadline));
             }
         }
     }
@@ -198,7 +234,7 @@ fn admit<'a>(
 fn list(jobs: &Jobs, out: &Outbox) -> Reply {
     let mut listed: Vec<_> = jobs.all().filter(|job| !job.verdict().mark().is_forgotten()).collect();
     listed.sort_by_key(|job| std::cmp::Reverse(out.since(job.submitted())));
-    Reply::List(listed.into_iter().map(|job| (job.id, job.spec.options.clone())).collect())
+    Reply::List(listed.into_iter().map(|job| (job.id, job.options())).collect())
 }
 
 fn about_job(

@@ -19,6 +19,8 @@ pub(crate) struct Errand {
     pub options: JobOptions,
     pub submit_at: Time,
     pub cancel_at: Option<Time>,
+    /// When to change its priority, and to what. The next is last.
+    pub priorities: Vec<(Time, i8)>,
     /// Once it has ended, forget it.
     pub forget: bool,
     /// It is too large to finish. It shows whether throughput recovers, and whether other jobs get past it.
@@ -63,6 +65,7 @@ pub(crate) enum Ask {
     Submit,
     Status { seen: Option<Cost> },
     StatusWithoutQuorum,
+    SetPriority(i8),
     Cancel,
     Forget,
     File,
@@ -187,6 +190,8 @@ impl Clients {
             self.dice.pick(&[Ask::File, Ask::List])
         } else if self.dice.percent(5) {
             Ask::StatusWithoutQuorum
+        } else if let Some(&(_, priority)) = job.errand.priorities.last().filter(|&&(time, _)| time <= now) {
+            Ask::SetPriority(priority)
         } else {
             Ask::Status {
                 seen: self.clients[client].seen.as_ref().and_then(|seen| seen.get(&index).copied()),
@@ -212,6 +217,14 @@ impl Clients {
             }
             (Ask::Status { seen }, Some((_, job))) => Request::Status { job, seen },
             (Ask::StatusWithoutQuorum, Some((_, job))) => Request::StatusWithoutQuorum { job },
+            (Ask::SetPriority(priority), Some((_, id))) => {
+                job.errand.priorities.pop();
+                Request::SetPriority {
+                    job: id,
+                    priority,
+                    clock: world.time_at(call.machine).as_millis() as u64,
+                }
+            }
             (Ask::Cancel, Some((_, job))) => Request::Cancel { job },
             (Ask::Forget, Some((_, job))) => Request::Forget { job },
             (Ask::File, Some((_, job))) => Request::File { job },

@@ -128,6 +128,7 @@ impl Setup {
             node_time = dice.millis(250.0, 1000.0);
         }
         add_resumptions(&mut subjects, &mut errands, calm_at);
+        add_priority_changes(&mut errands, calm_at);
         let disk_time = dice.millis(1.0, 256.0);
         Self {
             physics: Physics {
@@ -179,6 +180,16 @@ fn add_resumptions(subjects: &mut Vec<Subject>, errands: &mut Vec<Errand>, calm_
             subjects.push(subjects[index].clone());
         }
         index += 1;
+    }
+}
+
+/// One job in four has its priority changed now and then, to anything. This too has dice of its own.
+fn add_priority_changes(errands: &mut [Errand], calm_at: Time) {
+    let dice = &mut Dice::new(!(calm_at.as_nanos() as u64));
+    for errand in errands {
+        let changes = if dice.percent(25) { dice.within(1..=6) } else { 0 };
+        errand.priorities = (0..changes).map(|_| (dice.up_to(calm_at), dice.below(17) as i8 - 8)).collect();
+        errand.priorities.sort_by(|a, b| b.cmp(a));
     }
 }
 

@@ -82,6 +82,10 @@ class Fleet:
         """Its best tree and its progress stay, for `solve(resume=job)`."""
         self._ask("POST", f"{_route(job)}/cancel?edges=false", self._patience)
 
+    def set_priority(self, job: str, priority: int) -> None:
+        """Each step, from -8 to 8, doubles its share of the fleet. A job that has ended stays as it is."""
+        self._ask("POST", f"{_route(job)}/priority?priority={priority:d}&edges=false", self._patience)
+
     def submit(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
         """Submits a SteinLib file."""
         ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]

@@ -36,6 +36,7 @@ mod init;
 mod lab;
 mod machine;
 mod peer;
+mod priority;
 mod recover;
 mod restore;
 mod result;
@@ -63,6 +64,7 @@ commands! {
     Submit => submit,
     Status => status,
     Result => result,
+    Priority => priority,
     Cancel => cancel,
     Resume => resume,
     Forget => forget,

@@ -102,6 +102,23 @@ fn only_its_owner_or_an_admin_stops_a_job_and_the_log_says_who_tried() {
 }
 
 #[test]
+fn only_its_owner_or_an_admin_changes_a_priority_and_the_log_says_to_what() {
+    let fleet = fleet("ab", &[("ann", "planner"), ("bob", "planner"), ("ada", "admin")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    let set = |user, priority: i8| fleet.ask_as(user, &fleet.api(1), &format!("priority {job} {priority}"));
+    assert_eq!(set("ann", 2).exits(0).answer()["priority"], 2);
+    set("bob", -8).complains(4, "belongs to ann");
+    assert_eq!(fleet.ask_at(&fleet.api(1), &format!("status {job}")).exits(0).answer()["priority"], 2);
+    assert_eq!(set("ada", -1).exits(0).answer()["priority"], -1);
+    eventually("all is logged", || {
+        let lines =
+            audit(&fleet, 1).into_iter().filter(|line| line["action"] == "priority" && line["status"] != 503);
+        let lines = lines.map(|line| format!("{} {} {}", line["user"], line["priority"], line["status"]));
+        lines.map(|line| line.replace('"', "")).eq(["ann 2 200", "bob -8 403", "ada -1 200"])
+    });
+}
+
+#[test]
 fn a_client_that_hangs_up_is_logged_all_the_same() {
     let mut fleet = fleet("ab", &[]);
     let job = fleet.submit(ENDLESS);

@@ -31,6 +31,33 @@ fn an_easy_job_passes_a_hard_one_which_is_then_cancelled_and_forgotten() {
 }
 
 #[test]
+fn a_new_priority_reaches_a_peer_that_was_away_and_outlives_a_blackout_and_a_resumption() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(ENDLESS);
+    let await_priority = |fleet: &Fleet, priority: i8| {
+        for peer in 0..3 {
+            eventually("each peer lists it", || {
+                fleet.http(peer, "GET /v1/jobs", b"").1.contains(&format!("\"priority\":{priority}"))
+            });
+        }
+    };
+    assert_eq!(fleet.ask_at(&fleet.api(2), &format!("priority {job} 5")).exits(0).answer()["priority"], 5);
+    await_priority(&fleet, 5);
+    fleet.kill(2);
+    assert_eq!(fleet.ask_at(&fleet.api(1), &format!("priority {job} -3")).exits(0).answer()["priority"], -3);
+    fleet.kill(0);
+    fleet.kill(1);
+    fleet.start_all();
+    await_priority(&fleet, -3);
+
+    for query in ["?priority=9", "?priority=high", ""] {
+        assert_eq!(fleet.http(0, &format!("POST /v1/jobs/{job}/priority{query}"), b"").0, 400);
+    }
+    fleet.ask(&format!("cancel {job}")).exits(0);
+    assert_eq!(fleet.ask(&format!("resume {job}")).exits(0).answer()["priority"], -3);
+}
+
+#[test]
 fn a_time_limit_or_a_gap_stops_a_job_unproved() {
     let fleet = Fleet::of("ab");
     fleet.desk.write("endless", ENDLESS);

@@ -45,6 +45,8 @@ enum Line<'a> {
         path: &'a str,
         job: Option<&'a str>,
         revoked: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        priority: Option<i8>,
         /// Null if the client hung up first, which undoes nothing.
         status: Option<u16>,
         reason: Option<&'a str>,
@@ -65,6 +67,7 @@ pub struct Entry {
     user: OnceLock<User>,
     job: OnceLock<String>,
     revoked: OnceLock<String>,
+    priority: OnceLock<i8>,
     is_under_way: AtomicBool,
     reply: OnceLock<(u16, Option<String>)>,
 }
@@ -73,6 +76,7 @@ fn change(method: &str, route: &str) -> Option<&'static str> {
     Some(match (method, route) {
         ("POST", "/v1/jobs") => "submit",
         ("POST", "/v1/jobs/{job}/cancel") => "cancel",
+        ("POST", "/v1/jobs/{job}/priority") => "priority",
         ("POST", "/v1/jobs/{job}/resume") => "resume",
         ("DELETE", "/v1/jobs/{job}") => "forget",
         ("POST", "/v1/restore") => "restore",
@@ -98,6 +102,7 @@ pub async fn record(
         user: OnceLock::new(),
         job: OnceLock::new(),
         revoked: OnceLock::new(),
+        priority: OnceLock::new(),
         is_under_way: false.into(),
         reply: OnceLock::new(),
     });
@@ -119,6 +124,10 @@ impl Entry {
 
     pub fn set_revoked(&self, Holder { kind, name, serial }: &Holder) {
         let _ = self.revoked.set(format!("{} {name} {serial}", kind.word()));
+    }
+
+    pub fn set_priority(&self, priority: i8) {
+        let _ = self.priority.set(priority);
     }
 
     /// Just before the change is made.
@@ -150,12 +159,24 @@ impl Drop for Entry {
             .map(String::as_str)
             .or(path.strip_prefix("/v1/jobs/").and_then(|rest| rest.split('/').next()));
         let (serial, user) = (user.map(|user| user.serial.to_string()), user.map(|user| user.name.as_str()));
+        let priority = self.priority.get().copied();
         if is_refusal && !is_under_way {
             tracing::warn!(action, user, %from, path, job, status, reason, "audit: refused");
         } else {
-            tracing::info!(action, user, %from, job, revoked, status, reason, "audit");
+            tracing::info!(action, user, %from, job, revoked, priority, status, reason, "audit");
         }
-        self.audit.write(Line::Request { action, user, serial, from, path, job, revoked, status, reason });
+        self.audit.write(Line::Request {
+            action,
+            user,
+            serial,
+            from,
+            path,
+            job,
+            revoked,
+            priority,
+            status,
+            reason,
+        });
     }
 }
 

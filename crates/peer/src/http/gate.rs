@@ -123,7 +123,7 @@ async fn require_news(state: &State, user: &User) -> Outcome<()> {
     if has_news(state, user) { Ok(()) } else { Err(cut_off().into()) }
 }
 
-/// Only its owner or an admin may stop a job, or carry it on.
+/// Only its owner or an admin may stop a job, carry it on, or change its priority.
 pub async fn require_owner(state: &State, user: &User, job: JobId) -> Outcome<()> {
     if user.name == SHARED {
         return Ok(());

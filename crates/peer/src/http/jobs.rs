@@ -1,4 +1,4 @@
-//! Reading, waiting for, cancelling and forgetting jobs.
+//! Reading, waiting for, cancelling and forgetting jobs, and changing their priority.
 
 use super::answer::{describe, packed_file, resumes, settings, view};
 use super::audit::Entry;
@@ -6,11 +6,11 @@ use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
 use crate::access::User;
 use crate::loader::JobSettings;
-use api::{Answer, Edges, ErrorKind, JobEntry, JobList, ReadParameters};
+use api::{Answer, Edges, ErrorKind, JobEntry, JobList, PriorityParameters, ReadParameters};
 use axum::{Extension, Json};
 use protocol::{JobId, JobOptions, JobView, Request, Status};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use steiner::format::Amount;
 use tokio::sync::broadcast::Receiver;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -129,6 +129,27 @@ pub async fn cancel(
     entry.begin();
     let view = view(&state, Request::Cancel { job }).await?;
     reply(&state, view, &parameters).await
+}
+
+/// Change a job's priority. One that has ended stays as it is
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/priority", params(("job" = String, Path), PriorityParameters),
+    responses((status = 200, body = Answer), (status = "default", body = api::Error)),
+)]
+pub async fn set_priority(
+    state: Shared,
+    Extension(user): Extension<User>,
+    Extension(entry): Extension<Arc<Entry>>,
+    JobPath(job): JobPath,
+    Parameters(parameters): Parameters<PriorityParameters>,
+) -> Outcome<Json<Answer>> {
+    let priority = super::submit::priority(parameters.priority)?;
+    entry.set_priority(priority);
+    require_owner(&state, &user, job).await?;
+    entry.begin();
+    let clock = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+    let view = view(&state, Request::SetPriority { job, priority, clock }).await?;
+    describe(&state, &view, parameters.edges.unwrap_or_default()).await
 }
 
 /// Delete an ended job's files from every peer

@@ -166,6 +166,7 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(submit::submit, jobs::list))
         .routes(routes!(jobs::read, jobs::forget))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(jobs::set_priority))
         .routes(routes!(submit::resume))
         .routes(routes!(jobs::file))
         .routes(routes!(certificate::collect, certificate::download))

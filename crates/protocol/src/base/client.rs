@@ -35,6 +35,13 @@ pub enum Request {
     Cancel {
         job: JobId,
     },
+    /// Answered like `Status`, once this peer's disk has the change. A job that has ended stays as it is.
+    SetPriority {
+        job: JobId,
+        priority: i8,
+        /// The host's time of day. It decides between changes that were made without hearing of each other.
+        clock: u64,
+    },
     /// Carries on from a job that stopped unproved, within new limits, and is answered with the job that does so.
     /// The host has already been shown that the job has stopped.
     Resume {
@@ -60,7 +67,7 @@ pub enum Request {
 #[derive(Clone, Debug)]
 pub enum Reply {
     Ticket(Ticket),
-    /// The answer to `Submit`, `Status`, `Cancel`, `Resume` and `Forget`.
+    /// The answer to `Submit`, `Status`, `Cancel`, `SetPriority`, `Resume` and `Forget`.
     Job(Box<JobView>),
     List(Vec<(JobId, JobOptions)>),
     File(JobOptions, Bytes),

@@ -15,6 +15,7 @@ pub mod message;
 pub mod names;
 pub mod outbox;
 pub mod outcome;
+pub mod priority;
 pub mod record;
 mod router;
 pub mod snapshot;

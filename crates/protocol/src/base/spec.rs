@@ -10,7 +10,7 @@ pub struct JobOptions {
     pub name: String,
     /// For the [`Loader`](crate::Loader). The protocol does not read it.
     pub settings: String,
-    /// Each step up doubles the job's share of the fleet.
+    /// Each step up doubles the job's share of the fleet. In a [`Spec`] it is the one that was submitted.
     pub priority: i8,
     pub time_limit: Option<Duration>,
     /// Stop once the bounds are within this many millionths of the best cost.

@@ -15,6 +15,8 @@ pub const VERSION: Version = 9;
 pub const PREVIOUS_VERSION: Version = 8;
 /// The first that knows a draft from a plan that is to be searched.
 pub const DRAFTS: Version = 9;
+/// The first in which a job's priority can change.
+pub const PRIORITY_CHANGES: Version = 9;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.
@@ -42,6 +44,12 @@ pub(crate) fn decode<T: DeserializeOwned>(newest: Version, bytes: &[u8]) -> Opti
 /// something that the fleet can do without. Outside messages and records, as in a digest, `None` takes no bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Since<const FIRST: Version, T>(pub Option<T>);
+
+impl<const FIRST: Version, T> Default for Since<FIRST, T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
 
 impl<const FIRST: Version, T: Serialize> Serialize for Since<FIRST, T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

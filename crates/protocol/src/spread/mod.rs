@@ -44,7 +44,8 @@ impl Spread {
         out: &mut Outbox,
     ) {
         let state = summary.state();
-        let Summary { job, spec, elapsed, has_file, plan, kept, outgrown, ended, settled } = summary;
+        let Summary { job, spec, elapsed, has_file, plan, kept, outgrown, ended, settled, priority } =
+            summary;
         if let Some(spec) = spec {
             jobs.learn(spec, out);
         }
@@ -54,6 +55,7 @@ impl Spread {
         }
         job.was_submitted_ago(elapsed, out);
         job.fit.merge(outgrown);
+        job.merge_priority(priority.0);
         if has_file {
             self.files.on_file_offer(from, job, out);
         }

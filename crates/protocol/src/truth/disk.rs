@@ -4,9 +4,11 @@ use super::Search;
 use super::file::File;
 use super::kept::{Kept, Progress};
 use crate::base::outbox::Outbox;
+use crate::base::priority::PriorityChange;
 use crate::base::record::seal;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
+use crate::base::version::{PRIORITY_CHANGES, Since};
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,7 @@ pub struct JobRecord {
     pub spec: Spec,
     pub verdict: Verdict,
     pub settled: bool,
+    pub priority: Since<PRIORITY_CHANGES, PriorityChange>,
 }
 
 /// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
@@ -63,8 +66,8 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     }
 }
 
-/// The verdict, and whether it is settled.
-type RecordVersion = (Mark, bool);
+/// The verdict, whether it is settled, and the priority.
+type RecordVersion = (Mark, bool, Option<PriorityChange>);
 
 #[derive(Default)]
 pub struct Disk {
@@ -86,10 +89,11 @@ struct Deleted {
     proof: bool,
 }
 
-/// What a peer held of a job at some moment: its verdict, and the first checkpoint that has its ledgers.
+/// What a peer held of a job at some moment: its verdict, its priority, and the first checkpoint that has its ledgers.
 #[derive(Clone, Copy)]
 pub struct SavePoint {
     mark: Mark,
+    priority: Option<PriorityChange>,
     checkpoint: Option<u64>,
 }
 
@@ -99,6 +103,7 @@ pub(super) struct Contents<'a> {
     pub spec: &'a Spec,
     pub verdict: &'a Verdict,
     pub settled: bool,
+    pub priority: Option<PriorityChange>,
     pub elapsed: Duration,
     pub file: &'a File,
     pub search: Option<&'a mut Search>,
@@ -107,22 +112,32 @@ pub(super) struct Contents<'a> {
 
 impl Disk {
     pub fn with_record(record: &JobRecord) -> Self {
-        let stored = Some((record.verdict.mark(), record.settled));
+        let stored = Some((record.verdict.mark(), record.settled, record.priority.0));
         Self { record: Slot { stored, ..Slot::default() }, ..Self::default() }
     }
 
     /// The verdict in the job's record.
     pub fn mark(&self) -> Option<Mark> {
-        self.record.stored.map(|(mark, _)| mark)
+        self.record.stored.map(|(mark, ..)| mark)
     }
 
-    pub fn point(&self, mark: Mark, search: Option<&Search>) -> SavePoint {
-        SavePoint { mark, checkpoint: search.map(|search| self.checkpoints + u64::from(search.is_unsaved())) }
+    pub fn priority(&self) -> Option<PriorityChange> {
+        self.record.stored.and_then(|(.., priority)| priority)
+    }
+
+    pub fn point(&self, mark: Mark, priority: Option<PriorityChange>, search: Option<&Search>) -> SavePoint {
+        let checkpoint = search.map(|search| self.checkpoints + u64::from(search.is_unsaved()));
+        SavePoint { mark, priority, checkpoint }
     }
 
     /// The ledgers count only for as long as the job `is_searched`.
-    pub fn has_reached(&self, SavePoint { mark, checkpoint }: SavePoint, is_searched: bool) -> bool {
+    pub fn has_reached(
+        &self,
+        SavePoint { mark, priority, checkpoint }: SavePoint,
+        is_searched: bool,
+    ) -> bool {
         self.mark().is_some_and(|stored| stored.covers(mark))
+            && self.priority() >= priority
             && (!is_searched || self.ledgers.stored >= checkpoint)
     }
 
@@ -153,15 +168,22 @@ impl Disk {
 
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, settled, elapsed, file, search, kept } = contents;
+        let Contents { job, spec, verdict, settled, priority, elapsed, file, search, kept } = contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
             "a record never goes back (rule 9)"
         );
 
-        let record = || seal(&JobRecord { spec: spec.clone(), verdict: verdict.clone(), settled });
-        let mut unsaved = self.record.keep((mark, settled), Key::Job(job), record, out);
+        let record = || {
+            seal(&JobRecord {
+                spec: spec.clone(),
+                verdict: verdict.clone(),
+                settled,
+                priority: Since(priority),
+            })
+        };
+        let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);
         }

@@ -14,11 +14,12 @@ use super::{Admission, Checkpoint, JobRecord, SavePoint, Search};
 use crate::base::activity::Activity;
 use crate::base::load::Output;
 use crate::base::outbox::Outbox;
+use crate::base::priority::PriorityChange;
 use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::base::version::{Since, VERSION};
-use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, Key, Note, Spec, Time};
+use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Note, Spec, Time};
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure, Instance, Ledger, Plan, Solution, Standing, Trie};
 use std::collections::BTreeSet;
@@ -36,6 +37,7 @@ pub struct Job {
     pub acknowledged: Acknowledgement,
     pub hints: Hints,
     verdict: Verdict,
+    priority_change: Option<PriorityChange>,
     presolve_bound: Cost,
     submitted: Time,
     disk: Disk,
@@ -55,6 +57,7 @@ impl Job {
             acknowledged: Acknowledgement::default(),
             hints: Hints::new(out),
             verdict: Verdict::default(),
+            priority_change: None,
             presolve_bound: 0,
             submitted: out.now(),
             disk: Disk::default(),
@@ -142,7 +145,27 @@ impl Job {
 
     /// The job's share of the fleet, against other jobs'.
     pub fn weight(&self) -> f64 {
-        2f64.powi(self.spec.options.priority.into())
+        2f64.powi(self.priority().into())
+    }
+
+    fn priority(&self) -> i8 {
+        self.priority_change.map_or(self.spec.options.priority, |change| change.priority)
+    }
+
+    /// As clients see them, with the present priority.
+    pub fn options(&self) -> JobOptions {
+        JobOptions { priority: self.priority(), ..self.spec.options.clone() }
+    }
+
+    pub fn priority_change(&self) -> Option<PriorityChange> {
+        self.priority_change
+    }
+
+    /// Returns whether it beat the one that was held.
+    pub fn merge_priority(&mut self, change: Option<PriorityChange>) -> bool {
+        let is_greater = change > self.priority_change;
+        self.priority_change = self.priority_change.max(change);
+        is_greater
     }
 
     /// Presolve has a trie too, so that it can be claimed and rescued like any subtree. It is a bare root.
@@ -364,8 +387,9 @@ impl Job {
         let is_sound =
             |JobRecord { spec, .. }: &_| Key::Job(spec.id()) == key && spec.is_valid(out.config().sites);
         let record = unseal(bytes).filter(is_sound)?;
-        let (disk, JobRecord { spec, verdict, settled }) = (Disk::with_record(&record), record);
+        let (disk, JobRecord { spec, verdict, settled, priority }) = (Disk::with_record(&record), record);
         let mut job = Self { file: File::new(true), verdict, disk, ..Self::new(spec, out) };
+        job.priority_change = priority.0;
         if settled {
             job.acknowledged.raise(job.verdict.mark());
         }
@@ -401,7 +425,7 @@ impl Job {
             job: self.id,
             settled: self.is_settled(),
             elapsed: self.elapsed(out),
-
+            priority: self.priority_change,
             spec: &self.spec,
             verdict: &self.verdict,
             file: &self.file,
@@ -429,13 +453,18 @@ impl Job {
 
     /// What is in memory now. Nobody relies on a leaf's ledgers.
     pub(super) fn save_point(&self, is_leaf: bool) -> SavePoint {
-        self.disk.point(self.verdict.mark(), self.plans.latest().filter(|_| !is_leaf))
+        self.disk.point(self.verdict.mark(), self.priority_change, self.plans.latest().filter(|_| !is_leaf))
     }
 
     pub fn has_saved(&self, point: SavePoint) -> bool {
         self.disk.has_reached(point, self.plans.latest().is_some())
             && self.file.unsaved().is_none()
             && self.kept.unsaved().is_none()
+    }
+
+    /// Or one that beats it.
+    pub fn has_saved_priority(&self, change: PriorityChange) -> bool {
+        self.disk.priority() >= Some(change)
     }
 
     pub(super) fn save_soon(&mut self) {

@@ -1,8 +1,8 @@
 //! A stopped job stays stopped (rule 7). Resuming it makes another job, its successor, whose id every peer can
 //! derive, so that there is never more than one.
 //!
-//! Each peer that knows both hands its own copy of the tree, the file and the progress from one to the other.
-//! Nothing of that is sent, and what reaches the stopped job late still reaches its successor.
+//! Each peer that knows both hands its own copy of the tree, the priority, the file and the progress from one to the
+//! other. Nothing of that is sent, and what reaches the stopped job late still reaches its successor.
 
 use super::Job;
 use super::kept::Progress;
@@ -22,6 +22,7 @@ impl Inheritances {
         let before = successor.verdict().mark();
         successor.take_verdict(job, out);
         let mut gave = successor.verdict().mark() != before;
+        gave |= successor.merge_priority(job.priority_change());
         // Old disks can set a stopped job running again. Its trees are good, but its progress is its own again.
         if job.is_running() {
             return gave;

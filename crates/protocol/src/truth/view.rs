@@ -28,7 +28,7 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
     let unended = if shown.best.is_some() { Status::Running } else { Status::Queued };
     JobView {
         job: job.id,
-        options: job.spec.options.clone(),
+        options: job.options(),
         status: end.map_or(unended, EndKind::status),
         best: shown.best.clone(),
         cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),

@@ -7,6 +7,7 @@ mod leaves;
 mod membership;
 mod memory;
 mod pace;
+mod priority;
 mod receipts;
 mod replanning;
 mod resuming;

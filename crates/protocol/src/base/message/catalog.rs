@@ -1,7 +1,9 @@
 //! What a peer says that it has of a job.
 
+use crate::base::priority::PriorityChange;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Mark;
+use crate::base::version::{PRIORITY_CHANGES, Since};
 use crate::{BlobId, Incarnation, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -23,6 +25,7 @@ pub struct Summary {
     pub ended: Option<Mark>,
     /// Whether that verdict is final and acknowledged.
     pub settled: bool,
+    pub priority: Since<PRIORITY_CHANGES, PriorityChange>,
 }
 
 /// What two peers with the same copy of a job agree on. The fields are those of its [`Summary`].
@@ -34,12 +37,13 @@ pub struct JobState {
     pub outgrown: Outgrown,
     pub ended: Option<Mark>,
     pub settled: bool,
+    pub priority: Since<PRIORITY_CHANGES, PriorityChange>,
 }
 
 impl Summary {
     pub fn state(&self) -> JobState {
-        let Self { has_file, plan, kept, outgrown, ended, settled, .. } = *self;
-        JobState { has_file, plan: plan.map(|offer| offer.id), kept, outgrown, ended, settled }
+        let Self { has_file, plan, kept, outgrown, ended, settled, priority, .. } = *self;
+        JobState { has_file, plan: plan.map(|offer| offer.id), kept, outgrown, ended, settled, priority }
     }
 }
 

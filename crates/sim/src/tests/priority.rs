@@ -1,0 +1,129 @@
+//! Tests of changing a running job's priority.
+
+use super::stage::{Stage, job};
+use crate::world::{Damage, Partition, Sighting};
+use protocol::{JobId, Reply, Request, Time, VERSION, inspect};
+use std::time::Duration;
+
+/// Three sites, which two long jobs share equally.
+fn searching(peers_per_site: usize) -> (Stage, [JobId; 2]) {
+    let subjects = vec![job(900_000, 0), job(900_001, 0)];
+    let mut fleet = Stage::new(3, peers_per_site, Duration::from_millis(50), subjects);
+    let jobs = fleet.submit(fleet.ranked[0], 0..2);
+    fleet.wait(10.0);
+    (fleet, [jobs[0], jobs[1]])
+}
+
+impl Stage {
+    fn set_priority(&mut self, rank: usize, job: JobId, priority: i8, clock: u64) -> Reply {
+        self.ask(self.ranked[rank], Request::SetPriority { job, priority, clock })
+    }
+
+    /// At each live peer, by rank.
+    fn priorities(&self, job: JobId) -> Vec<i8> {
+        let peers = self.ranked.iter().filter_map(|&machine| self.world.peer(machine));
+        let running = peers.flat_map(|peer| peer.census().running);
+        running.filter(|one| one.job == job).map(|one| one.options.priority).collect()
+    }
+
+    /// The first job's share of the nodes, once ten seconds have let it settle.
+    #[track_caller]
+    fn assert_share(&mut self, jobs: [JobId; 2], expected: f64) {
+        let [before, after] = [10.0, 40.0].map(|seconds| {
+            self.wait(seconds);
+            let running = self.world.peer(self.ranked[0]).unwrap().census().running;
+            jobs.map(|job| running.iter().find(|one| one.job == job).unwrap().nodes as f64)
+        });
+        let [first, second] = [0, 1].map(|job| after[job] - before[job]);
+        let share = first / (first + second);
+        assert!((share - expected).abs() < 0.08, "{share}");
+    }
+
+    fn comparisons_in(&mut self, seconds: f64) -> usize {
+        self.log.clear();
+        self.wait(seconds);
+        let is_comparison = |sighting: &Sighting| matches!(sighting, Sighting::Sent { message, .. } if inspect::message(message).contains("Comparison"));
+        self.log.iter().filter(|(.., sighting)| is_comparison(sighting)).count()
+    }
+}
+
+#[test]
+fn shares_follow_each_change_even_from_a_leaf_whose_clock_is_behind() {
+    let (mut fleet, jobs) = searching(20);
+    fleet.assert_share(jobs, 0.5);
+    for (rank, priority, clock, share) in [(0, 2, 1000, 0.8), (59, -2, 0, 0.2)] {
+        let reply = fleet.set_priority(rank, jobs[0], priority, clock);
+        assert!(matches!(reply, Reply::Job(view) if view.options.priority == priority));
+        fleet.wait(0.5);
+        assert_eq!(fleet.priorities(jobs[0]), [priority; 60]);
+        fleet.assert_share(jobs, share);
+    }
+}
+
+#[test]
+fn of_rival_changes_across_a_partition_the_later_wins() {
+    for (clock, winner, share) in [(1, 2, 0.8), (3, -2, 0.2)] {
+        let (mut fleet, jobs) = searching(6);
+        let sides = fleet.world.machines.iter().map(|machine| Some(machine.id.site / 2)).collect();
+        let partition = Partition { sides, one_way: false, flapping: None, revolving: None };
+        fleet.world.network.partition(partition, Time::MAX);
+        fleet.wait(15.0);
+        assert!(matches!(fleet.set_priority(0, jobs[0], 2, 2), Reply::Job(_)));
+        // It cannot show the job, but the change is made.
+        assert!(matches!(fleet.set_priority(17, jobs[0], -2, clock), Reply::Withheld(..)));
+        fleet.wait(2.0);
+        assert_eq!(fleet.priorities(jobs[0]), [[2; 6], [2; 6], [-2; 6]].concat());
+        fleet.world.network.heal();
+        fleet.assert_share(jobs, share);
+        assert_eq!(fleet.priorities(jobs[0]), [winner; 18]);
+    }
+}
+
+#[test]
+fn a_change_outlives_a_blackout_at_its_reply_and_reaches_peers_that_were_away_and_the_successor() {
+    let (mut fleet, [job, _]) = searching(2);
+    let machines = fleet.ranked.clone();
+    fleet.world.crash(machines[5], Damage::None);
+    fleet.world.crash(machines[3], Damage::Wiped);
+    fleet.wait(10.0);
+    // So the keepers could answer long before any disk does.
+    fleet.world.physics.disk_time = Duration::from_secs(1);
+    assert!(matches!(fleet.set_priority(0, job, 3, 1), Reply::Job(_)));
+    machines.iter().for_each(|&machine| fleet.world.crash(machine, Damage::None));
+    fleet.world.physics.disk_time = Duration::from_millis(1);
+    machines.iter().for_each(|&machine| fleet.world.boot(machine));
+    fleet.wait(10.0);
+    assert_eq!(fleet.priorities(job), [3; 6]);
+
+    fleet.ask(machines[1], Request::Cancel { job });
+    assert!(matches!(fleet.set_priority(1, job, 5, 2), Reply::Job(view) if view.options.priority == 3));
+    let resume = Request::Resume { job, time_limit: None, gap_ppm: None };
+    let Reply::Job(resumed) = fleet.ask(machines[1], resume) else { panic!("not resumed") };
+    assert_eq!(resumed.options.priority, 3);
+    fleet.set_priority(1, resumed.job, -1, 0);
+    fleet.wait(5.0);
+    assert_eq!(fleet.priorities(resumed.job), [-1; 6]);
+}
+
+#[test]
+fn an_older_peer_holds_changes_back_at_no_cost_and_learns_of_them_once_it_is_upgraded() {
+    let (mut fleet, [job, _]) = searching(2);
+    let last = fleet.ranked[5];
+    fleet.set_priority(0, job, 3, 1);
+    fleet.world.physics.mixes_versions = true;
+    // One boot in three is then of the previous version.
+    while fleet.world.peer(last).unwrap().members().iter().all(|member| member.version == VERSION) {
+        fleet.world.crash(last, Damage::Wiped);
+        fleet.world.boot(last);
+        fleet.wait(15.0);
+    }
+    assert!(matches!(fleet.set_priority(0, job, 4, 2), Reply::Unavailable(_)));
+    assert_eq!(fleet.priorities(job), [3, 3, 3, 3, 3, 0]);
+    assert_eq!(fleet.comparisons_in(10.0), 0);
+
+    fleet.world.physics.mixes_versions = false;
+    fleet.world.crash(last, Damage::None);
+    fleet.world.boot(last);
+    assert!(fleet.comparisons_in(15.0) > 0);
+    assert_eq!(fleet.priorities(job), [3; 6]);
+}
