@@ -39,7 +39,10 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     let Some(&held) = held_by_wealth(pool, jobs, out).first() else { return };
     let (mine, theirs) = (held.holders(out) as f64, job.holders(out) as f64);
     let peers_to_move = (mine * job.weight() - theirs * held.weight()) / (job.weight() + held.weight());
-    let movers = peers_to_move.min(theirs * THIEVES_PER_HOLDER);
+    // The counts are beats old, so shares would swing if the whole gap were closed at each. The nearer the job is to
+    // its share, the less of the gap moves.
+    let part_missing = peers_to_move / (peers_to_move + theirs);
+    let movers = (peers_to_move * part_missing).max(peers_to_move.min(1.0)).min(theirs * THIEVES_PER_HOLDER);
     if peers_to_move > LEAST_SHARE_GAP
         && mine > 1.0
         && out.rng.random_bool((movers / mine).min(1.0))
