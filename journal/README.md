@@ -29,6 +29,7 @@ Read these five first:
 | [versions](versions.md) | The fleet's version is a hint, and a new field is left out for an older peer |
 | [silent-sites](silent-sites.md) | A silent site's work is claimed at once, and searched last |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it runs dry |
+| [priorities](priorities.md) | Peers move between jobs by weight, gently near the aim, and a new priority is a stamped hint |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call, so that an idle fleet waits for no lease |
 | [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |

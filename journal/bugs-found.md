@@ -89,3 +89,4 @@
 | A cursor that searched less than its task had its closed nodes refused, but its bounds still reached the ledger, and one was above the optimum | sim: `receipts`, seed 237 with that bug planted | A walk takes a bound only as far as there is a receipt for the node that it means |
 | An altered export could name itself the gaps of a proof, and so bring a forged plan that ended in a false `optimal` | An attack from outside | Only a collector sets that mark |
 | A test was wrong. A fleet's only peer searched for 50 s with a full disk and then lost power, and the 50 s that it did again counted against its recovery | sim: seed 31063852 (`recovery`) | As after a lost disk, only what a live peer holds at the calm counts as repeated, if the last live peer stopped with a full disk |
+| Jobs' shares of the fleet swung with a period of 15 s, and a light job got too little | sim: `shares_follow_each_change_even_from_a_leaf_whose_clock_is_behind` | [Less of the gap is closed](priorities.md#who-moves) as a job nears its share |
