@@ -73,5 +73,11 @@ two more than the plan that it beat. Ranking by generation first would let one p
 
 The one seed that stays unproved in all three never leaves presolve: splitting it into regions looks shorter than the search.
 
+It is still a matter of luck, since that program runs near its limit of memory. With a certificate, one of three seeds was proved in 230 s.
+Eight peers proved it verified in 33 s, and four with a certificate did not in 200 s, one run each.
+
+**The simulator** replaces plans in mid-search, and catches four planted flaws. 80,000 fresh seeds found [three faults](bugs-found.md), one of them
+the test's. After the fixes, 100,000 more from 732000000 broke no promise, through 118,389 changes of plan, counted at each peer.
+
 **The price.** On four searches that no challenger shortens (blocks-420, bip62u, i640-342, cc3-11p), it had taken 4%, 8%, 3% and 9% of one thread's
 time by its last turn in a run of 100 s. That is from traces on a busy machine, one run each. `GRIDWISE_LOG=trace gridwise solve` shows its turns.
