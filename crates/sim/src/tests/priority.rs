@@ -106,6 +106,21 @@ fn a_change_outlives_a_blackout_at_its_reply_and_reaches_peers_that_were_away_an
 }
 
 #[test]
+fn a_change_is_on_its_peers_own_disk_by_the_reply() {
+    let (mut fleet, [job, _]) = searching(2);
+    let asked = fleet.ranked[1];
+    for priority in 1..=8 {
+        fleet.world.physics.disk_time = Duration::from_secs(1);
+        assert!(matches!(fleet.set_priority(1, job, priority, 0), Reply::Job(_)));
+        fleet.world.crash(asked, Damage::None);
+        fleet.world.physics.disk_time = Duration::from_millis(1);
+        fleet.world.boot(asked);
+        assert_eq!(fleet.priorities(job)[1], priority);
+        fleet.wait(10.0);
+    }
+}
+
+#[test]
 fn an_older_peer_holds_changes_back_at_no_cost_and_learns_of_them_once_it_is_upgraded() {
     let (mut fleet, [job, _]) = searching(2);
     let last = fleet.ranked[5];
