@@ -1,7 +1,6 @@
 //! Budgets counted in work, not in time, so that the solver's choices do not depend on the machine's load.
 
-/// How much work passes between two looks at the interruption flag.
-const POLL_EVERY: u64 = 1 << 19;
+use crate::tuning::WORK_PER_POLL;
 
 /// A unit of work is about one entry of an array touched: a nanosecond or two.
 pub struct Effort<'a> {
@@ -41,7 +40,7 @@ impl<'a> Effort<'a> {
     pub fn spend(&mut self, work: u64) -> bool {
         self.spent += work;
         if self.spent >= self.next_poll {
-            self.next_poll = self.spent + POLL_EVERY;
+            self.next_poll = self.spent + WORK_PER_POLL;
             self.stopped |= (self.interrupted)();
         }
         self.remains()

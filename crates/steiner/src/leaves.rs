@@ -7,14 +7,11 @@
 use crate::effort::Effort;
 use crate::graph::{Graph, Neighbour, Vertex};
 use crate::share::workers_for;
+use crate::tuning::LEAF_TEST_MOST_PASSES;
 use proof::format::Leaf;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// In a dense graph each of a terminal's many searches sees every edge. So a terminal is given up after this many passes
-/// over the graph, and the rest are once this many terminals have been.
-const MOST_PASSES: u64 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Leaves {
@@ -45,7 +42,7 @@ impl Leaves {
 
     fn among(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Vec<Leaf> {
         let (mut search, mut leaves) = (Search::new(graph), vec![]);
-        let most = MOST_PASSES * (40 * graph.vertex_count() + 4 * graph.edges().len()) as u64;
+        let most = LEAF_TEST_MOST_PASSES * (40 * graph.vertex_count() + 4 * graph.edges().len()) as u64;
         let mut given_up = 0;
         for &terminal in terminals.iter().take_while(|_| !effort.interrupted()) {
             let (links, until) = (graph.neighbours(terminal), search.work + most);
@@ -53,7 +50,7 @@ impl Leaves {
                 leaves.push(Leaf { terminal, centres: search.centres.clone() });
             }
             given_up += u64::from(search.work > until);
-            if given_up == MOST_PASSES {
+            if given_up == LEAF_TEST_MOST_PASSES {
                 break;
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! Start at [`Instance`]. Its presolve is `reduce`, which hands small pieces to `exact`, and leaves a `plan` of
 //! parts for [`branch`] to search. [`bound`], [`lp`] and [`heuristic`] serve all three, and `evidence` watches them.
+//! Their constants are in `tuning`.
 
 mod aside;
 mod bitmap;
@@ -30,6 +31,7 @@ mod separator;
 pub mod settings;
 mod share;
 mod start;
+mod tuning;
 
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};

@@ -4,6 +4,7 @@ use crate::branch::{Engine, Part};
 use crate::evidence::{Auditor, Evidence, Reading};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{self, Tree};
+use crate::tuning::MOST_PARTS;
 use crate::{Assurance, Settings, bitmap};
 use proof::Fingerprint;
 use proof::format::{Ends, PieceId};
@@ -13,9 +14,6 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::hash::Hash;
 use std::sync::Arc;
-
-/// Each part costs every peer a ledger.
-const MAX_PARTS: usize = 256;
 
 /// The first byte of a plan. It also covers what a solution's bytes and a code mean, which `formats` holds it to.
 pub(crate) const FORMAT: u8 = 1;
@@ -64,9 +62,9 @@ impl Blueprint {
 
     /// For a plan that is to be searched. The checker has no rule for gluing, so one with evidence stays as it is.
     pub fn with_few_parts(mut self) -> Self {
-        let most = if self.evidence.is_some() { usize::MAX } else { MAX_PARTS };
+        let most = if self.evidence.is_some() { usize::MAX } else { MOST_PARTS };
         for (index, part) in self.parts.split_off(self.parts.len().min(most)).into_iter().enumerate() {
-            self.parts[MAX_PARTS - 1 - index % MAX_PARTS].glue(part);
+            self.parts[MOST_PARTS - 1 - index % MOST_PARTS].glue(part);
         }
         self
     }

@@ -4,15 +4,10 @@
 use super::arc;
 use crate::evidence::{Notes, Raises};
 use crate::graph::{Graph, TOO_DEAR, Vertex};
+use crate::tuning::{ASCENT_EDGES_PER_POLL, ASCENT_MOST_TURNS_PER_POLL, ASCENT_SCANS_PER_ARC};
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// A turn stops scanning its frontier, and keeps a heap, once the scans have cost this much for each arc.
-const SCANS_PER_ARC: usize = 24;
-/// A turn may visit every edge, so large graphs look at `stop` more often than this.
-const MOST_TURNS_PER_POLL: usize = 64;
-const EDGES_PER_POLL: usize = 1 << 20;
 
 /// A tree directed away from `root` costs at least `bound` plus the reduced costs of its arcs.
 #[derive(Clone, Debug)]
@@ -58,7 +53,8 @@ pub(super) fn ascend_from(
     let others = graph.terminals().iter().filter(|&&terminal| terminal != root);
     let mut queue: BinaryHeap<_> =
         others.map(|&terminal| Reverse((graph.neighbours(terminal).len(), terminal))).collect();
-    let turns_per_poll = (EDGES_PER_POLL / (graph.edges().len() + 1)).clamp(1, MOST_TURNS_PER_POLL);
+    let turns_per_poll =
+        (ASCENT_EDGES_PER_POLL / (graph.edges().len() + 1)).clamp(1, ASCENT_MOST_TURNS_PER_POLL);
     let mut turns_left = turns_per_poll;
     while let Some(Reverse((_, terminal))) = queue.pop() {
         turns_left -= 1;
@@ -172,7 +168,7 @@ impl<'a> Ascent<'a> {
             }
             // Scans are fastest where many vertices tie, but where few do they take quadratic time.
             scanned += self.frontier.len();
-            let is_long = self.queued > 0 || scanned > SCANS_PER_ARC * self.cut.len();
+            let is_long = self.queued > 0 || scanned > ASCENT_SCANS_PER_ARC * self.cut.len();
             let level = if is_long { self.admit_from_heap() } else { self.admit_by_scan() };
             self.raises.iter_mut().for_each(|raises| raises.raise(terminal, level - self.level));
             self.level = level;

@@ -7,13 +7,11 @@
 
 use super::subgraph::{Link, Status, Subgraph};
 use crate::graph::Vertex;
+use crate::tuning::ELIMINATION_SAMPLE;
 use search::{Cost, Decision};
 
 /// The reduced cost of a closed arc. Real ones are far smaller, and a few of these add without overflow.
 pub const CLOSED: i64 = 1 << 60;
-
-/// The most links that are looked at to see whether elimination will pay.
-const SAMPLE: usize = 256;
 
 /// A bound adds up at most one cost for each vertex, so it stays far below [`CLOSED`].
 const LARGEST_SCALED: Cost = 1 << 36;
@@ -155,12 +153,12 @@ impl Prices {
 
     /// Whether a sample of the arcs shows enough that take up much of the `gap` to repay the search for paths.
     fn has_many_long_arcs(&self, node: &Subgraph, gap: i64) -> bool {
-        let links = node.links().iter().enumerate().step_by(node.links().len() / SAMPLE + 1);
+        let links = node.links().iter().enumerate().step_by(node.links().len() / ELIMINATION_SAMPLE + 1);
         let is_long = |&(index, link): &(usize, &Link)| {
             let excess = |arc: usize| self.excess(index, arc, link.ends[arc]);
             excess(0).min(excess(1)) >= gap / 2
         };
-        node.links().len() <= SAMPLE || links.filter(is_long).count() >= SAMPLE / 32
+        node.links().len() <= ELIMINATION_SAMPLE || links.filter(is_long).count() >= ELIMINATION_SAMPLE / 32
     }
 
     /// Distances from the root and to the `In` vertices, capped at `gap`.

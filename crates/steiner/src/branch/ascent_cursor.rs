@@ -8,16 +8,12 @@ use crate::evidence::Notes;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::settings::Technique;
+use crate::tuning::{ASCENT_HEURISTICS_GAP, ASCENT_MOST_KEPT_EDGES};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Code, Context, Cost, Decision, Expansion};
 use std::collections::VecDeque;
 use std::sync::Arc;
-
-/// A round of heuristics runs whenever a thread's count of nodes is this times a square: 0, 100, 400 and so on.
-const FIRST_GAP: u64 = 100;
-/// The most edges that the graphs on the path may have in all, at about 50 bytes each.
-const MOST_KEPT_EDGES: usize = 4 << 20;
 
 pub struct AscentCursor {
     part: Arc<Part>,
@@ -38,7 +34,7 @@ impl AscentCursor {
             part,
             code: Code::new(),
             path: VecDeque::new(),
-            most_kept_edges: MOST_KEPT_EDGES,
+            most_kept_edges: ASCENT_MOST_KEPT_EDGES,
             nodes: 0,
             work: 0,
             notes,
@@ -125,7 +121,8 @@ impl Searcher for AscentCursor {
             self.part.offer(&Tree::default().vertices(&self.part.graph), context);
             return Some(Expansion::Closed);
         }
-        let heuristics_are_due = self.nodes == (self.nodes / FIRST_GAP).isqrt().pow(2) * FIRST_GAP;
+        let heuristics_are_due =
+            self.nodes == (self.nodes / ASCENT_HEURISTICS_GAP).isqrt().pow(2) * ASCENT_HEURISTICS_GAP;
         if heuristics_are_due && self.part.settings.uses(Technique::Heuristics) {
             self.work += self.part.follow_ascent(self.random.random(), context);
         }

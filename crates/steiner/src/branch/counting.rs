@@ -6,10 +6,8 @@
 use super::Part;
 use super::relaxed::Relaxed;
 use crate::bound::relaxation::Relaxation;
+use crate::tuning::EDGE_COUNT_ROUNDS;
 use search::{Context, Decision};
-
-/// The rounds in which a child is judged.
-const ROUNDS: usize = 6;
 
 /// The split on the count, if its children gain more than those of `rival`. `state` is the node's own.
 pub(super) fn split<R: Relaxation>(
@@ -27,7 +25,7 @@ pub(super) fn split<R: Relaxation>(
         relaxed.relaxation.restore(state);
         relaxed.enter(part);
         relaxed.fit_count(context);
-        let rounds = (0..ROUNDS).take_while(|_| !context.interrupted());
+        let rounds = (0..EDGE_COUNT_ROUNDS).take_while(|_| !context.interrupted());
         let last = rounds.map(|_| relaxed.hot_round().estimate).last();
         relaxed.node.undo(checkpoint);
         last.unwrap_or(0.0).min(closing)

@@ -2,11 +2,8 @@
 
 use super::Searcher;
 use crate::evidence::Notes;
+use crate::tuning::NEAREST_END_BY_LEVELS;
 use search::{Context, Decision, Expansion};
-
-/// The estimate by levels is right only to a few powers of two, so it may not put the end nearer than this many
-/// times the nodes so far.
-const NEAREST_BY_LEVELS: f64 = 32.0;
 
 #[derive(Default)]
 pub(crate) struct DepthFirst {
@@ -65,7 +62,7 @@ impl DepthFirst {
         // As if each level above what is finished multiplied the leaves as those below it did.
         let above = -weight.log2();
         let by_levels = 2.0 * leaves.powf(1.0 + above / (self.deepest as f64 - above).max(1.0));
-        even.min(by_levels.max(NEAREST_BY_LEVELS * self.nodes as f64))
+        even.min(by_levels.max(NEAREST_END_BY_LEVELS * self.nodes as f64))
     }
 
     fn backtrack(&mut self, searcher: &mut dyn Searcher, notes: &Notes) -> Option<Decision> {

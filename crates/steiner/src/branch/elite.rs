@@ -5,9 +5,7 @@ use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use search::{Cost, Decision};
 
-const CAPACITY: usize = 20;
-/// Two trees are alike if they differ in at most one in this many vertices.
-const ALIKE: usize = 7;
+use crate::tuning::{ELITE_LIKENESS, ELITE_TREES};
 
 pub struct Member {
     pub cost: Cost,
@@ -31,9 +29,9 @@ impl Elite {
             |member: &Member| member.vertices.iter().zip(&newcomer.vertices).filter(|(a, b)| a != b).count();
         let size = newcomer.vertices.iter().filter(|&&inside| inside).count();
         let rival = match self.members.iter().map(distance).zip(0..).min() {
-            Some((distance, index)) if distance * ALIKE <= size => Some(index),
-            _ if self.members.len() < CAPACITY => None,
-            _ => (0..CAPACITY).max_by_key(|&index| self.members[index].cost),
+            Some((distance, index)) if distance * ELITE_LIKENESS <= size => Some(index),
+            _ if self.members.len() < ELITE_TREES => None,
+            _ => (0..ELITE_TREES).max_by_key(|&index| self.members[index].cost),
         };
         match rival {
             Some(index) if newcomer.cost <= self.members[index].cost => self.members[index] = newcomer,

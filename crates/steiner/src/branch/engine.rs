@@ -12,13 +12,11 @@ use crate::bound::{cover, flow::Flow, parents, star::Stars};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::race::Size;
+use crate::tuning::FLOW_MOST_POTENTIALS;
 use crate::{Settings, Technique};
 use search::{Context, Decision, Expansion, Solution};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-/// The largest product of terminals and vertices for the flow relaxation, whose tables then take 100 MB a thread.
-const MOST_POTENTIALS: usize = 1 << 21;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Engine {
@@ -105,7 +103,7 @@ impl Engine {
             Self::Flow => {
                 settings.uses(Technique::FlowBound)
                     && size.terminals <= Flow::MOST_TERMINALS
-                    && size.terminals * size.vertices <= MOST_POTENTIALS
+                    && size.terminals * size.vertices <= FLOW_MOST_POTENTIALS
             }
         }
     }

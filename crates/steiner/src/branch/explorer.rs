@@ -8,12 +8,10 @@ use super::elite::{Elite, Member};
 use super::relaxed::{Relaxed, Warming};
 use super::rounding::round;
 use crate::bound::relaxation::{Hint, Relaxation};
+use crate::tuning::DIVES_PER_ROUND;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Context, Decision};
-
-/// Dives in one round of heuristics.
-const EXPLORATIONS: usize = 16;
 
 pub struct Explorer<R: Relaxation> {
     relaxed: Relaxed<R>,
@@ -37,7 +35,7 @@ impl<R: Relaxation> Explorer<R> {
     /// One round of heuristics, for a thread that has no node.
     pub fn improve(part: &Part, seed: u64, context: &mut dyn Context) {
         let (mut explorer, mut random) = (Self::new(part, context), Pcg64Mcg::seed_from_u64(seed));
-        for _ in 0..EXPLORATIONS {
+        for _ in 0..DIVES_PER_ROUND {
             if !context.interrupted() {
                 explorer.explore(part, &mut random, context);
             }

@@ -5,17 +5,11 @@ use super::explorer::Explorer;
 use super::rounding::round;
 use crate::bound::relaxation::{Hint, Relaxation};
 use crate::settings::Technique;
+use crate::tuning::{EXPLORING_SHARE, HEURISTIC_LEAST_EAGERNESS, HEURISTIC_PATIENCE, ROUNDING_SHARE};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Context, Decision};
 use std::hash::{DefaultHasher, Hash, Hasher};
-
-/// The first shares of rounding at the nodes and of exploring from the root, against the bound's work.
-const ROUNDING_SHARE: f64 = 0.15;
-const EXPLORING_SHARE: f64 = 0.25;
-/// Beyond this much work, the shares fall with its square root, down to `LEAST_EAGERNESS` times the first.
-const PATIENCE: f64 = 1e9;
-const LEAST_EAGERNESS: f64 = 0.15;
 
 pub struct HeuristicBudget<R: Relaxation> {
     random: Pcg64Mcg,
@@ -55,7 +49,10 @@ impl<R: Relaxation> HeuristicBudget<R> {
 
     /// Runs what is due at a node.
     pub fn visit(&mut self, part: &Part, relaxation: &R, context: &mut dyn Context) {
-        let eagerness = (1.0 + 2.0 * relaxation.work() as f64 / PATIENCE).sqrt().recip().max(LEAST_EAGERNESS);
+        let eagerness = (1.0 + 2.0 * relaxation.work() as f64 / HEURISTIC_PATIENCE)
+            .sqrt()
+            .recip()
+            .max(HEURISTIC_LEAST_EAGERNESS);
         let earned = relaxation.work().saturating_sub(self.seen) as f64 * eagerness;
         self.seen = relaxation.work();
         self.rounding_credit += ROUNDING_SHARE * earned;

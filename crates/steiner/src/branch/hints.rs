@@ -1,9 +1,7 @@
 //! The ancestors' states of the relaxation, in bounded memory: in a deep search the oldest are overwritten.
 
 use crate::bound::relaxation::Hint;
-
-/// About how many bytes the states may take.
-const MEMORY: usize = 64 << 20;
+use crate::tuning::ANCESTOR_STATE_BYTES;
 
 #[derive(Default)]
 pub struct Hints<State> {
@@ -14,7 +12,8 @@ pub struct Hints<State> {
 impl<State: Hint> Hints<State> {
     pub fn save(&mut self, depth: usize, state: &State) {
         if self.slots.is_empty() {
-            self.slots.resize_with((MEMORY / state.bytes().max(1)).clamp(2, 256), Default::default);
+            self.slots
+                .resize_with((ANCESTOR_STATE_BYTES / state.bytes().max(1)).clamp(2, 256), Default::default);
         }
         let index = depth % self.slots.len();
         self.slots[index].0 = Some(depth);

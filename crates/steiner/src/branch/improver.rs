@@ -4,20 +4,12 @@ use super::Part;
 use crate::Technique;
 use crate::effort::Effort;
 use crate::heuristic::{self, weighting::Weighting};
+use crate::tuning::{
+    WEIGHTING_HEAD_START, WEIGHTING_PATIENCE, WEIGHTING_SHARES, WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK,
+};
 use rustc_hash::FxBuildHasher;
 use search::{Context, Decision};
 use std::hash::BuildHasher;
-
-/// The work that it gets before it has found anything, for each of the geometric mean of vertices and terminals.
-const TRIAL: f64 = 12_000.0;
-/// After a find, it goes on until it has done this many times the work that the find took.
-const PATIENCE: f64 = 1.5;
-/// The least and the most that it does beside a proof, as shares of the proof's work.
-const SHARES: [f64; 2] = [0.04, 0.3];
-/// Before the proof has begun, its finds earn it at most this many further trials.
-const HEAD_START: f64 = 3.0;
-/// A shorter turn would do little but fill the cache.
-const SHORTEST_TURN: u64 = 200_000;
 
 pub(crate) struct Improver {
     seed: u64,
@@ -46,7 +38,7 @@ impl Improver {
     pub fn keep_up(&mut self, part: &Part, proving: u64, most: u64, context: &mut dyn Context) -> u64 {
         let before = self.work;
         while let budget = self.due(part, proving).min(most.saturating_sub(self.work - before))
-            && budget >= SHORTEST_TURN.min(most).max(1)
+            && budget >= WEIGHTING_SHORTEST_TURN.min(most).max(1)
             && self.run(part, budget, context)
         {}
         self.work - before
@@ -55,8 +47,10 @@ impl Improver {
     /// The longer a find took, the longer the next may. The longer the proof, the more it would be worth.
     fn due(&self, part: &Part, proving: u64) -> u64 {
         let (trial, found_at, proving) = (trial(part), self.found_at as f64, proving as f64);
-        let earned = PATIENCE * found_at + (found_at * proving).sqrt() / 2.0 + SHARES[0] * proving;
-        ((trial + earned.min(HEAD_START * trial + SHARES[1] * proving)) as u64).saturating_sub(self.work)
+        let earned =
+            WEIGHTING_PATIENCE * found_at + (found_at * proving).sqrt() / 2.0 + WEIGHTING_SHARES[0] * proving;
+        ((trial + earned.min(WEIGHTING_HEAD_START * trial + WEIGHTING_SHARES[1] * proving)) as u64)
+            .saturating_sub(self.work)
     }
 
     /// Whether it found a better tree.
@@ -83,5 +77,5 @@ impl Improver {
 }
 
 fn trial(part: &Part) -> f64 {
-    TRIAL * (part.graph.vertex_count() as f64 * part.graph.terminals().len() as f64).sqrt()
+    WEIGHTING_TRIAL_WORK * (part.graph.vertex_count() as f64 * part.graph.terminals().len() as f64).sqrt()
 }

@@ -11,16 +11,11 @@ use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::graph::Vertex;
 use crate::settings::Technique;
+use crate::tuning::{
+    PARENTS_ASCENT_PATIENCE, PARENTS_CALM_GAIN, PARENTS_MOST_WARMING_RUNS, PARENTS_WHOLE_DISTANCE,
+};
 use search::{Code, Context, Decision, Expansion};
 use std::sync::Arc;
-
-/// A node without a parent's prices is run until it gains less than this share of a typical price, or this often.
-const CALM: f32 = 0.005;
-const MOST_WARMING_RUNS: usize = 40;
-/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
-const WHOLE: f32 = 0.5;
-/// The search does this many times the work of the ascents that fail.
-const PATIENCE: u64 = 16;
 
 pub struct ParentCursor {
     part: Arc<Part>,
@@ -71,7 +66,7 @@ impl ParentCursor {
             ancestors: Hints::default(),
             family: Family::default(),
             scores: Vec::new(),
-            next_ascent: PATIENCE * 1000 * part.graph.edges().len() as u64,
+            next_ascent: PARENTS_ASCENT_PATIENCE * 1000 * part.graph.edges().len() as u64,
             other_work: 100 * part.graph.edges().len() as u64,
             model,
             part,
@@ -99,13 +94,13 @@ impl ParentCursor {
 
     fn warm_up(&mut self, context: &mut dyn Context) -> bool {
         let mut last = i64::MIN / 2;
-        for _ in (0..MOST_WARMING_RUNS).take_while(|_| !context.interrupted()) {
+        for _ in (0..PARENTS_MOST_WARMING_RUNS).take_while(|_| !context.interrupted()) {
             if !self.lookahead.run(&self.model, &self.point, std::iter::empty()) {
                 return false;
             }
             self.lookahead.follow(0, i64::MAX, &mut self.point);
             let gain = self.lookahead.bounds[0] - std::mem::replace(&mut last, self.lookahead.bounds[0]);
-            if (gain.abs() as f32) < CALM * self.model.typical_price {
+            if (gain.abs() as f32) < PARENTS_CALM_GAIN * self.model.typical_price {
                 break;
             }
         }
@@ -161,7 +156,7 @@ impl ParentCursor {
 
     /// Branches on the vertex that is out in lane `out`.
     fn split(&mut self, out: usize, threshold: i64, context: &mut dyn Context) -> Expansion {
-        if self.point.free().map(|(_, share)| share.min(1.0 - share)).sum::<f32>() < WHOLE {
+        if self.point.free().map(|(_, share)| share.min(1.0 - share)).sum::<f32>() < PARENTS_WHOLE_DISTANCE {
             self.offer(context);
         }
         if self.closes_by_ascent(context) {
@@ -189,9 +184,9 @@ impl ParentCursor {
         self.other_work += work;
         // One that closes a node earns some more tries.
         self.next_ascent = if is_closed {
-            self.next_ascent.saturating_sub(4 * PATIENCE * work)
+            self.next_ascent.saturating_sub(4 * PARENTS_ASCENT_PATIENCE * work)
         } else {
-            self.next_ascent + PATIENCE * work
+            self.next_ascent + PARENTS_ASCENT_PATIENCE * work
         };
         is_closed
     }

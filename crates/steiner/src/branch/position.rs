@@ -2,15 +2,14 @@
 
 use search::{Code, Cost, Decision};
 
+use crate::tuning::TRIAL_FEWEST_NODES;
+
 /// A subtree, and work that the leader has spent in it under the present cutoff.
 #[derive(Clone)]
 pub(super) struct Sample {
     pub code: Code,
     pub work: u64,
 }
-
-/// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
-const FEWEST_NODES: u64 = 5;
 
 #[derive(Clone, Copy, Default)]
 struct Count {
@@ -95,6 +94,6 @@ impl Position {
     }
 
     fn work_since(&self, entered: Count) -> Option<u64> {
-        (self.count.nodes - entered.nodes >= FEWEST_NODES).then(|| self.count.work - entered.work)
+        (self.count.nodes - entered.nodes >= TRIAL_FEWEST_NODES).then(|| self.count.work - entered.work)
     }
 }

@@ -5,18 +5,11 @@ use crate::bound::relaxation::{Reading, Relaxation};
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use crate::heuristic::shortest_paths;
+use crate::tuning::{
+    COLD_PENALTY, EDGE_COUNT_PENALTIES, HOT_PENALTY, PENALTY_COOLING, RELAXED_MOST_ROUNDS,
+    RELAXED_MOST_WARMING_ROUNDS,
+};
 use search::{Context, Cost};
-
-/// The rounds that a node gets at most, once it is warm, and the most that warming may take.
-const MOST_ROUNDS: usize = 30;
-const MOST_WARMING_ROUNDS: usize = 100;
-/// The penalty that finds the relaxation's value fastest, as a share of the cost of a tree's mean edge.
-const HOT: f32 = 0.4;
-/// While a node looks closed, each round multiplies the penalty by `COOLING`, down to `COLD` times the hot one.
-const COOLING: f32 = 0.55;
-const COLD: f32 = 0.01;
-/// The penalties that find the price of a limit on the number of edges, in hot ones, and the rounds at each.
-const FEVER: [(f32, usize); 4] = [(64.0, 8), (16.0, 6), (4.0, 4), (1.0, 4)];
 
 pub struct Relaxed<R> {
     pub node: Subgraph,
@@ -51,13 +44,13 @@ impl<R: Relaxation> Relaxed<R> {
         Self {
             node: Subgraph::new(graph, root),
             relaxation: R::new(graph, root),
-            hot: HOT * tree.cost as f32 / tree.edges.len() as f32,
+            hot: HOT_PENALTY * tree.cost as f32 / tree.edges.len() as f32,
         }
     }
 
     /// The mean cost of an edge in a good tree.
     pub fn edge_cost(&self) -> f32 {
-        self.hot / HOT
+        self.hot / HOT_PENALTY
     }
 
     /// Must follow every change of the node or of the relaxation's state.
@@ -73,8 +66,9 @@ impl<R: Relaxation> Relaxed<R> {
     /// At the hot penalty it would take hundreds of rounds.
     pub fn fit_count(&mut self, context: &dyn Context) {
         if self.relaxation.take_new_count() {
-            let penalties =
-                FEVER.into_iter().flat_map(|(factor, rounds)| std::iter::repeat_n(factor, rounds));
+            let penalties = EDGE_COUNT_PENALTIES
+                .into_iter()
+                .flat_map(|(factor, rounds)| std::iter::repeat_n(factor, rounds));
             for factor in penalties.take_while(|_| !context.interrupted()) {
                 self.relaxation.round(&self.node, factor * self.hot);
             }
@@ -98,7 +92,7 @@ impl<R: Relaxation> Relaxed<R> {
         mut hear: impl FnMut(Cost, u64) -> bool,
     ) -> bool {
         let closing = part.closing_bound(cutoff);
-        while warming.rounds < MOST_WARMING_ROUNDS {
+        while warming.rounds < RELAXED_MOST_WARMING_ROUNDS {
             warming.rounds += 1;
             let Reading { estimate, lag, bound } = self.hot_round();
             let previous = warming.estimate.replace(estimate).unwrap_or(f64::NEG_INFINITY);
@@ -139,7 +133,7 @@ impl<R: Relaxation> Relaxed<R> {
     /// Iterates until the bound closes the node, or the estimate shows that it will not.
     pub fn bound(&mut self, part: &Part, context: &mut dyn Context) -> Outcome {
         let (mut penalty, mut previous) = (self.hot, None);
-        for _ in 0..MOST_ROUNDS {
+        for _ in 0..RELAXED_MOST_ROUNDS {
             if context.interrupted() {
                 return Outcome::Interrupted;
             }
@@ -154,7 +148,7 @@ impl<R: Relaxation> Relaxed<R> {
             let swings = lag < 0.0 || change.is_some_and(|change| change > 0.3 * lag.max(gap.abs()));
             self.steady(swings);
             if gap <= 0.0 {
-                penalty = (penalty * COOLING).max(self.hot * COLD);
+                penalty = (penalty * PENALTY_COOLING).max(self.hot * COLD_PENALTY);
             } else if change.is_some() && !swings {
                 return Outcome::Open;
             }
@@ -165,8 +159,8 @@ impl<R: Relaxation> Relaxed<R> {
     /// Brings the bound of an open node close to its estimate. That closes nothing, but users see it.
     pub fn sharpen(&mut self, part: &Part, context: &mut dyn Context) {
         let mut penalty = self.hot;
-        while penalty > self.hot * COLD * 4.0 && !context.interrupted() {
-            penalty *= COOLING;
+        while penalty > self.hot * COLD_PENALTY * 4.0 && !context.interrupted() {
+            penalty *= PENALTY_COOLING;
             let bound = self.relaxation.round(&self.node, penalty).bound.min(context.cutoff());
             context.raise_bound(bound.next_multiple_of(part.divisor));
         }

@@ -9,13 +9,9 @@ use crate::bound::relaxation::Relaxation;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::settings::{Assurance, Technique};
+use crate::tuning::{RELAXED_WHOLE_SCORE, SHARP_LEVELS};
 use search::{Context, Decision, Expansion};
 use std::sync::Arc;
-
-/// The top levels of the tree, whose bounds are the lower bound that users see.
-const SHARP_LEVELS: usize = 2;
-/// If no vertex scores this much, the relaxation's solution is as good as whole.
-const SURE: f32 = 0.05;
 
 pub struct RelaxedCursor<R: Relaxation> {
     part: Arc<Part>,
@@ -105,8 +101,8 @@ impl<R: Relaxation> RelaxedCursor<R> {
             doubt * doubt * outflow * (1.0 - share).sqrt().sqrt()
         });
         if let Some((score, vertex)) = best {
-            let tries_ascent =
-                self.part.settings.uses(Technique::DualAscent) && (has_stalled || score < SURE);
+            let tries_ascent = self.part.settings.uses(Technique::DualAscent)
+                && (has_stalled || score < RELAXED_WHOLE_SCORE);
             if tries_ascent && self.closes_by_ascent(context) {
                 return Expansion::Closed;
             }

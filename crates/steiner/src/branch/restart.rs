@@ -10,19 +10,13 @@ use super::position::Position;
 use super::trial::Winner;
 use super::{DepthFirst, Part, Searcher};
 use crate::aside::Aside;
-use crate::evidence::{MOST_HELD_NUMBERS, MOST_NOTED_WORK, Notes};
+use crate::evidence::Notes;
 use crate::graph::{Graph, TOO_DEAR};
 use crate::reduce::Solver;
+use crate::tuning::{MOST_NOTED_WORK, RESTART_GROWTH, RESTART_MOST_NUMBERS, RESTART_STRETCH};
 use crate::{Assurance, bitmap, heuristic};
 use search::Context;
 use std::sync::Arc;
-
-/// After a win, the next restart may take this many times the work.
-const GROWTH: u64 = 4;
-/// Its notes are held until it ends, and each thread may have a restart. One whose notes outgrow this has lost.
-const MOST_NUMBERS: usize = MOST_HELD_NUMBERS / 4;
-/// They are counted after each stretch of this much work.
-const STRETCH: u64 = 1 << 26;
 
 pub(super) struct Restart {
     means: Means,
@@ -109,11 +103,11 @@ impl Restart {
             Means::Search(searcher, search) => {
                 let (before, context) = (searcher.work(), &mut Aside(context, drop));
                 let is_finished = loop {
-                    let until = (before + budget).min(searcher.work() + STRETCH);
+                    let until = (before + budget).min(searcher.work() + RESTART_STRETCH);
                     let is_finished = search.run(&mut **searcher, &self.notes, context, until);
                     let (moves, more) = self.notes.size_from(self.noted.0);
                     self.noted = (moves, self.noted.1 + more);
-                    self.allowance = if self.noted.1 > MOST_NUMBERS { 0 } else { self.allowance };
+                    self.allowance = if self.noted.1 > RESTART_MOST_NUMBERS { 0 } else { self.allowance };
                     if is_finished || until == before + budget || self.allowance == 0 || context.interrupted()
                     {
                         break is_finished;
@@ -134,7 +128,7 @@ impl Restart {
     /// After a win. It cannot share its work, so it gets no more than the leader has had.
     pub fn higher(self, part: &Part, position: &Position) -> Option<Self> {
         let depth = self.depth.saturating_sub(self.levels).max(position.top());
-        let allowance = self.allowance.max((GROWTH * self.work).min(position.work()));
+        let allowance = self.allowance.max((RESTART_GROWTH * self.work).min(position.work()));
         let next = match self.means {
             _ if depth == self.depth || self.work > self.allowance => None,
             Means::Presolve(_) => Self::by_presolve(part, position, depth, allowance),

@@ -6,12 +6,10 @@ use super::elite::Member;
 use crate::bound::relaxation::Relaxation;
 use crate::graph::Graph;
 use crate::heuristic::{Tree, local_search, shortest_paths};
+use crate::tuning::PROMISING_TREE_MARGIN;
 use rand::seq::IndexedRandom;
 use rand_pcg::Pcg64Mcg;
 use search::Context;
-
-/// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
-const PROMISING: u64 = 300;
 
 /// Offers the tree if it is the best yet, and returns it. It adds to `work`, in the units of [`Relaxation::work`].
 pub fn round(
@@ -40,7 +38,7 @@ fn polish(
     context: &mut dyn Context,
 ) -> Option<Member> {
     let (graph, vertices) = (&part.graph, tree.vertices(subgraph));
-    if tree.cost - tree.cost / PROMISING >= context.cutoff() {
+    if tree.cost - tree.cost / PROMISING_TREE_MARGIN >= context.cutoff() {
         return Some(Member { cost: tree.cost, vertices });
     }
     *work += 100 * graph.edges().len() as u64;

@@ -3,14 +3,12 @@
 use super::{Derivation, Notes, Trail};
 use crate::Assurance;
 use crate::graph::Graph;
+use crate::tuning::STATED_WORK_MARGIN;
 use proof::Receipts;
 use proof::format::{Argument, Dual, Method, Move, Run, Step};
 use proof::reduce::Piece;
 use search::Cost;
 use std::sync::Arc;
-
-/// A certificate states this many times the work that it took to check, since another checker's may differ.
-const MARGIN: u64 = 2;
 
 pub(super) fn simplified(graph: &Graph) -> proof::reduce::Graph {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
@@ -29,7 +27,7 @@ pub(crate) fn program(
         let argument = Argument { bound, work: u64::MAX, method: method() };
         match assurance {
             Assurance::Certify => {
-                Argument { work: MARGIN * argument.measure(&simplified(graph)), ..argument }
+                Argument { work: STATED_WORK_MARGIN * argument.measure(&simplified(graph)), ..argument }
             }
             _ => argument,
         }

@@ -5,6 +5,7 @@ use super::size::numbers;
 use super::{Rejection, failure, problem_of};
 use crate::aside::Aside;
 use crate::graph::Graph;
+use crate::tuning::{FRAGMENT_NEW_PER_REPEATED, NUMBERS_PER_FRAGMENT};
 use crate::{Assurance, Settings};
 use proof::Fingerprint;
 use proof::format::{Move, PieceId, Record};
@@ -13,11 +14,6 @@ use search::{
     Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Place, Receipt, Trie,
 };
 use std::sync::Arc;
-
-/// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
-const FRAGMENT_NUMBERS: usize = 1 << 21;
-/// Each fragment repeats the duals of its first node's ancestors. It is cut only once it outweighs them so.
-const NEW_PER_REPEATED: usize = 8;
 
 /// What the audits of one part share.
 #[derive(Clone)]
@@ -176,9 +172,11 @@ impl Cursor for Audit {
     }
 
     fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {
-        let draft = self.draft.as_mut().filter(|draft| however_small || draft.numbers >= FRAGMENT_NUMBERS)?;
+        let draft =
+            self.draft.as_mut().filter(|draft| however_small || draft.numbers >= NUMBERS_PER_FRAGMENT)?;
         let repeated: usize = draft.path.iter().map(numbers).sum();
-        if draft.finished.is_blank() || !however_small && draft.numbers < NEW_PER_REPEATED * repeated {
+        if draft.finished.is_blank() || !however_small && draft.numbers < FRAGMENT_NEW_PER_REPEATED * repeated
+        {
             return None;
         }
         let moves = std::mem::replace(&mut draft.moves, draft.path.clone());

@@ -23,7 +23,7 @@ pub(crate) use derivation::{Derivation, Evidence};
 pub(crate) use layers::Raises;
 pub use notes::Notes;
 pub(crate) use reading::Reading;
-pub(crate) use size::{MOST_HELD_NUMBERS, MOST_NOTED_WORK, numbers_of_argument};
+pub(crate) use size::numbers_of_argument;
 pub(crate) use trail::Trail;
 
 use crate::graph::Graph;

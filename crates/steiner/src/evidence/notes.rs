@@ -5,13 +5,11 @@ use super::size::numbers;
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::share::lock;
+use crate::tuning::NUMBERS_BEFORE_CONDENSING;
 use proof::format::{Argument, Dual, Layer, Leaf, Literal, Move, Offers};
 use proof::search::{Played, Search};
 use search::{Cost, Decision};
 use std::sync::{Arc, Mutex, MutexGuard};
-
-/// Notes are condensed once they hold this many numbers. Tests have small graphs, and must get there too.
-const MOST_NUMBERS: usize = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 23 };
 
 /// A shared list of moves. The default takes no notes, and never runs the closure that would make one.
 #[derive(Clone, Default)]
@@ -97,7 +95,9 @@ impl Notes {
     /// If they have grown long, has them checked now, and keeps only what they show about trees below `cutoff`.
     /// That is no use to a certificate. Moves that are rejected stay, to be rejected again if they are relied on.
     pub fn condense(&self, graph: &Graph, cutoff: Cost) {
-        let is_long = |list: &MutexGuard<Vec<Move>>| list.iter().map(numbers).sum::<usize>() > MOST_NUMBERS;
+        let is_long = |list: &MutexGuard<Vec<Move>>| {
+            list.iter().map(numbers).sum::<usize>() > NUMBERS_BEFORE_CONDENSING
+        };
         if let Some(mut list) = self.list().filter(is_long) {
             let mut search = Search::new(problem_of(graph).into(), cutoff);
             if search.play(&list).is_ok() {

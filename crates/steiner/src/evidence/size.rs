@@ -2,12 +2,7 @@
 
 use proof::format::{Argument, Inequality, Method, Move, Region, Step};
 
-/// An argument is held until it is whole, and must fit in one record of a certificate. It may have this many numbers.
-pub(crate) const MOST_HELD_NUMBERS: usize = 1 << 26;
-/// A search can note about that many in this much work.
-pub(crate) const MOST_NOTED_WORK: u64 = 1 << 33;
-
-const NUMBERS_PER_STEP: usize = 8;
+use crate::tuning::NUMBERS_PER_STEP;
 
 pub(super) fn numbers(next: &Move) -> usize {
     let dual = match next {

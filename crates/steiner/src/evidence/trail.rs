@@ -7,15 +7,13 @@ use super::size::numbers_of_step;
 use super::walks::Walker;
 use super::{Derivation, Notes, crossing, problem_of};
 use crate::graph::{Graph, Vertex};
+use crate::tuning::NUMBERS_PER_RECORD;
 use proof::Rejection;
 use proof::format::{Cases, Ends, Ground, PieceId, Side, Step, Walk};
 use proof::reduce::{Piece, Sequel};
 use search::Cost;
 use std::collections::HashSet;
 use std::sync::Arc;
-
-/// Steps are compressed once they have about this many numbers.
-const RECORD_NUMBERS: usize = 1 << 20;
 
 /// The default follows nothing and allows everything. So does a clone, and a trail that has been rejected.
 #[derive(Default)]
@@ -190,7 +188,7 @@ impl Log {
         if let Some(step) = copy {
             self.numbers += numbers_of_step(&step);
             self.steps.push(step);
-            if self.numbers >= RECORD_NUMBERS {
+            if self.numbers >= NUMBERS_PER_RECORD {
                 self.flush();
             }
         }

@@ -7,6 +7,7 @@ use crate::evidence::argument;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::race::{Gap, Method, Size, Turn};
+use crate::tuning::ALL_SUBSETS_MOST_ENTRIES;
 use search::{Context, Cost};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -14,8 +15,6 @@ use std::sync::Arc;
 
 /// Two of these add up without overflow.
 const FAR: Cost = Cost::MAX / 4;
-/// The table has at most this many costs.
-const MOST_ENTRIES: f64 = (1u64 << 26) as f64;
 
 /// Its work is known in advance, so it takes just one turn.
 pub struct AllSubsets {
@@ -29,7 +28,7 @@ impl AllSubsets {
     }
 
     pub fn fits(size: Size) -> bool {
-        2f64.powf(size.terminals as f64 - 1.0) * size.vertices as f64 <= MOST_ENTRIES
+        2f64.powf(size.terminals as f64 - 1.0) * size.vertices as f64 <= ALL_SUBSETS_MOST_ENTRIES
     }
 
     pub fn work(size: Size) -> f64 {

@@ -14,12 +14,10 @@ use crate::heuristic::Tree;
 use crate::leaves::Leaves;
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
+use crate::tuning::LP_WARM_ROUNDS;
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 use std::ops::ControlFlow;
-
-/// The most rounds that go into the warm start.
-const WARM_ROUNDS: u32 = 40;
 
 struct Node {
     relaxation: CutLp,
@@ -119,7 +117,7 @@ impl BranchAndCut {
         });
         // A thread that takes one subtree will take more, so the root's rounds are worth keeping.
         if !self.code.is_empty() {
-            while !relaxation.has_its_cuts() && relaxation.rounds < WARM_ROUNDS {
+            while !relaxation.has_its_cuts() && relaxation.rounds < LP_WARM_ROUNDS {
                 effort.to_the_end(|effort| relaxation.improve(effort));
                 if !effort.remains() {
                     self.warm_start = Some(relaxation);

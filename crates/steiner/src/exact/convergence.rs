@@ -2,16 +2,9 @@
 
 use search::Cost;
 
-/// The LP has settled once so many rounds have moved its saddle value by less than such a share of the gap.
-const SETTLING_ROUNDS: usize = 2;
-const SETTLING_SHARE: f64 = 0.03;
-/// It is slow below this share.
-const SLOW_SHARE: f64 = 0.3;
-/// Nor may the bound lag behind that value by more than this share of the gap.
-const MOST_LAG: f64 = 0.5;
-/// Whatever the saddle value promises, the bound must close such a share of its gap in so many rounds.
-const PATIENT_ROUNDS: usize = 10;
-const PATIENT_SHARE: f64 = 0.03;
+use crate::tuning::{
+    LP_MOST_LAG, LP_PATIENT_ROUNDS, LP_PATIENT_SHARE, LP_SETTLING_ROUNDS, LP_SETTLING_SHARE, LP_SLOW_SHARE,
+};
 
 /// One entry for each round.
 #[derive(Default)]
@@ -29,24 +22,24 @@ impl Convergence {
     /// Whether the LP seems solved, with an optimum that will not close the node.
     pub fn settled(&self, dearest: Cost) -> bool {
         let (Some((then, now)), Some(bound)) =
-            (span(&self.saddle_values, SETTLING_ROUNDS), self.best_bounds.last())
+            (span(&self.saddle_values, LP_SETTLING_ROUNDS), self.best_bounds.last())
         else {
             return false;
         };
         let gap = dearest as f64 + 0.01 - now;
-        (now - then).abs() <= SETTLING_SHARE * gap && now - bound <= MOST_LAG * gap
+        (now - then).abs() <= LP_SETTLING_SHARE * gap && now - bound <= LP_MOST_LAG * gap
     }
 
     /// Whether the LP does not seem to be on its way to closing the node.
     pub fn is_slow(&self, dearest: Cost) -> bool {
-        span(&self.saddle_values, SETTLING_ROUNDS)
-            .is_none_or(|(then, now)| now - then <= SLOW_SHARE * (dearest as f64 + 0.01 - now))
+        span(&self.saddle_values, LP_SETTLING_ROUNDS)
+            .is_none_or(|(then, now)| now - then <= LP_SLOW_SHARE * (dearest as f64 + 0.01 - now))
     }
 
     /// Whether the bound has stopped gaining on `dearest`, the most that a wanted tree may cost.
     pub fn stuck(&self, dearest: Cost) -> bool {
-        span(&self.best_bounds, PATIENT_ROUNDS)
-            .is_some_and(|(then, now)| now - then <= PATIENT_SHARE * (dearest as f64 - then).max(0.0))
+        span(&self.best_bounds, LP_PATIENT_ROUNDS)
+            .is_some_and(|(then, now)| now - then <= LP_PATIENT_SHARE * (dearest as f64 - then).max(0.0))
     }
 }
 

@@ -20,9 +20,8 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::lp::digraph::Digraph;
 use crate::share::workers_for;
+use crate::tuning::ASCENT_ROOTS_TRIED;
 use search::Cost;
-
-const ROOTS_TRIED: usize = 4;
 
 /// Whoever holds the best tree.
 pub(crate) trait Incumbent {
@@ -52,7 +51,7 @@ fn most_central(graph: &Graph, effort: &mut Effort) -> Vertex {
 
 /// The best dual ascent from a few of these terminals.
 fn best_dual(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Dual {
-    let roots = terminals.iter().step_by(terminals.len().div_ceil(ROOTS_TRIED));
+    let roots = terminals.iter().step_by(terminals.len().div_ceil(ASCENT_ROOTS_TRIED));
     let ascend = |&root: &Vertex, effort: &mut Effort| {
         dual_ascent(graph, root, &|| effort.interrupted()).inspect(|dual| _ = effort.spend(dual.work))
     };

@@ -8,16 +8,8 @@ use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
+use crate::tuning::{MOST_NEW_PROBES, PROBE_DUAL_WEIGHT, PROBE_GOOD_ENOUGH, PROBE_SETTLED_INFLOW};
 use search::Cost;
-
-/// An inflow this close to 0 or 1 is not worth a branch.
-const SETTLED: f64 = 0.05;
-/// Zero-half cuts have duals where the gap is, and none among mere ties. So those count for this much beside costs.
-const DUAL_WEIGHT: f64 = 30.0;
-/// The most vertices that are tried for the first time at one node.
-const NEW_PROBES: usize = 4;
-/// A vertex is taken at once if it scores this share of the gap.
-const GOOD_ENOUGH: f64 = 0.2;
 
 #[derive(Clone, Copy)]
 pub struct Candidate {
@@ -41,7 +33,7 @@ pub struct Prober {
 
 impl Candidate {
     pub fn is_fractional(&self) -> bool {
-        (SETTLED..1.0 - SETTLED).contains(&self.inflow)
+        (PROBE_SETTLED_INFLOW..1.0 - PROBE_SETTLED_INFLOW).contains(&self.inflow)
     }
 }
 
@@ -61,11 +53,11 @@ fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
     let duals = relaxation.zero_half_duals();
     let cost = |arc: usize| {
         (relaxation.values[arc] + relaxation.values[arc ^ 1])
-            * (digraph.costs[arc / 2] as f64 + DUAL_WEIGHT * duals[arc / 2])
+            * (digraph.costs[arc / 2] as f64 + PROBE_DUAL_WEIGHT * duals[arc / 2])
     };
     let candidate = |vertex| {
         let inflow = relaxation.inflow(vertex);
-        let doubt = (inflow.min(1.0 - inflow) - SETTLED).max(1e-9);
+        let doubt = (inflow.min(1.0 - inflow) - PROBE_SETTLED_INFLOW).max(1e-9);
         Candidate {
             vertex,
             inflow,
@@ -92,8 +84,8 @@ impl Prober {
         known.sort_by(|a, b| score(b).total_cmp(&score(a)));
         let queue: Vec<_> = known
             .iter()
-            .take(NEW_PROBES)
-            .chain(new.iter().take(NEW_PROBES))
+            .take(MOST_NEW_PROBES)
+            .chain(new.iter().take(MOST_NEW_PROBES))
             .map(|candidate| (*candidate, score(candidate)))
             .collect();
         let gap = (cutoff as f64 - bound).max(f64::MIN_POSITIVE);
@@ -101,7 +93,7 @@ impl Prober {
         for (candidate, expected) in queue {
             if best
                 .as_ref()
-                .is_some_and(|best| best.score >= expected.min(GOOD_ENOUGH * gap) || !effort.remains())
+                .is_some_and(|best| best.score >= expected.min(PROBE_GOOD_ENOUGH * gap) || !effort.remains())
             {
                 continue;
             }

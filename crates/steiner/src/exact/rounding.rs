@@ -11,20 +11,14 @@ use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
 use crate::reduce::Solver;
 use crate::share::{Background, lock};
+use crate::tuning::{
+    LOCAL_SEARCH_WORK_PER_EDGE, SHORTEST_PATHS_WORK_PER_EDGE, SUPPORT_FIRST_PAUSE, SUPPORT_LEAST_VALUE,
+    SUPPORT_SHARE,
+};
 use crate::{Settings, Technique, bitmap};
 use search::Cost;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-
-/// The least value of an edge in the LP's support, and the least difference from the tree that counts.
-const IN_SUPPORT: f64 = 0.1;
-/// The support is searched after this much other work for each terminal. Each failure doubles the pause.
-const FIRST_PAUSE: u64 = 300_000;
-/// A search of it that the LP must wait for gets this share of that work.
-const SUPPORT_SHARE: f64 = 0.3;
-/// These count no work themselves, so they are charged for each edge.
-const PATHS_WORK: u64 = 100;
-const LOCAL_SEARCH_WORK: u64 = 600;
 
 pub struct Rounding {
     paths: Paths,
@@ -64,7 +58,12 @@ struct Found(Arc<Mutex<(Tree, Cost)>>);
 impl Rounding {
     pub fn new(settings: Settings) -> Self {
         let paths = Paths { settings, calls: 0, next_local_search: 2, misses: 0 };
-        Self { paths, support: Support { settings, pause: FIRST_PAUSE }, work_since_search: 0, beside: None }
+        Self {
+            paths,
+            support: Support { settings, pause: SUPPORT_FIRST_PAUSE },
+            work_since_search: 0,
+            beside: None,
+        }
     }
 
     /// To be called after each round of the LP, with the work that it took.
@@ -157,9 +156,9 @@ impl Paths {
     fn run(&mut self, graph: &Graph, relaxation: &CutLp, held: &mut dyn Incumbent, effort: &mut Effort) {
         self.calls += 1;
         let Some(mut tree) = follow_values(graph, relaxation, self.calls) else { return };
-        effort.spend(PATHS_WORK * graph.edges().len() as u64);
+        effort.spend(SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64);
         if self.settings.uses(Technique::Heuristics) && self.calls >= self.next_local_search {
-            effort.spend(LOCAL_SEARCH_WORK * graph.edges().len() as u64);
+            effort.spend(LOCAL_SEARCH_WORK_PER_EDGE * graph.edges().len() as u64);
             tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
             // A tree that is twice as far from the LP as the best one says that the next will be no good either.
             let is_far = tree.cost as f64 + relaxation.saddle_value > 2.0 * held.cutoff() as f64;
@@ -201,7 +200,7 @@ impl Support {
             let mut solver = Solver::new(&support, Cost::MAX, settings, relaxation.rounds.into());
             solver.start_from(&best.vertices(graph));
             solve(&mut solver, left, effort);
-            let work = solver.work() + PATHS_WORK * graph.edges().len() as u64;
+            let work = solver.work() + SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64;
             effort.spend(work);
             let tree = Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()));
             tree.into_iter().for_each(|tree| held.offer(tree));
@@ -211,7 +210,7 @@ impl Support {
                 break;
             }
         }
-        self.pause = if held.cutoff() < cutoff { FIRST_PAUSE } else { 2 * self.pause };
+        self.pause = if held.cutoff() < cutoff { SUPPORT_FIRST_PAUSE } else { 2 * self.pause };
     }
 }
 
@@ -222,12 +221,12 @@ fn neighbourhood(graph: &Graph, relaxation: &CutLp, best: &Tree, radius: u32) ->
     let inside = best.vertices(graph);
     let is_disputed = |&vertex: &Vertex| {
         !graph.is_terminal(vertex)
-            && (relaxation.inflow(vertex) - f64::from(inside[vertex as usize])).abs() > IN_SUPPORT
+            && (relaxation.inflow(vertex) - f64::from(inside[vertex as usize])).abs() > SUPPORT_LEAST_VALUE
     };
     let mut frontier: Vec<Vertex> = digraph.vertices().filter(is_disputed).collect();
     let mut is_free = vec![false; graph.vertex_count()];
     frontier.iter().for_each(|&vertex| is_free[vertex as usize] = true);
-    let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > IN_SUPPORT).collect();
+    let mut kept: Vec<bool> = values.chunks(2).map(|arcs| arcs[0] + arcs[1] > SUPPORT_LEAST_VALUE).collect();
     best.edges.iter().for_each(|&edge| kept[edge as usize] = true);
     for _ in 0..radius {
         for vertex in std::mem::take(&mut frontier) {

@@ -4,12 +4,10 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::Vertex;
+use crate::tuning::WARM_CUTS_MOST_ARCS;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// The ascent stops early once the cuts hold this many arcs in all.
-const MOST_ENTRIES: usize = 16 << 20;
 
 struct Ascent<'a> {
     digraph: &'a Digraph,
@@ -36,7 +34,7 @@ pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
         ascent.cut.clear();
         ascent.frontier = vec![sink];
         while ascent.grow(sink) {
-            if !effort.spend(std::mem::take(&mut ascent.work)) || entries > MOST_ENTRIES {
+            if !effort.spend(std::mem::take(&mut ascent.work)) || entries > WARM_CUTS_MOST_ARCS {
                 return rows;
             }
             if ascent.cut.len() > turn {

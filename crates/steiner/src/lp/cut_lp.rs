@@ -12,43 +12,20 @@ use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::tuning::{
+    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT, LEAST_CREEP, LP_EDGES_PER_THREAD,
+    LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, LP_SMALL_CREEP, LP_SMALL_SHORTFALL,
+    MOST_CREEP, ROW_MOST_IDLE_ROUNDS, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
 use search::Cost;
 use std::collections::hash_map::Entry;
 
-/// For the passes of a round that count no work themselves.
-const ROUND_WORK_PER_ARC: u64 = 60;
-/// A row goes after this many rounds in which it is slack.
-const MOST_IDLE: u8 = 3;
-/// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
-const CREEP_MARGIN: f64 = 4.0;
-const LEAST_CREEP: f64 = 1e-6;
-const FIRST_CREEP_PER_CUT: f64 = 0.3;
-const MOST_CREEP: f64 = 0.02;
-/// An arc without reduced cost gets this many times the creep, and one with this share of its cost gets none.
-const CREEP_PEAK: f64 = 1.5;
-const CREEP_REACH: f64 = 0.2;
-/// Zero-half cuts wait until the creep is below this.
-const ZERO_HALF_CREEP: f64 = 3e-3;
-/// One round adds at most this share of the other rows' size in such cuts.
-const ZERO_HALF_SHARE: f64 = 0.15;
-/// A row about one vertex is offered to them if its slack is below this.
-const TIGHT: f64 = 0.05;
-/// Below these, the values are close to obeying every cut.
-const SMALL_SHORTFALL: f64 = 0.03;
-const SMALL_CREEP: f64 = 1e-3;
-/// Once the cuts are in, the steps get this many times their share of a round.
-const LATE_STEPS: u64 = 5;
-/// Arcs are ruled out only this many at a time, for each edge, since each time takes a dual to the checker.
-const FEWEST_RULED_OUT: f64 = 0.03;
-/// A round has work for one thread for each so many edges.
-const EDGES_PER_THREAD: usize = 400;
-
 /// How many of these threads a round has work for.
 pub fn threads_for(edges: usize, threads: usize) -> usize {
-    threads.min(edges / EDGES_PER_THREAD).max(1)
+    threads.min(edges / LP_EDGES_PER_THREAD).max(1)
 }
 
 /// The rows that some values violate.
@@ -219,7 +196,7 @@ impl CutLp {
         effort.spend(4 * self.size() as u64 + 150 * self.digraph.edge_count() as u64);
         let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
         let mut dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
-        let fewest = FEWEST_RULED_OUT * self.digraph.edge_count() as f64;
+        let fewest = LP_FEWEST_RULED_OUT * self.digraph.edge_count() as f64;
         dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
             notes.dual(|| {
@@ -241,10 +218,10 @@ impl CutLp {
             }
             self.rounds += 1;
             self.purge(effort);
-            let passes = ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
+            let passes = LP_ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
             effort.spend(passes);
             let other_work = (self.separated.take().unwrap_or(0) + passes)
-                * if self.has_its_cuts() { LATE_STEPS } else { 1 };
+                * if self.has_its_cuts() { LP_LATE_STEPS } else { 1 };
             self.steps.run(&self.digraph, &mut self.rows, &mut self.values, self.creep, other_work, effort);
             self.saddle_value = self.lagrangian(effort);
         });
@@ -313,7 +290,7 @@ impl CutLp {
             return vec![];
         }
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
-        let tight = violated_at_vertices(&self.digraph, &self.values, self.feeds, -TIGHT);
+        let tight = violated_at_vertices(&self.digraph, &self.values, self.feeds, -ZERO_HALF_TIGHT_SLACK);
         let others = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
         effort.spend(60 * tight.len() as u64);
         let is_plain = |row: &&Row| !matches!(row.kind, Kind::Rounded(_));
@@ -337,7 +314,7 @@ impl CutLp {
         for row in std::mem::replace(&mut self.rows, room) {
             let always_holds = row.minus().len() as i32 + row.least() <= 0;
             match places.entry(row.fingerprint) {
-                _ if row.idle >= MOST_IDLE || always_holds => {}
+                _ if row.idle >= ROW_MOST_IDLE_ROUNDS || always_holds => {}
                 Entry::Occupied(place) => self.rows[*place.get()].dual += row.dual,
                 Entry::Vacant(place) => {
                     place.insert(self.rows.len());
@@ -374,12 +351,12 @@ impl CutLp {
 
     /// Whether the values say much about the optimum.
     pub fn is_nearly_feasible(&self) -> bool {
-        self.shortfall < SMALL_SHORTFALL
+        self.shortfall < LP_SMALL_SHORTFALL
     }
 
     /// Whether further cuts are unlikely to raise the bound much.
     pub fn has_its_cuts(&self) -> bool {
-        self.is_nearly_feasible() && self.creep < SMALL_CREEP
+        self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
     }
 
     /// The number of nonzeros.

@@ -5,9 +5,8 @@
 
 use super::digraph::Arc;
 use super::row::{Kind, Row};
+use crate::tuning::ROW_LINK_COST;
 
-/// What a row's addition costs, in entries.
-const LINK_COST: usize = 3;
 const NO_ROW: u32 = u32::MAX;
 
 pub(super) struct Differences {
@@ -27,7 +26,7 @@ impl Differences {
         let (mut holder, mut in_base_of) = (vec![NO_ROW; wanted.len()], vec![NO_ROW; wanted.len()]);
         let mut difference = vec![];
         for (index, row) in (0..).zip(rows) {
-            let is_long_cut = matches!(row.kind, Kind::Cut(_)) && row.arcs().len() > LINK_COST + 2;
+            let is_long_cut = matches!(row.kind, Kind::Cut(_)) && row.arcs().len() > ROW_LINK_COST + 2;
             let holders = row.arcs().iter().map(|&arc| std::mem::replace(&mut holder[arc as usize], index));
             let base = if is_long_cut { majority(holders) } else { NO_ROW };
             let start = all.entries.len();
@@ -44,7 +43,7 @@ impl Differences {
                 difference.extend(
                     all.entries[start..].iter().filter(|entry| in_base_of[entry.0 as usize] != index),
                 );
-                if difference.len() + LINK_COST < all.entries.len() - start {
+                if difference.len() + ROW_LINK_COST < all.entries.len() - start {
                     all.entries.truncate(start);
                     all.entries.extend(&difference);
                     all.links.push((index, base));

@@ -13,31 +13,12 @@ use super::row::Row;
 use super::shard::{Board, Shard};
 use crate::effort::Effort;
 use crate::share::lockstep;
+use crate::tuning::{
+    ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, HEAVIEST_ROW_WEIGHT, HOPELESS_ARC_FACTOR,
+    IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_SHARD_SIZE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
+    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE,
+};
 use std::sync::OnceLock;
-
-const FEWEST_ITERATIONS: f64 = 60.0;
-const MOST_ITERATIONS: f64 = 2000.0;
-/// The iterations get about this much work for each unit spent on the rest of a round.
-const BALANCE: f64 = 0.4;
-/// The first bit of an arc is cheaper by this share of its cost.
-const DISCOUNT: f64 = 0.1;
-/// The weight of an arc that is not in use, against one that is.
-const IDLE_ARC: f64 = 0.015;
-/// A row's weight grows with its dual, up to this many typical duals.
-const HEAVIEST_ROW: f64 = 4.0;
-/// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
-const HOPELESS: f64 = 2.0;
-/// The dual side's share of the steps: at first, at least, at least after a branch, and at most.
-const FIRST_SHARE: f64 = 2.0;
-const LEAST_SHARE: f64 = 0.02;
-const LOOSE_SHARE: f64 = 0.3;
-const MOST_SHARE: f64 = 1e12;
-/// The share follows the ratio of the distances that the sides move, times this.
-const DUAL_BIAS: f64 = 0.6;
-/// The least typical dual, as a share of the first gap for each sink.
-const GAP_SHARE: f64 = 0.1;
-/// A shard has rows of at least this size in all, so that an iteration takes far longer than a meeting of threads.
-const LEAST_SHARD: usize = 12000;
 
 /// How the steps are shared between the primal and the dual side, and among threads.
 #[derive(Clone)]
@@ -60,17 +41,17 @@ impl Steps {
         let mut duals: Vec<f64> = rows.iter().map(|row| row.dual).collect();
         duals.sort_unstable_by(f64::total_cmp);
         let typical_dual = duals.get(duals.len() / 2).copied().unwrap_or(1.0);
-        Self { typical_dual, dual_share: FIRST_SHARE, places: Default::default() }
+        Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default() }
     }
 
     /// Where costs come in two very different sizes, the duals may have to move on the scale of the larger.
     pub fn expect_gap(&mut self, gap_per_sink: f64) {
-        self.typical_dual = self.typical_dual.max(GAP_SHARE * gap_per_sink);
+        self.typical_dual = self.typical_dual.max(LEAST_TYPICAL_DUAL * gap_per_sink);
     }
 
     /// Prepares for a change to the LP, after which the primal side has far to go again.
     pub fn loosen(&mut self) {
-        self.dual_share = self.dual_share.max(LOOSE_SHARE);
+        self.dual_share = self.dual_share.max(LOOSE_DUAL_SHARE);
     }
 
     /// Improves `values` and the rows' duals. Values below `thin` get the discount.
@@ -87,8 +68,8 @@ impl Steps {
         let board = Board::new(&mut shards, values.len());
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
-        let count = ((other_work + first_work) as f64 * BALANCE / work.max(1) as f64)
-            .clamp(FEWEST_ITERATIONS, MOST_ITERATIONS) as usize;
+        let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
+            .clamp(LP_FEWEST_ITERATIONS, LP_MOST_ITERATIONS) as usize;
         lockstep(&mut shards, count, effort, |shard, iteration| {
             shard.iterate(iteration, iteration + 1 == count, &board)
         });
@@ -107,13 +88,14 @@ impl Steps {
             }
         }
         if primal_squares > 0.0 && dual_squares > 0.0 {
-            let correction = (DUAL_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
-            self.dual_share = (self.dual_share * correction).clamp(LEAST_SHARE, MOST_SHARE);
+            let correction =
+                (DUAL_SHARE_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
+            self.dual_share = (self.dual_share * correction).clamp(LEAST_DUAL_SHARE, MOST_DUAL_SHARE);
         }
     }
 
     fn row_weight(&self, row: &Row) -> f64 {
-        (row.dual.min(HEAVIEST_ROW * self.typical_dual) + self.typical_dual) / 2.0
+        (row.dual.min(HEAVIEST_ROW_WEIGHT * self.typical_dual) + self.typical_dual) / 2.0
     }
 
     /// The rows by region, in about equal shares. A quarter of the threads is left for what runs beside the LP.
@@ -121,7 +103,7 @@ impl Steps {
         // Most of a long cut is in the one before.
         let size = |row: &Row| 4 + row.arcs().len().min(10 + row.arcs().len() / 8);
         let total: usize = rows.iter().map(size).sum();
-        let count = (threads - threads / 4).min(total / LEAST_SHARD);
+        let count = (threads - threads / 4).min(total / LEAST_SHARD_SIZE);
         if count <= 1 {
             return vec![(0..rows.len() as u32).collect()];
         }
@@ -182,12 +164,13 @@ impl Steps {
             }
         }
         let cost = |arc: usize| costs[arc / 2] as f64;
-        let hopeless =
-            |arc: usize| values[arc] < 1e-6 && cost(arc) - columns[arc].paid > HOPELESS * cost(arc);
+        let hopeless = |arc: usize| {
+            values[arc] < 1e-6 && cost(arc) - columns[arc].paid > HOPELESS_ARC_FACTOR * cost(arc)
+        };
         // An arc that costs nothing stays at 1.
         let plays: Vec<bool> =
             (0..values.len()).map(|arc| alive[arc] && costs[arc / 2] > 0 && !hopeless(arc)).collect();
-        let arc_weight = |arc: usize| (values[arc] + IDLE_ARC) / (1.0 + IDLE_ARC);
+        let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
         let build = |(index, region): (usize, &Vec<u32>), _: &mut Effort| {
             let is_stray = |&arc: &usize| values[arc] > 0.0 && plays[arc] && columns[arc].load == 0.0;
             let strays =
@@ -196,16 +179,16 @@ impl Steps {
             for (line, arc) in shard.arcs.iter().map(|&arc| arc as usize).enumerate() {
                 let step = arc_weight(arc) / (columns[arc].load + 1e-3 * self.typical_dual) / self.dual_share;
                 shard.primal.set(line, cost(arc) - columns[arc].paid, step, values[arc]);
-                shard.primal.set_arc(line, values[arc], step * DISCOUNT * cost(arc), thin);
+                shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * cost(arc), thin);
             }
             for (line, row) in shard.rows.iter().map(|&row| &rows[row as usize]).enumerate() {
                 let add = |(sum, load): (f64, f64), &arc: &Arc| {
                     let (value, plays) = (values[arc as usize], f64::from(u8::from(plays[arc as usize])));
-                    (sum + value, load + plays * (value + IDLE_ARC))
+                    (sum + value, load + plays * (value + IDLE_ARC_WEIGHT))
                 };
                 let [plus, minus] = [row.plus(), row.minus()].map(|arcs| arcs.iter().fold((0.0, 0.0), add));
-                let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC);
-                let step = self.dual_share * self.row_weight(row) / load.max(IDLE_ARC);
+                let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
+                let step = self.dual_share * self.row_weight(row) / load.max(IDLE_ARC_WEIGHT);
                 shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least()), step, row.dual);
             }
             shard

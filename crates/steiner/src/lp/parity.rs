@@ -5,23 +5,15 @@
 //! cancel as the variables would.
 
 use crate::effort::Effort;
+use crate::tuning::{
+    PARITY_BIT_VALUE, PARITY_LEAST_ELIMINATED, PARITY_LONGEST_SUM, PARITY_MOST_USES, PARITY_MOST_VALUE,
+    PARITY_NOISE, PARITY_SKETCH_WORDS,
+};
 use rand::Rng;
 use search::mix;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-/// Each value is misjudged by a factor of up to this, so that two eliminations differ.
-const NOISE: f32 = 5.0;
-/// A smaller variable goes into the sketch, with one bit for each so much of its value.
-const LEAST_ELIMINATED: f32 = 0.02;
-const BIT_VALUE: f32 = 0.01;
-const SKETCH_WORDS: usize = 4;
-/// A sum is dropped once it has this many variables and bits.
-const LONGEST: usize = 80;
-/// A sum is wanted if its variables add up to less than this.
-const MOST_VALUE: f32 = 0.7;
-/// Sums of much the same equations give much the same cut, so an equation serves in about this many.
-const MOST_USES: usize = 3;
 const NONE: u32 = u32::MAX;
 
 /// The large variables, and the sketch of the small.
@@ -32,7 +24,7 @@ pub enum Variable {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Sketch([u64; SKETCH_WORDS]);
+pub struct Sketch([u64; PARITY_SKETCH_WORDS]);
 
 #[derive(Clone)]
 struct Sum {
@@ -67,7 +59,7 @@ struct Elimination {
 
 impl Sketch {
     fn add(&mut self, other: Self) {
-        (0..SKETCH_WORDS).for_each(|word| self.0[word] ^= other.0[word]);
+        (0..PARITY_SKETCH_WORDS).for_each(|word| self.0[word] ^= other.0[word]);
     }
 
     fn bits(self) -> u32 {
@@ -77,13 +69,13 @@ impl Sketch {
 
 impl System {
     pub fn variable(&mut self, value: f32) -> Variable {
-        if value >= LEAST_ELIMINATED {
+        if value >= PARITY_LEAST_ELIMINATED {
             self.values.push(value);
             return Variable::Large(self.values.len() as u32 - 1);
         }
         self.small_count += 1;
         let (mut sketch, hash) = (Sketch::default(), mix(self.small_count).to_le_bytes());
-        for &bit in &hash[1..][..(value / BIT_VALUE + f32::from(hash[0]) / 256.0) as usize] {
+        for &bit in &hash[1..][..(value / PARITY_BIT_VALUE + f32::from(hash[0]) / 256.0) as usize] {
             sketch.0[usize::from(bit / 64)] ^= 1 << (bit % 64);
         }
         Variable::Small(sketch)
@@ -111,7 +103,7 @@ impl System {
         wanted.sort_by(|&a, &b| system.sums[a as usize].value.total_cmp(&system.sums[b as usize].value));
         let mut uses = vec![0; self.sums.len()];
         let is_new = |parts: &Vec<usize>| {
-            let is_new = parts.iter().map(|&part| uses[part]).sum::<usize>() < MOST_USES * parts.len();
+            let is_new = parts.iter().map(|&part| uses[part]).sum::<usize>() < PARITY_MOST_USES * parts.len();
             parts.iter().for_each(|&part| uses[part] += usize::from(is_new));
             is_new
         };
@@ -121,7 +113,7 @@ impl System {
     fn in_random_order(&self, random: &mut impl Rng) -> Elimination {
         // Positive floats are in the order of their bits.
         let key = |(index, value): (u64, &f32)| {
-            u64::from(!(value * random.random_range(1.0..NOISE)).to_bits()) << 32 | index
+            u64::from(!(value * random.random_range(1.0..PARITY_NOISE)).to_bits()) << 32 | index
         };
         let mut order: Vec<u64> = (0..).zip(&self.values).map(key).collect();
         order.sort_unstable();
@@ -190,12 +182,14 @@ impl Elimination {
     fn add(&mut self, start: u32, small: Sketch, is_odd: bool, parts: [u32; 2]) {
         let System { values, sums, lists, .. } = &mut self.system;
         let (large, bits, index) = (&lists[start as usize..], small.bits(), sums.len() as u32);
-        let value =
-            large.iter().map(|&variable| values[variable as usize]).sum::<f32>() + BIT_VALUE * bits as f32;
+        let value = large.iter().map(|&variable| values[variable as usize]).sum::<f32>()
+            + PARITY_BIT_VALUE * bits as f32;
         let mut next = NONE;
-        if is_odd && value < MOST_VALUE {
+        if is_odd && value < PARITY_MOST_VALUE {
             self.wanted.push(index);
-        } else if let Some(&first) = large.first().filter(|_| large.len() + bits as usize <= LONGEST) {
+        } else if let Some(&first) =
+            large.first().filter(|_| large.len() + bits as usize <= PARITY_LONGEST_SUM)
+        {
             next = std::mem::replace(&mut self.firsts[first as usize], index);
         } else if parts[0] != NONE {
             return lists.truncate(start as usize);

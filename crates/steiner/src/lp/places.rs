@@ -3,8 +3,8 @@
 use super::digraph::Digraph;
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
+use crate::tuning::PLACE_HALVINGS;
 
-const HALVINGS: u32 = 6;
 /// How many places there are.
 pub const PLACES: usize = 1024;
 
@@ -16,7 +16,7 @@ pub(super) struct Places {
 impl Places {
     pub fn new(digraph: &Digraph) -> Self {
         let mut order: Vec<Vertex> = digraph.vertices().collect();
-        halve(digraph, &mut order, HALVINGS, &mut vec![false; digraph.vertex_count()]);
+        halve(digraph, &mut order, PLACE_HALVINGS, &mut vec![false; digraph.vertex_count()]);
         let mut places = Self { of_vertex: vec![0; order.len()], of_edge: vec![0; digraph.costs.len()] };
         for (rank, &vertex) in order.iter().enumerate() {
             let place = (rank * PLACES / order.len()) as u16;

@@ -8,13 +8,11 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::Vertex;
+use crate::tuning::{MOST_CUTS_PER_SINK, SINK_STRETCHES_PER_THREAD};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
-const MOST_CUTS_PER_SINK: usize = 32;
-/// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
-const STRETCHES_PER_THREAD: usize = 16;
 /// The place of a vertex that an earlier cut has put on the sink's side.
 const ENCLOSED: u32 = u32::MAX;
 
@@ -59,7 +57,8 @@ pub fn violated_cuts(
     let capacity = |(capacity, &alive): (f64, &bool)| if alive { units(capacity) } else { 0 };
     let capacities: Vec<i32> = capacities.zip(&digraph.alive).map(capacity).collect();
     // A sink's cuts depend only on which sinks come before it, and not on the flow that those have left.
-    let (taken, stretch) = (AtomicUsize::new(0), effort.stretch(sinks.len()).div_ceil(STRETCHES_PER_THREAD));
+    let (taken, stretch) =
+        (AtomicUsize::new(0), effort.stretch(sinks.len()).div_ceil(SINK_STRETCHES_PER_THREAD));
     let found = effort.share(0..effort.threads().min(sinks.len()), |_, effort| {
         let (mut flow, mut rows, mut passed) = (Flow::new(digraph, &capacities, units(enough)), vec![], 0);
         while let start = taken.fetch_add(stretch, Relaxed)

@@ -10,6 +10,7 @@ use super::row::{Kind, Row};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
+use crate::tuning::{TOUR_MOST_CUTS_PER_SINK, TOUR_STRETCHES_PER_THREAD};
 use std::ops::Range;
 
 /// Flows are integers, in units of this share of a tree.
@@ -17,10 +18,6 @@ const WHOLE: i32 = 1 << 20;
 /// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
 /// It can hide only cuts that are violated by less than the rest.
 const NEARLY_WHOLE: i32 = WHOLE / 10 * 9;
-/// Some stretches of sinks take far longer than others, so each thread gets this many.
-const STRETCHES_PER_THREAD: usize = 2;
-/// The most cuts for one sink.
-const MOST_NESTED: usize = 8;
 
 /// An arc into a vertex. Leaves have none, and are in none.
 #[derive(Clone, Copy)]
@@ -86,7 +83,7 @@ pub fn order(digraph: &Digraph, lengths: &[u64]) -> Vec<Vertex> {
 
 /// Shares so many sinks among threads.
 fn stretches(sinks: usize, threads: usize) -> impl Iterator<Item = Range<usize>> {
-    let count = if threads == 1 { 1 } else { sinks.min(STRETCHES_PER_THREAD * threads) };
+    let count = if threads == 1 { 1 } else { sinks.min(TOUR_STRETCHES_PER_THREAD * threads) };
     (0..count).map(move |index| index * sinks / count..(index + 1) * sinks / count)
 }
 
@@ -170,7 +167,7 @@ impl<'a> Flow<'a> {
         self.inlets.iter().for_each(|inlet| self.states[inlet.vertex as usize].room = inlet.capacity);
         self.arrived = 0;
         let mut rows = vec![];
-        while self.arrived < enough && rows.len() < MOST_NESTED {
+        while self.arrived < enough && rows.len() < TOUR_MOST_CUTS_PER_SINK {
             if self.search() {
                 self.sweep();
             } else {

@@ -7,19 +7,13 @@
 use super::parity::System;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
+use crate::tuning::{
+    ZERO_HALF_EXTRA_SLACK, ZERO_HALF_LEAST_VIOLATION, ZERO_HALF_MOST_SLACK, ZERO_HALF_NEGLIGIBLE,
+    ZERO_HALF_PASSES,
+};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::num::NonZeroU32;
-
-/// The elimination is done this often, each time in another order.
-const PASSES: usize = 3;
-/// An arc this close to 0 or 1 is left out of the elimination.
-const NEGLIGIBLE: f32 = 0.002;
-/// A row with more slack than this is left out. Each other one counts as having a little more, to keep sums short.
-const MOST_SLACK: f32 = 0.3;
-const EXTRA_SLACK: f32 = 0.01;
-/// A cut is kept if it is violated by this much.
-const LEAST_VIOLATION: f64 = 0.1;
 
 /// Violated cuts that follow from `rows`, and so hold wherever they do. They list about `most_arcs` in all.
 pub(super) fn violated_cuts(
@@ -30,14 +24,14 @@ pub(super) fn violated_cuts(
     effort: &mut Effort,
 ) -> Vec<Row> {
     let (system, rows) = equations(rows, values, effort);
-    let passes = (0..PASSES).map(|_| Pcg64Mcg::from_rng(random));
+    let passes = (0..ZERO_HALF_PASSES).map(|_| Pcg64Mcg::from_rng(random));
     let found = effort.share(passes, |mut random, effort| {
         let mut cuts = vec![];
         for parts in system.odd_sums(&mut random, effort) {
             effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
             let mut cut = halve(parts.iter().map(|&row| rows[row]), values);
             let violation = -cut.slack(values);
-            if violation > LEAST_VIOLATION {
+            if violation > ZERO_HALF_LEAST_VIOLATION {
                 cut.parts = Some(parts.iter().map(|&row| rows[row].clone()).collect());
                 cuts.push((violation / (cut.arcs().len() as f64 + 1.0).sqrt(), cut));
             }
@@ -62,7 +56,7 @@ fn equations<'a>(rows: &[&'a Row], values: &[f64], effort: &mut Effort) -> (Syst
     let (mut system, mut variables, mut taken) = (System::default(), vec![], vec![]);
     let slot = |&value: &f64| {
         let distance = value.min(1.0 - value) as f32;
-        (distance > NEGLIGIBLE).then(|| {
+        (distance > ZERO_HALF_NEGLIGIBLE).then(|| {
             variables.push(system.variable(distance));
             NonZeroU32::MIN.saturating_add(variables.len() as u32 - 1)
         })
@@ -70,8 +64,8 @@ fn equations<'a>(rows: &[&'a Row], values: &[f64], effort: &mut Effort) -> (Syst
     let slots: Vec<_> = values.iter().map(slot).collect();
     for &row in rows.iter().filter(|row| row.arcs().iter().any(|&arc| slots[arc as usize].is_some())) {
         let slack = row.slack(values).max(0.0) as f32;
-        if slack < MOST_SLACK {
-            let slack = system.variable(slack + EXTRA_SLACK);
+        if slack < ZERO_HALF_MOST_SLACK {
+            let slack = system.variable(slack + ZERO_HALF_EXTRA_SLACK);
             let arcs =
                 row.arcs().iter().filter_map(|&arc| Some(variables[slots[arc as usize]?.get() as usize - 1]));
             let high = row.arcs().iter().filter(|&&arc| is_high(values[arc as usize])).count();

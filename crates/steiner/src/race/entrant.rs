@@ -9,11 +9,9 @@ use crate::evidence::Notes;
 use crate::exact::{AllSubsets, Subsets, Treewidth};
 use crate::graph::Graph;
 use crate::separator::Regions;
+use crate::tuning::SEARCH_WAIT_PER_EDGE;
 use crate::{Settings, Technique};
 use std::sync::Arc;
-
-/// For each edge. The shallow reductions nearly always repay their work, so a search starts after them.
-const SEARCH_WAITS: f64 = 50_000.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
@@ -73,7 +71,7 @@ impl Entrant {
             // Each case costs a root of its own, so it waits until the roots have failed.
             Self::Regions => (settings.uses(Technique::Regions), 300_000.0 * edges),
             Self::Search(engine) => {
-                (engine.is_allowed(size, settings), engine.guess(size) + SEARCH_WAITS * edges)
+                (engine.is_allowed(size, settings), engine.guess(size) + SEARCH_WAIT_PER_EDGE * edges)
             }
         };
         if is_allowed { work } else { f64::INFINITY }

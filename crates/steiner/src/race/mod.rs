@@ -19,6 +19,10 @@ use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lp::threads_for;
+use crate::tuning::{
+    ASCENT_WORK_PER_EDGE, GAVE_UP_FACTOR, HEAVY_PROGRAM_WORK, LEAST_TRY_PER_EDGE, LONGEST_TURN,
+    TRAILING_AT_ROOT, TRAILING_BELOW_ROOT, TRAILING_UNBEGUN, TURN_SHARE, UNFINISHED_ROOT_FACTOR,
+};
 use ::search::{Context, Cost};
 use entrant::Entrant;
 use held::Held;
@@ -26,24 +30,6 @@ use pace::Pace;
 use prospect::Prospect;
 use std::sync::Arc;
 use weighting::Weighting;
-
-/// A turn is this share of the forecast.
-const TURN: f64 = 0.125;
-/// But presolve can pause only between turns.
-const LONGEST_TURN: f64 = 2e8;
-/// The forecast of a search that does not lead counts this many times, at its root and below.
-const TRAILING: f64 = 32.0;
-const TRAILING_BELOW: f64 = 2.0;
-/// The same for one that has not begun.
-const LATE: f64 = 4.0;
-/// A dynamic program has taken up to 100 MB by the time that it has done this much work.
-const HEAVY: u64 = 400_000_000;
-/// For each edge, about the least work in which a node can have the bound of a dual ascent.
-const ASCENT_WORK: f64 = 2_000.0;
-/// For each edge, what even a method that gave up at once is remembered to have done.
-const LEAST_TRY: u64 = 2_000;
-/// A method that gave up is remembered as needing this many times the work that it did.
-const GAVE_UP: f64 = 1000.0;
 
 pub(crate) trait Method: Send {
     /// Works for about `budget`, and offers the trees and bounds that it finds.
@@ -241,7 +227,8 @@ impl Race {
 
     /// Whether a dynamic program may hold much memory by now. Such a race should end before another's goes on.
     pub fn is_heavy(&self) -> bool {
-        self.methods().any(|method| method.prospect(self.gap()).is_none() && method.work() > HEAVY)
+        self.methods()
+            .any(|method| method.prospect(self.gap()).is_none() && method.work() > HEAVY_PROGRAM_WORK)
     }
 
     /// The one that rules out most.
@@ -260,7 +247,7 @@ impl Race {
         } else {
             Cost::MAX
         };
-        prospect::best(&prospects, known_gap.max(1) as f64, ASCENT_WORK * edges as f64)
+        prospect::best(&prospects, known_gap.max(1) as f64, ASCENT_WORK_PER_EDGE * edges as f64)
     }
 
     pub fn form(&self) -> Form {
@@ -278,12 +265,14 @@ impl Race {
                 Lane::Running(method) => Some(match method.prospect(self.gap()) {
                     // The roots of the leader and of the strongest are the first things to do again.
                     Some(own) if Some(own.engine) == leader || own.gap <= least_gap => {
-                        search::UNFINISHED * method.root_work() as f64
+                        UNFINISHED_ROOT_FACTOR * method.root_work() as f64
                     }
-                    Some(_) => LATE * self.forecast_of(lane),
+                    Some(_) => TRAILING_UNBEGUN * self.forecast_of(lane),
                     None => self.forecast_of(lane),
                 }),
-                Lane::Out { work } => Some(GAVE_UP * (*work).max(LEAST_TRY * size.edges as u64) as f64),
+                Lane::Out { work } => {
+                    Some(GAVE_UP_FACTOR * (*work).max(LEAST_TRY_PER_EDGE * size.edges as u64) as f64)
+                }
             };
         }
         form
@@ -312,7 +301,7 @@ impl Race {
         let Lane::Running(method) = &mut self.lanes[lane] else { return (0, Outcome::Undecided) };
         let before = method.work();
         let budget =
-            (TURN * forecast).min(LONGEST_TURN).min(if before > 0 { before as f64 } else { f64::MAX });
+            (TURN_SHARE * forecast).min(LONGEST_TURN).min(if before > 0 { before as f64 } else { f64::MAX });
         let turn = self.paces[lane].measure(|| {
             (
                 method.run((budget as u64).saturating_add(1), &mut self.held.context(stop)),
@@ -351,7 +340,7 @@ impl Race {
     /// Of the methods that a shared search cannot try on its subtrees.
     fn runner_up(&self) -> (usize, f64) {
         let doubted = |lane| match Entrant::ALL[lane] {
-            Entrant::Search(_) => (lane, TRAILING * self.forecast_of(lane)),
+            Entrant::Search(_) => (lane, TRAILING_AT_ROOT * self.forecast_of(lane)),
             _ => (lane, self.forecast_of(lane)),
         };
         least((0..self.lanes.len()).filter(|&lane| self.is_at_root(lane)).map(doubted))
@@ -416,9 +405,9 @@ impl Race {
     fn handicap(&self, lane: usize, leader: Option<Engine>) -> f64 {
         match (Entrant::ALL[lane], self.prospect(lane)) {
             (Entrant::Search(engine), _) if Some(engine) == leader => 1.0,
-            (_, Some(own)) if own.nodes > 0 => TRAILING_BELOW,
-            (_, Some(_)) => TRAILING,
-            (Entrant::Search(_), None) if leader.is_some() => LATE,
+            (_, Some(own)) if own.nodes > 0 => TRAILING_BELOW_ROOT,
+            (_, Some(_)) => TRAILING_AT_ROOT,
+            (Entrant::Search(_), None) if leader.is_some() => TRAILING_UNBEGUN,
             _ => 1.0,
         }
     }

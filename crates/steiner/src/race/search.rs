@@ -8,17 +8,11 @@ use crate::Assurance;
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Part, Searcher};
 use crate::evidence::Notes;
+use crate::tuning::{
+    ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR, UNFINISHED_ROOT_FACTOR,
+};
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
-
-/// A root that is not finished is expected to take this many times its work so far.
-pub(super) const UNFINISHED: f64 = 2.0;
-/// An estimate is believed up to this many times the work behind it, so that the other methods get no more.
-const BELIEVED: f64 = 12.0;
-/// Presolve waits for the end of a first dive until the search has done this many times the work of its root.
-const DIVE: u64 = 4;
-/// A search is long if it has this many times its work so far to go.
-const LONG: f64 = 8.0;
 
 pub(super) struct Search {
     engine: Engine,
@@ -71,13 +65,13 @@ impl Search {
     }
 
     fn is_long(&self, cutoff: Cost) -> bool {
-        self.estimate(cutoff) > LONG * self.work() as f64
+        self.estimate(cutoff) > LONG_SEARCH_FACTOR * self.work() as f64
     }
 
     /// The work that is left. At the root, that is a guess from the work so far.
     fn estimate(&self, cutoff: Cost) -> f64 {
         let below = self.tree.as_ref().map_or(0.0, |(tree, _)| self.tree_size(cutoff) - tree.nodes as f64);
-        (self.node_work() * below).max(UNFINISHED * self.root_work() as f64)
+        (self.node_work() * below).max(UNFINISHED_ROOT_FACTOR * self.root_work() as f64)
     }
 
     /// The logarithm of a tree's size goes by its gap.
@@ -116,7 +110,7 @@ impl Method for Search {
     }
 
     fn forecast(&self, gap: Gap) -> f64 {
-        self.estimate(gap.cutoff).min(BELIEVED * self.work() as f64)
+        self.estimate(gap.cutoff).min(ESTIMATE_BELIEVED_FACTOR * self.work() as f64)
     }
 
     fn prospect(&self, gap: Gap) -> Option<Prospect> {
@@ -130,7 +124,7 @@ impl Method for Search {
             work: self.estimate(gap.cutoff),
             has_dived,
             is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
-            is_diving: !has_dived && self.work() < DIVE * self.root_work(),
+            is_diving: !has_dived && self.work() < FIRST_DIVE_FACTOR * self.root_work(),
             // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
             is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),
         })

@@ -7,10 +7,9 @@ use super::Run;
 use super::network::{Network, Wire};
 use super::terminal_distances::TerminalDistances;
 use crate::graph::EdgeId;
+use crate::tuning::BOTTLENECK_EDGES_PER_TASK;
 use proof::format::{Cases, Ground, Step, Walk};
 use rayon::prelude::*;
-
-const EDGES_PER_TASK: usize = 1024;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
     let distances = TerminalDistances::new(network);
@@ -21,7 +20,7 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             !backbone[edge as usize] && distances.bottleneck(a, b, cost, cost + 1) <= cost
         })
     };
-    let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(EDGES_PER_TASK);
+    let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(BOTTLENECK_EDGES_PER_TASK);
     let needless: Vec<_> = edges.filter(is_needless).collect();
     if !needless.is_empty() {
         network.trail.take(|| Step::Survey);

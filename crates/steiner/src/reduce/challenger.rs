@@ -6,10 +6,8 @@ use super::lot::Lot;
 use super::piece::Piece;
 use super::presolver::Presolver;
 use crate::race::Promise;
+use crate::tuning::CHALLENGER_SHRINKING;
 use search::{Challenge, Context, Cost, Failure, Presolver as _, Rival};
-
-/// A new plan must be smaller by this factor at least, so that a job changes plans only a few times.
-const SHRINKING: f64 = 0.75;
 
 pub(crate) struct Challenger {
     presolver: Presolver,
@@ -71,7 +69,7 @@ impl Challenger {
         let size = |plan: &[(Searched, Cost)]| -> f64 {
             plan.iter().map(|(part, _)| (part.edges as f64).powi(2)).sum()
         };
-        (size(&new) < SHRINKING * size(&old)).then(|| work(&new) / work(&old))
+        (size(&new) < CHALLENGER_SHRINKING * size(&old)).then(|| work(&new) / work(&old))
     }
 }
 

@@ -5,7 +5,8 @@ use super::progress::{News, Progress};
 use super::{Run, first_tree, schedule};
 use crate::graph::Graph;
 use crate::race::Sharing;
-use crate::share::{self, POLL_INTERVAL, lock};
+use crate::share::{self, lock};
+use crate::tuning::POOL_POLL_INTERVAL;
 use crate::{Settings, Technique, bitmap};
 use search::{Context, Cost, Failure};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -105,7 +106,7 @@ impl Crew<'_> {
                 pieces = shift.progress.into_pieces();
             });
             loop {
-                match news.recv_timeout(POLL_INTERVAL) {
+                match news.recv_timeout(POOL_POLL_INTERVAL) {
                     Ok(News::Solution(solution)) => {
                         self.trees.known.fetch_min(solution.cost, Relaxed);
                         context.offer(solution);

@@ -3,12 +3,8 @@
 use super::Run;
 use super::network::Network;
 use crate::graph::Vertex;
+use crate::tuning::{HUB_DEGREE, HUB_LOOKS_PER_EDGE};
 use proof::format::Cases;
-
-/// A terminal with more edges than this is a hub. Every change beside it brings it up again, and a look at all of
-/// its edges each time would take quadratic time. So hubs share an allowance, of so many looks for each edge.
-const HUB_DEGREE: usize = 256;
-const HUB_LOOKS_PER_EDGE: usize = 256;
 
 /// Visits every vertex that has changed, until none has.
 pub(super) fn reduce(network: &mut Network, run: Run) {

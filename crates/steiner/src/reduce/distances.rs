@@ -10,15 +10,12 @@ use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::graph::Vertex;
 use crate::share::{share_out, workers_for};
+use crate::tuning::{NEIGHBOURHOOD_EDGES_PER_ENTRY, NEIGHBOURHOODS_PER_TASK};
 use proof::format::{Ground, Walk};
 use rayon::prelude::*;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// In a dense graph, a search stops following edges after this many for each vertex that it may list.
-const EDGES_PER_ENTRY: usize = 20;
-const VERTICES_PER_TASK: usize = 32;
 
 /// The most that it can cost to join two components of a forest, which hold one of two vertices each.
 ///
@@ -149,11 +146,11 @@ fn rows(
     let mut origins = bytemuck::zeroed_vec(near.len());
     let search = |_| Search { network, profits, labels: Vec::new(), queue: BinaryHeap::new() };
     let mut searches: Vec<_> = (0..workers_for(network.vertex_limit())).map(search).collect();
-    let size = width * VERTICES_PER_TASK;
+    let size = width * NEIGHBOURHOODS_PER_TASK;
     let blocks = near.chunks_mut(size).zip(distances.chunks_mut(size)).zip(origins.chunks_mut(size));
     share_out(
         &mut searches,
-        (0..).step_by(VERTICES_PER_TASK).zip(blocks),
+        (0..).step_by(NEIGHBOURHOODS_PER_TASK).zip(blocks),
         |search, (first, ((near, distances), origins))| {
             let mut work = 0;
             let rows = near.chunks_mut(width).zip(distances.chunks_mut(width)).zip(origins.chunks_mut(width));
@@ -242,7 +239,9 @@ impl Search<'_> {
                 break;
             }
             let degree = self.network.links(vertex).len();
-            if !self.network.is_terminal(vertex) && followed + degree <= EDGES_PER_ENTRY * near.len() {
+            if !self.network.is_terminal(vertex)
+                && followed + degree <= NEIGHBOURHOOD_EDGES_PER_ENTRY * near.len()
+            {
                 followed += self.follow_edges(vertex, filled as u8);
             }
         }

@@ -7,11 +7,9 @@ use super::Run;
 use super::network::Network;
 use crate::graph::{Neighbour, TOO_DEAR, Vertex};
 use crate::leaves::Leaves;
+use crate::tuning::DOMINANCE_WORK_PER_EDGE;
 use proof::format::Step;
 use search::Cost;
-
-/// For each edge.
-const SNAPSHOT_WORK: u64 = 400;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
     let edges = network.edge_count();
@@ -42,7 +40,7 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             }
         });
     }
-    run.count(tests.work + SNAPSHOT_WORK * edges as u64);
+    run.count(tests.work + DOMINANCE_WORK_PER_EDGE * edges as u64);
 }
 
 struct Tests<'a> {

@@ -6,13 +6,7 @@ use super::progress::Progress;
 use crate::Technique;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
-
-/// Each round of local search costs as much as the last, and gains about half as much.
-const MOST_ROUNDS: usize = 3;
-/// Where terminals lie close together, the reductions finish in about the time of a few rounds.
-const EDGES_PER_TERMINAL_FOR_A_ROUND: usize = 12;
-/// A round that gains less than this share of the cost is the last.
-const LEAST_GAIN: f64 = 0.001;
+use crate::tuning::{FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_LEAST_GAIN, FIRST_TREE_MOST_ROUNDS};
 
 /// Offers each tree as it comes, and returns the vertices of the best, which may be the one that is `held` already.
 pub(super) fn find(graph: &Graph, held: Option<Tree>, run: Run, progress: &Progress) -> Option<Vec<bool>> {
@@ -23,7 +17,7 @@ pub(super) fn find(graph: &Graph, held: Option<Tree>, run: Run, progress: &Progr
         let before = tree.cost;
         tree = heuristic::one_round(graph, tree, &stop);
         progress.offer(&tree);
-        if (before - tree.cost) as f64 <= LEAST_GAIN * before as f64 {
+        if (before - tree.cost) as f64 <= FIRST_TREE_LEAST_GAIN * before as f64 {
             break;
         }
     }
@@ -32,8 +26,12 @@ pub(super) fn find(graph: &Graph, held: Option<Tree>, run: Run, progress: &Progr
 
 /// On one thread, the rounds delay the proof.
 fn rounds(graph: &Graph) -> usize {
-    let affordable = graph.edges().len() / (EDGES_PER_TERMINAL_FOR_A_ROUND * graph.terminals().len());
-    if rayon::current_num_threads() > 1 { MOST_ROUNDS } else { affordable.min(MOST_ROUNDS) }
+    let affordable = graph.edges().len() / (FIRST_TREE_EDGES_PER_TERMINAL * graph.terminals().len());
+    if rayon::current_num_threads() > 1 {
+        FIRST_TREE_MOST_ROUNDS
+    } else {
+        affordable.min(FIRST_TREE_MOST_ROUNDS)
+    }
 }
 
 fn construct(graph: &Graph) -> Option<Tree> {

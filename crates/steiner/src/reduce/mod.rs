@@ -33,11 +33,9 @@ pub(crate) use solver::Solver;
 
 use crate::Settings;
 use crate::race::Sharing;
+use crate::tuning::REDUCTION_GRACE;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-
-/// A pass may take this share of the waiting method's forecast before it has removed anything.
-const GRACE: f64 = 0.5;
 
 /// What every technique is run with.
 #[derive(Clone, Copy)]
@@ -65,7 +63,7 @@ impl Run<'_> {
 
     /// Whether a pass that has done this `work`, and removed this `share` of the edges, should go on.
     pub fn still_pays(&self, work: u64, share: f64) -> bool {
-        !self.stopped() && (work as f64) < self.patience * (GRACE + share)
+        !self.stopped() && (work as f64) < self.patience * (REDUCTION_GRACE + share)
     }
 
     fn work(&self) -> u64 {

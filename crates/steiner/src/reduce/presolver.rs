@@ -12,21 +12,13 @@ use crate::graph::{EdgeId, Graph};
 use crate::instance::Source;
 use crate::plan::{Blueprint, PartBlueprint};
 use crate::race::Sharing;
+use crate::tuning::{DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LEAST_DRAFT_WORK};
 use crate::{Settings, bitmap};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Context, Failure, Presolved, Seat, Slice};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
-
-/// The least work behind a draft: about half a second.
-const SLICE: u64 = 150_000_000;
-/// And for each of its bytes, since every peer gets a copy.
-const WORK_PER_BYTE: u64 = 400;
-/// A guess at the size of the first.
-const BYTES_PER_EDGE: u64 = 4;
-/// A draft must be smaller than the last by one part in this many, for it holds nothing of a race.
-const SHRINKING: usize = 16;
 
 pub(crate) struct Presolver {
     source: Source,
@@ -58,7 +50,7 @@ impl Presolver {
             evidence: None,
             lots: None,
             finished: Vec::new(),
-            last_draft: (usize::MAX, BYTES_PER_EDGE * edges as u64),
+            last_draft: (usize::MAX, DRAFT_BYTES_PER_EDGE * edges as u64),
             undrafted: 0,
         }
     }
@@ -98,7 +90,8 @@ impl Presolver {
             }
         }
         let derivations: Vec<_> = lots.iter().filter_map(|lot| lot.derivation.clone()).collect();
-        let (due, before, slice) = (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(SLICE));
+        let (due, before, slice) =
+            (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(LEAST_DRAFT_WORK));
         let crew = Crew {
             graph: self.graph(),
             settings: self.settings(),
@@ -124,13 +117,13 @@ impl Presolver {
     }
 
     fn least_work(&self) -> u64 {
-        self.source.slice.unwrap_or(SLICE.max(WORK_PER_BYTE * self.last_draft.1))
+        self.source.slice.unwrap_or(LEAST_DRAFT_WORK.max(DRAFT_WORK_PER_BYTE * self.last_draft.1))
     }
 
     /// By the work that no draft holds, and the open edges.
     fn draft_due(&self) -> impl Fn(u64, usize) -> bool + use<> {
         let (least_work, last) = (self.least_work(), self.last_draft.0);
-        move |work, edges| work >= least_work && edges < last - last / SHRINKING
+        move |work, edges| work >= least_work && edges < last - last / DRAFT_SHRINKING
     }
 
     /// The other seats would all repeat the first one's small gains, so they speak only of a lot that is finished.
@@ -295,7 +288,7 @@ impl search::Presolver for Presolver {
 /// How many edges of a cold start are no worse than the open pieces that have no heir. A long race counts for much.
 fn worth_of_the_rest(lots: &[Lot], heirs: &[Heir]) -> usize {
     let worth = |piece: &Piece| {
-        let is_warm = piece.race.as_ref().is_some_and(|race| race.stake() > SLICE);
+        let is_warm = piece.race.as_ref().is_some_and(|race| race.stake() > LEAST_DRAFT_WORK);
         piece.open_edges() / if is_warm { 2 } else { 1 }
     };
     let of_lot = |lot: &Lot| lot.pieces.iter().map(worth).sum::<usize>();

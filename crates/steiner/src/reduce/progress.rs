@@ -6,14 +6,11 @@ use crate::bitmap;
 use crate::graph::{EdgeId, Graph, TOO_DEAR, capped_sum};
 use crate::heuristic::Tree;
 use crate::share::lock;
+use crate::tuning::WORK_BETWEEN_WHOLE_SOLUTIONS;
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-
-/// A whole solution takes some passes over the instance. With this much work between two, for each of its edges,
-/// they take a few percent.
-const WORK_BETWEEN_SUMS: u64 = 2_000;
 
 pub(super) enum News {
     Solution(Solution),
@@ -71,7 +68,9 @@ impl<'a> Progress<'a> {
 
     fn add_up(&self, mut tally: MutexGuard<Tally>, work: u64) {
         tally.work += work;
-        if tally.all_finished() || tally.work >= self.graph.edges().len() as u64 * WORK_BETWEEN_SUMS {
+        if tally.all_finished()
+            || tally.work >= self.graph.edges().len() as u64 * WORK_BETWEEN_WHOLE_SOLUTIONS
+        {
             tally.work = 0;
             let (bound, trees) = (tally.bound, tally.better_trees());
             drop(tally);

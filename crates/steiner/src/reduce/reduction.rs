@@ -5,6 +5,7 @@ use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, degree, dominance, root_bounds, short_links, sides};
 use crate::separator::SideSize;
+use crate::tuning::{FRESH_REDUCTION_RATE, NEXT_SCALE_LEAST_HOPE, NEXT_SCALE_WORK, PASS_WORK_PER_EDGE};
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,15 +34,6 @@ const SMALL_SIDES: SideSize = SideSize { least_edges: 16, edges: 128, cases: 15 
 const MEDIUM_SIDES: SideSize = SideSize { least_edges: 48, edges: 512, cases: 52 };
 const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
 
-/// A pass at the next scale takes about this many times the work, and may find this share where the last found none.
-const LARGER_WORK: f64 = 6.0;
-const LEAST_HOPE: f64 = 0.02;
-
-/// The rate that is hoped for on a piece that has changed altogether.
-const FRESH_RATE: f64 = 0.1;
-/// The work for each edge of a pass that counts none itself.
-const PASS_WORK: u64 = 150;
-
 impl Reduction {
     pub const ALL: [Self; 8] = [
         Self::Cheap,
@@ -63,7 +55,7 @@ impl Reduction {
             Self::Shallow => (5_000.0, 0.1),
             Self::Deep => (15_000.0, 0.1),
             Self::SmallSides => (15_500.0, 0.1),
-            Self::MediumSides | Self::LargeSides => (f64::INFINITY, LEAST_HOPE),
+            Self::MediumSides | Self::LargeSides => (f64::INFINITY, NEXT_SCALE_LEAST_HOPE),
         }
     }
 
@@ -141,7 +133,7 @@ impl Yield {
         let changed = 1.0 - self.unchanged * (1.0 - changed);
         // The more has changed, the less its last rate says.
         let unknown = if self.has_run { changed * changed } else { 0.0 };
-        (self.rate + (1.0 - self.rate) * unknown * FRESH_RATE) * changed
+        (self.rate + (1.0 - self.rate) * unknown * FRESH_REDUCTION_RATE) * changed
     }
 
     pub fn record(&mut self, work: u64, edges: usize, removed: f64) {
@@ -152,14 +144,18 @@ impl Yield {
     /// Until it has run, it is judged by the passes at the scale below.
     pub fn expect_like(&mut self, smaller: Self) {
         if !self.has_run {
-            self.work_per_edge = LARGER_WORK * smaller.work_per_edge;
+            self.work_per_edge = NEXT_SCALE_WORK * smaller.work_per_edge;
             self.rate = self.rate.max(smaller.rate);
         }
     }
 
     /// Until it has run, it is not expected to rule out more than a bound of the race just has.
     pub fn after_stronger_bound(self, pruned: f64) -> Self {
-        if self.has_run { self } else { Self { rate: self.rate.min(pruned.max(LEAST_HOPE)), ..self } }
+        if self.has_run {
+            self
+        } else {
+            Self { rate: self.rate.min(pruned.max(NEXT_SCALE_LEAST_HOPE)), ..self }
+        }
     }
 
     pub fn notice_change(&mut self, share: f64) {
@@ -180,7 +176,7 @@ pub(super) fn apply(
     reduce: impl FnOnce(&mut Network, Run),
 ) {
     if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
-        run.count(PASS_WORK * network.edge_count() as u64);
+        run.count(PASS_WORK_PER_EDGE * network.edge_count() as u64);
         reduce(network, run);
         if run.settings.uses(Technique::Degree) {
             degree::reduce(network, run);

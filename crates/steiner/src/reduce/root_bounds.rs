@@ -8,16 +8,15 @@ use crate::Technique;
 use crate::bound::{dual_ascent::noted_dual_ascent, reduced_cost::Detours};
 use crate::graph::EdgeId;
 use crate::heuristic::{follow_dual, local_search, local_search_work, pass_work};
+use crate::tuning::ASCENT_ROOTS_PER_PASS;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
-
-const ROOTS: usize = 2;
 
 /// Returns the best bound's reduced costs, which fit the network until it is next compacted.
 pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let (graph, mut tree) = piece.snapshot()?;
     let stop = || run.stopped();
-    let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ROOTS).collect();
+    let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ASCENT_ROOTS_PER_PASS).collect();
     let notes = piece.network.trail.notes();
     let duals: Vec<_> =
         roots.into_par_iter().filter_map(|&root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();

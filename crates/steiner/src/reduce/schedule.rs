@@ -9,11 +9,9 @@ use super::reduction::{Reduction, Yield, apply, tidy};
 use super::{Run, degree, split};
 use crate::Technique;
 use crate::race::{Form, Outcome, Promise, Race, Sharing};
+use crate::tuning::PRESOLVE_STEP_WORK;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicU64;
-
-/// What any step costs, however small the piece.
-const STEP_WORK: u64 = 20_000;
 
 /// What is known of the methods on a piece. Its blocks inherit that.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,7 +57,7 @@ impl Course {
 
 /// Takes one step, and returns its work and what became of the piece.
 pub(super) fn advance(mut piece: Piece, run: Run) -> (u64, Vec<Piece>) {
-    let work = AtomicU64::new(STEP_WORK);
+    let work = AtomicU64::new(PRESOLVE_STEP_WORK);
     let run = Run { work: &work, ..run };
     piece.is_handed_over |= !run.settings.uses(Technique::Presolve);
     let mut pieces = if piece.is_finished() || run.stopped() { vec![piece] } else { step(piece, run) };

@@ -13,12 +13,8 @@ use crate::graph::{EdgeId, Vertex};
 use crate::heuristic::pass_work;
 use crate::separator::{Side, SideSize, sides};
 use crate::share::share_out;
+use crate::tuning::{SIDE_ALLOWANCE, SIDE_EAGERNESS};
 use std::hash::BuildHasher;
-
-/// A side gets this many times its share of the waiting method's forecast.
-const ALLOWANCE: f64 = 4.0;
-/// What sides save of that forecast counts this many times, since it would be lost, and a root's forecast is low.
-const EAGERNESS: f64 = 8.0;
 
 pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
     let Some((graph, tree)) = piece.snapshot() else { return };
@@ -40,7 +36,7 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         let (edges, fingerprint) = (side.edges().to_vec(), fingerprint(&side));
         let share = edges.len() as f64 / graph.edges().len() as f64;
         let stopped = || run.stopped();
-        let effort = &mut Effort::new((ALLOWANCE * run.patience * share) as u64, &stopped);
+        let effort = &mut Effort::new((SIDE_ALLOWANCE * run.patience * share) as u64, &stopped);
         let distance = |a: Vertex, b: Vertex| distances.bottleneck(a, b, FAR, FAR);
         let solved = side.solve(distance, &tree, run.settings, effort, run.stop);
         run.count(effort.spent());
@@ -56,7 +52,7 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
     }
     let saving = run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
-    if piece.race.as_ref().is_some_and(|race| EAGERNESS * saving <= race.stake() as f64) {
+    if piece.race.as_ref().is_some_and(|race| SIDE_EAGERNESS * saving <= race.stake() as f64) {
         return;
     }
     piece.leave_race();

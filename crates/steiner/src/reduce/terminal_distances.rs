@@ -6,13 +6,13 @@ use crate::bottlenecks::Bottlenecks;
 use crate::disjoint_sets::DisjointSets;
 use crate::frontier::Frontier;
 use crate::graph::{Edge, EdgeId, Vertex};
+use crate::tuning::NEAREST_TERMINALS;
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
 use std::sync::Arc;
 
 /// Beyond every distance in an optimal tree, yet a few can be added without overflow.
 pub(super) const FAR: Cost = 1 << 61;
-const NEAREST: usize = 3;
 const NONE: u32 = u32::MAX;
 
 const UNKNOWN: Nearby = Nearby { distance: FAR, terminal: NONE, onward: NONE };
@@ -33,7 +33,7 @@ struct Leg {
 }
 
 pub(super) struct TerminalDistances {
-    nearest: Vec<[Nearby; NEAREST]>,
+    nearest: Vec<[Nearby; NEAREST_TERMINALS]>,
     legs: Arc<Vec<Leg>>,
     bottlenecks: Bottlenecks,
     /// A minimum spanning tree of the terminals' distances.
@@ -76,7 +76,7 @@ impl TerminalDistances {
 
     fn spanning(
         network: &Network,
-        nearest: Vec<[Nearby; NEAREST]>,
+        nearest: Vec<[Nearby; NEAREST_TERMINALS]>,
         legs: Arc<Vec<Leg>>,
         mut joins: Vec<Join>,
     ) -> Self {
@@ -192,9 +192,10 @@ pub(super) fn nearest_terminals(network: &Network) -> Vec<Nearby> {
 
 /// The nearest terminal first, and then others that are near by paths that pass no terminal. One sweep each way
 /// finds nearly all that Dijkstra's algorithm would, and reads memory in order.
-fn nearby_terminals(network: &Network) -> (Vec<[Nearby; NEAREST]>, Vec<Leg>) {
+fn nearby_terminals(network: &Network) -> (Vec<[Nearby; NEAREST_TERMINALS]>, Vec<Leg>) {
     let listed = |nearest| std::array::from_fn(|slot| if slot == 0 { nearest } else { UNKNOWN });
-    let mut nearby: Vec<[Nearby; NEAREST]> = nearest_terminals(network).into_iter().map(listed).collect();
+    let mut nearby: Vec<[Nearby; NEAREST_TERMINALS]> =
+        nearest_terminals(network).into_iter().map(listed).collect();
     let mut legs: Vec<_> =
         (0..).zip(&nearby).map(|(vertex, near)| Leg { vertex, onward: near[0].onward }).collect();
     for vertex in
@@ -204,7 +205,7 @@ fn nearby_terminals(network: &Network) -> (Vec<[Nearby; NEAREST]>, Vec<Leg>) {
         for link in network.links(vertex) {
             for near in &nearby[link.vertex as usize] {
                 let distance = near.distance + link.cost;
-                if distance >= known[NEAREST - 1].distance {
+                if distance >= known[NEAREST_TERMINALS - 1].distance {
                     break;
                 }
                 if note(&mut known, Nearby { distance, terminal: near.terminal, onward: legs.len() as u32 }) {
@@ -218,8 +219,9 @@ fn nearby_terminals(network: &Network) -> (Vec<[Nearby; NEAREST]>, Vec<Leg>) {
 }
 
 /// Enters a terminal in a sorted list, if that improves the list, and says so.
-fn note(known: &mut [Nearby; NEAREST], new: Nearby) -> bool {
-    let mut slot = known.iter().position(|near| near.terminal == new.terminal).unwrap_or(NEAREST - 1);
+fn note(known: &mut [Nearby; NEAREST_TERMINALS], new: Nearby) -> bool {
+    let mut slot =
+        known.iter().position(|near| near.terminal == new.terminal).unwrap_or(NEAREST_TERMINALS - 1);
     let improves = new.distance < known[slot].distance;
     if improves {
         while slot > 0 && new.distance < known[slot - 1].distance {

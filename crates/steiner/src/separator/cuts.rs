@@ -5,11 +5,10 @@
 //! on the wrong side makes a cut larger by one, and does not hide it.
 
 use crate::graph::{Graph, Vertex};
+use crate::tuning::SEPARATOR_LEAP;
 
 const NONE: u32 = u32::MAX;
 const SOURCE: u32 = u32::MAX - 1;
-/// A cut is also kept if the next of its size lies beyond one part in this many of the graph, as in a ring of districts.
-const LEAP: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) enum Seed {
@@ -55,7 +54,7 @@ impl<'a> Flow<'a> {
         for seed in seeds {
             let known = self.reached.len();
             let mut end = self.add(seed);
-            if end.is_some() || (self.reached.len() - known) * LEAP > self.parent.len() {
+            if end.is_some() || (self.reached.len() - known) * SEPARATOR_LEAP > self.parent.len() {
                 cuts.push(self.behind(known));
             }
             while let Some(exit) = end.filter(|_| value <= most) {

@@ -2,20 +2,13 @@
 
 use super::crossings::{self, MOST_WIDTH};
 use super::cuts::{Flow, Seed};
-use super::joins::PAIR_WORK;
 use super::region::Region;
 use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::pass_work;
 use crate::partition::MOST_PLACES;
+use crate::tuning::{EASY_REGION_WORK_PER_EDGE, JOIN_WORK_PER_PAIR, WORK_PER_CROSSING};
 use rand::Rng;
-
-/// The share of a region's work that goes into looking for cuts.
-pub(super) const LOOKING: f64 = 0.02;
-/// For each crossing, the work of taking in a search's result.
-const CROSSING_WORK: f64 = 1_000.0;
-/// For each edge.
-const EASY_WORK: f64 = 30_000.0;
 
 /// What decides the work of solving a region.
 #[derive(Clone, Copy, Debug)]
@@ -44,12 +37,13 @@ impl Extent {
 
     /// The work of a search that need not branch.
     pub fn easy_work(self) -> f64 {
-        EASY_WORK * self.edges as f64
+        EASY_REGION_WORK_PER_EDGE * self.edges as f64
     }
 
     /// For each search.
     pub fn table_work(self) -> f64 {
-        CROSSING_WORK * self.cases as f64 + (PAIR_WORK * self.representatives.pow(2) as u64) as f64
+        WORK_PER_CROSSING * self.cases as f64
+            + (JOIN_WORK_PER_PAIR * self.representatives.pow(2) as u64) as f64
     }
 
     /// `growth` is the logarithm of the factor by which each edge makes a search longer.

@@ -7,11 +7,9 @@ use super::region::Region;
 use crate::effort::Effort;
 use crate::graph::{TOO_DEAR, Vertex};
 use crate::partition::{Basis, Partition};
+use crate::tuning::JOIN_WORK_PER_PAIR;
 use rustc_hash::FxHashMap;
 use search::Cost;
-
-/// The work of a join, for each pair of entries.
-pub(super) const PAIR_WORK: u64 = 40;
 
 /// A node of the tree. The whole graph is 0.
 pub(super) type RegionId = usize;
@@ -115,7 +113,7 @@ impl Joins {
                 .map(|(index, &entry)| (index, self.raised(half, entry)))
                 .collect()
         });
-        effort.spend(PAIR_WORK * (first.len() * second.len()) as u64);
+        effort.spend(JOIN_WORK_PER_PAIR * (first.len() * second.len()) as u64);
         let rows = first.iter().take_while(|_| !effort.interrupted());
         let mut cheapest = FxHashMap::<Partition, Entry>::default();
         for (&(a, left), &(b, right)) in rows.flat_map(|a| second.iter().map(move |b| (a, b))) {

@@ -10,13 +10,11 @@ use crate::effort::Effort;
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::partition::Partition;
 use crate::reduce::Solver;
+use crate::tuning::SIDE_CENTRES_SKIPPED;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use search::Cost;
 use std::sync::atomic::{AtomicBool, Ordering};
-
-/// A ball that shows no side rules out as centres the nearest of its vertices, one in this many.
-const NEAR: usize = 16;
 
 /// Which sides are looked for.
 #[derive(Clone, Copy)]
@@ -67,7 +65,8 @@ pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort
             let is_free = edges.iter().all(|&edge| !is_taken[edge as usize]);
             is_free.then(|| Side::new(graph, edges, size))?
         });
-        let near = side.as_ref().map_or(&inner[..inner.len() / NEAR], |side| &side.0.vertices);
+        let near =
+            side.as_ref().map_or(&inner[..inner.len() / SIDE_CENTRES_SKIPPED], |side| &side.0.vertices);
         near.iter().for_each(|&vertex| is_tried[vertex as usize] = true);
         side.iter().flat_map(Side::edges).for_each(|&edge| is_taken[edge as usize] = true);
         sides.extend(side);

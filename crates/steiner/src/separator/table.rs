@@ -11,16 +11,12 @@ use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
 use crate::partition::{Partition, members, places};
 use crate::reduce::Solver;
+use crate::tuning::{CASE_SAMPLES_TRIED, IMPLIED_BOUND_WORK};
 use proof::format::{Argument, Merging};
 use rustc_hash::FxHashMap;
 use search::Cost;
 use std::collections::BTreeMap;
 use std::ops::Range;
-
-/// A case is tried on this many of the latest samples.
-const SAMPLES_TRIED: usize = 4;
-/// The work of [`Table::implied`].
-const IMPLYING: u64 = 120;
 
 pub(super) struct Table {
     pub region: Region,
@@ -101,7 +97,7 @@ impl Table {
         in_hand: &[Partition],
         effort: &mut Effort,
     ) -> impl Iterator<Item = (Partition, Cost, bool)> + use<'_> {
-        effort.spend(IMPLYING * (in_hand.len() * self.crossings.len()) as u64);
+        effort.spend(IMPLIED_BOUND_WORK * (in_hand.len() * self.crossings.len()) as u64);
         let hopes: Vec<_> = in_hand.iter().map(|&case| (case, self.upper(case))).collect();
         let mut forests = self.forests().peekable();
         self.crossings.iter().zip(&self.least).map(move |(&crossing, &sure)| {
@@ -157,7 +153,7 @@ impl Table {
         let mut case = (enough > wanted.start).then_some(outside)?;
         'easing: while !effort.interrupted() {
             for (easier, _) in crossings::easier(case, self.region.width, self.region.boundary_terminals()) {
-                effort.spend(IMPLYING + 10 * self.forests.len() as u64);
+                effort.spend(IMPLIED_BOUND_WORK + 10 * self.forests.len() as u64);
                 if self.implied(easier, self.upper(easier), inside) >= enough
                     && let upper = self.try_samples(easier, effort)?
                     && self.implied(easier, upper, inside) >= enough
@@ -174,7 +170,7 @@ impl Table {
     /// Mends the samples that are new to a case into trees of it. Returns its cheapest, unless it has none.
     fn try_samples(&mut self, case: Partition, effort: &mut Effort) -> Option<Cost> {
         let seen = self.seen.insert(case, self.samples.len()).unwrap_or(0);
-        let unseen = seen.max(self.samples.len().saturating_sub(SAMPLES_TRIED))..self.samples.len();
+        let unseen = seen.max(self.samples.len().saturating_sub(CASE_SAMPLES_TRIED))..self.samples.len();
         if !unseen.is_empty() {
             let graph = self.region.case(case);
             effort.spend((1 + unseen.len() as u64) * pass_work(&graph));
@@ -207,7 +203,7 @@ impl Table {
     }
 
     fn raise(&mut self, case: Partition, argument: Argument, effort: &mut Effort) {
-        effort.spend(IMPLYING * self.crossings.len() as u64);
+        effort.spend(IMPLIED_BOUND_WORK * self.crossings.len() as u64);
         for index in 0..self.crossings.len() {
             self.least[index] =
                 self.least[index].max(self.implied(case, argument.bound, self.crossings[index]));

@@ -5,12 +5,10 @@
 
 use super::{Backoff, lock};
 use crate::effort::Effort;
+use crate::tuning::LOCKSTEP_ROUNDS_PER_POLL;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-
-/// The rounds between two looks for an interruption.
-const POLL_EVERY: usize = 8;
 
 #[derive(Default)]
 #[repr(align(128))] // Threads that write to one cache line would slow each other.
@@ -62,7 +60,7 @@ pub(crate) fn lockstep<State: Send>(
         let round_now = || ended.0.load(Acquire) / seats.len();
         while let round = round_now()
             && round < rounds
-            && (round % POLL_EVERY > 0 || !effort.interrupted())
+            && (round % LOCKSTEP_ROUNDS_PER_POLL > 0 || !effort.interrupted())
         {
             try_step(&seats[own], round);
             let others = || seats[own..].iter().chain(&seats[..own]);

@@ -17,10 +17,8 @@ use search::local::WORKER_STACK_BYTES;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
-/// How often a thread that waits for a pool looks for an interruption.
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(5);
+use crate::tuning::{POOL_POLL_INTERVAL, VERTICES_PER_THREAD};
 
 pub(crate) fn pool(threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
     ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES).build()
@@ -46,7 +44,7 @@ pub(crate) fn aside(
             let _running = running;
             task(stop);
         });
-        while ended.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        while ended.recv_timeout(POOL_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             stop.fetch_or(interrupted(), Ordering::Relaxed);
         }
     });
@@ -80,8 +78,7 @@ pub(crate) fn threads() -> usize {
 
 /// How many workers are worth waking for a network with this many vertices.
 pub(crate) fn workers_for(vertices: usize) -> usize {
-    const VERTICES_PER_WORKER: usize = 128;
-    threads().min(1 + vertices / VERTICES_PER_WORKER)
+    threads().min(1 + vertices / VERTICES_PER_THREAD)
 }
 
 /// A panic reaches the caller through the pool, so poisoning need not report it again.

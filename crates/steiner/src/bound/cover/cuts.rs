@@ -7,13 +7,7 @@ use super::loose::Loose;
 use super::model::{DearArc, HARD, Model, Row};
 use crate::bound::arc;
 use crate::graph::{Graph, Neighbour, Vertex};
-
-/// A cut is worth its row if the shares miss it by this much.
-const LEAST_VIOLATION: f32 = 0.15;
-/// Each of its arcs slows every sweep, so the cheapest must cost this part of a typical price for each.
-const PRICE_PER_ARC: f32 = 1.0 / 256.0;
-/// The cuts may name this many vertices and arcs for each edge of the graph.
-const MEMORY: usize = 16;
+use crate::tuning::{COVER_CUT_ENTRIES_PER_EDGE, COVER_CUT_LEAST_VIOLATION, COVER_CUT_PRICE_PER_ARC};
 
 /// Where a search from the root stopped, short of a loose set.
 struct Border {
@@ -29,7 +23,9 @@ impl Model {
     pub fn separate(&mut self, graph: &Graph, shares: &[f32], least_share: f32) -> bool {
         let before = self.rows.len();
         let size = |row: &Row| row.members.len() + row.choices.len() + row.arcs.len();
-        if self.rows[self.first_cut..].iter().map(size).sum::<usize>() <= MEMORY * graph.edges().len() {
+        if self.rows[self.first_cut..].iter().map(size).sum::<usize>()
+            <= COVER_CUT_ENTRIES_PER_EDGE * graph.edges().len()
+        {
             let sets = self.loose_sets(graph, |vertex| shares[vertex as usize] > least_share);
             self.work += (40 + 20 * sets.len() as u64) * graph.edges().len() as u64;
             sets.iter().for_each(|set| self.add_cut(graph, set, shares));
@@ -87,9 +83,9 @@ impl Model {
         let first =
             (0..members.len()).max_by_key(|&index| rank(members[index])).expect("the set is not empty");
         members.swap(0, first);
-        if share(members[0]) - rim.iter().copied().map(share).sum::<f32>() < LEAST_VIOLATION {
+        if share(members[0]) - rim.iter().copied().map(share).sum::<f32>() < COVER_CUT_LEAST_VIOLATION {
             return;
-        } else if self.settled.len() > MEMORY * graph.edges().len() {
+        } else if self.settled.len() > COVER_CUT_ENTRIES_PER_EDGE * graph.edges().len() {
             self.settled.clear();
         }
         self.settled.insert(set.hash);
@@ -102,7 +98,7 @@ impl Model {
         let mut ways_in: Vec<_> = crossing.into_iter().map(stand_in).collect();
         ways_in.sort_unstable_by_key(|&(head, from)| [from.vertex, head]);
         ways_in.dedup_by_key(|(head, from)| [from.vertex, *head]);
-        let least_price = self.typical_price * PRICE_PER_ARC * ways_in.len() as f32;
+        let least_price = self.typical_price * COVER_CUT_PRICE_PER_ARC * ways_in.len() as f32;
         let is_known =
             self.rows[self.first_cut..].iter().any(|row| row.members == members && row.choices == rim);
         if !is_known && ways_in.iter().all(|(head, from)| self.spare(*head, from) as f32 >= least_price) {

@@ -2,9 +2,7 @@
 
 use super::model::HARD;
 use crate::bound::prices::whole;
-
-/// About how many bits a typical price keeps.
-const PRICE_BITS: i32 = 12;
+use crate::tuning::COVER_PRICE_BITS;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Grain {
@@ -13,7 +11,7 @@ pub(super) struct Grain {
 
 impl Grain {
     pub fn of(typical_price: f32) -> Self {
-        Self { bits: (typical_price.log2() as i32 - PRICE_BITS).max(0) as u32 }
+        Self { bits: (typical_price.log2() as i32 - COVER_PRICE_BITS).max(0) as u32 }
     }
 
     pub fn size(self) -> u64 {

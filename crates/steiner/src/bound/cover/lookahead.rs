@@ -7,10 +7,8 @@ use super::model::{HARD, Model};
 use super::residual::{NONE, Residual};
 use super::sweep::{Mask, Sweeper, has};
 use crate::bound::lanes::{LANES, Lanes, Simd, vectorise};
+use crate::tuning::COVER_LEAST_DOUBT;
 use search::Decision;
-
-/// A column's score counts its rows, times this plus how far its share is from whole.
-const LEAST_DOUBT: f32 = 0.2;
 
 type Exact = [i64; LANES];
 
@@ -102,7 +100,7 @@ impl Lookahead {
         self.scores.truncate(residual.vertices);
         for (score, (_, share)) in self.scores.iter_mut().zip(residual.shares()) {
             // Leaving a vertex out gains least, unless its share is high.
-            score.0 *= LEAST_DOUBT + share * (1.0 - share) * (1.0 + 1.5 * share);
+            score.0 *= COVER_LEAST_DOUBT + share * (1.0 - share) * (1.0 + 1.5 * share);
         }
         if count < self.scores.len() {
             self.scores.select_nth_unstable_by(count, |a, b| b.0.total_cmp(&a.0));

@@ -1,15 +1,11 @@
 //! Finds the sets that a solution of the model joins to the root only at a high cost, or not at all.
 
-use super::model::{MOST_MEMBERS, Model};
+use super::model::Model;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Graph, Vertex};
+use crate::tuning::{COVER_MOST_MEMBERS, LOOSE_SET_LEAST_SURCHARGE, MOST_LOOSE_SETS};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-
-/// A set is loose if the way out of it costs this part of a typical price more than the ways within.
-const LEAST_SURCHARGE: f32 = 1.0 / 32.0;
-/// Each set takes a pass over the graph.
-const MOST_AT_ONCE: usize = 64;
 
 /// Chosen vertices that nothing joins to the others at this level.
 pub(super) struct Loose {
@@ -34,11 +30,11 @@ impl Model {
         let vertices = 0..graph.vertex_count() as Vertex;
         let mut found = Vec::new();
         let mut consider = |sets: &mut DisjointSets, name: Vertex, set: Component, level: i64| {
-            let has_rows = set.size == 1 || !set.has_non_terminal && set.size <= MOST_MEMBERS;
-            let is_loose = (level - set.since) as f32 > LEAST_SURCHARGE * self.typical_price
+            let has_rows = set.size == 1 || !set.has_non_terminal && set.size <= COVER_MOST_MEMBERS;
+            let is_loose = (level - set.since) as f32 > LOOSE_SET_LEAST_SURCHARGE * self.typical_price
                 && sets.find(self.root) != name;
             let hash = set.hash ^ level as u64;
-            if is_loose && !has_rows && found.len() < MOST_AT_ONCE && !self.settled.contains(&hash) {
+            if is_loose && !has_rows && found.len() < MOST_LOOSE_SETS && !self.settled.contains(&hash) {
                 let holds = vertices.clone().map(|vertex| sets.find(vertex) == name).collect();
                 found.push(Loose { holds, level, hash });
             }

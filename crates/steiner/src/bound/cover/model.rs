@@ -16,6 +16,7 @@ use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Notes;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::tuning::{COVER_FLOORS, COVER_MOST_MEMBERS, COVER_UNSEEN, COVER_UNSEEN_EACH};
 use proof::format::{Cover, Layer, Move};
 use search::Cost;
 use std::collections::HashSet;
@@ -25,13 +26,6 @@ use std::sync::Arc;
 const COST_BITS: u32 = 36;
 /// The penalty of a row that no tree can fail. No multiplier is larger.
 pub(super) const HARD: i64 = 2 << COST_BITS;
-/// Larger sets are left to dual ascent, so that the rows take little more memory than the graph.
-pub(super) const MOST_MEMBERS: usize = 8;
-/// The typical prices that a model without floors and cuts may miss in a tree: in all, and for each non-terminal.
-const UNSEEN: f32 = 8.0;
-const UNSEEN_EACH: f32 = 0.25;
-/// The floors that are tried are this many quantiles of the edges' costs.
-const FLOORS: usize = 16;
 
 /// A tree that has the first of the `members` has one of the `choices` or `arcs`, or costs `penalty` more.
 pub(super) struct Row {
@@ -96,7 +90,7 @@ impl Model {
         let model = Self::new(graph, 0, &Notes::default(), &|| false);
         let vertices = tree.vertices(graph);
         let used = graph.non_terminals().filter(|&vertex| vertices[vertex as usize]).count();
-        let allowed = (UNSEEN + UNSEEN_EACH * used as f32) * model.typical_price;
+        let allowed = (COVER_UNSEEN + COVER_UNSEEN_EACH * used as f32) * model.typical_price;
         let value = model.value(graph, &vertices) + allowed as i64;
         model.scale.undo(value) >= tree.cost
     }
@@ -106,7 +100,7 @@ impl Model {
         let serves = |edge: &&Edge| graph.is_terminal(edge.ends[0]) != graph.is_terminal(edge.ends[1]);
         let mut costs: Vec<Cost> = graph.edges().iter().filter(serves).map(|edge| edge.cost).collect();
         costs.sort_unstable();
-        let mut floors: Vec<Cost> = costs.iter().copied().step_by(costs.len() / FLOORS + 1).collect();
+        let mut floors: Vec<Cost> = costs.iter().copied().step_by(costs.len() / COVER_FLOORS + 1).collect();
         floors.insert(0, 0);
         floors.dedup();
         let (mut best, mut work) = (Self::new(graph, 0, notes, stop), 0);
@@ -289,7 +283,7 @@ impl Set {
     fn merge(mut self, other: Self) -> Option<Self> {
         self.members.extend(other.members);
         self.choices.extend(other.choices);
-        (self.members.len() <= MOST_MEMBERS).then_some(self)
+        (self.members.len() <= COVER_MOST_MEMBERS).then_some(self)
     }
 
     fn row(&self, penalty: i64) -> Row {

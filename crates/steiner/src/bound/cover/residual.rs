@@ -4,13 +4,11 @@ use super::model::{DearArc, HARD, Model};
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
 use crate::graph::{Graph, Vertex};
+use crate::tuning::COVER_COUNT_SLACK;
 use search::Decision;
 
 /// In place of a column's index.
 pub(super) const NONE: u32 = u32::MAX;
-
-/// The row that counts vertices is dropped if the LP uses this many more.
-const SLACK_COUNT: f32 = 3.0;
 
 /// An undecided vertex, or a dear arc.
 #[derive(Clone, Copy)]
@@ -123,7 +121,7 @@ impl Residual {
 
     /// Decisions mostly raise the number of vertices that the LP uses, so a count that is far below is of no more use.
     pub fn drop_slack_count(&mut self) {
-        if self.shares().map(|(_, share)| share).sum::<f32>() > self.lacking as f32 + SLACK_COUNT {
+        if self.shares().map(|(_, share)| share).sum::<f32>() > self.lacking as f32 + COVER_COUNT_SLACK {
             self.lacking = 0;
         }
     }

@@ -5,13 +5,8 @@
 
 use super::residual::{NONE, Residual};
 use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
+use crate::tuning::{COVER_FIRST_STEP, COVER_MOMENTUM, COVER_STEP_GROWTH, COVER_SWEEPS};
 
-const SWEEPS: usize = 11;
-/// The first step's length is this over a typical price, and each is `GROWTH` times the last.
-const FIRST_LENGTH: f32 = 0.8;
-const GROWTH: f32 = 1.25;
-/// A share overshoots by this part of its move.
-const MOMENTUM: f32 = 0.3;
 /// Where a decided column is put, so far outside [0, 1] that no row brings it back.
 const FAR: f32 = 1e9;
 
@@ -52,16 +47,16 @@ impl Sweeper {
         decided: &[[Mask; 2]],
         typical_price: f32,
     ) {
-        let mut length = FIRST_LENGTH / typical_price;
+        let mut length = COVER_FIRST_STEP / typical_price;
         self.load_rows(residual);
         self.load_columns(simd, residual, decided, length);
-        for _ in 0..SWEEPS {
+        for _ in 0..COVER_SWEEPS {
             self.sweep(simd, length);
             if residual.lacking > 0 {
                 self.project_count(simd, residual, length);
             }
             self.step(simd);
-            length *= GROWTH;
+            length *= COVER_STEP_GROWTH;
         }
     }
 
@@ -157,7 +152,7 @@ impl Sweeper {
     #[inline(always)]
     fn step<S: Simd>(&mut self, simd: S) {
         let [zero, one, growth, momentum] =
-            [0.0, 1.0, GROWTH, MOMENTUM].map(|value| Wide::splat(simd, value));
+            [0.0, 1.0, COVER_STEP_GROWTH, COVER_MOMENTUM].map(|value| Wide::splat(simd, value));
         for column in 0..self.shares.len() {
             let (share, target) = (&mut self.shares[column], &mut self.targets[column]);
             let (old, pull) = (share.get(simd), target.get(simd) - share.get(simd));

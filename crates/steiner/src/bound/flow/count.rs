@@ -2,10 +2,9 @@
 
 use crate::bound::prices::Scale;
 use crate::bound::subgraph::ANY_COUNT;
+use crate::tuning::EDGE_COUNT_STIFFNESS;
 use std::ops::Range;
 
-/// Its penalty, against that of the other constraints. Every arc is in it, so it is soft.
-const STIFFNESS: f32 = 0.1;
 /// No scaled rebate is larger, so that a bound cannot overflow.
 const LARGEST_REBATE: i64 = 1 << 26;
 
@@ -33,7 +32,8 @@ impl Count {
 
     #[inline(always)]
     pub fn next_toll(&self) -> f32 {
-        let [below, above] = self.limits.map(|limit| self.toll + STIFFNESS * (self.capacity - limit as f32));
+        let [below, above] =
+            self.limits.map(|limit| self.toll + EDGE_COUNT_STIFFNESS * (self.capacity - limit as f32));
         below.min(0.0) + above.max(0.0)
     }
 

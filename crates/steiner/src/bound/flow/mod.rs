@@ -16,15 +16,11 @@ use super::prices::Prices;
 use super::relaxation::{BARRED, Hint, Reading, Relaxation, shuffle};
 use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
+use crate::tuning::{FLOW_SWEEPS_PER_RECOUNT, FLOW_SWEEPS_PER_ROUND};
 use count::Count;
 use proof::format::Move;
 use search::Cost;
 use std::ops::Range;
-
-/// Sweeps between two pricings.
-const ROUND: usize = 8;
-/// The sweeps after which rounding errors are cleared.
-const RECOUNT_EVERY: usize = 256;
 
 /// An edge that the method works on. The others carry nothing.
 #[derive(Clone, Copy)]
@@ -201,7 +197,7 @@ impl Relaxation for Flow {
     fn enter(&mut self, graph: &Graph, node: &mut Subgraph, penalty: f32) {
         node.tidy();
         // Low penalties make large potentials, and so large rounding errors.
-        if penalty != self.state.penalty || self.state.age.is_none_or(|age| age > RECOUNT_EVERY) {
+        if penalty != self.state.penalty || self.state.age.is_none_or(|age| age > FLOW_SWEEPS_PER_RECOUNT) {
             vectorise!(self.rescale(penalty));
             self.recount(node.root);
         }
@@ -222,7 +218,7 @@ impl Relaxation for Flow {
     }
 
     fn round(&mut self, node: &Subgraph, penalty: f32) -> Reading {
-        self.iterate(ROUND, penalty);
+        self.iterate(FLOW_SWEEPS_PER_ROUND, penalty);
         let estimate = vectorise!(self.estimate(node.root));
         self.price(node, 0);
         let bound = self.prices.settle(node);

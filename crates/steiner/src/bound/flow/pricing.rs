@@ -10,13 +10,11 @@ use crate::bound::prices::{CLOSED, Scale};
 use crate::bound::relaxation::BARRED;
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
+use crate::tuning::{FLOW_MOST_LINKS_PER_VERTEX, FLOW_PENALTY_BITS};
 use proof::format::{Dual, Table};
 
-/// The potentials' noise is in proportion to the penalty, so finer steps than this would only lengthen proofs.
-const PENALTY_BITS: u32 = 13;
 /// A row of potentials is added up in an `i32`.
 const ROW_SUM_BITS: u32 = 30;
-const MOST_NEAR_PER_VERTEX: usize = 16;
 
 impl Flow {
     /// Rounds the potentials to integers, with so many bits fewer than usual, and prices every arc of the node.
@@ -67,7 +65,7 @@ impl Flow {
             .map(|(commodity, &sink)| (at(sink, commodity) - at(root, commodity)).max(0.0));
         let scale = Scale::fitting(heights.clone().sum(), ROW_SUM_BITS)
             .min(Scale::fitting(heights.clone().fold(0.0, f32::max), WholeLanes::BITS))
-            .min(Scale::fitting(self.state.penalty, PENALTY_BITS))
+            .min(Scale::fitting(self.state.penalty, FLOW_PENALTY_BITS))
             .less(fewer_bits);
         let (factor, mut room) = (scale.factor(), i32::MAX);
         for (commodity, height) in heights.enumerate() {
@@ -133,7 +131,7 @@ impl Flow {
 
     /// After a cold start nearly every link of a dense graph looks good, and each pipe takes a row of memory.
     fn keep_nearest_links(&mut self, node: &Subgraph) {
-        let most = MOST_NEAR_PER_VERTEX * self.live.len();
+        let most = FLOW_MOST_LINKS_PER_VERTEX * self.live.len();
         if self.near_links.len() > most {
             self.near_links.select_nth_unstable_by_key(most, |&index| {
                 let (ends, reduced) =

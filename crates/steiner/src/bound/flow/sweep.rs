@@ -4,13 +4,11 @@ use super::{Entry, Flow, Pipe, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
 use crate::bound::relaxation::larger;
 use crate::graph::Vertex;
+use crate::tuning::FLOW_LEAST_FRESHNESS;
 use std::cell::Cell;
 
 /// The commodities that press on a pipe's two arcs are counted as two digits of one number, to this base.
 pub const COUNT_BASE: f32 = 4096.0;
-
-/// The mean of the pressures forgets at this rate, once it has forgotten the last node.
-const LEAST_FRESHNESS: f32 = 0.2;
 
 /// For each pipe of a batch and each lane, what presses beyond the capacity of each arc, and how many do.
 type Overflows = [[Lanes; LANES]; 3];
@@ -71,7 +69,7 @@ impl Flow {
         state.count.step(state.stride, self.freshness, state.penalty);
         let fresh = Wide::splat(simd, self.freshness * state.penalty);
         let stale = Wide::splat(simd, 1.0 - self.freshness);
-        self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(LEAST_FRESHNESS);
+        self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(FLOW_LEAST_FRESHNESS);
         let stride = Wide::splat(simd, state.stride);
         for &vertex in &self.live {
             let row = row(vertex, self.width);

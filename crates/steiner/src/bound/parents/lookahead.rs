@@ -1,12 +1,13 @@
 //! Bounds both children of eight vertices at once. Floats suggest the prices, and integers add them up.
 
 use super::rows::Rows;
-use super::sweep::{SWEEPS, Sweeper};
+use super::sweep::Sweeper;
 use super::{HIGHEST, Model, Point};
 use crate::bound::lanes::{LANES, Simd, vectorise};
 use crate::bound::prices::whole;
 use crate::bound::subgraph::Status;
 use crate::graph::Vertex;
+use crate::tuning::PARENTS_SWEEPS;
 use proof::format::Offers;
 use search::Decision;
 
@@ -41,7 +42,7 @@ impl Lookahead {
             vectorise!(self.solve(model, point));
         }
         let pass = 2 * self.rows.parents.len() + 12 * self.rows.rows.len();
-        self.work += 2000 + 2 * self.rows.steps + ((SWEEPS + 3) * pass) as u64;
+        self.work += 2000 + 2 * self.rows.steps + ((PARENTS_SWEEPS + 3) * pass) as u64;
         is_open
     }
 

@@ -17,6 +17,7 @@ use super::relaxation::Hint;
 use super::subgraph::Status;
 use crate::graph::{Graph, Vertex, capped_sum};
 use crate::heuristic::{Tree, weighting::cost_of_a_fork};
+use crate::tuning::PARENTS_MOST_UNSEEN;
 use proof::format::Offers;
 use search::Decision;
 
@@ -24,8 +25,6 @@ use search::Decision;
 const COST_BITS: u32 = 34;
 /// No price is higher.
 const HIGHEST: i64 = 2 << COST_BITS;
-/// How many typical prices of a tree it may miss, and still be worth a search.
-const MOST_UNSEEN: f64 = 0.5;
 
 /// All its costs are scaled.
 pub struct Model {
@@ -93,7 +92,7 @@ impl Model {
         };
         let members = (0..inside.len() as Vertex).filter(|&vertex| inside[vertex as usize]);
         let unseen = tree.cost.saturating_sub(capped_sum(members.filter_map(nearest)));
-        unseen as f64 <= MOST_UNSEEN * cost_of_a_fork(graph, tree)
+        unseen as f64 <= PARENTS_MOST_UNSEEN * cost_of_a_fork(graph, tree)
     }
 }
 

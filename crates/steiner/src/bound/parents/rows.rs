@@ -3,12 +3,8 @@
 use super::{HIGHEST, Model, Point};
 use crate::bound::subgraph::Status;
 use crate::graph::Vertex;
+use crate::tuning::{PARENTS_SPARE_SUPPLY, SPARE_PARENTS};
 use std::ops::Range;
-
-/// A list goes on beyond the price until its parents' shares are this many times the vertex's own, but by no more than
-/// these many parents and half of those that the price reaches.
-const SPARE_SUPPLY: f32 = 1.5;
-const SPARE_PARENTS: f32 = 3.0;
 
 pub struct Row {
     pub vertex: Vertex,
@@ -48,7 +44,7 @@ impl Rows {
     fn add(&mut self, model: &Model, point: &Point, vertex: Vertex) -> bool {
         let (start, from_root) = (self.parents.len(), model.from_root[vertex as usize]);
         let (price, mut ceiling) = (point.prices[vertex as usize], from_root.unwrap_or(HIGHEST));
-        let (mut spare, mut wanted) = (SPARE_PARENTS, SPARE_SUPPLY * point.shares[vertex as usize]);
+        let (mut spare, mut wanted) = (SPARE_PARENTS, PARENTS_SPARE_SUPPLY * point.shares[vertex as usize]);
         for &(cost, parent) in &model.parents[vertex as usize] {
             self.steps += 1;
             let status = point.statuses[parent as usize];

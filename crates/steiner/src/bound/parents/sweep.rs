@@ -8,15 +8,11 @@ use super::rows::Rows;
 use super::{HIGHEST, Point};
 use crate::bound::lanes::{Lanes, Simd, Wide};
 use crate::bound::subgraph::Status;
+use crate::tuning::{
+    PARENTS_BONUS_DAMPING, PARENTS_FIRST_STEP, PARENTS_PRICE_DAMPING, PARENTS_STEP_GROWTH, PARENTS_SWEEPS,
+};
 use search::Decision;
 
-pub const SWEEPS: usize = 8;
-/// The first step's length is this over a typical price, and each is `GROWTH` times the last.
-const FIRST_LENGTH: f32 = 2.5;
-const GROWTH: f32 = 1.55;
-/// A price is damped as if this many more shares moved with it than do, since more may start to.
-const DAMPING: f32 = 3.0;
-const BONUS_DAMPING: f32 = 8.0;
 /// Where a decided vertex is put, so far outside [0, 1] that no row brings it back.
 const FAR: f32 = 1e9;
 
@@ -42,15 +38,15 @@ impl Sweeper {
         tried: &[Decision],
         typical_price: f32,
     ) {
-        let mut length = FIRST_LENGTH / typical_price;
+        let mut length = PARENTS_FIRST_STEP / typical_price;
         self.load(simd, rows, point, length);
         for (lane, decision) in tried.iter().enumerate() {
             self.targets[decision.variable() as usize].0[lane] = if decision.included() { FAR } else { -FAR };
         }
-        for _ in 0..SWEEPS {
+        for _ in 0..PARENTS_SWEEPS {
             self.sweep(simd, rows, length);
             self.step(simd, rows);
-            length *= GROWTH;
+            length *= PARENTS_STEP_GROWTH;
         }
     }
 
@@ -71,7 +67,7 @@ impl Sweeper {
             self.targets[vertex].0[0] = if is_in { FAR } else { point.shares[vertex] - length * price };
         }
         for (row, price) in rows.rows.iter().zip(&self.prices) {
-            let mut moving = DAMPING;
+            let mut moving = PARENTS_PRICE_DAMPING;
             for &(parent, cost) in &rows.parents[row.parents.clone()] {
                 self.targets[parent as usize].0[0] += length * (price.0[0] - cost).max(0.0);
                 moving += f32::from(point.shares[parent as usize] > 0.0);
@@ -91,7 +87,7 @@ impl Sweeper {
         let targets = &mut self.targets[..];
         let bonus = self.bonus.get(simd);
         // What the root supplies, and how fast that grows with its bonus.
-        let (mut from_root, mut stiffness) = (zero, Wide::splat(simd, BONUS_DAMPING));
+        let (mut from_root, mut stiffness) = (zero, Wide::splat(simd, PARENTS_BONUS_DAMPING));
         for ((row, price), reach) in rows.rows.iter().zip(&mut self.prices).zip(&mut self.reaches) {
             let (parents, old) = (&rows.parents[row.parents.clone()], price.get(simd));
             let (own, rate) = (targets[row.vertex as usize].get(simd), reach.get(simd) * per_share);
@@ -109,7 +105,7 @@ impl Sweeper {
                 from_root = ((new - cap).max(zero) * slope).mul_add(length, from_root);
                 stiffness = stiffness.add_where_above(new, cap, slope);
             }
-            let mut moving = Wide::splat(simd, DAMPING);
+            let mut moving = Wide::splat(simd, PARENTS_PRICE_DAMPING);
             for &(parent, cost) in parents {
                 let (target, cost) = (&mut targets[parent as usize], Wide::splat(simd, cost));
                 let moved = (capped.max(cost) - old.max(cost)).mul_add(length, target.get(simd));
@@ -126,7 +122,7 @@ impl Sweeper {
     /// Makes the shares that the prices ask for the next step's centre.
     #[inline(always)]
     fn step<S: Simd>(&mut self, simd: S, rows: &Rows) {
-        let [zero, one, growth] = [0.0, 1.0, GROWTH].map(|value| Wide::splat(simd, value));
+        let [zero, one, growth] = [0.0, 1.0, PARENTS_STEP_GROWTH].map(|value| Wide::splat(simd, value));
         for row in &rows.rows {
             let (share, target) =
                 (&mut self.shares[row.vertex as usize], &mut self.targets[row.vertex as usize]);

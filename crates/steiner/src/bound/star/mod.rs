@@ -12,14 +12,10 @@ use super::prices::Scale;
 use super::relaxation::{Hint, Reading, Relaxation};
 use super::subgraph::{Status, Subgraph};
 use crate::graph::{EdgeId, Graph, Vertex};
+use crate::tuning::{REMOTE_TERMINAL_FACTOR, STAR_SWEEPS_PER_ROUND};
 use proof::format::Move;
 use search::Cost;
 use std::ops::Range;
-
-/// Sweeps between two pricings.
-const ROUND: usize = 3;
-/// A terminal is remote if its cheapest edge costs this many times the median terminal's.
-const REMOTE: Cost = 8;
 
 /// A vertex that is no terminal, with its edges. An edge between terminals is a star of two rays, one free.
 struct Star {
@@ -188,7 +184,7 @@ impl Relaxation for Stars {
 
     fn round(&mut self, _node: &Subgraph, penalty: f32) -> Reading {
         self.rescale(penalty);
-        let estimate = self.iterate(ROUND);
+        let estimate = self.iterate(STAR_SWEEPS_PER_ROUND);
         self.price();
         self.choose_busy();
         let bound = self.bound as f64 / f64::from(self.scale.factor());
@@ -238,7 +234,10 @@ fn first_tolls(graph: &Graph) -> Vec<f32> {
         |&terminal: &Vertex| graph.neighbours(terminal).iter().map(|next| next.cost).min().unwrap_or(0);
     let costs: Vec<Cost> = graph.terminals().iter().map(cheapest).collect();
     let median = *costs.clone().select_nth_unstable(costs.len() / 2).1;
-    costs.into_iter().map(|cost| if cost / REMOTE >= median { -(cost as f32) } else { 0.0 }).collect()
+    costs
+        .into_iter()
+        .map(|cost| if cost / REMOTE_TERMINAL_FACTOR >= median { -(cost as f32) } else { 0.0 })
+        .collect()
 }
 
 #[cfg(test)]

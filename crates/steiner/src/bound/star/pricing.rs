@@ -9,20 +9,19 @@ use crate::bound::prices::{CLOSED, Scale};
 use crate::bound::relaxation::larger;
 use crate::bound::subgraph::{Status, Subgraph};
 use crate::graph::Vertex;
+use crate::tuning::STAR_NEAR_PENALTIES;
 use proof::format::{Dual, Offers, Table};
 use search::{Cost, Decision};
 
 /// The bits of the largest toll.
 const TOLL_BITS: u32 = 28;
-/// A star is worked on if it costs less than this many penalties.
-const NEAR: f32 = 0.1;
 
 impl Stars {
     /// Bounds the node, and notes which stars are nearly worth using.
     pub(super) fn price(&mut self) {
         self.round_tolls();
         let unit = self.state.penalty * self.scale.factor();
-        let (margin, inverse_unit) = ((NEAR * unit) as i64, 1.0 / unit);
+        let (margin, inverse_unit) = ((STAR_NEAR_PENALTIES * unit) as i64, 1.0 / unit);
         self.bound = -self.whole_tolls.iter().sum::<i64>();
         for &star in &self.live {
             let (value, entering) = self.least_cost(&self.stars[star as usize]);

@@ -3,9 +3,7 @@
 use super::Stars;
 use crate::bound::relaxation::{BARRED, larger, shuffle};
 use crate::bound::subgraph::Status;
-
-/// The penalty on a centre's being entered too much or too little. Its rays all move at once, so it is soft.
-const CENTRE_STIFFNESS: f32 = 0.15;
+use crate::tuning::STAR_CENTRE_STIFFNESS;
 
 impl Stars {
     /// Returns an estimate of the relaxation's value.
@@ -37,8 +35,8 @@ impl Stars {
         let (rays, capacities) = (&self.rays[range.clone()], &mut self.state.capacities[range]);
         let centre = &mut self.state.centres[star];
         let inverse_penalty = 1.0 / self.state.penalty;
-        let toll = centre.toll + CENTRE_STIFFNESS * (centre.entering - centre.share);
-        let (mut pull, mut stiffness) = (toll, CENTRE_STIFFNESS);
+        let toll = centre.toll + STAR_CENTRE_STIFFNESS * (centre.entering - centre.share);
+        let (mut pull, mut stiffness) = (toll, STAR_CENTRE_STIFFNESS);
         for ((ray, capacity), wish) in rays.iter().zip(&*capacities).zip(&mut self.wishes) {
             let (cost, pressure) = (ray.cost * inverse_penalty, self.pressures[ray.terminal as usize]);
             *wish = if ray.terminal == self.root {
@@ -72,7 +70,7 @@ impl Stars {
         for &star in &self.busy {
             let centre = &mut self.state.centres[star as usize];
             let excess = centre.entering - centre.share;
-            centre.toll += stride * CENTRE_STIFFNESS * excess;
+            centre.toll += stride * STAR_CENTRE_STIFFNESS * excess;
             correction += centre.toll * excess;
         }
         for (terminal, (toll, pressure)) in (0..).zip(self.state.tolls.iter_mut().zip(&mut self.pressures)) {

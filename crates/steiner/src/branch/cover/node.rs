@@ -8,22 +8,13 @@ use crate::branch::hints::Hints;
 use crate::evidence::{Notes, problem_of};
 use crate::graph::Vertex;
 use crate::settings::Technique;
+use crate::tuning::{
+    COVER_CUT_PATIENCE, COVER_CUT_SUPPORTS, COVER_CUT_WORK_GROWTH, COVER_SUBTREE_SHRINKAGE,
+    COVER_WARMING_RUNS, COVER_WHOLE_DISTANCE,
+};
 use proof::format::Move;
 use search::{Context, Cost, Decision};
 use std::sync::Arc;
-
-/// The runs that a node without a parent's multipliers gets before any vertex is tried.
-const WARMING_RUNS: usize = 6;
-/// A subtree is taken to shrink by e to this power when its bound gains one typical price.
-const SHRINKAGE: f32 = 2.5;
-/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
-const WHOLE: f32 = 0.5;
-/// Cuts are looked for between the vertices that have more than each of these shares.
-const SUPPORTS: [f32; 4] = [0.05, 0.25, 0.5, 0.75];
-/// Unless the LP's solution is whole, the search does this many times the work of looking for cuts.
-const PATIENCE: u64 = 16;
-/// New rows cost the ancestors their states, so it also waits for its work to grow by one part in this many.
-const ROUNDS: u64 = 32;
 
 pub struct Node {
     part: Arc<Part>,
@@ -114,10 +105,10 @@ impl Node {
         if !self.shrink(is_open) {
             return false;
         }
-        for run in (1..=WARMING_RUNS).take_while(|_| !context.interrupted()) {
+        for run in (1..=COVER_WARMING_RUNS).take_while(|_| !context.interrupted()) {
             self.lookahead.run(&self.residual, 0);
             self.lookahead.probe(0, &self.residual, None, &mut self.probe);
-            if run == WARMING_RUNS {
+            if run == COVER_WARMING_RUNS {
                 // An audit shows users only the bounds that the checker has seen.
                 self.model.note(&self.residual, &self.probe, &self.notes);
             }
@@ -198,7 +189,7 @@ impl Node {
     /// A whole solution of the LP is a better tree, or has cycles that the model does not see.
     fn strengthen(&mut self, depth: usize, context: &mut dyn Context) -> Option<Progress> {
         let doubt: f32 = self.residual.shares().map(|(_, share)| share.min(1.0 - share)).sum();
-        let is_whole = doubt < WHOLE;
+        let is_whole = doubt < COVER_WHOLE_DISTANCE;
         if is_whole {
             self.offer(context);
         }
@@ -215,11 +206,12 @@ impl Node {
     /// Gives the model cuts that the LP violates, and says whether there were any.
     fn separate(&mut self, is_whole: bool) -> bool {
         let (shares, before) = (self.shares(), self.work());
-        let supports = if is_whole { &[0.5] } else { &SUPPORTS[..] };
+        let supports = if is_whole { &[0.5] } else { &COVER_CUT_SUPPORTS[..] };
         let has_grown =
             supports.iter().filter(|&&least| self.model.separate(&self.part.graph, &shares, least)).count()
                 > 0;
-        self.next_separation = self.work() + (PATIENCE * (self.work() - before)).max(self.work() / ROUNDS);
+        self.next_separation = self.work()
+            + (COVER_CUT_PATIENCE * (self.work() - before)).max(self.work() / COVER_CUT_WORK_GROWTH);
         if has_grown {
             self.ancestors = Hints::default();
         }
@@ -229,7 +221,7 @@ impl Node {
     fn split(&mut self, depth: usize, threshold: i64) -> Progress {
         let pairs = self.lookahead.tried().as_chunks::<2>().0;
         let least = pairs.iter().flatten().map(|child| child.bound).min().unwrap_or(0);
-        let rate = SHRINKAGE / self.model.typical_price;
+        let rate = COVER_SUBTREE_SHRINKAGE / self.model.typical_price;
         let size = |pair: usize| {
             pairs[pair].iter().map(|child| (rate * (least - child.bound) as f32).exp()).sum::<f32>()
         };

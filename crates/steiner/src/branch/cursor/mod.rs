@@ -11,17 +11,9 @@ use super::{Improver, Part, Searcher};
 use crate::Technique;
 use crate::aside::Improving;
 use crate::evidence::Notes;
+use crate::tuning::{TRIAL_GROWTH, TRIAL_MARGIN, TRIAL_PACE, TRIAL_SAMPLE};
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
-
-/// The leader's work grows this many times from one round of doubt to the next.
-const GROWTH: u64 = 4;
-/// A round's subtree takes one part in this many of the leader's work so far.
-const SAMPLE: u64 = 16;
-/// A challenger must be this many times faster there, since one subtree is a noisy measure.
-const MARGIN: u64 = 2;
-/// While a round lasts, it gets this many times the leader's work.
-const PACE: u64 = 8;
 
 pub(super) struct PartCursor {
     part: Arc<Part>,
@@ -92,13 +84,13 @@ impl PartCursor {
 
     fn start_round_if_due(&mut self) {
         let work = self.position.work();
-        let Some(open) = (work >= self.due).then(|| self.position.open(work / SAMPLE)).flatten() else {
+        let Some(open) = (work >= self.due).then(|| self.position.open(work / TRIAL_SAMPLE)).flatten() else {
             return;
         };
-        self.due = work * GROWTH;
-        let finished = self.position.take_finished(self.due / SAMPLE);
+        self.due = work * TRIAL_GROWTH;
+        let finished = self.position.take_finished(self.due / TRIAL_SAMPLE);
         // A larger sample gets no more work, so it takes a wider margin to win.
-        let allowance = |sample: &Sample| sample.work.min(work / SAMPLE) / MARGIN;
+        let allowance = |sample: &Sample| sample.work.min(work / TRIAL_SAMPLE) / TRIAL_MARGIN;
         let uses = |technique| self.part.settings.uses(technique);
         if uses(Technique::Restarts) && uses(Technique::Presolve) {
             self.restart =
@@ -138,8 +130,8 @@ impl Cursor for PartCursor {
         }
         let work = self.leader.work() - before;
         self.position.count_node(work);
-        self.credit += (PACE * work) as i64;
-        self.improver.keep_up(&self.part, self.position.work(), PACE * work, &mut Improving(context));
+        self.credit += (TRIAL_PACE * work) as i64;
+        self.improver.keep_up(&self.part, self.position.work(), TRIAL_PACE * work, &mut Improving(context));
         Ok(expansion)
     }
 

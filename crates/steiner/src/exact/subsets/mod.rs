@@ -19,6 +19,7 @@ use crate::heuristic;
 use crate::lp::digraph::Digraph;
 use crate::race::{Gap, Method, Size, Turn};
 use crate::share::{share_out, workers_for};
+use crate::tuning::{MOST_SUBSET_LABELS, SUBSETS_PER_THREAD};
 use catalogue::Ceiling;
 use remainder::Remainder;
 use search::Context;
@@ -28,11 +29,6 @@ use worker::Worker;
 
 /// One bit for each sink.
 type Set = u64;
-
-/// With their sets, these take under a gigabyte.
-const MOST_LABELS: usize = 16 << 20;
-/// With several threads, each takes about this many sets between two meetings.
-const SETS_PER_WORKER: usize = 32;
 
 /// The sets are taken by size, and it can pause after any.
 pub struct Subsets {
@@ -66,7 +62,7 @@ impl Subsets {
     }
 
     pub fn fits(size: Size) -> bool {
-        size.terminals <= 1 + Set::BITS as usize && size.terminals * size.vertices <= MOST_LABELS
+        size.terminals <= 1 + Set::BITS as usize && size.terminals * size.vertices <= MOST_SUBSET_LABELS
     }
 
     /// The pruning depends on a good tree, so it looks for one first. `None` if it is interrupted.
@@ -111,7 +107,7 @@ impl Method for Subsets {
                 (self.sets_done, self.size_work) = (0, [0, self.size_work[0]]);
                 continue;
             }
-            let count = self.sets.len().min(1 + SETS_PER_WORKER * (self.workers.len() - 1));
+            let count = self.sets.len().min(1 + SUBSETS_PER_THREAD * (self.workers.len() - 1));
             let sets = self.sets.drain(self.sets.len() - count..);
             self.waiting -= sets.as_slice().iter().map(|(_, seeds)| seeds.size()).sum::<usize>();
             let label = |worker: &mut Worker, (sinks, seeds)| worker.label(graph, table, sinks, seeds);
@@ -127,7 +123,7 @@ impl Method for Subsets {
             }
             (self.sets_done, self.work) = (self.sets_done + count, self.work + work);
             self.size_work[0] += work;
-            if table.size() + self.waiting > MOST_LABELS {
+            if table.size() + self.waiting > MOST_SUBSET_LABELS {
                 return Turn::GaveUp;
             } else if !effort.spend(work) {
                 return Turn::Paused;

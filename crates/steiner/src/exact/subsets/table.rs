@@ -7,13 +7,12 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::lp::digraph::Digraph;
 use crate::share::lock;
+use crate::tuning::LABELS_PER_SUBSET;
 use rustc_hash::FxHashMap;
 use search::{Cost, mix};
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-/// What a set takes, in labels.
-const LABELS_PER_SET: usize = 6;
 pub const NO_LABEL: u32 = u32::MAX;
 
 #[derive(Clone, Copy)]
@@ -46,7 +45,7 @@ pub struct Table {
 impl Seeds {
     /// In labels.
     pub fn size(&self) -> usize {
-        self.labels.len() + LABELS_PER_SET
+        self.labels.len() + LABELS_PER_SUBSET
     }
 }
 
@@ -70,7 +69,7 @@ impl Table {
 
     /// In labels, without the seeds.
     pub fn size(&self) -> usize {
-        self.labels.len() + LABELS_PER_SET * self.catalogue.entries.len()
+        self.labels.len() + LABELS_PER_SUBSET * self.catalogue.entries.len()
     }
 
     /// Takes the `labels` that are below the set's ceiling, and returns how much the seeds have grown.
@@ -79,7 +78,7 @@ impl Table {
         let (mut map, mut growth) =
             (lock(&maps[(((mix(sinks) >> 32) * maps.len() as u64) >> 32) as usize]), 0);
         let seeds = map.entry(sinks).or_insert_with(|| {
-            growth = LABELS_PER_SET;
+            growth = LABELS_PER_SUBSET;
             Seeds { labels: vec![], ceiling }
         });
         seeds.ceiling.lower_to(ceiling);

@@ -5,12 +5,10 @@ use super::catalogue::{Ceiling, Entry};
 use super::remainder::Outlook;
 use super::table::{Label, NO_LABEL, Seeds, Table};
 use crate::graph::{Graph, Vertex};
+use crate::tuning::SUBSET_SEPARATOR_SHARE;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// Looking for a separator takes a pass over the graph, so a set must cover one in this many vertices.
-const SEPARATOR_SHARE: usize = 20;
 
 #[repr(align(128))] // Threads that write to one cache line would slow each other.
 pub struct Worker {
@@ -41,7 +39,7 @@ impl Worker {
     ) -> Option<(Entry, Vec<Label>)> {
         self.labels.clear();
         let mut ceiling = self.spread(graph, table, sinks, seeds);
-        if SEPARATOR_SHARE * self.labels.len() > table.digraph.vertex_count() {
+        if SUBSET_SEPARATOR_SHARE * self.labels.len() > table.digraph.vertex_count() {
             ceiling.lower_to(self.separator_ceiling(table, sinks));
         }
         self.touched.drain(..).for_each(|vertex| self.best[vertex as usize].cost = Cost::MAX);

@@ -16,17 +16,11 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::partition::{MOST_PLACES, Places, members, places};
 use crate::race::{Gap, Method, Turn};
+use crate::tuning::{TREEWIDTH_BELIEVED_FACTOR, TREEWIDTH_GROWTH, TREEWIDTH_MOST_BYTES};
 use rustc_hash::FxHashMap;
 use search::Context;
 use std::sync::Arc;
 use table::{Input, Output, Table};
-
-/// What is remembered takes at most this many bytes.
-const MOST_BYTES: usize = 512 << 20;
-/// Equal eliminations are free, so the weights are believed only up to this many times the work so far.
-const BELIEVED: f64 = 64.0;
-/// An elimination weighs this many times more for each further neighbour.
-const GROWTH: f64 = 4.0;
 
 /// A table that waits for the first vertex in its scope. Vertices are named by their place in the order.
 struct Waiting {
@@ -109,7 +103,7 @@ impl Method for Treewidth {
     fn forecast(&self, _: Gap) -> f64 {
         let Some(Eliminations { weights, outputs, .. }) = &self.state else { return f64::INFINITY };
         let (done, all) = (weights[outputs.len() + 1], weights[weights.len() - 1]);
-        (self.work as f64 * ((all - done) / done).min(BELIEVED)).max(self.allowance as f64)
+        (self.work as f64 * ((all - done) / done).min(TREEWIDTH_BELIEVED_FACTOR)).max(self.allowance as f64)
     }
 }
 
@@ -119,7 +113,7 @@ impl Eliminations {
         let (order, widths): (Vec<_>, Vec<_>) = order::eliminate(graph, effort)?.into_iter().unzip();
         let mut weights = vec![0.0];
         for width in widths {
-            weights.push(weights[weights.len() - 1] + GROWTH.powi(width as i32));
+            weights.push(weights[weights.len() - 1] + TREEWIDTH_GROWTH.powi(width as i32));
         }
         let mut memory = Memory::default();
         let waiting = edge_tables(graph, &order, &mut memory);
@@ -194,7 +188,7 @@ impl Memory {
     }
 
     fn step(&mut self, key: Vec<(usize, Places)>, effort: &mut Effort) -> Option<Step> {
-        (effort.spend(500 * key.len() as u64) && self.bytes < MOST_BYTES).then_some(())?;
+        (effort.spend(500 * key.len() as u64) && self.bytes < TREEWIDTH_MOST_BYTES).then_some(())?;
         if let Some(known) = self.steps.get(&key) {
             return Some(known.clone());
         }

@@ -3,11 +3,9 @@
 use crate::effort::Effort;
 use crate::graph::capped_sum;
 use crate::partition::{Basis, Partition, Places, members};
+use crate::tuning::TREEWIDTH_MOST_STATES;
 use rustc_hash::FxHashMap;
 use search::Cost;
-
-/// One join may make no more partitions than this.
-const MOST_STATES: usize = 1 << 20;
 
 pub type Table = Vec<(Partition, Cost)>;
 
@@ -95,7 +93,7 @@ fn join(states: &[State], shared: Places, table: &Table, effort: &mut Effort) ->
                 .and_modify(|old| *old = if new.cost < old.cost { new } else { *old })
                 .or_insert(new);
         }
-        (effort.spend(20 + 45 * partners.len() as u64) && best.len() < MOST_STATES).then_some(())?;
+        (effort.spend(20 + 45 * partners.len() as u64) && best.len() < TREEWIDTH_MOST_STATES).then_some(())?;
     }
     effort.spend(700 + 90 * (table.len() + best.len()) as u64);
     Some(best.into_values().collect())

@@ -12,19 +12,19 @@ use super::mergeable_heap::{EMPTY, Heap, Heaps};
 use super::voronoi::{NONE, Voronoi};
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Graph, Vertex};
+use crate::tuning::{KEY_VERTEX_MOST_PIECES, KEY_VERTICES_PER_POLL};
 use combine::{Move, combine};
 use rooted::Rooted;
 use search::Cost;
-
-const MAX_PIECES: usize = 256;
-const POLL_EVERY: usize = 256;
 
 /// The tree after all the improving moves that one pass could combine, if there were any.
 pub fn improve(graph: &Graph, tree: &Tree, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let rooted = Rooted::new(graph, tree);
     let mut pass = Pass::new(graph, &rooted);
     let crucial = rooted.order[1..].iter().rev().filter(|&&vertex| rooted.is_crucial(graph, vertex));
-    for (_, &vertex) in crucial.enumerate().take_while(|(turn, _)| turn % POLL_EVERY > 0 || !stop()) {
+    for (_, &vertex) in
+        crucial.enumerate().take_while(|(turn, _)| turn % KEY_VERTICES_PER_POLL > 0 || !stop())
+    {
         pass.visit(vertex);
     }
     combine(graph, &rooted, tree.cost, pass.moves)
@@ -131,8 +131,7 @@ impl<'a> Pass<'a> {
 
     /// Records the move, which lies in the subtree of `top`, if the pieces can be joined for less than `budget`.
     fn reconnect(&mut self, top: Vertex, budget: Cost) {
-        // The work grows with the square of the pieces, and a hub of that many is hardly ever needless.
-        if self.pieces.len() > MAX_PIECES {
+        if self.pieces.len() > KEY_VERTEX_MOST_PIECES {
             return;
         }
         self.links.clear();

@@ -15,6 +15,9 @@ mod tests;
 use super::Tree;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex, capped_sum};
+use crate::tuning::{
+    WEIGHTING_CANDIDATES, WEIGHTING_FEE_FALL, WEIGHTING_FEE_RISE, WEIGHTING_STEP_WORK, WEIGHTING_TENURE,
+};
 use forest::{Forest, NEVER};
 use moves::Gains;
 use rand::{Rng, SeedableRng};
@@ -22,17 +25,6 @@ use rand_pcg::Pcg64Mcg;
 use search::Cost;
 use std::cmp::Reverse;
 use strays::Strays;
-
-/// How much a step raises a fee, as a share of [`cost_of_a_fork`].
-const RISE: f64 = 0.008;
-/// When fees fall, each keeps this share of what it is above its terminal's cheapest edge.
-const FALL: f64 = 0.97;
-/// A vertex stays in or out for up to this many steps.
-const TENURE: u64 = 3;
-/// The most ways to join a stray tree that are compared.
-const CANDIDATES: usize = 16;
-/// One of the forest's steps, in the units of [`Effort`].
-const STEP_WORK: u64 = 4;
 
 pub struct Weighting {
     forest: Forest,
@@ -65,9 +57,9 @@ impl Weighting {
             gains: Gains::new(&forest),
             forest,
             random: Pcg64Mcg::seed_from_u64(seed),
-            rise: RISE * unit,
+            rise: WEIGHTING_FEE_RISE * unit,
             dearest: costs.fold(0.0, f64::max),
-            step: TENURE,
+            step: WEIGHTING_TENURE,
             moved: vec![0; vertices],
             suspects: Vec::new(),
             is_suspect: vec![false; vertices],
@@ -85,7 +77,7 @@ impl Weighting {
 
     /// Goes on until it comes by a tree that costs less than `cutoff`, or the effort is spent.
     pub fn find(&mut self, graph: &Graph, cutoff: Cost, effort: &mut Effort) -> Option<Tree> {
-        while effort.spend(STEP_WORK * (std::mem::take(&mut self.forest.steps) + 20)) {
+        while effort.spend(WEIGHTING_STEP_WORK * (std::mem::take(&mut self.forest.steps) + 20)) {
             self.step += 1;
             let mut found = self.drop_suspects(graph, cutoff);
             self.strays.survey(&mut self.forest);
@@ -117,7 +109,7 @@ impl Weighting {
 
     /// Returns the best tree below `cutoff` that it has passed.
     fn drop_suspects(&mut self, graph: &Graph, mut cutoff: Cost) -> Option<Tree> {
-        let (tenure, mut found) = (self.random.random_range(1..=TENURE), None);
+        let (tenure, mut found) = (self.random.random_range(1..=WEIGHTING_TENURE), None);
         while self.rank_suspects(graph, tenure) {
             for index in 0..self.ranked.len() {
                 if self.forest.cost < cutoff as f64
@@ -160,11 +152,11 @@ impl Weighting {
     fn join_a_stray(&mut self) {
         let root = self.strays.roots[self.random.random_range(0..self.strays.roots.len())];
         let (tenure, dearest) =
-            (self.random.random_range(0..TENURE), self.dearest.max(self.forest.fee(root)));
+            (self.random.random_range(0..WEIGHTING_TENURE), self.dearest.max(self.forest.fee(root)));
         self.strays.list_neighbours(&mut self.forest, root, dearest, &mut self.candidates);
         self.candidates.retain(|&vertex| self.step >= self.moved[vertex as usize] + tenure);
         let ([path, best_path], mut best) = (&mut self.paths, (-NEVER, Reverse(0)));
-        for _ in 0..self.candidates.len().min(CANDIDATES) {
+        for _ in 0..self.candidates.len().min(WEIGHTING_CANDIDATES) {
             let start = self.candidates.swap_remove(self.random.random_range(0..self.candidates.len()));
             if let Some(length) = self.strays.way_out(&mut self.forest, [root, start], dearest, path) {
                 let gain = self.gains.of(&mut self.forest, path, dearest) - length;
@@ -191,7 +183,7 @@ impl Weighting {
     fn lower_fees(&mut self, graph: &Graph) {
         for &terminal in graph.terminals() {
             let least = self.forest.cheapest_edge(terminal);
-            self.forest.set_fee(terminal, least + FALL * (self.forest.fee(terminal) - least));
+            self.forest.set_fee(terminal, least + WEIGHTING_FEE_FALL * (self.forest.fee(terminal) - least));
         }
         self.forest.relieved.extend(0..graph.vertex_count() as Vertex);
         self.forest.steps += graph.vertex_count() as u64;

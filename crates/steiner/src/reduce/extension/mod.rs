@@ -21,12 +21,10 @@ use super::network::Network;
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::share::workers_for;
+use crate::tuning::{EXTENSION_FEWEST_SHARED, MOST_REPLACED_DEGREE};
 use prober::{Facts, Prober};
 use proof::format::{Case, Cases, Step};
 use stretches::{Stretches, Tester};
-
-const MAX_REPLACED_DEGREE: usize = 8;
-const FEWEST_SHARED: usize = 128;
 
 /// How hard one pass tries.
 #[derive(Clone, Copy)]
@@ -89,7 +87,7 @@ impl Pass<'_> {
     /// Tests the edges or vertices. Verdicts are applied as they come, since each helps the tests around it.
     fn sweep(&mut self, mut items: Vec<u32>, test: Test) {
         let workers = workers_for(self.network.vertex_limit());
-        while workers > 1 && items.len() > FEWEST_SHARED {
+        while workers > 1 && items.len() > EXTENSION_FEWEST_SHARED {
             items = self.sweep_together(workers, &items, test);
         }
         let (mut tester, mut next) = (Tester::new(), 0);
@@ -187,7 +185,7 @@ fn test_edge(prober: &mut Prober, facts: &Facts, edge: EdgeId) -> Option<Edit> {
 
 fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Edit> {
     let links = facts.network.links(vertex);
-    if facts.network.is_terminal(vertex) || !(1..=MAX_REPLACED_DEGREE).contains(&links.len()) {
+    if facts.network.is_terminal(vertex) || !(1..=MOST_REPLACED_DEGREE).contains(&links.len()) {
         return None;
     }
     let mut star = Vec::with_capacity(links.len());

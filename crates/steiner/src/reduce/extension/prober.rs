@@ -2,19 +2,14 @@
 
 use super::dual::ReducedCosts;
 use super::script::Script;
-use super::subtree::{MAX_SIZE, Member, Subtree, Table, Way};
+use super::subtree::{Member, Subtree, Table, Way};
 use super::{Reach, rejoin};
 use crate::bits::ones;
 use crate::graph::{Neighbour, Vertex};
 use crate::reduce::distances::{Distance, Distances};
 use crate::reduce::network::Network;
+use crate::tuning::{DISTANCE_MEMO_BITS, EXTENSION_MOST_DEGREE, EXTENSION_MOST_SUBTREES, MOST_SUBTREE_SIZE};
 use proof::format::{Case, Cases};
-
-/// A leaf with more edges than this is not looked at.
-const MAX_DEGREE: usize = 48;
-/// The most subtrees that one question may look at.
-const MAX_STEPS: u32 = 3_000;
-const MEMO_BITS: u32 = 12;
 
 /// What is known about the network. It is shared by all threads.
 #[derive(Clone, Copy)]
@@ -51,7 +46,7 @@ struct Onward {
 
 impl Prober {
     pub fn new() -> Self {
-        let memo = vec![([0; 2], Distance::default()); 1 << MEMO_BITS];
+        let memo = vec![([0; 2], Distance::default()); 1 << DISTANCE_MEMO_BITS];
         Self {
             tree: Subtree::new(),
             memo,
@@ -86,7 +81,7 @@ impl Prober {
     /// Whether no optimum has these edges at `centre`. If there are several, it may have no others there.
     pub fn rules_out(&mut self, facts: &Facts, centre: Vertex, links: &[Neighbour]) -> bool {
         self.tree.restart(centre);
-        self.steps_left = MAX_STEPS;
+        self.steps_left = EXTENSION_MOST_SUBTREES;
         self.work += 100;
         let mut distances = Table::<Distance>::default();
         for link in links {
@@ -108,7 +103,7 @@ impl Prober {
     fn distance(&mut self, facts: &Facts, a: Vertex, b: Vertex) -> Distance {
         let ends = [a.min(b), a.max(b)];
         let hash = (u64::from(ends[0]) << 32 | u64::from(ends[1])).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let slot = &mut self.memo[(hash >> (64 - MEMO_BITS)) as usize];
+        let slot = &mut self.memo[(hash >> (64 - DISTANCE_MEMO_BITS)) as usize];
         self.work += 12;
         if slot.0 != ends {
             self.work += 80;
@@ -155,7 +150,7 @@ impl Prober {
     fn is_stuck(&mut self, facts: &Facts, leaf: usize, depth: u32) -> bool {
         let Member { vertex, degree, .. } = self.tree.members[leaf];
         let links = facts.network.links(vertex);
-        if degree != 1 || facts.network.is_terminal(vertex) || links.len() > MAX_DEGREE {
+        if degree != 1 || facts.network.is_terminal(vertex) || links.len() > EXTENSION_MOST_DEGREE {
             return false;
         }
         let (base, ways, written) = (self.listed, self.tree.ways_from(leaf), self.written());
@@ -212,7 +207,7 @@ impl Prober {
     /// to survive, so they go first.
     fn all_choices_fail(&mut self, facts: &Facts, leaf: usize, base: usize, depth: u32) -> bool {
         let (size, count) = (self.tree.members.len(), self.listed - base);
-        if count > facts.reach.ways_on || size + count > MAX_SIZE {
+        if count > facts.reach.ways_on || size + count > MOST_SUBTREE_SIZE {
             return false;
         }
         let start = self.written();

@@ -2,11 +2,10 @@
 //! tree of bottleneck Steiner distances (Duin and Volgenant 1989; Rehfeldt and Koch 2023).
 
 use super::script::Script;
-use super::subtree::{MAX_SIZE, Subtree, Table};
+use super::subtree::{Subtree, Table};
 use crate::reduce::distances::Distance;
+use crate::tuning::{MOST_REJOINED_ARMS, MOST_SUBTREE_SIZE};
 use search::Cost;
-
-const MAX_ARMS: usize = 8;
 
 /// The script gets the exchange, if there is one.
 pub(super) fn joins_for_less(tree: &Subtree, mut script: Option<&mut Script>) -> bool {
@@ -18,7 +17,7 @@ pub(super) fn joins_for_less(tree: &Subtree, mut script: Option<&mut Script>) ->
 
 /// Takes away the whole subtree.
 fn leaves_join_for_less(tree: &Subtree, script: Option<&mut Script>) -> bool {
-    let (mut leaves, mut count) = ([0u8; MAX_SIZE], 0);
+    let (mut leaves, mut count) = ([0u8; MOST_SUBTREE_SIZE], 0);
     for leaf in tree.leaves() {
         leaves[count] = leaf as u8;
         count += 1;
@@ -46,10 +45,10 @@ fn arms_join_for_less(tree: &Subtree, centre: usize, script: Option<&mut Script>
         arms += 1;
         removed += ways[end].first_stretch;
     }
-    if arms > MAX_ARMS {
+    if arms > MOST_REJOINED_ARMS {
         return false;
     }
-    let mut between = [[Distance::UNKNOWN; MAX_ARMS]; MAX_ARMS];
+    let mut between = [[Distance::UNKNOWN; MOST_REJOINED_ARMS]; MOST_REJOINED_ARMS];
     let staying = || others().filter(|&index| ways[index].branchings > 0 || ends_arm(index));
     let arm = |index: usize| arm_of_heading[ways[index].heading as usize] as usize;
     for a in staying() {
@@ -97,7 +96,7 @@ fn spans_for_less(
     distance: impl Fn(usize, usize) -> Distance,
     mut hear: impl FnMut([usize; 2], Cost),
 ) -> bool {
-    let mut outside = [(Distance::UNKNOWN, 0u32, count as u32 - 1); MAX_SIZE];
+    let mut outside = [(Distance::UNKNOWN, 0u32, count as u32 - 1); MOST_SUBTREE_SIZE];
     for (point, slot) in outside[..count - 1].iter_mut().enumerate() {
         slot.1 = point as u32;
     }

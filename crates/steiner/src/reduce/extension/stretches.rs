@@ -4,16 +4,11 @@
 use super::Edit;
 use super::prober::Prober;
 use crate::share::lock;
+use crate::tuning::{EXTENSION_FAILURES_PER_SKIP, EXTENSION_ITEMS_PER_ROUND, EXTENSION_MOST_SKIPPED};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-
-/// Verdicts are applied once any thread has passed this many items.
-const ROUND: usize = 128;
-/// For every so many tests in a row that fail, one more item is skipped between two that are tried.
-const PATIENCE: usize = 200;
-const MOST_SKIPPED: usize = 15;
 
 #[repr(align(128))] // Threads that write to one cache line would slow each other.
 pub(super) struct Tester {
@@ -29,7 +24,7 @@ impl Tester {
     /// How far to move on after this outcome.
     pub fn stride(&mut self, edit: Option<&Edit>) -> usize {
         self.failures_in_a_row = if edit.is_some() { 0 } else { self.failures_in_a_row + 1 };
-        1 + (self.failures_in_a_row / PATIENCE).min(MOST_SKIPPED)
+        1 + (self.failures_in_a_row / EXTENSION_FAILURES_PER_SKIP).min(EXTENSION_MOST_SKIPPED)
     }
 }
 
@@ -89,7 +84,7 @@ impl Stretches {
             stretches[own] = middle..std::mem::replace(&mut longest.end, middle);
         }
         let Range { start, end } = stretches[own];
-        stretches[own].start = end.min(start + ROUND);
+        stretches[own].start = end.min(start + EXTENSION_ITEMS_PER_ROUND);
         start..stretches[own].start
     }
 }

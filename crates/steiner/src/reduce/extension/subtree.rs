@@ -2,12 +2,11 @@
 
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::reduce::distances::Distance;
+use crate::tuning::MOST_SUBTREE_SIZE;
 use search::Cost;
 
-pub(super) const MAX_SIZE: usize = 16;
-
 /// One entry for each member of a subtree.
-pub(super) type Table<T> = [T; MAX_SIZE];
+pub(super) type Table<T> = [T; MOST_SUBTREE_SIZE];
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Member {
@@ -40,7 +39,7 @@ pub(super) struct Subtree {
 
 impl Subtree {
     pub fn new() -> Self {
-        Self { members: Vec::with_capacity(MAX_SIZE), distances: Box::default() }
+        Self { members: Vec::with_capacity(MOST_SUBTREE_SIZE), distances: Box::default() }
     }
 
     pub fn restart(&mut self, vertex: Vertex) {

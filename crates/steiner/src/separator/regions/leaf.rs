@@ -1,12 +1,10 @@
 //! A region that is not divided: how hard its cases have been, and whether to cut it after all.
 
 use crate::effort::Effort;
-use crate::separator::halves::{Extent, Halves, LOOKING, better};
+use crate::separator::halves::{Extent, Halves, better};
 use crate::separator::table::Table;
+use crate::tuning::{HALVING_MARGIN, SEPARATOR_LOOKING_SHARE};
 use rand::Rng;
-
-/// Halves must look this many times cheaper, since the region's table is lost.
-const MARGIN: f64 = 2.0;
 
 pub(super) struct Leaf {
     pub table: Table,
@@ -28,14 +26,14 @@ impl Leaf {
         self.search_work += work;
         let (growth, before) = (self.growth(), self.look_work);
         while growth > 0.0
-            && (self.look_work as f64) < LOOKING * self.search_work as f64
+            && (self.look_work as f64) < SEPARATOR_LOOKING_SHARE * self.search_work as f64
             && !effort.interrupted()
         {
             self.halves = better(self.halves.take(), &self.table.region, growth, random, &mut self.look_work);
         }
         effort.spend(self.look_work - before);
         let left = self.work_left();
-        self.halves.take_if(|halves| MARGIN * halves.work(growth) < left)
+        self.halves.take_if(|halves| HALVING_MARGIN * halves.work(growth) < left)
     }
 
     fn extent(&self) -> Extent {

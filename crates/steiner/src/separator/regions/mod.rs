@@ -7,17 +7,21 @@
 
 mod leaf;
 
-use super::halves::{Extent, Halves, LOOKING, better};
+use super::halves::{Extent, Halves, better};
 use super::joins::{Choice, Costs, Joins, RegionId};
 use super::region::Region;
 use super::table::Table;
 use crate::branch::Part;
 use crate::effort::Effort;
-use crate::evidence::{MOST_HELD_NUMBERS, MOST_NOTED_WORK, argument};
+use crate::evidence::argument;
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::partition::Partition;
 use crate::race::{Gap, Method, Turn};
 use crate::reduce::Solver;
+use crate::tuning::{
+    MOST_HELD_NUMBERS, MOST_NOTED_WORK, SEPARATOR_FIRST_GUESS, SEPARATOR_FIRST_TRIES, SEPARATOR_LEAST_GAIN,
+    SEPARATOR_LOOKING_SHARE, SEPARATOR_MOST_GROWTH, SEPARATOR_MOST_TRIES,
+};
 use crate::{Assurance, bitmap, share};
 use leaf::Leaf;
 use rand::{Rng, SeedableRng};
@@ -27,16 +31,6 @@ use search::{Context, Cost};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-
-/// How many pairs of vertices are tried for the first cut: at least, and at most while a better one would pay.
-const FIRST_TRIES: usize = 4;
-const MOST_TRIES: usize = 64;
-/// Before any case is measured, a cut is judged as if the whole graph's search branched into this many easy ones.
-const FIRST_GUESS: f64 = 1e10;
-/// But no more than doubles with every 20 edges, which is what random covers do.
-const MOST_GROWTH: f64 = std::f64::consts::LN_2 / 20.0;
-/// It must gain this factor then, since the search that it competes with could be shared.
-const LEAST_GAIN: f64 = 30.0;
 
 pub(crate) struct Regions {
     part: Arc<Part>,
@@ -83,16 +77,18 @@ impl Regions {
     fn first_cut(&mut self, stop: &dyn Fn() -> bool) -> Option<(Region, Halves)> {
         let edges = self.part.graph().edges().len();
         let whole = Region::new(self.part.graph(), (0..edges as EdgeId).collect());
-        let growth = (FIRST_GUESS.ln() / edges as f64).min(MOST_GROWTH);
+        let growth = (SEPARATOR_FIRST_GUESS.ln() / edges as f64).min(SEPARATOR_MOST_GROWTH);
         let mut best: Option<Halves> = None;
-        for tries in 0..MOST_TRIES {
-            let is_worth_it = best.as_ref().is_some_and(|best| (self.work as f64) < LOOKING * best.work(0.0));
-            if tries < FIRST_TRIES || is_worth_it && !stop() {
+        for tries in 0..SEPARATOR_MOST_TRIES {
+            let is_worth_it = best
+                .as_ref()
+                .is_some_and(|best| (self.work as f64) < SEPARATOR_LOOKING_SHARE * best.work(0.0));
+            if tries < SEPARATOR_FIRST_TRIES || is_worth_it && !stop() {
                 best = better(best, &whole, growth, &mut self.random, &mut self.work);
             }
         }
         let best = best?;
-        (LEAST_GAIN * best.work(growth) < Extent::of(&whole).work(growth)).then_some((whole, best))
+        (SEPARATOR_LEAST_GAIN * best.work(growth) < Extent::of(&whole).work(growth)).then_some((whole, best))
     }
 
     fn divide(&mut self, id: RegionId, region: &Region, halves: &Halves, effort: &mut Effort) {

@@ -1,0 +1,538 @@
+//! The solver's tuning constants, by technique, each with its reason. Work is in the units of [`crate::effort`].
+//!
+//! They trade time against time or memory, and no optimum depends on them. Sentinels, the numbers of formats and the limits
+//! that keep arithmetic exact are not tuning, and stay beside their code.
+
+use std::time::Duration;
+
+use search::Cost;
+
+// ---- work and threads
+
+/// How much work passes between two looks at the interruption flag.
+pub(crate) const WORK_PER_POLL: u64 = 1 << 19;
+/// How often a thread that waits for a pool looks for an interruption.
+pub(crate) const POOL_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A graph has work for one more thread for each so many vertices.
+pub(crate) const VERTICES_PER_THREAD: usize = 128;
+/// The rounds that threads make in lockstep between two looks for an interruption.
+pub(crate) const LOCKSTEP_ROUNDS_PER_POLL: usize = 8;
+/// A thread that waits for another spins and then yields this often. By then the other has lost its core, so it naps.
+pub(crate) const BACKOFF_SPINS: u32 = 200;
+pub(crate) const BACKOFF_YIELDS: u32 = 1000;
+pub(crate) const BACKOFF_NAP: Duration = Duration::from_micros(100);
+
+// ---- presolve: drafts and plans
+
+/// The least work behind a draft: about half a second.
+pub(crate) const LEAST_DRAFT_WORK: u64 = 150_000_000;
+/// And for each of its bytes, since every peer gets a copy.
+pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
+/// A guess at the size of the first.
+pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
+/// A draft must be smaller than the last by one part in this many, for it holds nothing of a race.
+pub(crate) const DRAFT_SHRINKING: usize = 16;
+/// A whole solution takes some passes over the instance. With this much work between two, for each of its edges,
+/// they take a few percent.
+pub(crate) const WORK_BETWEEN_WHOLE_SOLUTIONS: u64 = 2_000;
+/// A new plan must be smaller by this factor at least, so that a job changes plans only a few times.
+pub(crate) const CHALLENGER_SHRINKING: f64 = 0.75;
+/// Each part costs every peer a ledger.
+pub(crate) const MOST_PARTS: usize = 256;
+
+// ---- presolve: which reduction runs next
+
+/// A pass may take this share of the waiting method's forecast before it has removed anything.
+pub(crate) const REDUCTION_GRACE: f64 = 0.5;
+/// What any step costs, however small the piece.
+pub(crate) const PRESOLVE_STEP_WORK: u64 = 20_000;
+/// A pass at the next scale takes about this many times the work, and may find this share where the last found none.
+pub(crate) const NEXT_SCALE_WORK: f64 = 6.0;
+pub(crate) const NEXT_SCALE_LEAST_HOPE: f64 = 0.02;
+/// The rate that is hoped for on a piece that has changed altogether.
+pub(crate) const FRESH_REDUCTION_RATE: f64 = 0.1;
+/// The work for each edge of a pass that counts none itself.
+pub(crate) const PASS_WORK_PER_EDGE: u64 = 150;
+
+// ---- presolve: the reductions
+
+/// A terminal with more edges than this is a hub. Every change beside it brings it up again, and a look at all of
+/// its edges each time would take quadratic time. So hubs share an allowance, of so many looks for each edge.
+pub(crate) const HUB_DEGREE: usize = 256;
+pub(crate) const HUB_LOOKS_PER_EDGE: usize = 256;
+/// In a dense graph each of a terminal's many searches sees every edge. So a terminal is given up after this many passes
+/// over the graph, and the rest are once this many terminals have been.
+pub(crate) const LEAF_TEST_MOST_PASSES: u64 = 8;
+/// The work of setting up the dominance tests, which count only their comparisons.
+pub(crate) const DOMINANCE_WORK_PER_EDGE: u64 = 400;
+/// The terminals that each vertex knows. Each one more sharpens the bottleneck distances, and slows every look-up.
+pub(crate) const NEAREST_TERMINALS: usize = 3;
+/// In a dense graph, a search stops following edges after this many for each vertex that it may list.
+pub(crate) const NEIGHBOURHOOD_EDGES_PER_ENTRY: usize = 20;
+/// What a thread takes at a time: enough to outweigh the handing out.
+pub(crate) const NEIGHBOURHOODS_PER_TASK: usize = 32;
+pub(crate) const BOTTLENECK_EDGES_PER_TASK: usize = 1024;
+pub(crate) const COMPACTED_VERTICES_PER_TASK: usize = 2048;
+/// The roots that one pass ascends from. They are drawn at random, so the next pass tries others.
+pub(crate) const ASCENT_ROOTS_PER_PASS: usize = 2;
+/// A side gets this many times its share of the waiting method's forecast.
+pub(crate) const SIDE_ALLOWANCE: f64 = 4.0;
+/// What sides save of that forecast counts this many times, since it would be lost, and a root's forecast is low.
+pub(crate) const SIDE_EAGERNESS: f64 = 8.0;
+
+// ---- presolve: extended reductions
+
+/// A vertex with more edges is not replaced by edges between its neighbours: it has too many sets of them to rule out.
+pub(crate) const MOST_REPLACED_DEGREE: usize = 8;
+/// So few items are not worth sharing among threads.
+pub(crate) const EXTENSION_FEWEST_SHARED: usize = 128;
+/// The most vertices of a subtree, so that its tables have a fixed size and a set of its edges fits in a word.
+pub(crate) const MOST_SUBTREE_SIZE: usize = 16;
+/// The most arms of a subtree that are joined anew, since every pair of them takes a distance.
+pub(crate) const MOST_REJOINED_ARMS: usize = 8;
+/// A leaf with more edges than this is not looked at.
+pub(crate) const EXTENSION_MOST_DEGREE: usize = 48;
+/// The most subtrees that one question may look at.
+pub(crate) const EXTENSION_MOST_SUBTREES: u32 = 3_000;
+/// The bits of an index into the table of recent distances, which is to stay in the cache.
+pub(crate) const DISTANCE_MEMO_BITS: u32 = 12;
+/// Verdicts are applied once any thread has passed this many items.
+pub(crate) const EXTENSION_ITEMS_PER_ROUND: usize = 128;
+/// For every so many tests in a row that fail, one more item is skipped between two that are tried.
+pub(crate) const EXTENSION_FAILURES_PER_SKIP: usize = 200;
+pub(crate) const EXTENSION_MOST_SKIPPED: usize = 15;
+
+// ---- the race between methods
+
+/// A turn is this share of the forecast.
+pub(crate) const TURN_SHARE: f64 = 0.125;
+/// But presolve can pause only between turns.
+pub(crate) const LONGEST_TURN: f64 = 2e8;
+/// The forecast of a search that does not lead counts this many times, at its root and below.
+pub(crate) const TRAILING_AT_ROOT: f64 = 32.0;
+pub(crate) const TRAILING_BELOW_ROOT: f64 = 2.0;
+/// The same for one that has not begun.
+pub(crate) const TRAILING_UNBEGUN: f64 = 4.0;
+/// A dynamic program has taken up to 100 MB by the time that it has done this much work.
+pub(crate) const HEAVY_PROGRAM_WORK: u64 = 400_000_000;
+/// For each edge, about the least work in which a node can have the bound of a dual ascent.
+pub(crate) const ASCENT_WORK_PER_EDGE: f64 = 2_000.0;
+/// For each edge, what even a method that gave up at once is remembered to have done.
+pub(crate) const LEAST_TRY_PER_EDGE: u64 = 2_000;
+/// A method that gave up is remembered as needing this many times the work that it did.
+pub(crate) const GAVE_UP_FACTOR: f64 = 1000.0;
+/// The shallow reductions nearly always repay their work, so a search starts after them.
+pub(crate) const SEARCH_WAIT_PER_EDGE: f64 = 50_000.0;
+/// A root that is not finished is expected to take this many times its work so far.
+pub(crate) const UNFINISHED_ROOT_FACTOR: f64 = 2.0;
+/// An estimate is believed up to this many times the work behind it, so that the other methods get no more.
+pub(crate) const ESTIMATE_BELIEVED_FACTOR: f64 = 12.0;
+/// Presolve waits for the end of a first dive until the search has done this many times the work of its root.
+pub(crate) const FIRST_DIVE_FACTOR: u64 = 4;
+/// A search is long if it has this many times its work so far to go.
+pub(crate) const LONG_SEARCH_FACTOR: f64 = 8.0;
+
+// ---- dynamic programs
+
+/// The roots from which dual ascent is tried, since its bound varies with the root.
+pub(crate) const ASCENT_ROOTS_TRIED: usize = 4;
+/// The table over all sets of terminals has at most this many costs: half a gigabyte.
+pub(crate) const ALL_SUBSETS_MOST_ENTRIES: f64 = (1u64 << 26) as f64;
+/// With their sets, these take under a gigabyte.
+pub(crate) const MOST_SUBSET_LABELS: usize = 16 << 20;
+/// With several threads, each takes about this many sets between two meetings.
+pub(crate) const SUBSETS_PER_THREAD: usize = 32;
+/// What a set takes, in labels.
+pub(crate) const LABELS_PER_SUBSET: usize = 6;
+/// Looking for a separator takes a pass over the graph, so a set must cover one in this many vertices.
+pub(crate) const SUBSET_SEPARATOR_SHARE: usize = 20;
+/// What is remembered takes at most this many bytes.
+pub(crate) const TREEWIDTH_MOST_BYTES: usize = 512 << 20;
+/// Equal eliminations are free, so the weights are believed only up to this many times the work so far.
+pub(crate) const TREEWIDTH_BELIEVED_FACTOR: f64 = 64.0;
+/// An elimination weighs this many times more for each further neighbour.
+pub(crate) const TREEWIDTH_GROWTH: f64 = 4.0;
+/// One join may make no more partitions than this.
+pub(crate) const TREEWIDTH_MOST_STATES: usize = 1 << 20;
+
+// ---- separators
+
+/// How many pairs of vertices are tried for the first cut: at least, and at most while a better one would pay.
+pub(crate) const SEPARATOR_FIRST_TRIES: usize = 4;
+pub(crate) const SEPARATOR_MOST_TRIES: usize = 64;
+/// Before any case is measured, a cut is judged as if the whole graph's search branched into this many easy ones.
+pub(crate) const SEPARATOR_FIRST_GUESS: f64 = 1e10;
+/// But no more than doubles with every 20 edges, which is what random covers do.
+pub(crate) const SEPARATOR_MOST_GROWTH: f64 = std::f64::consts::LN_2 / 20.0;
+/// It must gain this factor then, since the search that it competes with could be shared.
+pub(crate) const SEPARATOR_LEAST_GAIN: f64 = 30.0;
+/// Halves must look this many times cheaper, since the region's table is lost.
+pub(crate) const HALVING_MARGIN: f64 = 2.0;
+/// A cut is also kept if the next of its size lies beyond one part in this many of the graph, as in a ring of districts.
+pub(crate) const SEPARATOR_LEAP: usize = 16;
+/// The share of a region's work that goes into looking for cuts.
+pub(crate) const SEPARATOR_LOOKING_SHARE: f64 = 0.02;
+/// For each crossing, the work of taking in a search's result.
+pub(crate) const WORK_PER_CROSSING: f64 = 1_000.0;
+/// What a region takes if it proves easy.
+pub(crate) const EASY_REGION_WORK_PER_EDGE: f64 = 30_000.0;
+/// The work of a join, for each pair of entries.
+pub(crate) const JOIN_WORK_PER_PAIR: u64 = 40;
+/// A case is tried on this many of the latest samples.
+pub(crate) const CASE_SAMPLES_TRIED: usize = 4;
+/// The work of looking up the bound that a region's other cases imply for one.
+pub(crate) const IMPLIED_BOUND_WORK: u64 = 120;
+/// A ball that shows no side rules out as centres the nearest of its vertices, one in this many.
+pub(crate) const SIDE_CENTRES_SKIPPED: usize = 16;
+
+// ---- the search: choosing its bound, and restarts
+
+/// The leading bound's work grows this many times from one round of trials to the next.
+pub(crate) const TRIAL_GROWTH: u64 = 4;
+/// A round's subtree takes one part in this many of the leader's work so far.
+pub(crate) const TRIAL_SAMPLE: u64 = 16;
+/// A challenger must be this many times faster there, since one subtree is a noisy measure.
+pub(crate) const TRIAL_MARGIN: u64 = 2;
+/// While a round lasts, it gets this many times the leader's work.
+pub(crate) const TRIAL_PACE: u64 = 8;
+/// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
+pub(crate) const TRIAL_FEWEST_NODES: u64 = 5;
+/// After a win, the next restart may take this many times the work.
+pub(crate) const RESTART_GROWTH: u64 = 4;
+/// A restart's notes are held until it ends, and each thread may have one. If they outgrow this, it has lost.
+pub(crate) const RESTART_MOST_NUMBERS: usize = MOST_HELD_NUMBERS / 4;
+/// They are counted after each stretch of this much work.
+pub(crate) const RESTART_STRETCH: u64 = 1 << 26;
+/// The estimate by levels is right only to a few powers of two, so it may not put the end nearer than this many
+/// times the nodes so far.
+pub(crate) const NEAREST_END_BY_LEVELS: f64 = 32.0;
+/// About how many bytes the ancestors' states of a relaxation may take.
+pub(crate) const ANCESTOR_STATE_BYTES: usize = 64 << 20;
+
+// ---- dual ascent
+
+/// A turn stops scanning its frontier, and keeps a heap, once the scans have cost this much for each arc.
+pub(crate) const ASCENT_SCANS_PER_ARC: usize = 24;
+/// A turn may visit every edge, so large graphs look at `stop` more often than this.
+pub(crate) const ASCENT_MOST_TURNS_PER_POLL: usize = 64;
+pub(crate) const ASCENT_EDGES_PER_POLL: usize = 1 << 20;
+/// A round of heuristics runs whenever a thread's count of nodes is this times a square: 0, 100, 400 and so on.
+pub(crate) const ASCENT_HEURISTICS_GAP: u64 = 100;
+/// The most edges that the graphs on the path may have in all, at about 50 bytes each.
+pub(crate) const ASCENT_MOST_KEPT_EDGES: usize = 4 << 20;
+
+// ---- what the flow and star bounds share
+
+/// The rounds that a node gets at most, once it is warm, and the most that warming may take.
+pub(crate) const RELAXED_MOST_ROUNDS: usize = 30;
+pub(crate) const RELAXED_MOST_WARMING_ROUNDS: usize = 100;
+/// The penalty that finds the relaxation's value fastest, as a share of the cost of a tree's mean edge.
+pub(crate) const HOT_PENALTY: f32 = 0.4;
+/// While a node looks closed, each round multiplies the penalty by the first, down to the second times the hot one.
+pub(crate) const PENALTY_COOLING: f32 = 0.55;
+pub(crate) const COLD_PENALTY: f32 = 0.01;
+/// The penalties that find the price of a limit on the number of edges, in hot ones, and the rounds at each.
+pub(crate) const EDGE_COUNT_PENALTIES: [(f32, usize); 4] = [(64.0, 8), (16.0, 6), (4.0, 4), (1.0, 4)];
+/// The rounds in which a child of a branch on the number of edges is judged.
+pub(crate) const EDGE_COUNT_ROUNDS: usize = 6;
+/// The top levels of the tree, whose bounds are the lower bound that users see.
+pub(crate) const SHARP_LEVELS: usize = 2;
+/// If no vertex scores this much, the relaxation's solution is as good as whole.
+pub(crate) const RELAXED_WHOLE_SCORE: f32 = 0.05;
+/// The most links that are looked at to see whether elimination will pay.
+pub(crate) const ELIMINATION_SAMPLE: usize = 256;
+
+// ---- the flow bound
+
+/// The largest product of terminals and vertices for the flow relaxation, whose tables then take 100 MB a thread.
+pub(crate) const FLOW_MOST_POTENTIALS: usize = 1 << 21;
+/// Sweeps between two pricings.
+pub(crate) const FLOW_SWEEPS_PER_ROUND: usize = 8;
+/// The sweeps after which rounding errors are cleared.
+pub(crate) const FLOW_SWEEPS_PER_RECOUNT: usize = 256;
+/// The mean of the pressures forgets at this rate, once it has forgotten the last node.
+pub(crate) const FLOW_LEAST_FRESHNESS: f32 = 0.2;
+/// The potentials' noise is in proportion to the penalty, so finer steps than this would only lengthen proofs.
+pub(crate) const FLOW_PENALTY_BITS: u32 = 13;
+/// A sweep's time follows the links that it works on, so only the nearest to being used are kept.
+pub(crate) const FLOW_MOST_LINKS_PER_VERTEX: usize = 16;
+/// The penalty on the number of edges, against that of the other constraints. Every arc is in it, so it is soft.
+pub(crate) const EDGE_COUNT_STIFFNESS: f32 = 0.1;
+
+// ---- the star bound
+
+/// Sweeps between two pricings.
+pub(crate) const STAR_SWEEPS_PER_ROUND: usize = 3;
+/// A terminal is remote if its cheapest edge costs this many times the median terminal's.
+pub(crate) const REMOTE_TERMINAL_FACTOR: Cost = 8;
+/// A star is worked on if it costs less than this many penalties.
+pub(crate) const STAR_NEAR_PENALTIES: f32 = 0.1;
+/// The penalty on a centre's being entered too much or too little. Its rays all move at once, so it is soft.
+pub(crate) const STAR_CENTRE_STIFFNESS: f32 = 0.15;
+
+// ---- the parent bound
+
+/// How many typical prices of a tree the bound may miss, and still be worth a search.
+pub(crate) const PARENTS_MOST_UNSEEN: f64 = 0.5;
+/// A list goes on beyond the price until its parents' shares are this many times the vertex's own, but by no more than
+/// these many parents and half of those that the price reaches.
+pub(crate) const PARENTS_SPARE_SUPPLY: f32 = 1.5;
+pub(crate) const SPARE_PARENTS: f32 = 3.0;
+/// The sweeps of one run. A child starts from its parent's prices, so a few will do.
+pub(crate) const PARENTS_SWEEPS: usize = 8;
+/// The first step's length is this over a typical price, and each grows on the last by a factor.
+pub(crate) const PARENTS_FIRST_STEP: f32 = 2.5;
+pub(crate) const PARENTS_STEP_GROWTH: f32 = 1.55;
+/// A price is damped as if this many more shares moved with it than do, since more may start to.
+pub(crate) const PARENTS_PRICE_DAMPING: f32 = 3.0;
+pub(crate) const PARENTS_BONUS_DAMPING: f32 = 8.0;
+/// A node without a parent's prices is run until it gains less than this share of a typical price, or this often.
+pub(crate) const PARENTS_CALM_GAIN: f32 = 0.005;
+pub(crate) const PARENTS_MOST_WARMING_RUNS: usize = 40;
+/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
+pub(crate) const PARENTS_WHOLE_DISTANCE: f32 = 0.5;
+/// The search does this many times the work of the ascents that fail.
+pub(crate) const PARENTS_ASCENT_PATIENCE: u64 = 16;
+
+// ---- the cover bound
+
+/// Larger sets are left to dual ascent, so that the rows take little more memory than the graph.
+pub(crate) const COVER_MOST_MEMBERS: usize = 8;
+/// The typical prices that a model without floors and cuts may miss in a tree: in all, and for each non-terminal.
+pub(crate) const COVER_UNSEEN: f32 = 8.0;
+pub(crate) const COVER_UNSEEN_EACH: f32 = 0.25;
+/// The floors that are tried are this many quantiles of the edges' costs.
+pub(crate) const COVER_FLOORS: usize = 16;
+/// The sweeps of one run. A child starts from its parent's multipliers, so a few will do.
+pub(crate) const COVER_SWEEPS: usize = 11;
+/// The first step's length is this over a typical price, and each grows on the last by a factor.
+pub(crate) const COVER_FIRST_STEP: f32 = 0.8;
+pub(crate) const COVER_STEP_GROWTH: f32 = 1.25;
+/// A share overshoots by this part of its move.
+pub(crate) const COVER_MOMENTUM: f32 = 0.3;
+/// The row that counts vertices is dropped if the LP uses this many more.
+pub(crate) const COVER_COUNT_SLACK: f32 = 3.0;
+/// About how many bits a typical price keeps.
+pub(crate) const COVER_PRICE_BITS: i32 = 12;
+/// A column's score counts its rows, times this plus how far its share is from whole.
+pub(crate) const COVER_LEAST_DOUBT: f32 = 0.2;
+/// A cut is worth its row if the shares miss it by this much.
+pub(crate) const COVER_CUT_LEAST_VIOLATION: f32 = 0.15;
+/// Each of its arcs slows every sweep, so the cheapest must cost this part of a typical price for each.
+pub(crate) const COVER_CUT_PRICE_PER_ARC: f32 = 1.0 / 256.0;
+/// The cuts may name this many vertices and arcs for each edge of the graph.
+pub(crate) const COVER_CUT_ENTRIES_PER_EDGE: usize = 16;
+/// A set is loose if the way out of it costs this part of a typical price more than the ways within.
+pub(crate) const LOOSE_SET_LEAST_SURCHARGE: f32 = 1.0 / 32.0;
+/// Each set takes a pass over the graph.
+pub(crate) const MOST_LOOSE_SETS: usize = 64;
+/// The runs that a node without a parent's multipliers gets before any vertex is tried.
+pub(crate) const COVER_WARMING_RUNS: usize = 6;
+/// A subtree is taken to shrink by e to this power when its bound gains one typical price.
+pub(crate) const COVER_SUBTREE_SHRINKAGE: f32 = 2.5;
+/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
+pub(crate) const COVER_WHOLE_DISTANCE: f32 = 0.5;
+/// Cuts are looked for between the vertices that have more than each of these shares.
+pub(crate) const COVER_CUT_SUPPORTS: [f32; 4] = [0.05, 0.25, 0.5, 0.75];
+/// Unless the LP's solution is whole, the search does this many times the work of looking for cuts.
+pub(crate) const COVER_CUT_PATIENCE: u64 = 16;
+/// New rows cost the ancestors their states, so it also waits for its work to grow by one part in this many.
+pub(crate) const COVER_CUT_WORK_GROWTH: u64 = 32;
+
+// ---- the cut LP: rounds and branching
+
+/// The ascent stops early once the cuts hold this many arcs in all.
+pub(crate) const WARM_CUTS_MOST_ARCS: usize = 16 << 20;
+/// The most rounds that go into the warm start.
+pub(crate) const LP_WARM_ROUNDS: u32 = 40;
+/// For the passes of a round that count no work themselves.
+pub(crate) const LP_ROUND_WORK_PER_ARC: u64 = 60;
+/// A row goes after this many rounds in which it is slack.
+pub(crate) const ROW_MOST_IDLE_ROUNDS: u8 = 3;
+/// Below these, the values are close to obeying every cut.
+pub(crate) const LP_SMALL_SHORTFALL: f64 = 0.03;
+pub(crate) const LP_SMALL_CREEP: f64 = 1e-3;
+/// Once the cuts are in, the steps get this many times their share of a round.
+pub(crate) const LP_LATE_STEPS: u64 = 5;
+/// Arcs are ruled out only this many at a time, for each edge, since each time takes a dual to the checker.
+pub(crate) const LP_FEWEST_RULED_OUT: f64 = 0.03;
+/// A round has work for one thread for each so many edges.
+pub(crate) const LP_EDGES_PER_THREAD: usize = 400;
+/// The LP has settled once so many rounds have moved its saddle value by less than such a share of the gap.
+pub(crate) const LP_SETTLING_ROUNDS: usize = 2;
+pub(crate) const LP_SETTLING_SHARE: f64 = 0.03;
+/// It is slow below this share.
+pub(crate) const LP_SLOW_SHARE: f64 = 0.3;
+/// Nor may the bound lag behind that value by more than this share of the gap.
+pub(crate) const LP_MOST_LAG: f64 = 0.5;
+/// Whatever the saddle value promises, the bound must close such a share of its gap in so many rounds.
+pub(crate) const LP_PATIENT_ROUNDS: usize = 10;
+pub(crate) const LP_PATIENT_SHARE: f64 = 0.03;
+/// An inflow this close to 0 or 1 is not worth a branch.
+pub(crate) const PROBE_SETTLED_INFLOW: f64 = 0.05;
+/// Zero-half cuts have duals where the gap is, and none among mere ties. So those count for this much beside costs.
+pub(crate) const PROBE_DUAL_WEIGHT: f64 = 30.0;
+/// The most vertices that are tried for the first time at one node.
+pub(crate) const MOST_NEW_PROBES: usize = 4;
+/// A vertex is taken at once if it scores this share of the gap.
+pub(crate) const PROBE_GOOD_ENOUGH: f64 = 0.2;
+
+// ---- the cut LP: its gradient steps
+
+/// The iterations of one run. Between these, they get about this much work for each unit of the rest of a round.
+pub(crate) const LP_FEWEST_ITERATIONS: f64 = 60.0;
+pub(crate) const LP_MOST_ITERATIONS: f64 = 2000.0;
+pub(crate) const LP_ITERATION_BALANCE: f64 = 0.4;
+/// The first bit of an arc is cheaper by this share of its cost.
+pub(crate) const ARC_DISCOUNT: f64 = 0.1;
+/// The weight of an arc that is not in use, against one that is.
+pub(crate) const IDLE_ARC_WEIGHT: f64 = 0.015;
+/// A row's weight grows with its dual, up to this many typical duals.
+pub(crate) const HEAVIEST_ROW_WEIGHT: f64 = 4.0;
+/// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
+pub(crate) const HOPELESS_ARC_FACTOR: f64 = 2.0;
+/// The dual side's share of the steps: at first, at least, at least after a branch, and at most.
+pub(crate) const FIRST_DUAL_SHARE: f64 = 2.0;
+pub(crate) const LEAST_DUAL_SHARE: f64 = 0.02;
+pub(crate) const LOOSE_DUAL_SHARE: f64 = 0.3;
+pub(crate) const MOST_DUAL_SHARE: f64 = 1e12;
+/// The share follows the ratio of the distances that the sides move, times this.
+pub(crate) const DUAL_SHARE_BIAS: f64 = 0.6;
+/// The least typical dual, as a share of the first gap for each sink.
+pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
+/// A shard has rows of at least this size in all, so that an iteration takes far longer than a meeting of threads.
+pub(crate) const LEAST_SHARD_SIZE: usize = 12000;
+/// What it costs, in entries, to write a row as a difference from another.
+pub(crate) const ROW_LINK_COST: usize = 3;
+/// How often the graph is halved to put its vertices in an order that keeps a shard's rows together.
+pub(crate) const PLACE_HALVINGS: u32 = 6;
+
+// ---- the cut LP: finding cuts
+
+/// Creep is capacity added to every arc, so that short cuts are found first. It starts at this over a cut's mean length.
+pub(crate) const FIRST_CREEP_PER_CUT: f64 = 0.3;
+pub(crate) const MOST_CREEP: f64 = 0.02;
+/// Creep hides small violations, so it shrinks once the cuts fall short by less than this many times it.
+pub(crate) const CREEP_MARGIN: f64 = 4.0;
+pub(crate) const LEAST_CREEP: f64 = 1e-6;
+/// An arc without reduced cost gets this many times the creep, and one with this share of its cost gets none.
+pub(crate) const CREEP_PEAK: f64 = 1.5;
+pub(crate) const CREEP_REACH: f64 = 0.2;
+/// The most disjoint cuts for one sink in a round, since each takes another flow.
+pub(crate) const MOST_CUTS_PER_SINK: usize = 32;
+/// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
+pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
+/// The last two again, for the walk that goes from each sink to the next.
+pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
+pub(crate) const TOUR_STRETCHES_PER_THREAD: usize = 2;
+
+// ---- the cut LP: zero-half cuts
+
+/// Zero-half cuts wait until the creep is below this.
+pub(crate) const ZERO_HALF_CREEP: f64 = 3e-3;
+/// One round adds at most this share of the other rows' size in such cuts.
+pub(crate) const ZERO_HALF_SHARE: f64 = 0.15;
+/// A row about one vertex is offered to them if its slack is below this.
+pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.05;
+/// The elimination is done this often, each time in another order.
+pub(crate) const ZERO_HALF_PASSES: usize = 3;
+/// An arc this close to 0 or 1 is left out of the elimination.
+pub(crate) const ZERO_HALF_NEGLIGIBLE: f32 = 0.002;
+/// A row with more slack than this is left out. Each other one counts as having a little more, to keep sums short.
+pub(crate) const ZERO_HALF_MOST_SLACK: f32 = 0.3;
+pub(crate) const ZERO_HALF_EXTRA_SLACK: f32 = 0.01;
+/// A cut is kept if it is violated by this much.
+pub(crate) const ZERO_HALF_LEAST_VIOLATION: f64 = 0.1;
+/// Each value is misjudged by a factor of up to this, so that two eliminations differ.
+pub(crate) const PARITY_NOISE: f32 = 5.0;
+/// A smaller variable goes into the sketch, with one bit for each so much of its value.
+pub(crate) const PARITY_LEAST_ELIMINATED: f32 = 0.02;
+pub(crate) const PARITY_BIT_VALUE: f32 = 0.01;
+pub(crate) const PARITY_SKETCH_WORDS: usize = 4;
+/// A sum is dropped once it has this many variables and bits.
+pub(crate) const PARITY_LONGEST_SUM: usize = 80;
+/// A sum is wanted if its variables add up to less than this.
+pub(crate) const PARITY_MOST_VALUE: f32 = 0.7;
+/// Sums of much the same equations give much the same cut, so an equation serves in about this many.
+pub(crate) const PARITY_MOST_USES: usize = 3;
+
+// ---- finding trees: local search
+
+/// Each round of local search costs as much as the last, and gains about half as much.
+pub(crate) const FIRST_TREE_MOST_ROUNDS: usize = 3;
+/// Where terminals lie close together, the reductions finish in about the time of a few rounds.
+pub(crate) const FIRST_TREE_EDGES_PER_TERMINAL: usize = 12;
+/// A round that gains less than this share of the cost is the last.
+pub(crate) const FIRST_TREE_LEAST_GAIN: f64 = 0.001;
+/// The work of removing a key vertex grows with the square of the pieces, and a hub of more is hardly ever needless.
+pub(crate) const KEY_VERTEX_MOST_PIECES: usize = 256;
+/// The key vertices that are tried between two looks at `stop`.
+pub(crate) const KEY_VERTICES_PER_POLL: usize = 256;
+
+// ---- finding trees: beside a search
+
+/// The first shares of rounding at the nodes and of exploring from the root, against the bound's work.
+pub(crate) const ROUNDING_SHARE: f64 = 0.15;
+pub(crate) const EXPLORING_SHARE: f64 = 0.25;
+/// Beyond this much work, the shares fall with its square root, down to this part of the first.
+pub(crate) const HEURISTIC_PATIENCE: f64 = 1e9;
+pub(crate) const HEURISTIC_LEAST_EAGERNESS: f64 = 0.15;
+/// Dives in one round of heuristics.
+pub(crate) const DIVES_PER_ROUND: usize = 16;
+/// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
+pub(crate) const PROMISING_TREE_MARGIN: u64 = 300;
+/// The good trees that are kept for recombining. A new one is compared with each.
+pub(crate) const ELITE_TREES: usize = 20;
+/// Two trees are alike if they differ in at most one in this many vertices.
+pub(crate) const ELITE_LIKENESS: usize = 7;
+/// The least value of an edge in the LP's support, and the least difference from the tree that counts.
+pub(crate) const SUPPORT_LEAST_VALUE: f64 = 0.1;
+/// The support is searched after this much other work for each terminal. Each failure doubles the pause.
+pub(crate) const SUPPORT_FIRST_PAUSE: u64 = 300_000;
+/// A search of it that the LP must wait for gets this share of that work.
+pub(crate) const SUPPORT_SHARE: f64 = 0.3;
+/// These count no work themselves, so they are charged for each edge.
+pub(crate) const SHORTEST_PATHS_WORK_PER_EDGE: u64 = 100;
+pub(crate) const LOCAL_SEARCH_WORK_PER_EDGE: u64 = 600;
+
+// ---- finding trees: the weighting search
+
+/// How much a step raises a fee, as a share of the cost of a fork.
+pub(crate) const WEIGHTING_FEE_RISE: f64 = 0.008;
+/// When fees fall, each keeps this share of what it is above its terminal's cheapest edge.
+pub(crate) const WEIGHTING_FEE_FALL: f64 = 0.97;
+/// A vertex stays in or out for up to this many steps.
+pub(crate) const WEIGHTING_TENURE: u64 = 3;
+/// The most ways to join a stray tree that are compared.
+pub(crate) const WEIGHTING_CANDIDATES: usize = 16;
+/// One of the forest's steps, in units of work.
+pub(crate) const WEIGHTING_STEP_WORK: u64 = 4;
+/// The work that it gets before it has found anything, for each of the geometric mean of vertices and terminals.
+pub(crate) const WEIGHTING_TRIAL_WORK: f64 = 12_000.0;
+/// After a find, it goes on until it has done this many times the work that the find took.
+pub(crate) const WEIGHTING_PATIENCE: f64 = 1.5;
+/// The least and the most that it does beside a proof, as shares of the proof's work.
+pub(crate) const WEIGHTING_SHARES: [f64; 2] = [0.04, 0.3];
+/// Before the proof has begun, its finds earn it at most this many further trials.
+pub(crate) const WEIGHTING_HEAD_START: f64 = 3.0;
+/// A shorter turn would do little but fill the cache.
+pub(crate) const WEIGHTING_SHORTEST_TURN: u64 = 200_000;
+
+// ---- evidence
+
+/// An argument is held until it is whole, and must fit in one record of a certificate. It may have this many numbers.
+pub(crate) const MOST_HELD_NUMBERS: usize = 1 << 26;
+/// A search can note about that many in this much work.
+pub(crate) const MOST_NOTED_WORK: u64 = 1 << 33;
+/// About what a step of presolve holds beside its witness.
+pub(crate) const NUMBERS_PER_STEP: usize = 8;
+/// Notes are condensed once they hold this many numbers. Tests have small graphs, and must get there too.
+pub(crate) const NUMBERS_BEFORE_CONDENSING: usize = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 23 };
+/// Steps are compressed once they have about this many numbers.
+pub(crate) const NUMBERS_PER_RECORD: usize = 1 << 20;
+/// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
+pub(crate) const NUMBERS_PER_FRAGMENT: usize = 1 << 21;
+/// Each fragment repeats the duals of its first node's ancestors. It is cut only once it outweighs them so.
+pub(crate) const FRAGMENT_NEW_PER_REPEATED: usize = 8;
+/// A certificate states this many times the work that it took to check, since another checker's may differ.
+pub(crate) const STATED_WORK_MARGIN: u64 = 2;
