@@ -74,7 +74,6 @@ impl Hints {
     }
 
     pub(super) fn on_end(&mut self) {
-        self.forecast = None;
         self.claims.clear();
         self.leaves_at_work.clear();
         self.second_copies.clear();
