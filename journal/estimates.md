@@ -7,16 +7,9 @@ sampling. A probe never jumps, so its nodes start warm and cost what they cost i
 
 ## Strata
 
-Telling nodes apart by their gap to the cutoff should have lowered the variance. It only made probes longer. These are
-18 equal-time estimates each (hc7p, hc8p and i640-313, six seeds, 4 to 12 s), as factors off the true node count:
-
-| Strata | Typical error | Worst |
-|---|---|---|
-| **Depth alone** | 1.52 | 2.2 |
-| Depth and 4 steps of the gap | 1.63 | 3.8 |
-| Depth and 12 steps (commit 7d06581) | 1.74 | 4.7 |
-
-The sample is small, so this shows only that the extra code bought nothing.
+A node is also told apart by its gap to the cutoff, and kept with the chance of whichever stratum is rarer. That [pays](time-left.md#options) on
+recorded trees. An earlier try, with a stratum for each *pair* of depth and gap (7d06581), only made probes longer: its typical error was a factor of 1.7, against 1.5.
+The estimates below were made with depth alone.
 
 ## Estimates, and what happened
 

@@ -46,12 +46,18 @@ solutions later. In the first 20 s that was 3.6 MB/s between sites. An outside c
 The workload changed for the last row, so it does not say how much each change bought. On the lossy links, with the same seed,
 the run fell from 183 s to 65 s, and repeated work from 34% to 3%.
 
-**Still a miss.** While 40 jobs start, their solutions, summaries and files come to some 50,000 messages a second, which is more than the
-one machine carries. Solutions of that time take seconds to spread. Next we would send a leaf at once only the solutions of
-jobs that it is searching.
+**Still a miss.** While 40 jobs start, their solutions, summaries and files are more than the one machine carries. A leaf is now sent at once only
+the solutions of jobs that it is searching (f3f2684), so the spread that matters is among those peers. By the time of the solution, in one run at 75e66d4:
 
-The one run at 7d94f29 (seed 1903696941) repeated 2.6% and recovered in 20.9 s. Its two slowest solutions were found in the first 18 s, and
-its two slowest recoveries were of deaths in the first 36 s. We did not find why it was worse than the runs before it.
+| Seconds into the run | The machine's load | Solutions | Spread: median, and 9 in 10, in ms |
+|---|---|---|---|
+| 5 to 10 | 97% | 213 | 191, 6,191 |
+| 20 to 25 | 90% | 78 | 1,159, 7,182 |
+| 45 to 60 | 80% | 117 | 54, 316 |
+| 60 to 100 | 75% | 134 | 46, 137 |
+| After 150 | 74% | 38 | 44, 53 |
+
+That run repeated 5.1% of its nodes, and its slowest recovery took 26 s. It had [dear handshakes](#dear-handshakes).
 
 ## A 20 MB file
 
@@ -73,8 +79,15 @@ ones they only delay a large job's share of a busy fleet, by a minute or so. Wit
 **The large job's own solution** takes 10 to 20 s to reach 99% of the peers, because most do not have its file yet, and so neither search it nor
 can check the solution. That is what `bound_spread_ms` shows for this scenario. The way out is for leaves to search from the plan alone.
 
-A leaf stops wanting a large file once its job is acknowledged as ended. The gateways and relays keep it. A client that asks such a
-leaf for that job may hear `unavailable` for a few seconds.
+**Without the turns it collapses again on one machine.** At 75e66d4 it took 117 s, repeated 32%, and the other job's solutions took up to 1.8 s. It has not been
+run on separate machines, where the 18 GB would not share one disk and one network stack.
+
+## Dear handshakes
+
+Thieves ask random victims, so an idle fleet makes thousands of connections in a job's first seconds. When machines got certificates of their own, the
+library's default curve for them was P-384, whose signatures took over a third of all processor time in a profile of 180 peers. At 900 peers
+the machine was full for five seconds, and `tessera-900` [missed its figures](../docs/benchmarks.md#900-peers-on-one-machine). Keys are now P-256 (fc8232a).
+The same default had [caught us before](stealing.md#what-a-steal-costs), in the key exchange.
 
 ## A long history and an empty disk
 
@@ -91,8 +104,6 @@ These are single runs of the simulator's test build, on a loaded machine.
 
 ## Traces that fell silent
 
-Each batch at 900 peers named two or three peers whose traces stopped "with no logged fault". The report said that of a peer that
-was killed too, if its last line came over 5 s before the logged death. That is the likely cause: a death is due every 4 s while
-the one disk is stalled by the opening writes, a kill loses the lines that wait for that disk, and it is logged only once the process is gone.
-**It is not shown.** A lighter batch at 90 peers had 45 deaths, no silent trace, and no gap over 0.6 s.
-The report now tells the two cases apart, so the next large run will settle it.
+Each batch at 900 peers named two or three peers whose traces stopped "with no logged fault". They had been killed. The lab logged a kill
+only once the process had gone, which took seconds while the one disk was stalled by the opening writes. Since 59b4683 it logs a kill at the signal.
+`tessera-900-batch` at 75e66d4, with its 45 deaths and the machine as overloaded as ever, named no such peer.

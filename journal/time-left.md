@@ -1,27 +1,46 @@
-# An honest range for the time left
+# The time left, from samples of what is open
 
-The share done is the weight of the finished subtrees, counting each as half its parent. It is far from linear in
-time. i320-341, without the flow bound, was "99% done" at half time; i640-211 was at 0.3%.
+**Problem.** The share done used to be the weight of the finished subtrees, each counted as half its parent. Real trees are combs, so
+bip62u said 99% a fifth of the way in. A range for the time that was built on that had to be very wide to hold, such as "75 s to 4 h".
+The target: after a search's first tenth the range holds 9 times in 10, and its ends are within a factor of 4.
 
-Timelines were recorded on three real peers of a loaded machine, and each rule was scored at every sample from 1% done on.
-A figure is the share of samples whose range held the true time left, averaged over runs.
+**Design** (`search/outlook/survey.rs`). Up to 1% of the work [probes](estimates.md) the ledger's open leaves, and most often those whose size is least sure.
+A leaf's probes stay good while it is open. The range is the nodes left at the recent pace, widened by how few probes that rests on, and never narrower than a factor of 4.
+One that would be wider than 25 is not shown. In a fleet one peer makes the survey, and its forecast goes round with the gossip.
 
-- **Set A:** the 12 runs of SteinLib's branching instances, with and without the flow bound, that ended within 40 s
-  and gave three samples or more.
-- **Set B:** 10 runs that ended within 120 s: six generated maps with hard cores, three synthetic trees and hc7p.
+## Options
 
-| Rule | A | B |
+Real runs are too slow to tune on, so the trees of 18 real searches were recorded and replayed, as one worker and as 32 would search them. They had 37,000 to
+1.6 million nodes: SteinLib's I320, I640, BIP and HC, and 6,000-town maps. The figure is the share of moments at which the nodes left were right within a factor of 2, for one worker.
+
+| Nodes that the survey may expand in all | 10,000 | 30,000 |
 |---|---|---|
-| The pace so far, halved and doubled | 24% | 31% |
-| The slowest and fastest of three paces (all the run, its last half, its last quarter), widened threefold | 37% | 84% |
-| and the upper end at least twice the run's age | 85% | 85% |
-| and the lower end at most the run's age (chosen) | 86% | 93% |
+| Probes stratified by depth (7bdb536) | 56% | 80% |
+| ...and a leaf's old probes forgotten once the search enters it | 38% | 66% |
+| ...or leaves drawn by the inverse of their probes, and not of its root | 56% | 72% |
+| By the gap to the cutoff alone | 69% | 88% |
+| **By depth and by gap, whichever is rarer** | 67% | 92% |
 
-The second row was our first guess. On A it failed through long tails: in 56% of the samples the end came later than the
-upper end. The third row was fixed before B was looked at. The fourth was picked after, so its 93% flatters it.
+By depth alone a probe loses a comb's spine among the twigs of the same depth. On the dense I640 graphs real forecasts were then 10 to 100 times too low.
 
-Honesty costs width: the upper end is typically 4 to 7 times the true time left. Where the share has not moved
-for a quarter of the run, no upper end is given, and under 1% done there is no range at all.
+With the final constants and fresh seeds, on the same trees, for one worker and for 32:
 
-Only runs that ended could be scored, which favours the short ones. Eleven more were stopped at their limit; in 2% of
-their samples the upper end had already been overrun. Nothing here lasted hours, so the rule is untested at that scale.
+| The survey's nodes | A range is shown | It holds | Its ends are within 4 |
+|---|---|---|---|
+| 3,000 | 12%, 7% | 82%, 87% | never |
+| 10,000 | 71%, 53% | 91%, 95% | 9%, 1% |
+| 30,000 | 98%, 89% | 96%, 97% | 74%, 33% |
+| 100,000 | 100%, 99% | 100%, 98% | 99%, 90% |
+
+So **the target takes about 100,000 sampled nodes, which is a search of 10 million.** A replay flatters: it has no better trees, no change of bound and no change of pace.
+
+## Real runs
+
+One thread, on maps that were not among those trees. Each run is scored at 180 moments after its first tenth.
+
+REAL
+
+**A wrong turn.** At first a forecast was made only from six probes or more. When a new probe then showed a leaf to be far larger, and so the sum unsure, the old and too low
+forecast stayed up. Now the unsure one replaces it, and hides the range.
+
+A better tree throws a part's samples away, since it may shrink the search tenfold. No run here lasted hours.
