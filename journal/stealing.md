@@ -144,7 +144,11 @@ Simulated, from the first node to the end. The figure is the geometric mean of t
 | **...and every idle peer of a small site asks abroad** | 0.69 |
 | **...and a site without relays goes straight to its lifelines** | 0.72 |
 
-Going straight to the lifelines at 900 peers, after short tasks, made four times the steals and gained nothing. Pushing the first subtrees was not built.
+Going straight to the lifelines at 900 peers, after short tasks, made four times the steals and gained nothing.
+
+**Pushing the first subtrees** (f3f2684). The maker of a plan now takes each other site's first gateway for a waiting thief, and a gift that overtakes its plan waits for it.
+The gain is small. Simulated on `scenarios/short-jobs.toml`, 90% of the workers were busy after 0.50, 0.55 and 0.35 s, against 0.50, 0.56 and 0.60 s without, in three pairs.
+[304 real cores](three-hundred-cores.md) took 0.45 to 0.62 s.
 
 Real, on an idle machine with shaped links, commits ff2536e and d7c8acc in turn. Seconds from submission to the answer, as the bench's mean
 over hc7p, i320-341, i320-345, i640-211 and bip42p. Medians and ranges of five runs:

@@ -36,9 +36,17 @@ So **the target takes about 100,000 sampled nodes, which is a search of 10 milli
 
 ## Real runs
 
-One thread, on maps that were not among those trees. Each run is scored at 180 moments after its first tenth.
+On 6,000-town maps that were not among those trees, scored at even steps after the first tenth. The one-thread runs shared a loaded machine, so their pace varied.
 
-REAL
+| Search | Nodes | A range is shown | It holds | Its median width |
+|---|---|---|---|---|
+| 304 cores, 32 s | 38 million | 95% | 89% | 4.0 |
+| One thread, three maps | 4 to 7 million | 94 to 96% | 90%, 84%, **65%** | 4.0 |
+| One thread, three maps | 0.7 to 0.9 million | 46 to 74% | 95 to 100% | **10 to 17** |
+| One thread, three maps | 0.4 to 0.7 million | 11 to 24% | **31 to 64%** | **17 to 19** |
+
+**So the target is nearly met from a few million nodes up, at about 8 times in 10, and missed below that.** The few ranges that the shortest searches show are mostly too low. A search
+with dear nodes may show none: i640-313 did not, in 8 minutes and 78,000 nodes. The share done can be far off early: the fleet's said 61% after 4 s, and 14% after 7.
 
 **A wrong turn.** At first a forecast was made only from six probes or more. When a new probe then showed a leaf to be far larger, and so the sum unsure, the old and too low
 forecast stayed up. Now the unsure one replaces it, and hides the range.
