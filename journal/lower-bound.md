@@ -32,4 +32,7 @@ Real, one thread, one run each on a loaded machine, without verifying: 757f38c, 
 | An `entangled` map | 0.05% | Still 0.16% after 527,000 nodes | 74,000 nodes |
 | cc3-11p's bound after 200 s, under a tree of 15,582 | none | 15,488 | 15,515 |
 
+**It can still stand still.** Under the flow bound, whose nodes are dear, the bounds of cc11-2p, cc12-2p and cc12-2u did not move in 8 minutes on 6 to 18 threads.
+Probably 1% of that is too little to lift every leaf by one step.
+
 The price of a gap is the tree: bip42p stopped with one 0.13% dearer than the optimum, and i640-345 with one 0.01% dearer.

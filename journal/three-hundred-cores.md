@@ -1,6 +1,6 @@
 # 304 real cores
 
-Real, at 7d28beb with the change of 997af8a, one run a job. 304 one-thread peers ran on 38 virtual machines of 8 cores, in three sites 60 ms and 50 Mbit/s apart. One peer was killed
+Real, at 7d28beb with the one change of 997af8a, one run a job. 304 one-thread peers ran on 38 virtual machines of 8 cores, in three sites 60 ms and 50 Mbit/s apart. One peer was killed
 every 10 s, and every other one came back 10 s later. Four clients recorded ([docs/lab.md](../docs/lab.md#separate-machines)), and no promise broke.
 The jobs were 6,000-town maps with hard districts of 700 to 820 towns, and were verified. Two met their time limit, so their figures lack the tail.
 
@@ -23,7 +23,9 @@ The jobs were 6,000-town maps with hard districts of 700 to 820 towns, and were 
 One core would take hours to days on these jobs. So its rate is that of the last 12 s of a 20 s solve, eight at a time on every machine. But a node's cost
 depends on where it is in the tree: one such solve did 4,500 nodes a second and then 9,500, and `tiers` came out above 1.
 
-BASELINE
+For `entangled` that was checked on another machine. 32 threads proved it in 9,587 processor seconds and 37.8 million nodes, which is 91% of the rate that short
+solves gave there. **So the short job's efficiency is about 0.69.** The fleet's search threads did 22% fewer nodes in a processor second than that predicts, and we did not find why.
+Each worker tries other bounds and heuristics early in its life, but the 32 threads were no slower in their first 11 s than later. The machines' own speed may have drifted.
 
 What does not depend on that rate:
 

@@ -51,4 +51,6 @@ with dear nodes may show none: i640-313 did not, in 8 minutes and 78,000 nodes. 
 **A wrong turn.** At first a forecast was made only from six probes or more. When a new probe then showed a leaf to be far larger, and so the sum unsure, the old and too low
 forecast stayed up. Now the unsure one replaces it, and hides the range.
 
+On 88 threads bip62p's range was too low for minutes in its tail: at most 233 s, with 727 s to go.
+
 A better tree throws a part's samples away, since it may shrink the search tenfold. No run here lasted hours.
