@@ -24,6 +24,8 @@ it does not know fetches the sender's set, and only then hands the message to th
 
 Whatever a peer knows of another has then come with that one's revocations, through any number of hops. So "the roster shows a second
 site alive" already means "this peer holds what that site held seven seconds ago", and the API can refuse on that alone. It needs no lease of its own.
+The exception is a peer that has stood still: it may not have looked at its roster yet, and what it then reads may have waited in its socket.
+An attack from outside had a revoked user served that way. So the answer carries its time, and after a pause the peer asks another site before it serves.
 
 A peer remembers which fingerprints it covers, and computes each from the set that it received. Taking the sender's word would let a stolen machine
 claim the fingerprint of the set that revokes it, hand over an empty one, and so keep its neighbours from ever asking.
@@ -31,7 +33,26 @@ claim the fingerprint of the set that revokes it, hand over an empty one, and so
 With 300 real peers on three cores and no slow links, each of three revocations reached all within 0.42 s of the first. The command took 1.6 to 2.0 s to hear that all had stored it.
 With 900 idle peers there, one took 1.7 s and 3.8 s. All 900 had accepted the token before, and all refused it afterwards.
 
+## When the revoked machine speaks first
+
+That argument holds for honest senders. A revoked machine leaves its own revocation out, and an empty disk that hears it first believes it.
+The same attack cancelled anyone's job that way. Such a peer cannot tell a thief and a slow fleet from a friend and a dead one.
+
+| | |
+|---|---|
+| Wait for a second machine | Two sites of three could no longer restart without the third |
+| Wait for one for some seconds | Every such restart pays them, and a thief who can delay the others for longer wins |
+| Sign each order with the user's key | Tokens are bearer tokens, which the thief has seen. It could still falsify a search |
+| **Listen, and take it back** | One small write at a start. A misled peer costs the fleet a wipe, which it is built to survive |
+
+The peer notes on its disk the machine that it heard first, until it has heard a second. If that one brings the first's revocation, the peer sets its records
+aside and starts again. Until then nobody who holds the revocation takes its messages, since its fingerprint shows that it lacks it.
+In a fleet of two machines there is no second, and revoking one must not empty the other. So the note lapses after five minutes, or when the operator revokes at that very peer.
+
 ## What is left
+
+Two peers that both lack the revocation are each other's second machine, if they meet before either meets the fleet. So a thief can still
+get through a whole site that is wiped and started from old files. To close that, a witness would have to show that it is sure itself, and after a blackout nobody is.
 
 Peers of two sites that all missed a revocation, and are cut off together, accept the credential. Closing that would take a quorum
 of the keepers for every user, and then `recover` and `--without-quorum` could not be used when they are needed.

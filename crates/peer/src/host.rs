@@ -23,6 +23,8 @@ use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 /// The longest that a peer takes to hand its work on, once it is told to stop.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
+/// Two beats.
+const PAUSE: Duration = Duration::from_secs(2);
 
 /// What the API's thread may ask of this one.
 pub enum Question {
@@ -43,6 +45,34 @@ pub struct Health {
     pub memory_shortages: u64,
 }
 
+/// What the protocol last said of [`Peer::is_in_touch`], and when. It speaks at least once a beat.
+#[derive(Clone, Copy)]
+pub struct Touch {
+    pub is_in_touch: bool,
+    at: Instant,
+    /// How often it has stood still.
+    pub pauses: u64,
+}
+
+impl Default for Touch {
+    fn default() -> Self {
+        Self { is_in_touch: false, at: Instant::now(), pauses: 0 }
+    }
+}
+
+impl Touch {
+    pub fn holds(&self) -> bool {
+        self.is_in_touch && self.at.elapsed() <= PAUSE
+    }
+
+    /// Returns whether more than the time has changed.
+    fn renew(&mut self, is_in_touch: bool) -> bool {
+        let (at, old) = (Instant::now(), *self);
+        *self = Self { is_in_touch, at, pauses: old.pauses + u64::from(at - old.at > PAUSE) };
+        (is_in_touch, self.pauses) != (old.is_in_touch, old.pauses)
+    }
+}
+
 pub struct Host {
     pub peer: Peer,
     pub booted: Instant,
@@ -57,8 +87,7 @@ pub struct Host {
     pub events: mpsc::Sender<Event>,
     /// Carries the id of each job that ends, to wake the clients that wait for it.
     pub endings: broadcast::Sender<String>,
-    /// See [`Peer::is_in_touch`].
-    pub is_in_touch: watch::Sender<bool>,
+    pub touch: watch::Sender<Touch>,
     pub chronicle: Chronicle,
     pub memory_shortages: u64,
     pub callers: Callers,
@@ -90,10 +119,9 @@ impl Host {
                 () = &mut alarm => self.peer.tick(self.booted.elapsed()),
                 _ = samples.tick(), if self.trace.is_some() => self.sample(),
             }
+            self.touch.send_if_modified(|touch| touch.renew(self.peer.is_in_touch()));
             self.carry_out();
             self.chronicle.look(&self.peer, self.booted.elapsed());
-            let is_in_touch = self.peer.is_in_touch();
-            self.is_in_touch.send_if_modified(|was| std::mem::replace(was, is_in_touch) != is_in_touch);
         }
         self.sample();
         self.network.close(Duration::from_millis(500)).await;

@@ -26,7 +26,7 @@ mod workers;
 pub use access::FleetFile;
 pub use http::CompanyCertificate;
 pub use memory::LEAST_BUDGET;
-pub use process::{Options, run};
+pub use process::{Ending, Options, run};
 pub use protocol::{PREVIOUS_VERSION, VERSION, Version};
 
 /// No lock here guards anything that a panic could leave half done.

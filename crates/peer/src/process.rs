@@ -5,7 +5,7 @@ use crate::address::{advertised, resolve};
 use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::chronicle::Chronicle;
-use crate::host::{Callers, Host};
+use crate::host::{Callers, Host, Touch};
 use crate::library::Library;
 use crate::memory::{self, Memory};
 use crate::network::{Network, Topic};
@@ -60,10 +60,28 @@ pub struct Options {
     pub fault_file: Option<PathBuf>,
 }
 
-/// Runs a peer until SIGTERM or Ctrl-C.
-pub fn run(options: Options) -> Result<()> {
+pub enum Ending {
+    /// On SIGTERM or Ctrl-C.
+    Left,
+    /// It has taken news from a revoked machine. The process must start again, and will then set its records aside.
+    Misled,
+}
+
+pub fn run(options: Options) -> Result<Ending> {
     let site = options.fleet.site_named(&options.site)?;
-    let (store, records) = Store::open(&options.data, &options.fleet.id)?;
+    let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
+    let revocations = Revocations::open(&options.fleet, Some(&options.data));
+    if let Some(machine) = revocations.misled_by() {
+        let folder = format!("set-aside-{}", machine.serial);
+        store.set_aside(&folder).context("cannot set aside what a revoked machine has told this peer")?;
+        records.clear();
+        revocations.hearsay.settle(machine.serial);
+        tracing::error!(
+            machine = machine.name,
+            folder,
+            "this peer took news from a revoked machine, so it starts empty"
+        );
+    }
     store.convert(&records, options.version);
     let (worklog, deaths) = Worklog::open(&options.data);
     let (socket, me) = listen(&options, site)?;
@@ -76,15 +94,16 @@ pub fn run(options: Options) -> Result<()> {
     let library = Arc::new(Library::new(memory.clone()));
     let (api_runtime, host_runtime) = (runtime()?, runtime()?);
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
-    let network = join_network(&options, socket, me, &events, shelf.clone(), &host_runtime)?;
+    let network =
+        join_network(&options, socket, me, &events, shelf.clone(), revocations.clone(), &host_runtime)?;
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
-    let is_in_touch = watch::Sender::new(false);
+    let touch = watch::Sender::new(Touch::default());
     let state = http::State::new(http::Wiring {
         fleet: options.fleet.clone(),
         me,
         questions,
         endings: endings.clone(),
-        is_in_touch: is_in_touch.subscribe(),
+        touch: touch.subscribe(),
         network: network.clone(),
         library: library.clone(),
         desk: desk.clone(),
@@ -93,6 +112,7 @@ pub fn run(options: Options) -> Result<()> {
     });
     api_runtime.spawn(network.revocations.clone().keep_saved());
     api_runtime.spawn(worklog.clone().keep_counting());
+    api_runtime.spawn(http::ask_after_pauses(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
@@ -142,7 +162,7 @@ pub fn run(options: Options) -> Result<()> {
             trace,
             events,
             endings,
-            is_in_touch,
+            touch,
             chronicle,
             memory_shortages: 0,
             callers: Callers::default(),
@@ -156,8 +176,12 @@ pub fn run(options: Options) -> Result<()> {
     api_runtime.block_on(async {
         tokio::spawn(server.serve());
         tokio::select! {
-            outcome = leave_on_signal(leave) => outcome,
-            left = has_left => left.map_err(|_| anyhow!("the protocol's thread panicked")),
+            outcome = leave_on_signal(leave) => outcome.map(|()| Ending::Left),
+            left = has_left => left.map(|()| Ending::Left).map_err(|_| anyhow!("the protocol's thread panicked")),
+            _ = revocations.until(|| revocations.misled_by()) => {
+                revocations.save().context("this peer took news from a revoked machine, and cannot store that")?;
+                Ok(Ending::Misled)
+            }
         }
     })
 }
@@ -176,6 +200,7 @@ fn join_network(
     me: PeerId,
     events: &mpsc::Sender<Event>,
     shelf: Arc<Shelf>,
+    revocations: Arc<Revocations>,
     runtime: &Runtime,
 ) -> Result<Arc<Network>> {
     let _inside = runtime.enter();
@@ -184,7 +209,7 @@ fn join_network(
     }
     let network = Network::open(
         &options.fleet,
-        Revocations::open(&options.fleet, Some(&options.data)),
+        revocations,
         PREVIOUS_VERSION..=options.version,
         socket,
         me.address,

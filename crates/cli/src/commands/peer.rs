@@ -5,7 +5,9 @@ use crate::logging::Logging;
 use crate::remote::address;
 use anyhow::Result;
 use peer::{CompanyCertificate, FleetFile, LEAST_BUDGET, Options, PREVIOUS_VERSION, VERSION, Version};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 /// Run one peer of a fleet, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -92,9 +94,9 @@ fn memory(text: &str) -> Result<u64, String> {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let _flush = args.logging.start();
+    let flush = args.logging.start();
     let secrets = [&args.fleet, &args.data].into_iter().chain(&args.tls_key).cloned().collect();
-    peer::run(Options {
+    let ending = peer::run(Options {
         fleet: FleetFile::read(&args.fleet)?,
         secrets,
         site: args.site,
@@ -116,5 +118,10 @@ pub fn run(args: Args) -> Result<Exit> {
         audit: args.audit,
         fault_file: args.fault_file,
     })?;
+    drop(flush);
+    if let peer::Ending::Misled = ending {
+        let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+        anyhow::bail!("this peer took news from a revoked machine, and must be started again: {error}");
+    }
     Ok(Exit::Done)
 }

@@ -222,6 +222,60 @@ fn a_revoked_machine_gets_no_more_jobs_while_the_rest_run_on() {
 }
 
 #[test]
+fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
+    let mut fleet = fleet("abcc", &[("ann", "planner")]);
+    let (job, wiped, stolen) = (submit(&fleet, "ann", ENDLESS), 2, 3);
+    fleet.ask_at(&fleet.api(stolen), &format!("status {job}")).exits(0);
+    fleet.kill(stolen);
+    revoke(&fleet, "machine revoke m3", 0);
+    fleet.start_joining(stolen, &fleet.address(wiped));
+    eventually("the thief cancels it", || {
+        fleet.http(stolen, &format!("POST /v1/jobs/{job}/cancel"), b"");
+        fleet.desk.read("log-3").contains("job ended")
+    });
+    fleet.wipe(wiped);
+    (0..2).for_each(|peer| fleet.signal(peer, Signal::STOP));
+    fleet.start(wiped);
+    eventually("the empty disk hears of it", || fleet.http(wiped, "GET /v1/jobs", b"").1.contains(&job));
+    (0..2).for_each(|peer| fleet.signal(peer, Signal::CONT));
+    eventually("it starts again", || fleet.desk.read("log-2").contains("so it starts empty"));
+    eventually("it is refilled", || fleet.ask_at(&fleet.api(wiped), "status").stdout.contains(&job));
+    for peer in 0..3 {
+        assert_eq!(fleet.ask_at(&fleet.api(peer), &format!("status {job}")).answer()["status"], "running");
+    }
+}
+
+#[test]
+fn the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked() {
+    let mut fleet = fleet("ab", &[]);
+    let job = fleet.submit(ENDLESS);
+    fleet.kill(1);
+    fleet
+        .desk
+        .run(&format!("machine revoke m1 --keys . --peer {}", fleet.api(0)))
+        .complains(4, "too few sites");
+    fleet.kill(0);
+    fleet.start(0);
+    assert!(fleet.http(0, "GET /v1/jobs", b"").1.contains(&job));
+}
+
+#[test]
+fn a_peer_that_wakes_serves_nobody_until_it_has_asked_the_fleet() {
+    let fleet = fleet("ab", &[("ann", "reader")]);
+    assert_eq!(fleet.http_as("ann", 1, "GET /v1/jobs", b"").0, 200);
+    fleet.signal(1, Signal::STOP);
+    // Long enough to be a pause, and too short for the other to seem dead. Its last words wait in the socket.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    fleet.signal(0, Signal::STOP);
+    let token = format!("Authorization: Bearer {}", fleet.token_of("ann"));
+    let waiting = request(&fleet.api(1), "GET /v1/jobs", &token, b"");
+    fleet.signal(1, Signal::CONT);
+    assert_eq!(reply(waiting).0, 503);
+    fleet.signal(0, Signal::CONT);
+    eventually("it serves again", || fleet.http_as("ann", 1, "GET /v1/jobs", b"").0 == 200);
+}
+
+#[test]
 fn a_fleet_moves_from_the_shared_file_to_one_for_each_machine_without_stopping() {
     let mut fleet = Fleet::of("abc");
     let job = fleet.submit(PATH_OF_THREE);

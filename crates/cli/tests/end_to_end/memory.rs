@@ -128,3 +128,34 @@ fn vertices_that_a_file_only_declares_cost_nothing() {
     fleet.desk.write("wrong.json", result.stdout.replace("4000000", "4000001"));
     fleet.desk.run("check sparse.stp wrong.json").exits(1);
 }
+
+#[test]
+fn unread_downloads_leave_room_for_jobs_and_other_users_and_end_with_their_credential() {
+    let fleet = fleet_of([SMALL * 2; 3]);
+    fleet.desk.run("user add rita --role reader --keys . -o rita.toml").exits(0);
+    let remarks = (0..40_000).map(|line| format!("Remark \"{line:0200}\"\n")).collect::<Vec<_>>().concat();
+    let job = fleet.submit(&format!("SECTION Comment\n{remarks}END\n{}", star(3)));
+    fleet.ask(&format!("result {job} --wait")).exits(0);
+    let (line, token) = (format!("GET /v1/jobs/{job}/file"), fleet.token_of("rita"));
+    let download = |_| request(&fleet.api(0), &line, &format!("Authorization: Bearer {token}"), b"");
+    let mut unread: Vec<_> = (0..30).map(download).inspect(|socket| _ = socket.peek(&mut [0])).collect();
+    assert!(crate::http::insist(&fleet, 0, &line, b"").1.len() > remarks.len());
+    assert_small(&fleet, [0]);
+    fleet.desk.run(&format!("user revoke rita --keys . --peer {}", fleet.api(0))).exits(0);
+    let (status, file) = reply(unread.swap_remove(0));
+    assert!(status == 200 && file.len() < remarks.len());
+}
+
+#[test]
+fn strangers_with_unfinished_heads_leave_room_for_a_job() {
+    let fleet = fleet_of([64, SMALL, SMALL]);
+    let head = format!("GET / HTTP/1.1\r\nX: {}", "a".repeat(65_000));
+    let stranger = |_| {
+        let mut socket = std::net::TcpStream::connect(fleet.api(0)).unwrap();
+        let _ = std::io::Write::write_all(&mut socket, head.as_bytes());
+        socket
+    };
+    let _crowd: Vec<_> = (0..700).map(stranger).collect();
+    assert_eq!(crate::http::insist(&fleet, 0, "POST /v1/jobs", star(3).as_bytes()).0, 200);
+    assert!(peak_mib(&fleet, 0) <= 64, "{} MiB", peak_mib(&fleet, 0));
+}

@@ -7,6 +7,7 @@ mod authority;
 mod certificates;
 mod files;
 mod fleet_file;
+mod hearsay;
 mod revocations;
 mod statement;
 

@@ -1,10 +1,11 @@
 //! The revocations that a peer holds. The set only grows, and each is signed, so they can be taken from anyone.
 
-use super::statement::{Holder, Verifier};
+use super::hearsay::Hearsay;
+use super::statement::{Holder, Kind, Verifier};
 use super::{FleetFile, files};
 use crate::lock;
 use api::Serial;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -25,6 +26,7 @@ pub struct Revocations {
     path: Option<PathBuf>,
     /// How many are on the disk. It is locked for the whole of a write.
     saved: Mutex<usize>,
+    pub hearsay: Hearsay,
 }
 
 #[derive(Default)]
@@ -32,8 +34,9 @@ struct Held {
     lines: BTreeSet<String>,
     holders: HashMap<Serial, Holder>,
     fingerprint: Fingerprint,
-    /// Sets that these are known to include.
-    subsets: HashSet<Fingerprint>,
+    /// Sets that these are known to include, and how many machines each revokes.
+    subsets: HashMap<Fingerprint, usize>,
+    machines: usize,
 }
 
 impl Revocations {
@@ -42,7 +45,9 @@ impl Revocations {
         let path = data.map(|data| data.join(FILE));
         let stored = path.as_ref().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
         let held = watch::Sender::default();
-        let revocations = Self { verifier: fleet.verifier.clone(), held, path, saved: Mutex::new(0) };
+        let hearsay = Hearsay::open(fleet.serial().ok(), data);
+        let revocations =
+            Self { verifier: fleet.verifier.clone(), held, path, saved: Mutex::new(0), hearsay };
         revocations.merge("");
         *lock(&revocations.saved) = revocations.merge(&String::from_utf8_lossy(&stored)).len();
         revocations.merge(&fleet.revocations.join("\n"));
@@ -63,7 +68,34 @@ impl Revocations {
 
     pub fn includes(&self, set: Fingerprint) -> bool {
         let held = self.held.borrow();
-        held.fingerprint == set || held.subsets.contains(&set)
+        held.fingerprint == set || held.subsets.contains_key(&set)
+    }
+
+    /// Whether the holder of that set refuses every machine that this peer does.
+    pub fn has_all_machines(&self, set: Fingerprint) -> bool {
+        let held = self.held.borrow();
+        held.subsets.get(&set).copied().unwrap_or(0) == held.machines
+    }
+
+    /// Whether a message of that machine may be taken, now that its revocations are held.
+    pub fn hear(&self, machine: Serial) -> bool {
+        self.hearsay.hear(machine, |serial| self.holder(serial).is_some())
+    }
+
+    /// The revoked machine on whose word alone this peer has taken news. Nothing that it holds may then be passed on.
+    pub fn misled_by(&self) -> Option<Holder> {
+        self.holder(self.hearsay.doubted()?)
+    }
+
+    /// Returns what `find` does, once a revocation has made that something.
+    pub async fn until<T>(&self, find: impl Fn() -> Option<T>) -> T {
+        loop {
+            let count = self.count();
+            match find() {
+                Some(found) => return found,
+                None => self.more_than(count).await,
+            }
+        }
     }
 
     /// One a line.
@@ -89,6 +121,7 @@ impl Revocations {
             let is_held = self.held.borrow().lines.contains(line);
             is_held || self.verify(line).map(|holder| new.push((line, holder))).is_some()
         });
+        let machines = offered.iter().filter(|line| Kind::Machine.is_revoked_by(line)).count();
         self.held.send_if_modified(|held| {
             new.retain(|(line, _)| held.lines.insert((*line).to_owned()));
             held.holders.extend(new.iter().map(|(_, holder)| (holder.serial, holder.clone())));
@@ -96,9 +129,10 @@ impl Revocations {
                 held.subsets.clear();
             }
             // Never on the sender's word, or it could pass an empty set off as one that this peer still lacks.
-            held.subsets.insert(fingerprint(offered.iter().copied()));
+            held.subsets.insert(fingerprint(offered.iter().copied()), machines);
+            held.machines += new.iter().filter(|(_, holder)| holder.kind == Kind::Machine).count();
             held.fingerprint = fingerprint(held.lines.iter().map(String::as_str));
-            held.subsets.insert(held.fingerprint);
+            held.subsets.insert(held.fingerprint, held.machines);
             !new.is_empty()
         });
         new.into_iter().map(|(_, holder)| holder).collect()

@@ -42,6 +42,11 @@ impl Kind {
             Self::Machine => "machine",
         }
     }
+
+    /// It checks no signature.
+    pub(super) fn is_revoked_by(self, revocation: &str) -> bool {
+        revocation.strip_prefix("revoked-").is_some_and(|rest| rest.starts_with(self.word()))
+    }
 }
 
 /// Names go into logs, labels and tokens as they are.

@@ -11,7 +11,7 @@ use protocol::{JobId, Request, Status};
 use std::io;
 use std::sync::Arc;
 
-const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNK_BYTES: u64 = super::unsent::SMALL_BYTES;
 
 /// Have this peer collect a proved job's certificate, and say how far it has come
 #[utoipa::path(

@@ -2,9 +2,11 @@
 
 use super::answer::{owner, view};
 use super::audit::Entry;
-use super::{Outcome, Refusal, Shared, State};
+use super::news::require_news;
+use super::{Outcome, Refusal, Shared, State, unsent};
 use crate::access::{SHARED, User};
-use api::{ErrorKind, Reason, Role};
+use crate::lock;
+use api::{ErrorKind, Role, Serial};
 use axum::Extension;
 use axum::extract::{MatchedPath, Request};
 use axum::http::Method;
@@ -12,14 +14,10 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 use protocol::JobId;
+use std::collections::HashSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
-use tokio::time::timeout;
-
-/// A peer that has just started needs a moment to find the others.
-const WAIT_FOR_FLEET: Duration = Duration::from_secs(3);
+use std::sync::{Arc, Mutex};
 
 /// What is known of one connection.
 pub struct Caller {
@@ -27,12 +25,14 @@ pub struct Caller {
     /// It uses TLS, or comes from this machine.
     pub is_private: AtomicBool,
     pub has_shown_token: AtomicBool,
+    /// The credentials whose replies it may still be carrying.
+    pub served: Mutex<HashSet<Serial>>,
 }
 
 impl Caller {
     pub fn at(address: SocketAddr) -> Arc<Self> {
         let is_private = address.ip().to_canonical().is_loopback().into();
-        Arc::new(Self { address, is_private, has_shown_token: false.into() })
+        Arc::new(Self { address, is_private, has_shown_token: false.into(), served: Mutex::default() })
     }
 }
 
@@ -97,7 +97,9 @@ pub async fn require_token(
         () = state.revocations.until_revoked(user.serial) => return Err(revoked(&user)),
         response = next.run(request) => response,
     };
-    require_unrevoked(&state, &user).map(|()| response)
+    lock(&caller.served).insert(user.serial);
+    require_unrevoked(&state, &user)?;
+    unsent::admit(&state, &user, response).await
 }
 
 fn require_unrevoked(state: &State, user: &User) -> Outcome<()> {
@@ -106,21 +108,6 @@ fn require_unrevoked(state: &State, user: &User) -> Outcome<()> {
 
 fn revoked(user: &User) -> Refusal {
     ErrorKind::Unauthorized.because(format!("this credential of {} is revoked", user.name)).into()
-}
-
-/// A peer that hears from the fleet has its revocations too (`network/admission.rs`). One that does not cannot be sure.
-/// The shared token is excused, as it is of a fleet that has never needed any.
-pub fn has_news(state: &State, user: &User) -> bool {
-    user.name == SHARED || *state.is_in_touch.borrow()
-}
-
-async fn require_news(state: &State, user: &User) -> Outcome<()> {
-    if !has_news(state, user) {
-        let _ = timeout(WAIT_FOR_FLEET, state.is_in_touch.clone().wait_for(|&is| is)).await;
-    }
-    let message = "this peer is cut off from the fleet, so it cannot know whether the credential is revoked";
-    let cut_off = || api::Error { reason: Some(Reason::NoQuorum), ..ErrorKind::Unavailable.because(message) };
-    if has_news(state, user) { Ok(()) } else { Err(cut_off().into()) }
 }
 
 /// Only its owner or an admin may stop a job, carry it on, or change its priority.

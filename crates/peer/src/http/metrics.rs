@@ -1,7 +1,7 @@
 //! `/metrics`, and the list of peers for Prometheus to scrape. `docs/monitoring.md` describes them.
 
 use super::answer::{settings, status};
-use super::{Outcome, Shared, State, gate, operations};
+use super::{Outcome, Shared, State, news, operations};
 use crate::access::User;
 use crate::host::{Health, Question};
 use crate::memory::{self, MIB};
@@ -70,7 +70,7 @@ pub async fn metrics(state: Shared, Extension(user): Extension<User>) -> Outcome
     of_process(&mut registry, &state);
     let census = state.question(Question::Census).await?;
     of_readiness(&mut registry, &health.readiness, &census);
-    if gate::has_news(&state, &user) {
+    if news::has_news(&state, &user) {
         of_jobs(&mut registry, &census);
     }
     let (members, keepers) = state.members().await?;

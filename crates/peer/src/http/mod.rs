@@ -9,6 +9,7 @@ mod gate;
 mod import;
 mod jobs;
 mod metrics;
+mod news;
 mod operations;
 mod page;
 mod revoke;
@@ -16,8 +17,10 @@ mod server;
 mod submit;
 mod ticket;
 mod tls;
+mod unsent;
 mod watch;
 
+pub use news::ask_after_pauses;
 pub use server::Server;
 pub use tls::CompanyCertificate;
 pub use watch::keep_timelines;
@@ -25,7 +28,7 @@ pub use watch::keep_timelines;
 use crate::FleetFile;
 use crate::access::Revocations;
 use crate::background::Background;
-use crate::host::{Health, Question};
+use crate::host::{Health, Question, Touch};
 use crate::library::Library;
 use crate::memory::Memory;
 use crate::network::Network;
@@ -39,6 +42,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
 use protocol::{JobId, JobOptions, KeepersView, MemberView, Obstacle, PeerId, Reply, Request};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -51,7 +55,9 @@ pub struct State {
     fleet: FleetFile,
     revocations: Arc<Revocations>,
     revoking: tokio::sync::Mutex<()>,
-    is_in_touch: tokio::sync::watch::Receiver<bool>,
+    touch: tokio::sync::watch::Receiver<Touch>,
+    pauses_made_good: AtomicU64,
+    unsent: unsent::Unsent,
     audit: Arc<audit::Audit>,
     requests: metrics::Requests,
     network: Arc<Network>,
@@ -74,7 +80,7 @@ pub struct Wiring {
     pub me: PeerId,
     pub questions: mpsc::Sender<Question>,
     pub endings: broadcast::Sender<String>,
-    pub is_in_touch: tokio::sync::watch::Receiver<bool>,
+    pub touch: tokio::sync::watch::Receiver<Touch>,
     pub network: Arc<Network>,
     pub library: Arc<Library>,
     pub desk: Arc<Desk>,
@@ -84,18 +90,8 @@ pub struct Wiring {
 
 impl State {
     pub fn new(wiring: Wiring) -> Arc<Self> {
-        let Wiring {
-            fleet,
-            me,
-            questions,
-            endings,
-            is_in_touch,
-            network,
-            library,
-            desk,
-            audit,
-            allow_synthetic,
-        } = wiring;
+        let Wiring { fleet, me, questions, endings, touch, network, library, desk, audit, allow_synthetic } =
+            wiring;
         Arc::new(Self {
             me,
             sites: fleet.sites.clone(),
@@ -104,7 +100,9 @@ impl State {
             revocations: network.revocations.clone(),
             requests: metrics::Requests::default(),
             revoking: Default::default(),
-            is_in_touch,
+            touch,
+            pauses_made_good: AtomicU64::new(0),
+            unsent: unsent::Unsent::default(),
             audit: audit::Audit::new(audit),
             network,
             questions,

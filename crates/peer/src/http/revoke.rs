@@ -36,6 +36,8 @@ pub async fn revoke(
     entry.set_revoked(&holder);
     if state.revocations.holder(holder.serial).is_none() {
         entry.begin();
+        // The operator is here, so whatever this peer took from that machine came before.
+        state.revocations.hearsay.settle(holder.serial);
     }
     state.revocations.learn(line);
     let revocations = state.revocations.clone();

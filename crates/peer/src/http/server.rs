@@ -3,7 +3,8 @@
 use super::gate::Caller;
 use super::tls::acceptor;
 use super::{State, router};
-use crate::Options;
+use crate::access::Revocations;
+use crate::{Options, lock};
 use anyhow::{Context, Result};
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,7 +22,13 @@ use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
 /// Well under the usual limit of 1,024 open files, so that the store always has some.
-const MOST_CONNECTIONS: usize = 768;
+const MOST_CONNECTIONS: u64 = 768;
+/// The most that one connection's buffers hold, and the part of the peer's memory that all may take.
+const CONNECTION_BYTES: u64 = 256 << 10;
+const MEMORY_FRACTION: u64 = 3;
+/// A client that reads nothing of its reply for this long has gone.
+#[cfg(target_os = "linux")]
+const UNREAD: Duration = Duration::from_secs(30);
 /// For the handshake, and for the head of each request.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The first byte of every TLS connection.
@@ -32,6 +39,8 @@ pub struct Server {
     tls: TlsAcceptor,
     router: Router,
     connections: Gauge,
+    most_connections: usize,
+    revocations: Arc<Revocations>,
 }
 
 /// Counts a connection for as long as its task lives.
@@ -49,7 +58,10 @@ impl Server {
         let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
         let tls = acceptor(&options.fleet, options.company_certificate.clone())?;
         tokio::spawn(state.audit.clone().keep_counting());
-        Ok(Self { listener, tls, connections: state.requests.connections.clone(), router: router(state) })
+        let affordable = state.memory.limit() / MEMORY_FRACTION / CONNECTION_BYTES;
+        let most_connections = affordable.clamp(1, MOST_CONNECTIONS) as usize;
+        let (connections, revocations) = (state.requests.connections.clone(), state.revocations.clone());
+        Ok(Self { listener, tls, connections, most_connections, revocations, router: router(state) })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -64,7 +76,7 @@ impl Server {
                 continue;
             };
             open.retain(|(_, task)| !task.is_finished());
-            if open.len() >= MOST_CONNECTIONS {
+            if open.len() >= self.most_connections {
                 // The oldest stranger makes room, or else the oldest client, who will retry.
                 let stranger =
                     open.iter().position(|(caller, _)| !caller.has_shown_token.load(Ordering::Relaxed));
@@ -76,10 +88,23 @@ impl Server {
             self.connections.inc();
             let counted = Counted(self.connections.clone());
             let greeting = greet(socket, self.tls.clone(), self.router.clone(), caller.clone());
-            let task = tokio::spawn(async move { (greeting.await, drop(counted)) });
+            let revoked = until_revoked(self.revocations.clone(), caller.clone());
+            let task = tokio::spawn(async move {
+                let _counted = counted;
+                tokio::select! {
+                    biased;
+                    () = revoked => {}
+                    _ = greeting => {}
+                }
+            });
             open.push((caller, task));
         }
     }
+}
+
+/// A download ends with its credential.
+async fn until_revoked(revocations: Arc<Revocations>, caller: Arc<Caller>) {
+    revocations.until(|| lock(&caller.served).iter().find_map(|&serial| revocations.holder(serial))).await;
 }
 
 /// With a backlog that takes a burst of clients. One that overflows it loses a second.
@@ -92,6 +117,8 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 
 async fn greet(socket: TcpStream, tls: TlsAcceptor, router: Router, caller: Arc<Caller>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNREAD));
     let mut first = [0];
     timeout(PATIENCE, socket.peek(&mut first)).await.ok()?.ok()?;
     if first != [TLS_HANDSHAKE] {
@@ -110,13 +137,15 @@ async fn converse(
     let service = TowerToHyperService::new(Extension(caller).layer(router));
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10);
+    // Or it would copy a reply, which would then no longer count as unsent.
+    http.writev(true);
     http.serve_connection(TokioIo::new(stream), service).await.ok()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::access::{Authority, Revocations};
+    use crate::access::Authority;
     use crate::network::Network;
     use crate::proofs::{Desk, Shelf};
     use protocol::PeerId;
@@ -146,7 +175,7 @@ mod tests {
             me,
             questions: mpsc::channel(1).0,
             endings: broadcast::channel(1).0,
-            is_in_touch: tokio::sync::watch::channel(true).1,
+            touch: tokio::sync::watch::channel(Default::default()).1,
             network,
             library,
             desk,

@@ -2,6 +2,7 @@
 //!
 //! Every message begins with a fingerprint of its sender's revocations, and is held back until the receiver has
 //! them all. So no news of the fleet ever overtakes a revocation: not at an empty disk, and not after a partition.
+//! A message is dropped if its sender still admits a machine that is revoked, since it may be passing on that one's word.
 
 use super::Network;
 use super::questions::{Topic, exchange};
@@ -31,6 +32,11 @@ impl Machine {
         let chain = connection.peer_identity().and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
         let serial = chain.and_then(|chain| Serial::of_certificate(chain.first()?));
         Arc::new(Self { connection, serial, fetching: Mutex::new(()) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        let remote = self.connection.remote_address();
+        SocketAddr::new(remote.ip().to_canonical(), remote.port())
     }
 }
 
@@ -74,18 +80,32 @@ impl Network {
     }
 
     /// What the protocol may see of a message, once this peer holds its sender's revocations.
-    pub(super) async fn clear(&self, machine: &Machine, message: &[u8]) -> Option<Bytes> {
+    pub(super) async fn clear(self: &Arc<Self>, machine: &Machine, message: &[u8]) -> Option<Bytes> {
         let (&theirs, message): (&Fingerprint, _) = message.split_first_chunk()?;
         if !self.revocations.includes(theirs) {
             let _fetching = machine.fetching.lock().await;
             if !self.revocations.includes(theirs) {
-                let text = exchange(&machine.connection, Topic::Revocations, &[]).await?;
-                let revocations = self.revocations.clone();
-                let learn = move || revocations.learn(&String::from_utf8_lossy(&text));
-                tokio::task::spawn_blocking(learn).await.ok()?;
+                self.learn(exchange(&machine.connection, Topic::Revocations, &[]).await?).await?;
             }
         }
-        (!message.is_empty() && self.admits(machine)).then(|| message.into())
+        if message.is_empty() || !self.admits(machine) {
+            return None;
+        }
+        if !self.revocations.has_all_machines(theirs) {
+            self.send(machine.address(), Lane::Urgent, Bytes::default());
+            return None;
+        }
+        self.revocations.hear(machine.serial?).then(|| message.into())
+    }
+
+    /// `None` if that peer does not answer.
+    pub async fn fetch_revocations(self: &Arc<Self>, address: SocketAddr) -> Option<()> {
+        self.learn(self.ask(address, Topic::Revocations, &[]).await?).await
+    }
+
+    async fn learn(&self, text: Vec<u8>) -> Option<()> {
+        let revocations = self.revocations.clone();
+        tokio::task::spawn_blocking(move || revocations.learn(&String::from_utf8_lossy(&text))).await.ok()
     }
 
     /// Whether that peer now has the revocation on its disk.

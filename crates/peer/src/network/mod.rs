@@ -99,6 +99,8 @@ impl Network {
     pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
         let (network, link) = (self.clone(), self.link(to));
         let parcel = Parcel::admit(&self.room, lane, self.revocations.fingerprint(), message);
+        // Only after the fingerprint is read, which would vouch for the message.
+        let parcel = parcel.filter(|_| self.revocations.misled_by().is_none());
         tokio::spawn(async move {
             let delivered = match parcel {
                 Some(parcel) => link.deliver(&network, parcel).await,
@@ -196,8 +198,7 @@ impl Network {
     /// The newest connection is the one to send on, since a peer that dials again has likely restarted.
     fn adopt(self: &Arc<Self>, connection: Connection) -> Option<Connection> {
         let machine = Some(Machine::at(connection.clone())).filter(|machine| self.admits(machine))?;
-        let remote = connection.remote_address();
-        let link = self.link(SocketAddr::new(remote.ip().to_canonical(), remote.port()));
+        let link = self.link(machine.address());
         link.prefer(connection.clone());
         let network = self.clone();
         tokio::spawn(async move {

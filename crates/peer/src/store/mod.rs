@@ -80,6 +80,19 @@ impl Store {
         }
     }
 
+    /// Moves every record into a folder of that name, as if the disk had been wiped.
+    pub fn set_aside(&self, name: &str) -> io::Result<()> {
+        let folder = std::path::absolute(self.path.join(name))?;
+        create_durably(&folder)?;
+        for entry in fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()? {
+            if entry.file_name().to_string_lossy().parse::<Key>().is_ok() {
+                fs::rename(entry.path(), folder.join(entry.file_name()))?;
+            }
+        }
+        File::open(folder)?.sync_all()?;
+        self.directory.sync_all()
+    }
+
     fn lock(&self) -> Result<()> {
         let started = Instant::now();
         loop {
