@@ -94,3 +94,4 @@
 | A peer that woke from a pause still took itself for in touch, and served a user who had been revoked meanwhile | outside: `a_revoked_user_waits_at_a_frozen_peer`; end to end: `a_peer_that_wakes_serves_nobody_until_it_has_asked_the_fleet` | After a pause it first asks another site |
 | A reader's unread downloads held all memory, even once the reader was revoked, so every new job failed | outside: `a_reader_that_does_not_read`; end to end: `unread_downloads_leave_room_for_jobs_and_other_users_and_end_with_their_credential` | Unsent replies have a share of the memory, and a connection ends with its credential |
 | Strangers' unfinished requests took a peer to 83 MiB under `--memory 64M` | outside: `strangers_and_slow_uploads`; end to end: `strangers_with_unfinished_heads_leave_room_for_a_job` | The number of connections follows from the memory |
+| An import of 100,000 towns at one place took over 40 s, and went on after its client had gone | An attack by hand; maps: `proposing_routes_stops_when_its_grant_is_withdrawn` | Twins stay out of the triangulation, which stops when nobody waits for it |

@@ -21,6 +21,13 @@ impl<'a> Budget<'a> {
         Self::new(&|_| true)
     }
 
+    /// For work that takes long and no memory. A grant may be withdrawn, once nobody waits for the result.
+    pub(crate) fn go_on(&self) -> Result<(), ImportError> {
+        (self.grant)(self.granted.get())
+            .then_some(())
+            .ok_or_else(|| ImportError("the work was stopped".into()))
+    }
+
     /// For what is held until the end.
     pub(crate) fn spend(&self, bytes: usize) -> Result<(), ImportError> {
         self.borrow(bytes)?;

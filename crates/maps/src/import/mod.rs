@@ -67,7 +67,7 @@ impl Import<'_> {
             ))?;
             routes::read(&routes, &mut network)?
         } else {
-            propose::routes(&mut network, matches!(self.routes, Routes::WithJunctions));
+            propose::routes(&mut network, matches!(self.routes, Routes::WithJunctions), budget)?;
             vec![propose::CAVEAT.to_owned()]
         };
         let remarks = [network.summary()].into_iter().chain(notes.clone()).collect();

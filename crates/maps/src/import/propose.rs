@@ -3,8 +3,9 @@
 
 use super::network::{Network, Route};
 use crate::earth::{self, Position};
+use crate::{Budget, ImportError};
 use spade::{DelaunayTriangulation, HierarchyHintGenerator, Point2, Triangulation, mitigate_underflow};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use steiner::format::Scale;
 
 pub const CAVEAT: &str = "No routes were given, so straight ones between neighbouring towns were proposed, \
@@ -21,17 +22,17 @@ type Mesh = DelaunayTriangulation<Point2<f64>, (), (), (), HierarchyHintGenerato
 /// Each has its lower end first.
 type Pairs = BTreeSet<[usize; 2]>;
 
-pub fn routes(network: &mut Network, with_junctions: bool) {
+pub fn routes(network: &mut Network, with_junctions: bool, budget: &Budget) -> Result<(), ImportError> {
     let mut places: Vec<_> = network.positions().collect();
     let mut pairs = Pairs::new();
     if with_junctions {
         for _ in 0..ROUNDS_OF_JUNCTIONS {
-            for triangle in join_neighbours(&places, &mut pairs) {
+            for triangle in join_neighbours(&places, &mut pairs, budget)? {
                 add_junction(triangle, &mut places, &mut pairs);
             }
         }
     } else {
-        join_neighbours(&places, &mut pairs);
+        join_neighbours(&places, &mut pairs, budget)?;
     }
     let towns = network.towns.len();
     let straight = |ends @ [from, to]: [usize; 2]| {
@@ -43,13 +44,25 @@ pub fn routes(network: &mut Network, with_junctions: bool) {
     network.routes = pairs.into_iter().map(straight).collect();
     network.junctions = places.split_off(towns);
     network.scale = SCALE;
+    Ok(())
 }
 
 /// Returns the triangles.
-fn join_neighbours(places: &[Position], pairs: &mut Pairs) -> Vec<[usize; 3]> {
+fn join_neighbours(
+    places: &[Position],
+    pairs: &mut Pairs,
+    budget: &Budget,
+) -> Result<Vec<[usize; 3]>, ImportError> {
     let mut mesh = Mesh::new();
-    let mut place_at = Vec::new();
+    let (mut place_at, mut first_at) = (Vec::new(), BTreeMap::new());
     for (place, [x, y]) in earth::flatten(places).into_iter().enumerate() {
+        budget.go_on()?;
+        // The mesh finds twins too, but each of them slows all later insertions.
+        let first = *first_at.entry([x, y].map(f64::to_bits)).or_insert(place);
+        if first != place {
+            pairs.insert([first, place]);
+            continue;
+        }
         let corner = mesh.insert(mitigate_underflow(Point2::new(x, y))).expect("the projection is bounded");
         match place_at.get(corner.index()) {
             Some(&twin) => _ = pairs.insert([twin, place]),
@@ -58,7 +71,7 @@ fn join_neighbours(places: &[Position], pairs: &mut Pairs) -> Vec<[usize; 3]> {
     }
     let sides = mesh.undirected_edges().map(|side| side.vertices().map(|corner| place_at[corner.index()]));
     pairs.extend(sides.map(|[from, to]| [from.min(to), from.max(to)]));
-    mesh.inner_faces().map(|face| face.vertices().map(|corner| place_at[corner.index()])).collect()
+    Ok(mesh.inner_faces().map(|face| face.vertices().map(|corner| place_at[corner.index()])).collect())
 }
 
 fn add_junction(triangle: [usize; 3], places: &mut Vec<Position>, pairs: &mut Pairs) {

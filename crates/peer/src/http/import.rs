@@ -96,7 +96,7 @@ impl File {
 }
 
 impl ImportRequest {
-    fn run(&self, memory: &Arc<Memory>) -> Result<Imported, api::Error> {
+    fn run(&self, memory: &Arc<Memory>, is_wanted: impl Fn() -> bool) -> Result<Imported, api::Error> {
         let (name, attribution) = (&*self.name, self.attribution.as_deref());
         match (&self.roads, &self.sites, &self.towns) {
             (Some(roads), Some(sites), None) => {
@@ -123,14 +123,14 @@ impl ImportRequest {
                         .map_err(|error: String| bad_input(error).0)?,
                     attribution,
                 };
-                within(memory, |budget| import.run(budget))
+                within(memory, is_wanted, |budget| import.run(budget))
             }
             (None, None, Some(towns))
                 if [&self.tariffs, &self.existing, &self.avoid].iter().all(|file| file.is_none())
                     && self.reach.is_none() =>
             {
                 let routes = Routes::new(self.routes.as_ref().map(File::dataset), self.junctions);
-                within(memory, |budget| {
+                within(memory, is_wanted, |budget| {
                     Import { name, towns: towns.dataset(), routes, attribution }.run(budget)
                 })
             }
@@ -139,9 +139,10 @@ impl ImportRequest {
     }
 }
 
-/// Runs work that asks for its memory as it goes.
+/// Runs work that asks for its memory as it goes, and gets none once it is no longer wanted.
 pub fn within<T>(
     memory: &Arc<Memory>,
+    is_wanted: impl Fn() -> bool,
     work: impl FnOnce(&Budget) -> Result<T, ImportError>,
 ) -> Result<T, api::Error> {
     let (room, refusal) = (RefCell::new(memory.take(0)?), RefCell::new(None));
@@ -152,7 +153,7 @@ pub fn within<T>(
             ))),
             _ => room.borrow_mut().grow_to(bytes),
         };
-        granted.map_err(|error| refusal.replace(Some(error))).is_ok()
+        granted.map_err(|error| refusal.replace(Some(error))).is_ok() && is_wanted()
     };
     work(&Budget::new(&grant)).map_err(|error| refusal.take().unwrap_or_else(|| bad_input(error).0))
 }
@@ -168,10 +169,13 @@ pub async fn import(state: Shared, body: Body) -> Outcome<Json<ImportReply>> {
         return Err(ErrorKind::TooLarge.because("for files this large, use `gridwise import`").into());
     }
     let memory = state.memory.clone();
+    // This future is dropped when the client hangs up.
+    let waiting = Arc::new(());
+    let client = Arc::downgrade(&waiting);
     let convert = move || {
         let request: ImportRequest = serde_json::from_slice(&body).map_err(|error| bad_input(error).0)?;
         drop(body);
-        let Imported { file, remarks, obstacle, .. } = request.run(&memory)?;
+        let Imported { file, remarks, obstacle, .. } = request.run(&memory, || client.strong_count() > 0)?;
         Ok(Json(ImportReply { file, remarks, obstacle }))
     };
     state.offload(convert).await

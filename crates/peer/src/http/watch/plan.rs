@@ -95,13 +95,17 @@ pub async fn compare(
     let earlier = written(&state, with.parse().map_err(bad_input)?, Format::Geojson).await?;
     let (plans, memory) = ([earlier, written(&state, job, Format::Geojson).await?], state.memory.clone());
     let compare = move || {
-        within(&memory, |budget| {
-            let [a, b] = plans
-                .each_ref()
-                .map(|bytes| Drawing::read(&Source { name: "the plan", bytes }.into(), budget));
-            let mut changes = Vec::new();
-            Ok(Comparison::new(&a?, &b?, budget)?.write_geojson(&mut changes).map(|()| changes))
-        })?
+        within(
+            &memory,
+            || true,
+            |budget| {
+                let [a, b] = plans
+                    .each_ref()
+                    .map(|bytes| Drawing::read(&Source { name: "the plan", bytes }.into(), budget));
+                let mut changes = Vec::new();
+                Ok(Comparison::new(&a?, &b?, budget)?.write_geojson(&mut changes).map(|()| changes))
+            },
+        )?
         .map_err(|error| ErrorKind::Unavailable.because(error))
     };
     Ok(([(CONTENT_TYPE, GEOJSON)], state.offload(compare).await?))
