@@ -91,6 +91,7 @@
 | A test was wrong. A fleet's only peer searched for 50 s with a full disk and then lost power, and the 50 s that it did again counted against its recovery | sim: seed 31063852 (`recovery`) | As after a lost disk, only what a live peer holds at the calm counts as repeated, if the last live peer stopped with a full disk |
 | Jobs' shares of the fleet swung with a period of 15 s, and a light job got too little | sim: `shares_follow_each_change_even_from_a_leaf_whose_clock_is_behind` | [Less of the gap is closed](priorities.md#who-moves) as a job nears its share |
 | A revoked machine cancelled anyone's job through a wiped peer that heard it before the fleet | outside: `a_revoked_machine_waits_for_a_wipe`; end to end: `what_a_revoked_machine_tells_an_empty_disk_goes_no_further` | [Nobody listens to that peer, and it starts again](revocations.md#when-the-revoked-machine-speaks-first) |
+| That fix closed the peer's API for the moment of its restart | end to end: `a_revoked_machine_gets_no_more_jobs_while_the_rest_run_on`, before it was merged | The socket is passed on, and clients wait in its backlog |
 | A peer that woke from a pause still took itself for in touch, and served a user who had been revoked meanwhile | outside: `a_revoked_user_waits_at_a_frozen_peer`; end to end: `a_peer_that_wakes_serves_nobody_until_it_has_asked_the_fleet` | After a pause it first asks another site |
 | A reader's unread downloads held all memory, even once the reader was revoked, so every new job failed | outside: `a_reader_that_does_not_read`; end to end: `unread_downloads_leave_room_for_jobs_and_other_users_and_end_with_their_credential` | Unsent replies have a share of the memory, and a connection ends with its credential |
 | Strangers' unfinished requests took a peer to 83 MiB under `--memory 64M` | outside: `strangers_and_slow_uploads`; end to end: `strangers_with_unfinished_heads_leave_room_for_a_job` | The number of connections follows from the memory |

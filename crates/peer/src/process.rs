@@ -19,6 +19,7 @@ use anyhow::{Context, Result, anyhow};
 use protocol::{Config, Event, PREVIOUS_VERSION, Peer, PeerId, Site, Timing, Version};
 use search::local::WORKER_STACK_BYTES;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
@@ -64,7 +65,8 @@ pub enum Ending {
     /// On SIGTERM or Ctrl-C.
     Left,
     /// It has taken news from a revoked machine. The process must start again, and will then set its records aside.
-    Misled,
+    /// With the API's socket as its standard input, no client is refused meanwhile.
+    Misled(OwnedFd),
 }
 
 pub fn run(options: Options) -> Result<Ending> {
@@ -174,13 +176,12 @@ pub fn run(options: Options) -> Result<Ending> {
     })?;
 
     api_runtime.block_on(async {
-        tokio::spawn(server.serve());
         tokio::select! {
             outcome = leave_on_signal(leave) => outcome.map(|()| Ending::Left),
             left = has_left => left.map(|()| Ending::Left).map_err(|_| anyhow!("the protocol's thread panicked")),
-            _ = revocations.until(|| revocations.misled_by()) => {
+            socket = server.serve(revocations.until(|| revocations.misled_by())) => {
                 revocations.save().context("this peer took news from a revoked machine, and cannot store that")?;
-                Ok(Ending::Misled)
+                Ok(Ending::Misled(socket?))
             }
         }
     })

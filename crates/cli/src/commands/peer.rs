@@ -119,8 +119,9 @@ pub fn run(args: Args) -> Result<Exit> {
         fault_file: args.fault_file,
     })?;
     drop(flush);
-    if let peer::Ending::Misled = ending {
-        let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    if let peer::Ending::Misled(socket) = ending {
+        let error =
+            Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).stdin(socket).exec();
         anyhow::bail!("this peer took news from a revoked machine, and must be started again: {error}");
     }
     Ok(Exit::Done)

@@ -7,10 +7,13 @@ use crate::access::Revocations;
 use crate::{Options, lock};
 use anyhow::{Context, Result};
 use axum::{Extension, Router};
+use futures_util::future::join_all;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::gauge::Gauge;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -31,6 +34,7 @@ const MEMORY_FRACTION: u64 = 3;
 const UNREAD: Duration = Duration::from_secs(30);
 /// For the handshake, and for the head of each request.
 const PATIENCE: Duration = Duration::from_secs(10);
+const LAST_REQUESTS: Duration = Duration::from_secs(1);
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -54,7 +58,8 @@ impl Drop for Counted {
 
 impl Server {
     pub async fn bind(options: &Options, state: Arc<State>) -> Result<Self> {
-        let listener = listen(crate::address::resolve(&options.api)?);
+        let address = crate::address::resolve(&options.api)?;
+        let listener = inherited(address).map_or_else(|| listen(address), Ok);
         let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
         let tls = acceptor(&options.fleet, options.company_certificate.clone())?;
         tokio::spawn(state.audit.clone().keep_counting());
@@ -68,10 +73,17 @@ impl Server {
         self.listener.local_addr()
     }
 
-    pub async fn serve(self) {
+    /// After `stop` it finishes the requests that it has. Later clients wait in the backlog of the socket that it returns.
+    pub async fn serve(self, stop: impl Future) -> std::io::Result<OwnedFd> {
+        let mut stop = pin!(stop);
         let mut open: Vec<(Arc<Caller>, JoinHandle<_>)> = Vec::new();
         loop {
-            let Ok((socket, from)) = self.listener.accept().await else {
+            let accepted = tokio::select! {
+                biased;
+                _ = &mut stop => break,
+                accepted = self.listener.accept() => accepted,
+            };
+            let Ok((socket, from)) = accepted else {
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
@@ -99,12 +111,21 @@ impl Server {
             });
             open.push((caller, task));
         }
+        let _ = timeout(LAST_REQUESTS, join_all(open.into_iter().map(|(_, task)| task))).await;
+        self.listener.into_std().map(OwnedFd::from)
     }
 }
 
 /// A download ends with its credential.
 async fn until_revoked(revocations: Arc<Revocations>, caller: Arc<Caller>) {
     revocations.until(|| lock(&caller.served).iter().find_map(|&serial| revocations.holder(serial))).await;
+}
+
+/// A peer that starts itself again passes its socket on as standard input.
+fn inherited(address: SocketAddr) -> Option<TcpListener> {
+    let listener = std::net::TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned().ok()?);
+    listener.local_addr().ok().filter(|&bound| bound == address)?;
+    listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener)).ok()
 }
 
 /// With a backlog that takes a burst of clients. One that overflows it loses a second.
