@@ -97,6 +97,9 @@ impl Spread {
         // What neighbours want decides what the job reads from the disk in its turn.
         self.stopped.judge_need(job, out);
         let is_waiting = job.advance(overlay.is_leaf(), out);
+        if let Some(search) = job.plans.search_mut().filter(|_| !overlay.is_leaf()) {
+            search.forget_holders();
+        }
         send_second_copies(job, overlay, out);
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);

@@ -125,6 +125,11 @@ impl Search {
         self.totals
     }
 
+    /// For a peer that is no longer a leaf. No relay will correct that count, and it now sees the claims itself.
+    pub fn forget_holders(&mut self) {
+        self.totals.holders = 0;
+    }
+
     pub fn set_totals(&mut self, totals: Totals) {
         self.totals = totals;
     }

@@ -113,3 +113,18 @@ fn beside_other_jobs_a_solution_goes_at_once_to_the_leaves_that_search_its_job_a
         reached_all_leaves(&site, finds[0].2).is_some_and(|time| time < finds[0].0 + Duration::from_secs(4))
     );
 }
+
+#[test]
+fn a_leaf_that_is_left_alone_stops_counting_the_dead_as_a_jobs_holders() {
+    let mut site = site(vec![endless_job(0)]);
+    site.submit(site.ranked[0], 0..1);
+    site.wait(10.0);
+    let survivor = leaves(&site)[0];
+    let holders = |site: &Stage| site.world.peer(survivor).unwrap().census().running[0].peers;
+    assert!(holders(&site) > LEAVES / 2);
+    for &machine in site.ranked.iter().filter(|&&machine| machine != survivor) {
+        site.world.crash(machine, Damage::None);
+    }
+    site.wait(40.0);
+    assert_eq!(holders(&site), 1);
+}
