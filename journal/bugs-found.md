@@ -97,3 +97,4 @@
 | Strangers' unfinished requests took a peer to 83 MiB under `--memory 64M` | outside: `strangers_and_slow_uploads`; end to end: `strangers_with_unfinished_heads_leave_room_for_a_job` | The number of connections follows from the memory |
 | An import of 100,000 towns at one place took over 40 s, and went on after its client had gone | An attack by hand; maps: `proposing_routes_stops_when_its_grant_is_withdrawn` | Twins stay out of the triangulation, which stops when nobody waits for it |
 | A leaf that outlived all others kept its relay's last count of a job's holders, and spent a third of its time on forecasts and bounds for a fleet of 40 | sim: seed 32066721 at a5da9ec (`recovery`) | Only a leaf goes by that count. sim: `a_leaf_that_is_left_alone_stops_counting_the_dead_as_a_jobs_holders` |
+| A test was wrong. Once seeds set priorities from -8 to 8, a job that had been given a 64th of the fleet missed a deadline that allows for a quarter | sim: 33377443 and ten more in 270,000 (`no_subtree_lost`). All end right, given the time | The deadline grows with the gap between the running jobs' priorities, past a gap of two, and at most 16 times |

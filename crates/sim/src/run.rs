@@ -158,11 +158,16 @@ impl<'a> Run<'a> {
         self.clients.demand_answers(&self.world);
         let (start, physics) = (self.world.now(), self.world.physics);
         let longest_stall = LONGEST_STALL.max(physics.timing.beat * 60) + physics.node_time * 12;
-        let mut arrivals = vec![None; self.clients.jobs.len()];
+        let (mut arrivals, mut slowdown) = (vec![None; self.clients.jobs.len()], None);
         while !self.clients.are_satisfied() {
             self.step()?;
             let all_are_new = self.open_jobs_are_new(&mut arrivals);
-            let deadline = start + 2 * LONGEST_STALL + self.work() * 20;
+            let (base, allowed) = (start + 2 * LONGEST_STALL, self.work() * 20);
+            // It is judged two minutes before the usual deadline, while the jobs in question still run.
+            if slowdown.is_none() && self.world.now() >= start + allowed {
+                slowdown = Some(self.slowdown_by_priority());
+            }
+            let deadline = base + allowed * slowdown.unwrap_or(1);
             let (now, searched) = (self.world.now(), self.last_search);
             let is_stalled = now >= searched.max(start) + longest_stall && !all_are_new;
             require(now < deadline && !is_stalled, Promise::NoSubtreeLost, || {
@@ -185,6 +190,17 @@ impl<'a> Run<'a> {
             all_are_new &= arrival.is_some_and(|arrival| world.now() < arrival + LEAST_FOR_A_JOB);
         }
         all_are_new
+    }
+
+    /// The deadline allows for a job with a quarter of another's weight. A planner may have asked for less than that,
+    /// down to the one turn in 64 that the lightest job gets.
+    fn slowdown_by_priority(&self) -> u32 {
+        let gap = |machine| {
+            let running = self.world.peer(machine)?.census().running;
+            let priorities = || running.iter().map(|job| job.options.priority);
+            Some(priorities().max()?.abs_diff(priorities().min()?))
+        };
+        1 << (self.world.live().filter_map(gap).max().unwrap_or(0).clamp(2, 6) - 2)
     }
 
     /// How long the jobs take on one thread.
