@@ -4,7 +4,7 @@
 //! Its own gateways know after seven, and say so. Work and keepers go by the patient rule, where a mistake costs more.
 
 use super::Roster;
-use super::roster::Member;
+use super::member::Member;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::FLAT_SITE;
 use crate::{MemberView, Process};

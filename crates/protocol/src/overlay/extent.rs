@@ -4,7 +4,7 @@
 //! first members of each site, from which a peer can derive every role.
 
 use super::Roster;
-use super::roster::{Member, in_order_of_roles};
+use super::member::{Member, in_order_of_roles};
 use crate::base::message::RosterEntry;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{FLAT_SITE, FRONT_ABROAD, GATEWAYS, SPARE_RELAYS};

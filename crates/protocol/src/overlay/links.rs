@@ -5,8 +5,8 @@
 
 use super::Roster;
 use super::extent::Extent;
+use super::member::Sender;
 use super::role::{Role, wanted_links};
-use super::roster::Sender;
 use crate::base::message::{Attachment, Beat, Body, Digests};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{

@@ -3,6 +3,7 @@
 mod deaths;
 mod extent;
 mod links;
+mod member;
 mod probing;
 mod role;
 mod roster;

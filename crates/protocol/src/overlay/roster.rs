@@ -3,51 +3,14 @@
 //! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
 //! then, and between times takes its relay's word: the relay says at once when it changes its mind.
 
+use super::member::{Member, Sender, in_order_of_roles};
 use crate::base::claims::Holder;
-use crate::base::message::{Capacity, RosterEntry};
+use crate::base::message::RosterEntry;
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
-use crate::base::tuning::{
-    CLOCK_OFFSET, FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS, ROSTER_NEWS_REPEATS,
-};
-use crate::base::version::Since;
-use crate::{
-    Identity, Incarnation, Key, MemberView, Mib, PREVIOUS_VERSION, PeerId, Process, Site, Time, Version,
-};
+use crate::base::tuning::{FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS};
+use crate::{Identity, Key, MemberView, PeerId, Process, Site, Time, Version};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-#[derive(Clone, Copy)]
-pub struct Member {
-    pub peer: PeerId,
-    identity: Identity,
-    pub incarnation: Incarnation,
-    rank: u64,
-    heard: Time,
-    threads: u16,
-    busy: u16,
-    is_unfit: bool,
-    memory: Mib,
-    version: Version,
-    api_port: Since<9, u16>,
-    /// A leaf's relay last called it alive.
-    is_vouched_for: bool,
-    /// Its own site has called it dead, and knew of it up to about then.
-    reported_dead: Time,
-    /// What this peer last told its own children, and how often it will yet repeat that.
-    was_alive: bool,
-    repeats_left: u8,
-}
-
-/// Whom some entries came from.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Sender {
-    /// A parent of this peer, which is a leaf.
-    Relay,
-    /// A parent of this peer, which is no leaf.
-    Gateway,
-    Other,
-}
 
 #[derive(Default)]
 pub struct Roster {
@@ -70,7 +33,7 @@ impl Roster {
     /// Writes the addresses, if they have changed.
     pub fn save(&mut self, out: &mut Outbox) {
         if !out.is_writing(Key::Roster) && std::mem::take(&mut self.unsaved) {
-            let addresses: Vec<_> = self.all().map(|member| (member.peer, member.identity)).collect();
+            let addresses: Vec<_> = self.all().map(|member| (member.peer, member.identity())).collect();
             out.write(Key::Roster, seal(&addresses));
         }
     }
@@ -81,21 +44,8 @@ impl Roster {
 
     /// Adds addresses from the disk, as long silent.
     pub fn remember(&mut self, peers: Vec<(PeerId, Identity)>, out: &Outbox) {
-        let entry = |(peer, identity)| RosterEntry {
-            peer,
-            identity,
-            incarnation: 0,
-            age: 0,
-            is_alive: false,
-            threads: 0,
-            busy: 0,
-            is_unfit: false,
-            memory: 0,
-            api_port: Since(None),
-            version: PREVIOUS_VERSION,
-        };
         let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config().sites);
-        self.admit(peers.map(|peer| Member::new(entry(peer), Time::ZERO)).collect());
+        self.admit(peers.map(|(peer, identity)| Member::remembered(peer, identity)).collect());
         self.booted = out.now();
     }
 
@@ -108,13 +58,13 @@ impl Roster {
             return;
         }
         let living: BTreeSet<Identity> =
-            self.all().filter(|one| is_alive(one)).map(|one| one.identity).collect();
+            self.all().filter(|one| is_alive(one)).map(|one| one.identity()).collect();
         let (mut kept, mut gone) = (BTreeMap::<Site, usize>::new(), BTreeSet::new());
-        lost.sort_by_key(|member| std::cmp::Reverse(member.heard));
+        lost.sort_by_key(|member| std::cmp::Reverse(member.heard()));
         for member in lost {
-            let is_old = out.since(member.heard.max(self.booted)) > out.timing.forgotten();
+            let is_old = out.since(member.heard().max(self.booted)) > out.timing.forgotten();
             let kept = kept.entry(member.peer.site).or_default();
-            if living.contains(&member.identity) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
+            if living.contains(&member.identity()) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
                 gone.insert(member.peer);
             } else {
                 *kept += 1;
@@ -129,53 +79,28 @@ impl Roster {
     }
 
     pub fn refresh_me(&mut self, out: &Outbox) {
-        let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
-        let (threads, busy) = (count(out.threads()), count(out.stats.busy));
-        let entry = RosterEntry {
-            peer: out.me(),
-            identity: out.identity(),
-            incarnation: out.config().incarnation,
-            age: 0,
-            is_alive: true,
-            threads,
-            busy,
-            is_unfit: self.is_unfit,
-            memory: out.config().memory,
-            api_port: Since(out.config().api_port),
-            version: out.config().version,
-        };
-        self.update([Member::new(entry, out.now())].into_iter(), Sender::Other, out);
+        self.update([Member::me(self.is_unfit, out)].into_iter(), Sender::Other, out);
     }
 
     pub fn merge(&mut self, entries: &[RosterEntry], sender: Sender, out: &Outbox) {
-        let step = out.timing.age_step();
-        let heard = |entry: &RosterEntry| out.now() - (step * (u32::from(entry.age) + 1)).min(CLOCK_OFFSET);
         let others =
             entries.iter().filter(|entry| entry.peer != out.me() && entry.peer.site < out.config().sites);
-        self.update(others.map(|entry| Member::new(*entry, heard(entry))), sender, out);
+        self.update(others.map(|entry| Member::told(*entry, sender, out)), sender, out);
     }
 
     fn update(&mut self, told: impl Iterator<Item = Member>, sender: Sender, out: &Outbox) {
         let (mut newcomers, mut next) = (Vec::new(), 0);
-        for mut member in told {
-            if !member.is_vouched_for {
-                member.reported_dead = member.heard + out.timing.beat;
-            }
-            member.is_vouched_for &= sender == Sender::Relay;
+        for member in told {
             // Entries mostly come in the roster's own order, and then need no search.
             let is_next = self.members.get(next).is_some_and(|known| known.place() == member.place());
             let Some(index) = is_next.then_some(next).or_else(|| self.index_of(member.place())) else {
-                newcomers.push(Member { repeats_left: ROSTER_NEWS_REPEATS, ..member });
+                newcomers.push(member.into_news());
                 continue;
             };
             let known = &mut self.members[index];
-            self.unsaved |= known.identity != member.identity && known.heard <= member.heard;
-            known.reported_dead = known.reported_dead.max(member.reported_dead);
-            if known.hear(&member, out) {
+            self.unsaved |= known.identity() != member.identity() && known.heard() <= member.heard();
+            if known.merge(&member, sender, out) {
                 self.last_arrival = out.now();
-            }
-            if sender != Sender::Other {
-                known.is_vouched_for = member.is_vouched_for;
             }
             next = index + 1;
         }
@@ -189,7 +114,7 @@ impl Roster {
         self.members.reserve_exact(newcomers.len());
         self.members.extend(newcomers);
         if self.members.len() > MOST_MEMBERS {
-            self.members.sort_by_key(|member| std::cmp::Reverse(member.heard));
+            self.members.sort_by_key(|member| std::cmp::Reverse(member.heard()));
             self.members.truncate(MOST_MEMBERS);
         }
         self.members.sort_by_key(Member::place);
@@ -198,17 +123,14 @@ impl Roster {
 
     /// The word of a relay that has fallen silent counts for nothing.
     pub fn forget_vouches(&mut self) {
-        self.members.iter_mut().for_each(|member| member.is_vouched_for = false);
+        self.members.iter_mut().for_each(Member::forget_vouch);
     }
 
     /// Once a beat, finds the members that this peer's children must hear of out of their turn.
     pub fn look_for_news(&mut self, out: &Outbox) {
         let is_alive = self.word(out);
         for member in &mut self.members {
-            let is_alive = is_alive(member);
-            let has_changed = std::mem::replace(&mut member.was_alive, is_alive) != is_alive;
-            member.repeats_left =
-                if has_changed { ROSTER_NEWS_REPEATS } else { member.repeats_left.saturating_sub(1) };
+            member.look_for_news(is_alive(member));
         }
     }
 
@@ -234,7 +156,7 @@ impl Roster {
     pub fn addresses_of(&self, old: &Process, out: &Outbox) -> Vec<PeerId> {
         let is_alive = self.judge(out);
         let may_be_it =
-            |one: &&Member| (one.peer == old.peer || one.identity == old.identity) && is_alive(one);
+            |one: &&Member| (one.peer == old.peer || one.identity() == old.identity) && is_alive(one);
         self.all().filter(may_be_it).map(|one| one.peer).collect()
     }
 
@@ -260,7 +182,7 @@ impl Roster {
     /// A vouch runs out in the end, in case the news of a death was missed.
     fn vouching(&self, out: &Outbox) -> impl Fn(&Member) -> bool + use<> {
         let oldest = out.now().saturating_sub(out.timing.lost() + out.timing.beat * self.turns() * 2);
-        move |member| member.is_vouched_for && member.heard > oldest
+        move |member| member.is_vouched_for() && member.heard() > oldest
     }
 
     /// Says whether a member is alive.
@@ -272,8 +194,8 @@ impl Roster {
     /// The newest version that this peer and every live member speak.
     pub fn common_version(&self, out: &Outbox) -> Version {
         let is_alive = self.judge(out);
-        let older = self.all().filter(|member| member.version < out.config().version && is_alive(member));
-        older.map(|member| member.version).fold(out.config().version, Version::min)
+        let older = self.all().filter(|member| member.version() < out.config().version && is_alive(member));
+        older.map(|member| member.version()).fold(out.config().version, Version::min)
     }
 
     pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
@@ -287,147 +209,16 @@ impl Roster {
     }
 
     pub(super) fn view_by(&self, is_alive: impl Fn(&Member) -> bool, out: &Outbox) -> Vec<MemberView> {
-        let view = |member: &Member| {
-            let alive = is_alive(member);
-            let Member { peer, identity, threads, busy, memory, version, .. } = *member;
-            MemberView {
-                peer,
-                identity,
-                incarnation: member.incarnation,
-                silent_for: member.age(out),
-                alive,
-                threads,
-                busy,
-                memory,
-                version,
-                api_port: member.api_port.0,
-            }
-        };
+        let view = |member: &Member| member.view(is_alive(member), out);
         (0..out.config().sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
-    }
-}
-
-/// The most memory first, and otherwise by rank, as they come. So a job that fits a peer fits its parents, which must
-/// parse it to pass its ledgers on (rule 2). A peer that fails to load a job comes last.
-pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
-    let mut members: Vec<&Member> = members.collect();
-    members.sort_by_key(|member| (member.is_unfit, std::cmp::Reverse(member.memory)));
-    members.into_iter()
-}
-
-impl Member {
-    fn new(entry: RosterEntry, heard: Time) -> Self {
-        let RosterEntry {
-            peer,
-            identity,
-            incarnation,
-            is_alive,
-            threads,
-            busy,
-            is_unfit,
-            memory,
-            version,
-            ..
-        } = entry;
-        let (rank, is_vouched_for, was_alive, repeats_left) = (peer.rank(), is_alive, false, 0);
-        Self {
-            peer,
-            identity,
-            incarnation,
-            rank,
-            heard,
-            threads,
-            busy,
-            is_unfit,
-            memory,
-            version,
-            api_port: entry.api_port,
-            is_vouched_for,
-            reported_dead: Time::ZERO,
-            was_alive,
-            repeats_left,
-        }
-    }
-
-    pub fn capacity(&self) -> Capacity {
-        (self.memory, self.incarnation)
-    }
-
-    pub fn place(&self) -> (Site, u64) {
-        (self.peer.site, self.rank)
-    }
-
-    /// Returns whether it has restarted or come back.
-    fn hear(&mut self, told: &Self, out: &Outbox) -> bool {
-        if self.heard > told.heard {
-            return false;
-        }
-        let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
-        let has_arrived = is_back || self.incarnation != told.incarnation;
-        if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
-            self.repeats_left = ROSTER_NEWS_REPEATS;
-        }
-        self.identity = told.identity;
-        (self.incarnation, self.heard, self.threads, self.busy) =
-            (told.incarnation, told.heard, told.threads, told.busy);
-        (self.memory, self.version, self.api_port) = (told.memory, told.version, told.api_port);
-        has_arrived
-    }
-
-    pub fn is_fresh(&self, out: &Outbox) -> bool {
-        self.age(out) < out.timing.fresh() || self.peer == out.me()
-    }
-
-    pub fn is_lost(&self, out: &Outbox) -> bool {
-        self.age(out) > out.timing.lost()
-    }
-
-    pub fn is_reported_dead(&self) -> bool {
-        self.heard < self.reported_dead
-    }
-
-    fn is_alive_by_age(&self, out: &Outbox) -> bool {
-        if out.is_abroad(self.peer) { !self.is_lost(out) } else { self.is_fresh(out) }
-    }
-
-    /// Whether it has lately arrived or died.
-    pub fn is_news(&self) -> bool {
-        self.repeats_left > 0
-    }
-
-    pub fn has_turn(&self, beat: u64, turns: u32) -> bool {
-        self.rank as u32 % turns == beat as u32 % turns
-    }
-
-    pub fn age(&self, out: &Outbox) -> Duration {
-        out.since(self.heard)
-    }
-
-    pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
-        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, version, api_port, .. } =
-            *self;
-        let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
-        RosterEntry {
-            peer,
-            identity,
-            incarnation,
-            age,
-            is_alive,
-            threads,
-            busy,
-            is_unfit,
-            memory,
-            version,
-            api_port,
-        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::base::message::RosterEntry;
-    use crate::base::tuning::LOST_KEPT_PER_SITE;
+    use crate::PREVIOUS_VERSION;
+    use crate::base::version::Since;
 
     const OTHER: u16 = 7;
 

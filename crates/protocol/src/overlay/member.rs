@@ -1,0 +1,246 @@
+//! What a peer knows of one other, and how it weighs what it is told of it.
+
+use crate::base::message::{Capacity, RosterEntry};
+use crate::base::outbox::Outbox;
+use crate::base::tuning::{CLOCK_OFFSET, ROSTER_NEWS_REPEATS};
+use crate::base::version::Since;
+use crate::{Identity, Incarnation, MemberView, Mib, PREVIOUS_VERSION, PeerId, Site, Time, Version};
+use std::time::Duration;
+
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub peer: PeerId,
+    identity: Identity,
+    pub incarnation: Incarnation,
+    rank: u64,
+    heard: Time,
+    threads: u16,
+    busy: u16,
+    is_unfit: bool,
+    memory: Mib,
+    version: Version,
+    api_port: Since<9, u16>,
+    /// A leaf's relay last called it alive.
+    is_vouched_for: bool,
+    /// Its own site has called it dead, and knew of it up to about then.
+    reported_dead: Time,
+    /// What this peer last told its own children, and how often it will yet repeat that.
+    was_alive: bool,
+    repeats_left: u8,
+}
+
+/// Whom some entries came from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sender {
+    /// A parent of this peer, which is a leaf.
+    Relay,
+    /// A parent of this peer, which is no leaf.
+    Gateway,
+    Other,
+}
+
+/// The most memory first, and otherwise by rank, as they come. So a job that fits a peer fits its parents, which must
+/// parse it to pass its ledgers on (rule 2). A peer that fails to load a job comes last.
+pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
+    let mut members: Vec<&Member> = members.collect();
+    members.sort_by_key(|member| (member.is_unfit, std::cmp::Reverse(member.memory)));
+    members.into_iter()
+}
+
+impl Member {
+    fn new(entry: RosterEntry, heard: Time) -> Self {
+        let RosterEntry { peer, identity, incarnation, threads, busy, is_unfit, memory, version, .. } = entry;
+        Self {
+            peer,
+            identity,
+            incarnation,
+            rank: peer.rank(),
+            heard,
+            threads,
+            busy,
+            is_unfit,
+            memory,
+            version,
+            api_port: entry.api_port,
+            is_vouched_for: false,
+            reported_dead: Time::ZERO,
+            was_alive: false,
+            repeats_left: 0,
+        }
+    }
+
+    /// An address from the disk, as long silent.
+    pub(super) fn remembered(peer: PeerId, identity: Identity) -> Self {
+        let entry = RosterEntry {
+            peer,
+            identity,
+            incarnation: 0,
+            age: 0,
+            is_alive: false,
+            threads: 0,
+            busy: 0,
+            is_unfit: false,
+            memory: 0,
+            api_port: Since(None),
+            version: PREVIOUS_VERSION,
+        };
+        Self::new(entry, Time::ZERO)
+    }
+
+    pub(super) fn me(is_unfit: bool, out: &Outbox) -> Self {
+        let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
+        let entry = RosterEntry {
+            peer: out.me(),
+            identity: out.identity(),
+            incarnation: out.config().incarnation,
+            age: 0,
+            is_alive: true,
+            threads: count(out.threads()),
+            busy: count(out.stats.busy),
+            is_unfit,
+            memory: out.config().memory,
+            api_port: Since(out.config().api_port),
+            version: out.config().version,
+        };
+        Self::new(entry, out.now())
+    }
+
+    pub(super) fn told(entry: RosterEntry, sender: Sender, out: &Outbox) -> Self {
+        let heard = out.now() - (out.timing.age_step() * (u32::from(entry.age) + 1)).min(CLOCK_OFFSET);
+        Self {
+            is_vouched_for: entry.is_alive && sender == Sender::Relay,
+            reported_dead: if entry.is_alive { Time::ZERO } else { heard + out.timing.beat },
+            ..Self::new(entry, heard)
+        }
+    }
+
+    pub(super) fn into_news(self) -> Self {
+        Self { repeats_left: ROSTER_NEWS_REPEATS, ..self }
+    }
+
+    pub(super) fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub(super) fn version(&self) -> Version {
+        self.version
+    }
+
+    pub(super) fn heard(&self) -> Time {
+        self.heard
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        (self.memory, self.incarnation)
+    }
+
+    pub fn place(&self) -> (Site, u64) {
+        (self.peer.site, self.rank)
+    }
+
+    /// Returns whether it has restarted or come back.
+    pub(super) fn merge(&mut self, told: &Self, sender: Sender, out: &Outbox) -> bool {
+        self.reported_dead = self.reported_dead.max(told.reported_dead);
+        let has_arrived = self.hear(told, out);
+        if sender != Sender::Other {
+            self.is_vouched_for = told.is_vouched_for;
+        }
+        has_arrived
+    }
+
+    fn hear(&mut self, told: &Self, out: &Outbox) -> bool {
+        if self.heard > told.heard {
+            return false;
+        }
+        let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
+        let has_arrived = is_back || self.incarnation != told.incarnation;
+        if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
+            self.repeats_left = ROSTER_NEWS_REPEATS;
+        }
+        self.identity = told.identity;
+        (self.incarnation, self.heard, self.threads, self.busy) =
+            (told.incarnation, told.heard, told.threads, told.busy);
+        (self.memory, self.version, self.api_port) = (told.memory, told.version, told.api_port);
+        has_arrived
+    }
+
+    pub(super) fn is_vouched_for(&self) -> bool {
+        self.is_vouched_for
+    }
+
+    pub(super) fn forget_vouch(&mut self) {
+        self.is_vouched_for = false;
+    }
+
+    pub fn is_fresh(&self, out: &Outbox) -> bool {
+        self.age(out) < out.timing.fresh() || self.peer == out.me()
+    }
+
+    pub fn is_lost(&self, out: &Outbox) -> bool {
+        self.age(out) > out.timing.lost()
+    }
+
+    pub fn is_reported_dead(&self) -> bool {
+        self.heard < self.reported_dead
+    }
+
+    pub(super) fn is_alive_by_age(&self, out: &Outbox) -> bool {
+        if out.is_abroad(self.peer) { !self.is_lost(out) } else { self.is_fresh(out) }
+    }
+
+    /// Once a beat.
+    pub(super) fn look_for_news(&mut self, is_alive: bool) {
+        let has_changed = std::mem::replace(&mut self.was_alive, is_alive) != is_alive;
+        self.repeats_left =
+            if has_changed { ROSTER_NEWS_REPEATS } else { self.repeats_left.saturating_sub(1) };
+    }
+
+    /// Whether it has lately arrived or died.
+    pub fn is_news(&self) -> bool {
+        self.repeats_left > 0
+    }
+
+    pub fn has_turn(&self, beat: u64, turns: u32) -> bool {
+        self.rank as u32 % turns == beat as u32 % turns
+    }
+
+    pub fn age(&self, out: &Outbox) -> Duration {
+        out.since(self.heard)
+    }
+
+    pub(super) fn view(&self, alive: bool, out: &Outbox) -> MemberView {
+        let Self { peer, identity, incarnation, threads, busy, memory, version, .. } = *self;
+        let (silent_for, api_port) = (self.age(out), self.api_port.0);
+        MemberView {
+            peer,
+            identity,
+            incarnation,
+            silent_for,
+            alive,
+            threads,
+            busy,
+            memory,
+            version,
+            api_port,
+        }
+    }
+
+    pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
+        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, version, api_port, .. } =
+            *self;
+        let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
+        RosterEntry {
+            peer,
+            identity,
+            incarnation,
+            age,
+            is_alive,
+            threads,
+            busy,
+            is_unfit,
+            memory,
+            version,
+            api_port,
+        }
+    }
+}
