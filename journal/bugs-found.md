@@ -33,8 +33,8 @@
 | Retried polls filled the gateways' queues on long, lossy links, and the queues outlasted their cause. Reads were `unavailable` for minutes, and a job read `optimal` and then `awaiting_second_site` | A separate check. lab: `thin-links`, seed 762179364 (history: `stays_ended`) | [Polls cross once, and lanes drop what is stale](overload.md) |
 | A solution waited for any ledger or chunk that had begun | `an_urgent_message_overtakes_a_file`, which failed now and then | [A priority for each message](transport.md) |
 | A test was wrong: the batch's trees had no fixed optimum, so a second visit to a leaf could beat a sound proof. The first record was lost; [four more show it](planted-optimum.md) | lab: `tessera-900-batch` (history: `optimal`, `lower_bounds`) | Its trees have a planted optimum, which the checker knows, and `lures` that bring more solutions than before |
-| A peer that knew the proof said `awaiting_second_site` whenever its poll of the keepers took over 3 s, even with no link cut. Five did so 11 to 13 s after another had said `optimal`. No cost was wrong | lab: a batch on 150 peers and 3 shared cores, seed 643944575, where peers stood still for up to 7 s and solutions took 56 s to spread; one such run of 17 (history: `stays_ended`) | A peer that still hears another site, or has just stood still itself, says `unavailable`. sim: `a_second_site_is_awaited_only_once_the_others_are_silent` |
-| An easy job waited 21 s, because ten long presolves had taken every worker of its peer. No answer was wrong | A separate check: 3x1 peers, seed 641456938 | A peer keeps its last worker for a search, or for a much smaller file. sim: `a_small_file_gets_a_worker_behind_any_number_of_long_presolves` |
+| A peer that knew the proof said `awaiting_second_site` whenever its poll of the keepers took over 3 s, even with no link cut. Five did so 11 to 13 s after another had said `optimal`. No cost was wrong | lab: a batch on 150 peers and 3 shared cores, seed 643944575, where peers stood still for up to 7 s and solutions took 56 s to spread; one such run of 17 (history: `stays_ended`) | A peer that still hears another site, or has just stood still itself, says `unavailable`. sim: `a_second_site_is_awaited_only_once_the_others_are_silent`, until 41b441f made every answer wait for a quorum |
+| An easy job waited 21 s, because ten long presolves had taken every worker of its peer. No answer was wrong | A separate check: 3x1 peers, seed 641456938 | A peer keeps its last worker for a search, or for a much smaller file. sim: `an_easy_job_gets_a_worker_behind_any_number_of_long_presolves` |
 | A test was wrong: its one client, busy with another job, first handed a job over 33 s into the calm. All its keepers were dead, so rule 9 allowed no answer before the limit on stalls ran out | sim: seed 356786318 at 8f3b122 (`no_subtree_lost`) | A job gets 45 s from when it first reaches a live disk. Every other job keeps the old limit |
 | At 900 peers a backup of presolve probably began a second root, and 1% of the nodes were repeated | lab: `tessera-900-short` | Behind relays a backup waits four times as long. It has not recurred |
 | The solver ignored its time limit and Ctrl-C for minutes: in the degree tests beside a terminal with very many edges, and under `--verify` on dense graphs and hubs | [Generated shapes](odd-shapes.md) | The cheap tests look at the stop, hubs share an allowance, and the checker adds noise in one pass |

@@ -1,6 +1,6 @@
 # What others built, and what we took
 
-**Problem.** The brief asks for a search with no coordinator that survives mass crashes and partitions, and for a look at the literature first.
+**Problem.** We need a search with no coordinator that survives mass crashes and partitions, so we looked at the literature first.
 We found no system that has all of that and checks its proofs. Most of the parts exist.
 
 We saw abstracts, sources and manuals, and seldom a whole paper. A figure marked † is from memory, and **we have not checked it**. The weaknesses

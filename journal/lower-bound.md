@@ -7,7 +7,7 @@ the end. cc3-11p's stood still from 45 s to 720 s. `--gap` only watched that bou
 
 | Option | |
 |---|---|
-| Some workers search best first | The work counts towards the proof. But each such node opens two leaves, so the ledger grows with the work, which is the brief's second failure |
+| Some workers search best first | The work counts towards the proof. But each such node opens two leaves, so the ledger grows with the work, and soon outgrows memory and the slow links |
 | Ramp up breadth first | The bound rises once, to the depth that the fleet's size gives |
 | **Iterative deepening beside the search** (`search/outlook/lift.rs`) | An open leaf is searched as if a tree a little above the bound were known. Only the leaf's new bound is kept. The ledger does not grow, and nothing is claimed |
 

@@ -1,4 +1,4 @@
-//! The kinds of file that Gridwise solves. Nothing else in this crate knows what a problem is.
+//! The kinds of file that Gridwise solves, told apart by their content.
 
 use api::{Answer, Assurance, Decimal, Rounded, Start, Status};
 use search::synthetic::Synthetic;

@@ -1,7 +1,7 @@
 //! Depth-first search on vertices, with the cut LP at each node (Koch and Martin 1998).
 //!
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
-//! cutoff or has a needless leaf, so no optimum is lost to a tie (design rule 3).
+//! cutoff or has a needless leaf, so no optimum is lost to a tie (rule 3).
 
 use super::convergence::Convergence;
 use super::probing::{self, Candidate, Prober};
@@ -45,7 +45,7 @@ pub(crate) struct BranchAndCut {
     notes: Notes,
     prober: Prober,
     rounding: Rounding,
-    /// The root's LP with nothing ruled out, so it is only a hint, and holds under any cutoff (design rule 4).
+    /// The root's LP with nothing ruled out, so it is only a hint, and holds under any cutoff (rule 4).
     warm_start: Option<CutLp>,
 }
 

@@ -1,4 +1,4 @@
-//! The bound, recomputed in integers from the LP's suggestion (design rule 6), and what it rules out.
+//! The bound, recomputed in integers from the LP's suggestion (rule 6), and what it rules out.
 
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};

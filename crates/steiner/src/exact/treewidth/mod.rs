@@ -4,7 +4,7 @@
 //! when the first of those goes. The cost depends on the width alone, not on any gap, so it closes narrow
 //! graphs whose many small gaps would multiply in a search. Equal steps are worked out only once.
 //!
-//! Of several optima it finds any one, so it may solve only a whole piece (design rule 3).
+//! Of several optima it finds any one, so it may solve only a whole piece (rule 3).
 
 mod order;
 mod table;

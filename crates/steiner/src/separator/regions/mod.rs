@@ -3,7 +3,7 @@
 //! The regions' bounds are put together into the cheapest whole that they allow. Some case that could refute it
 //! is solved, by a [`Solver`] of its own, until that whole is a tree. A region whose cases prove hard is cut again.
 //!
-//! Of several optima it finds any one, so it may solve only a whole piece (design rule 3).
+//! Of several optima it finds any one, so it may solve only a whole piece (rule 3).
 
 mod leaf;
 
