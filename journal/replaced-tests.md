@@ -82,4 +82,5 @@ A separate review read every change to a scenario or a check since the tag `roun
 | Two planted flaws that 2,000 seeds missed are caught by directed tests | They were never on main | Yes, but the seeds do not reach a lift that claims its aim, or a checkpoint that outlives its plan |
 | The simulator's scenarios are in the lab's format (f560a3b) | No | Yes: the same limits and number of deaths. Restarts take 15 beats, not 0 to 30, which the seeds still draw |
 | A new fleet passes `/readyz` eventually, not at once (77c9a09) | Yes. Ready now means caught up | Yes, and two new tests demand that it fails |
+| Repeats are excused if the last live peer stopped with a full disk (29f205d) | Yes. In seed 31063852 no disk could have held that work | Yes. What a live peer holds is still owed, no limit moved, and the seed is kept |
 | A Python test makes its copy of `fleet.toml` private (d3a74e2) | Yes. It read the new warning for the line that it awaited | Yes. Nothing else changed |

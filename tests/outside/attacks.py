@@ -137,6 +137,8 @@ def roles_and_forged_tokens(bench, _):
             for user in ("rita", twin):
                 code = fleet.call(peer, user, verb, path, **{"X-HTTP-Method-Override": "POST"})[0]
                 bench.expect(code in (403, 404), f"another's job, by {verb} {path}", code)
+    code = fleet.call(peer, twin, "POST", f"/v1/jobs/{job}/priority?priority=-8")[0]
+    bench.expect(code == 403, "the priority of another's job", code)
     ticket = fleet.call(peer, "ann", "POST", "/v1/tickets")[1]["ticket"]
     pair = [fleet.call(peer, user, "POST", f"/v1/jobs?ticket={ticket}", ENDLESS)[1] for user in ("ann", twin)]
     bench.expect([one["owner"] for one in pair] == ["ann", "Ann"], "a replayed ticket takes no job over", pair)
