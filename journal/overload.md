@@ -87,7 +87,7 @@ run on separate machines, where the 18 GB would not share one disk and one netwo
 Thieves ask random victims, so an idle fleet makes thousands of connections in a job's first seconds. When machines got certificates of their own, the
 library's default curve for them was P-384, whose signatures took over a third of all processor time in a profile of 180 peers. At 900 peers
 the machine was full for five seconds, and `tessera-900` [missed its figures](../docs/benchmarks.md#900-peers-on-one-machine). Keys are now P-256 (fc8232a).
-The same default had [caught us before](stealing.md#what-a-steal-costs), in the key exchange.
+The same default had [caught us before](stealing.md#wrong-guesses), in the key exchange.
 
 ## A long history and an empty disk
 

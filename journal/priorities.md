@@ -33,6 +33,7 @@ figure over 60 and 9 seeds, and the range of a job's share in spans of 5 s once 
 | **The part of its share that the job lacks** | 4.9% | 9.7% | 0.41 to 0.58 | 0.14 to 0.23 |
 
 We chose the last. It has no constant, halves the swings, and starts a new job nearly as fast. A change takes 10 to 20 s to settle.
+It costs a batch nothing that we could see. `tessera-900-batch`, simulated on three seeds, took 220, 218 and 220 s against 217, 222 and 220, with 8 to 16% fewer steals.
 
 **Wrong guesses.**
 

@@ -21,7 +21,7 @@ Simulated replays, in seconds from the first node to the end, means of 2 to 6 se
 |---|---|---|---|---|
 | The work over the peers | 3.1 | 2.0 | 13.9 | 4.2 |
 | Before | 5.2 | 5.0 | 20.0 | 10.8 |
-| Only the [changes to stealing](stealing.md#later-changes) | 4.9 | 4.2 | 19.9 | 9.8 |
+| Only [more eager stealing](stealing.md#how-eagerly) | 4.9 | 4.2 | 19.9 | 9.8 |
 | ...and every stolen task goes down second children for 64 nodes (commit 19c7620) | 3.8 | 3.0 | 17.5 | 7.1 |
 | **...only after a task of under a second** | 4.0 | 3.5 | 17.1 | 7.8 |
 
