@@ -139,7 +139,7 @@ impl<'a> Run<'a> {
                 let Some((_, ledgers)) = job.id.and_then(|id| peer.ledgers(id)) else { continue };
                 for ledger in ledgers {
                     if let Some(part) = library.part(subject, ledger.problem()) {
-                        part.remember(ledger.trie(), &mut Vec::new());
+                        part.remember(ledger.trie(), ledger.cutoff(), &mut Vec::new());
                     }
                 }
             }

@@ -94,7 +94,13 @@ impl Checks {
                 self.reads.lost_disks.noted(note, world);
                 completion::note(note, jobs, world)?;
             }
-            Sighting::Searched { time, repeated: false } => self.recovery.searched(*time),
+            &Sighting::Searched { time, job, repeated, repeated_exactly: false } => {
+                // What a predecessor finished only within its gap is new to a job that has none (rule 2).
+                let is_exact = |known: &Job| known.id == job && known.errand.options.gap_ppm.is_none();
+                if !repeated || jobs.iter().any(is_exact) {
+                    self.recovery.searched(time);
+                }
+            }
             Sighting::Misbehaved(how) => {
                 return Err((Promise::Contract, format!("machine {machine}: {how}")));
             }

@@ -92,6 +92,44 @@ fn progress_outlives_a_blackout_and_the_wiping_of_every_peer_and_then_costs_noth
 }
 
 #[test]
+fn what_was_finished_within_a_gap_is_searched_again_only_for_a_proof() {
+    for (gap_ppm, status) in [(Some(200_000), Status::TimeLimit), (None, Status::Optimal)] {
+        let (mut fleet, job) = searching(2);
+        fleet.shown(0, Request::Cancel { job });
+        fleet.wait(5.0);
+        let meter = fleet.world.library.meter.clone();
+        let exact = meter.nodes();
+        let job = fleet.shown(0, Request::Resume { job, time_limit: None, gap_ppm: Some(200_000) }).job;
+        fleet.wait(20.0);
+        fleet.shown(0, Request::Cancel { job });
+        fleet.wait(5.0);
+        let within_gap = meter.nodes() - exact;
+        assert!(within_gap > 1000 && meter.repeated() == 0, "{within_gap}, {}", meter.repeated());
+
+        let job = fleet.shown(0, Request::Resume { job, time_limit: None, gap_ppm }).job;
+        fleet.wait(90.0);
+        assert_eq!(fleet.shown(0, Request::Status { job, seen: None }).status, status);
+        assert_eq!(meter.repeated_exactly(), 0);
+        // A stopped job takes no codes within a gap from its workers' last reports: a beat of each is lost.
+        let due = if gap_ppm.is_some() { 0..=60 } else { within_gap / 2..=within_gap };
+        assert!(due.contains(&meter.repeated()), "{} of {within_gap}", meter.repeated());
+    }
+}
+
+#[test]
+fn a_search_whose_records_are_all_lost_counts_as_repeated_exactly() {
+    let (mut fleet, _) = searching(2);
+    let meter = fleet.world.library.meter.clone();
+    let first = meter.nodes();
+    fleet.ranked.iter().for_each(|&machine| fleet.world.crash(machine, Damage::Wiped));
+    fleet.ranked.iter().for_each(|&machine| fleet.world.boot(machine));
+    fleet.wait(10.0);
+    fleet.submit(fleet.ranked[0], 0..1);
+    fleet.wait(90.0);
+    assert!(meter.repeated() > first / 2 && meter.repeated_exactly() == meter.repeated());
+}
+
+#[test]
 fn both_sides_of_a_partition_resume_one_job() {
     let (mut fleet, job) = searching(2);
     fleet.shown(0, Request::Cancel { job });

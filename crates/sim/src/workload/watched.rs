@@ -26,6 +26,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) struct Meter {
     nodes: AtomicU64,
     repeated: AtomicU64,
+    repeated_exactly: AtomicU64,
     /// A new cursor takes as long as this many nodes before its first.
     pub cold_start: AtomicU64,
     cursors: AtomicU64,
@@ -44,6 +45,11 @@ impl Meter {
     /// Nodes of synthetic trees below which some leaf had been visited already.
     pub fn repeated(&self) -> u64 {
         self.repeated.load(Relaxed)
+    }
+
+    /// The same, but for leaves that had been visited only within a gap, which proves too little for an optimum.
+    pub fn repeated_exactly(&self) -> u64 {
+        self.repeated_exactly.load(Relaxed)
     }
 }
 
@@ -91,7 +97,7 @@ impl WatchedInstance {
 
     pub fn excuse_repeats(&self) {
         for (_, plan) in lock(&self.plans).iter() {
-            plan.watched.iter().for_each(|part| *lock(&part.remembered) = Census::default());
+            plan.watched.iter().for_each(|part| *lock(&part.remembered) = Visits::default());
         }
     }
 
@@ -180,8 +186,24 @@ pub(crate) struct WatchedPart {
     meter: Arc<Meter>,
     census: Mutex<Census>,
     /// Like `census`, but it starts afresh when a fault may have destroyed the only record of some work.
-    remembered: Mutex<Census>,
+    remembered: Mutex<Visits>,
     yielding: Mutex<HashMap<Code, bool>>,
+}
+
+#[derive(Default)]
+struct Visits {
+    all: Census,
+    /// Those that pruned at no gap.
+    exact: Census,
+}
+
+impl Visits {
+    fn add(&mut self, subtree: &[Decision], cutoff: Cost) {
+        self.all.visit(subtree);
+        if cutoff >= Synthetic::OPTIMUM {
+            self.exact.visit(subtree);
+        }
+    }
 }
 
 impl WatchedPart {
@@ -195,11 +217,11 @@ impl WatchedPart {
     }
 
     /// For a synthetic tree: what this trie has finished counts as repeated if it is searched again.
-    pub fn remember(&self, trie: &Trie, code: &mut Code) {
-        let Trie::Open { splits, .. } = trie else { return lock(&self.remembered).visit(code) };
+    pub fn remember(&self, trie: &Trie, cutoff: Cost, code: &mut Code) {
+        let Trie::Open { splits, .. } = trie else { return lock(&self.remembered).add(code, cutoff) };
         for (decision, child) in splits.iter().flat_map(|split| split.branches()) {
             code.push(decision);
-            self.remember(child, code);
+            self.remember(child, cutoff, code);
             code.pop();
         }
     }
@@ -296,20 +318,24 @@ impl Cursor for Skipping {
         let skips = subtree.nodes() <= self.grain;
         let nodes = if skips { subtree.nodes() } else { 1 };
         meter.nodes.fetch_add(nodes, Relaxed);
-        if remembered.touches(&self.code) {
+        if remembered.all.touches(&self.code) {
             meter.repeated.fetch_add(nodes, Relaxed);
+        }
+        if remembered.exact.touches(&self.code) {
+            meter.repeated_exactly.fetch_add(nodes, Relaxed);
         }
         if !skips {
             return Ok(Expansion::Split(Decision::new(subtree.variable(), true)));
         }
-        remembered.visit(&self.code);
         let mut census = lock(&self.part.census);
         census.visit(&self.code);
         // Improvements reach the optimum only by luck, so the very last leaf to be visited holds it as well.
         let whole = self.tree.subtree(&[]).filter(|_| self.tree.improvements > 0 && census.covers(&[]));
         let optimum =
             whole.and_then(|whole| Synthetic { improvements: 0, ..self.tree }.find(whole, Cost::MAX));
-        if let Some(solution) = optimum.or_else(|| self.tree.find(subtree, context.cutoff())) {
+        let cutoff = if optimum.is_some() { Cost::MAX } else { context.cutoff() };
+        remembered.add(&self.code, cutoff);
+        if let Some(solution) = optimum.or_else(|| self.tree.find(subtree, cutoff)) {
             context.offer(solution);
         }
         Ok(Expansion::Closed)

@@ -272,13 +272,15 @@ impl World {
                 return self.deliver_reports(machine, index);
             }
             let (meter, local) = (self.library.meter.clone(), self.time_at(machine));
-            let (work, repeated) = (meter.work(), meter.repeated());
+            let (work, repeated, exactly) = (meter.work(), meter.repeated(), meter.repeated_exactly());
             let deaf_polls =
                 if self.physics.erratic && self.dice.percent(20) { self.dice.below(8) } else { 0 };
             self.threads(machine)[index].step(local, deaf_polls);
             let time = self.physics.node_time * (meter.work() - work) as u32;
-            self.sightings
-                .push((machine, Sighting::Searched { time, repeated: meter.repeated() > repeated }));
+            let job = self.threads(machine)[index].assignment.as_ref().map(|work| work.job);
+            let (repeated, repeated_exactly) =
+                (meter.repeated() > repeated, meter.repeated_exactly() > exactly);
+            self.sightings.push((machine, Sighting::Searched { time, job, repeated, repeated_exactly }));
             if time > self.physics.node_time {
                 let is_silent = self.threads(machine)[index].wire.reports.get_mut().is_empty();
                 return self.schedule_step(

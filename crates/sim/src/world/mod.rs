@@ -123,10 +123,12 @@ pub(crate) enum Sighting {
     Found,
     /// A worker gave a subtree away.
     Gave,
-    /// A worker spent this long on nodes, which were or were not searched before.
+    /// A worker spent this long on nodes of a job, which were or were not searched before, at all or at no gap.
     Searched {
         time: Duration,
+        job: Option<protocol::JobId>,
         repeated: bool,
+        repeated_exactly: bool,
     },
     /// The peer broke its contract with its host.
     Misbehaved(String),
