@@ -99,3 +99,4 @@
 | A leaf that outlived all others kept its relay's last count of a job's holders, and spent a third of its time on forecasts and bounds for a fleet of 40 | sim: seed 32066721 at a5da9ec (`recovery`) | Only a leaf goes by that count. sim: `a_leaf_that_is_left_alone_stops_counting_the_dead_as_a_jobs_holders` |
 | A test was wrong. Once seeds set priorities from -8 to 8, a job that had been given a 64th of the fleet missed a deadline that allows for a quarter | sim: 33377443 and ten more in 270,000 (`no_subtree_lost`). All end right, given the time | The deadline grows with the gap between the running jobs' priorities, past a gap of two, and at most 16 times |
 | A test was wrong. A job that had pruned at a gap was resumed to its proof, and had to [search those nodes again](lower-bound.md#pruning-at-a-gap). They counted as repeated work | sim: seeds 33004429, 33637445, 33648250 and 33890442 at a2025d7 (`recovery`) | For a job with no gap, only an earlier visit at no gap makes a node a repeat. sim: `what_was_finished_within_a_gap_is_searched_again_only_for_a_proof` |
+| A job with a gap dropped its workers' last reports when it stopped, so its successor repeated up to a beat of each | sim: `what_was_finished_within_a_gap_is_searched_again_only_for_a_proof` | They are stored as bounds, like the rest of its codes |

@@ -251,7 +251,7 @@ impl Trie {
     }
 
     /// The same with no bound above `cutoff`, and with what is finished open at that bound.
-    pub(crate) fn reopened(&self, cutoff: Cost) -> Self {
+    pub fn reopened(&self, cutoff: Cost) -> Self {
         let Self::Open { bound, splits } = self else { return Self::bounded(cutoff) };
         let splits = splits.iter().map(|split| split.map(|child| child.reopened(cutoff)));
         Self::Open { bound: cutoff.min(*bound), splits: splits.collect() }

@@ -45,11 +45,11 @@ impl Snapshot {
         }
     }
 
-    /// Adds codes that were finished against a solution of `cutoff`, if there is one as good here.
+    /// Adds codes that were finished against `cutoff`. With no solution as good here, they are only bounds.
     pub fn add(&mut self, part: u32, trie: &Trie, cutoff: Cost) {
-        if let Some((_, bytes)) = self.parts.get_mut(part as usize).filter(|(best, _)| best.cost <= cutoff) {
+        if let Some((best, bytes)) = self.parts.get_mut(part as usize) {
             let mut merged = decode(bytes);
-            merged.merge(trie);
+            merged.merge(&if best.cost <= cutoff { trie.clone() } else { trie.reopened(cutoff) });
             *bytes = merged.to_bytes().into();
         }
     }
@@ -123,9 +123,10 @@ mod tests {
         let (best, trie) = &merged(left.clone(), &right).parts[0];
         assert!(best.cost == 7 && decode(trie).is_finished());
 
-        let mut refusing = left.clone();
-        refusing.add(0, &Trie::finished(1), 8);
-        assert_eq!(refusing.fingerprint(), left.fingerprint());
+        let mut bounded = left.clone();
+        bounded.add(0, &Trie::finished(1), 8);
+        let trie = decode(&bounded.parts[0].1);
+        assert!(!trie.is_finished() && trie.lower_bound() == 8);
 
         let rival = snapshot(b"b", 2, 9, &[(1, true, 1)]);
         assert_eq!(merged(left.clone(), &rival).fingerprint(), rival.fingerprint());

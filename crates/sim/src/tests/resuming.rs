@@ -110,8 +110,7 @@ fn what_was_finished_within_a_gap_is_searched_again_only_for_a_proof() {
         fleet.wait(90.0);
         assert_eq!(fleet.shown(0, Request::Status { job, seen: None }).status, status);
         assert_eq!(meter.repeated_exactly(), 0);
-        // A stopped job takes no codes within a gap from its workers' last reports: a beat of each is lost.
-        let due = if gap_ppm.is_some() { 0..=60 } else { within_gap / 2..=within_gap };
+        let due = if gap_ppm.is_some() { 0..=0 } else { within_gap / 2..=within_gap };
         assert!(due.contains(&meter.repeated()), "{} of {within_gap}", meter.repeated());
     }
 }
