@@ -109,6 +109,23 @@ fn no_depths_prune_an_optimum() {
     assert!(exact > 1800, "{exact}");
 }
 
+/// With no depths and this many terminals, hundreds of sets of one size survive.
+#[test]
+fn threads_that_share_the_subsets_lose_none() {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
+    for seed in 0..100 {
+        let random = &mut Random::seed_from_u64(seed);
+        let mut edges = Vec::new();
+        for terminal in 0..12 {
+            let hubs = (12..19).choose_multiple(random, 4);
+            edges.extend(hubs.into_iter().map(|hub| ([terminal, hub], random.random_range(20..26))));
+        }
+        let graph = Graph::simplified(19, edges.into_iter(), 0..12);
+        let method = Method::Subsets { root: 0, depths: vec![0; 11 * 19] };
+        assert!(pool.install(|| is_exact(&graph, optimum(&graph), method)), "seed {seed}");
+    }
+}
+
 /// Some edges that hang together, and are not `taken` yet.
 fn some_edges(graph: &Graph, most: usize, taken: &mut Vec<Ends>, random: &mut Random) -> Vec<Ends> {
     let (mut edges, mut centre) = (Vec::new(), graph.terminals().choose(random).unwrap());

@@ -1,6 +1,7 @@
 //! Arguments that a graph has no tree below a bound. Each stands by itself, so one can hold others.
 
 mod all_subsets;
+mod crew;
 mod crossing;
 mod region;
 mod representatives;
@@ -26,7 +27,11 @@ impl Argument {
             Method::Checked(receipts) => {
                 (receipts.lower_bound(Fingerprint::of(graph.edges(), graph.terminals())), Vec::new())
             }
-            _ => self.run_program(&graph, &mut Meter::new(self.work))?,
+            // The count of work depends on the order of the sets, so a stated one is held against one thread's.
+            _ => {
+                let threads = if self.work == u64::MAX { crew::threads() } else { 1 };
+                self.run_program(&graph, threads, &mut Meter::new(self.work))?
+            }
         };
         ensure!(shown >= self.bound, "the argument shows {shown}, short of {}", self.bound);
         regions.iter().try_for_each(region::Region::check_cases)
@@ -35,17 +40,22 @@ impl Argument {
     /// The least `work` with which [`Argument::check`] can pass.
     pub fn measure(&self, graph: &Graph) -> u64 {
         let meter = &mut Meter::new(u64::MAX);
-        _ = self.run_program(graph, meter);
+        _ = self.run_program(graph, 1, meter);
         meter.spent()
     }
 
     /// A bound, which holds if the cases of these regions do.
-    fn run_program(&self, graph: &Graph, meter: &mut Meter) -> Checked<(Cost, Vec<region::Region>)> {
+    fn run_program(
+        &self,
+        graph: &Graph,
+        threads: usize,
+        meter: &mut Meter,
+    ) -> Checked<(Cost, Vec<region::Region>)> {
         Ok(match &self.method {
             Method::Steps(_) | Method::Checked(..) => (0, Vec::new()),
             Method::AllSubsets => (all_subsets::bound(graph, meter)?, Vec::new()),
             Method::Subsets { root, depths } => {
-                (subsets::bound(graph, *root, depths, self.bound.min(MAX_COST), meter)?, Vec::new())
+                (subsets::bound(graph, *root, depths, self.bound.min(MAX_COST), threads, meter)?, Vec::new())
             }
             Method::Tables { regions, order } => {
                 let regions = region::disjoint(graph, regions)?;

@@ -12,6 +12,7 @@ use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;
 
+#[derive(Clone)]
 pub(super) struct Rest<'a> {
     depths: &'a [Cost],
     leftovers: Vec<Cost>,

@@ -3,7 +3,10 @@
 //! Direct that tree away from the root. A *subtree* is a vertex with all that hangs from some of its children, and a
 //! *label* is the cost of some tree on a set of sinks and a vertex. Each subtree has a label that costs no more,
 //! since one is dropped only if the *rest* of the tree could not be paid for, or if its set has a lower [`Ceiling`].
+//!
+//! A union is larger than its parts, so the sets of one size do not depend on each other, and threads share them.
 
+use super::crew::{Account, Tally, lock, share};
 use super::ones;
 use super::rest::Rest;
 use crate::allowance::Meter;
@@ -13,6 +16,7 @@ use crate::{Checked, Cost, MAX_COST, Vertex};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Mutex;
 
 /// A bit for each sink.
 pub(super) type Sinks = u64;
@@ -20,6 +24,8 @@ type Label = (Cost, Vertex);
 
 /// Seeking a separator takes a pass over the graph, so it is done for sets that label one in so many vertices.
 const SEPARATOR_SHARE: usize = 20;
+/// The waiting sets of a size are spread over so many more locks for each further thread.
+const SHELVES_PER_THREAD: usize = 30;
 
 /// At this cost a set can be joined to anything connected that holds the root and the anchors, none of which is in
 /// the set. The rest of the tree is such a thing, so no dearer subtree on the set is optimal.
@@ -44,17 +50,21 @@ struct Program<'a> {
     /// For each vertex, its bit if it is a sink.
     bits: Vec<Sinks>,
     all: Sinks,
-    rest: Rest<'a>,
     target: Cost,
-    /// For the set at hand, the cost of the best tree so far at each vertex.
-    costs: Vec<Cost>,
     /// The sets that are done, and for each 64 of them, which hold each sink and which have a label at each vertex.
     done: Vec<Set>,
     holders: Vec<[u64; 64]>,
     visitors: Vec<Vec<(u32, u64)>>,
-    /// Unions, by their size.
-    waiting: Vec<FxHashMap<Sinks, Set>>,
-    bytes: usize,
+    /// Unions, by their size and their shelf.
+    waiting: Vec<Vec<Mutex<FxHashMap<Sinks, Set>>>>,
+}
+
+/// What each thread has of its own.
+struct Worker<'a, 'm> {
+    rest: Rest<'a>,
+    /// For the set at hand, the cost of the best tree so far at each vertex.
+    costs: Vec<Cost>,
+    tally: Tally<'a, 'm>,
 }
 
 /// The optimum, or `target` if that is less.
@@ -63,64 +73,73 @@ pub(super) fn bound(
     root: Vertex,
     depths: &[Cost],
     target: Cost,
+    threads: usize,
     meter: &mut Meter,
 ) -> Checked<Cost> {
     let sinks: Vec<Vertex> = graph.terminals().filter(|&terminal| terminal != root).collect();
     ensure!(graph.is_terminal(root) && (1..=64).contains(&sinks.len()), "the root or the sinks do not fit");
+    let rest = Rest::new(graph, root, &sinks, depths, meter)?;
+    let account = Account::new(meter);
+    let worker = |rest| Worker { rest, costs: vec![MAX_COST; graph.vertex_count()], tally: account.tally() };
+    let mut workers: Vec<_> = std::iter::repeat_n(rest, threads).map(worker).collect();
+    let shelves = || (0..=SHELVES_PER_THREAD * (threads - 1)).map(|_| Mutex::default()).collect();
     let mut program = Program {
         graph,
         root,
         bits: vec![0; graph.vertex_count()],
         all: Sinks::MAX >> (64 - sinks.len()),
-        rest: Rest::new(graph, root, &sinks, depths, meter)?,
         target,
-        costs: vec![MAX_COST; graph.vertex_count()],
         done: Vec::new(),
         holders: Vec::new(),
         visitors: vec![Vec::new(); graph.vertex_count()],
-        waiting: (0..=sinks.len()).map(|_| FxHashMap::default()).collect(),
-        bytes: 0,
+        waiting: (0..=sinks.len()).map(|_| shelves()).collect(),
     };
     for (bit, &sink) in sinks.iter().enumerate() {
         program.bits[sink as usize] = 1 << bit;
-        program.seed(1 << bit, NO_CEILING, &[(0, sink)]);
+        program.seed(1 << bit, NO_CEILING, &[(0, sink)], &mut workers[0].tally);
     }
     for size in 1..=sinks.len() {
-        for mut set in std::mem::take(&mut program.waiting[size]).into_values() {
-            program.spread(&mut set, meter)?;
-            program.unite(set, meter)?;
-        }
+        let shelves = std::mem::take(&mut program.waiting[size]);
+        let mut sets: Vec<Set> =
+            shelves.into_iter().flat_map(|shelf| std::mem::take(&mut *lock(&shelf)).into_values()).collect();
+        share(&mut workers, sets.iter_mut(), |worker, set| program.spread(set, worker))?;
+        let first = program.done.len();
+        sets.into_iter().filter(|set| !set.labels.is_empty()).for_each(|set| program.enter(set));
+        share(&mut workers, first..program.done.len(), |worker, index| program.unite(index, worker))?;
     }
+    workers.iter_mut().try_for_each(|worker| worker.tally.settle())?;
     let whole = program.done.iter().filter(|set| set.sinks == program.all).flat_map(|set| &set.labels);
     Ok(whole.filter(|label| label.1 == root).map(|label| label.0).fold(target, Cost::min))
 }
 
 impl Program<'_> {
-    fn seed(&mut self, sinks: Sinks, ceiling: Ceiling, labels: &[Label]) {
-        let set = self.waiting[sinks.count_ones() as usize].entry(sinks).or_insert_with(|| {
-            self.bytes += 2 * size_of::<Set>();
+    fn seed(&self, sinks: Sinks, ceiling: Ceiling, labels: &[Label], tally: &mut Tally) {
+        let shelves = &self.waiting[sinks.count_ones() as usize];
+        let mut shelf = lock(&shelves[(sinks % shelves.len() as u64) as usize]);
+        let set = shelf.entry(sinks).or_insert_with(|| {
+            tally.hold(2 * size_of::<Set>());
             Set { sinks, labels: Vec::new(), ceiling }
         });
         set.ceiling = set.ceiling.min(ceiling);
-        self.bytes -= size_of_val(&set.labels[..]);
+        let before = set.labels.len();
         set.labels.extend(labels.iter().filter(|label| label.0 <= set.ceiling.cost));
-        self.bytes += size_of_val(&set.labels[..]);
+        tally.hold(size_of_val(&set.labels[before..]));
     }
 
     /// Extends the set's labels along edges, cheapest first.
-    fn spread(&mut self, set: &mut Set, meter: &mut Meter) -> Checked {
-        self.rest.leave_out(set.sinks);
-        self.bytes -= size_of_val(&set.labels[..]);
+    fn spread(&self, set: &mut Set, Worker { rest, costs, tally }: &mut Worker) -> Checked {
+        let costs = &mut costs[..];
+        rest.leave_out(set.sinks);
+        tally.release(size_of_val(&set.labels[..]));
         let mut work = 200 + 10 * set.labels.len();
         let mut touched = Vec::new();
         for (cost, vertex) in std::mem::take(&mut set.labels) {
-            touched.extend((self.costs[vertex as usize] == MAX_COST).then_some(vertex));
-            self.costs[vertex as usize] = self.costs[vertex as usize].min(cost);
+            touched.extend((costs[vertex as usize] == MAX_COST).then_some(vertex));
+            costs[vertex as usize] = costs[vertex as usize].min(cost);
         }
-        let mut queue: BinaryHeap<_> =
-            touched.iter().map(|&at| Reverse((self.costs[at as usize], at))).collect();
+        let mut queue: BinaryHeap<_> = touched.iter().map(|&at| Reverse((costs[at as usize], at))).collect();
         while let Some(Reverse((cost, vertex))) = queue.pop().filter(|next| next.0.0 <= set.ceiling.cost) {
-            if cost > self.costs[vertex as usize] {
+            if cost > costs[vertex as usize] {
                 continue;
             }
             set.labels.push((cost, vertex));
@@ -130,33 +149,33 @@ impl Program<'_> {
             }
             // The root has no parent.
             for &(next, length) in self.graph.links(vertex).iter().take_while(|_| vertex != self.root) {
-                let (known, through) = (&mut self.costs[next as usize], cost + length);
+                let (known, through) = (&mut costs[next as usize], cost + length);
                 work += 30;
                 if through < *known {
                     touched.extend((*known == MAX_COST).then_some(next));
                     *known = through;
-                    if through <= set.ceiling.cost && through + self.rest.through(next) < self.target {
+                    if through <= set.ceiling.cost && through + rest.through(next) < self.target {
                         queue.push(Reverse((through, next)));
                     }
                 }
             }
         }
-        if SEPARATOR_SHARE * set.labels.len() > self.costs.len() {
-            set.ceiling = set.ceiling.min(self.separator(set.sinks, &mut work));
+        if SEPARATOR_SHARE * set.labels.len() > costs.len() {
+            set.ceiling = set.ceiling.min(self.separator(set.sinks, costs, &mut work));
         }
-        touched.into_iter().for_each(|vertex| self.costs[vertex as usize] = MAX_COST);
+        touched.into_iter().for_each(|vertex| costs[vertex as usize] = MAX_COST);
         set.labels.retain(|label| label.0 <= set.ceiling.cost);
         set.labels.shrink_to_fit();
-        self.bytes += 2 * size_of_val(&set.labels[..]);
-        meter.spend(work)
+        tally.hold(2 * size_of_val(&set.labels[..]));
+        tally.spend(work)
     }
 
     /// Floods from the root through the dearest vertices first. Every way to the last sink that this reaches has a
     /// vertex as cheap as the cheapest that the flood had to pass.
-    fn separator(&self, sinks: Sinks, work: &mut usize) -> Ceiling {
+    fn separator(&self, sinks: Sinks, costs: &[Cost], work: &mut usize) -> Ceiling {
         let (mut dry, mut ceiling) = (self.all & !sinks, NO_CEILING);
-        let mut is_met = vec![false; self.costs.len()];
-        let mut shore = BinaryHeap::from([(self.costs[self.root as usize], self.root)]);
+        let mut is_met = vec![false; costs.len()];
+        let mut shore = BinaryHeap::from([(costs[self.root as usize], self.root)]);
         let mut flood = Vec::new();
         while let Some((cost, start)) = shore.pop().filter(|_| dry != 0) {
             ceiling = Ceiling { cost, anchors: 1 << dry.trailing_zeros() };
@@ -166,7 +185,7 @@ impl Program<'_> {
                 for &(next, _) in self.graph.links(vertex) {
                     *work += 5;
                     if !std::mem::replace(&mut is_met[next as usize], true) {
-                        let there = self.costs[next as usize];
+                        let there = costs[next as usize];
                         if there >= cost { flood.push(next) } else { shore.push((there, next)) }
                     }
                 }
@@ -175,26 +194,36 @@ impl Program<'_> {
         ceiling
     }
 
-    /// Seeds the set's union with each disjoint one that is done, wherever both have a label.
-    fn unite(&mut self, set: Set, meter: &mut Meter) -> Checked {
-        if set.labels.is_empty() {
-            return Ok(());
-        }
+    fn enter(&mut self, set: Set) {
         let (block, bit) = (self.done.len() / 64, 1 << (self.done.len() % 64));
         self.holders.resize(block + 1, [0; 64]);
-        let mut met = vec![0; block + 1];
-        for &(cost, vertex) in &set.labels {
-            self.costs[vertex as usize] = cost;
+        for &(_, vertex) in &set.labels {
             let visitors = &mut self.visitors[vertex as usize];
-            visitors.iter().for_each(|&(block, sets)| met[block as usize] |= sets);
-            meter.spend(10 + visitors.len())?;
             match visitors.last_mut().filter(|last| last.0 as usize == block) {
                 Some(last) => last.1 |= bit,
                 None => visitors.push((block as u32, bit)),
             }
         }
         ones(set.sinks).for_each(|sink| self.holders[block][sink] |= bit);
-        meter.spend(met.len() * (1 + set.sinks.count_ones() as usize))?;
+        self.done.push(set);
+    }
+
+    /// Seeds the set's union with each disjoint one that was entered before it, wherever both have a label.
+    fn unite(&self, index: usize, Worker { rest, costs, tally }: &mut Worker) -> Checked {
+        let (set, last, costs) = (&self.done[index], index / 64, &mut costs[..]);
+        let mut met = vec![0; last + 1];
+        for &(cost, vertex) in &set.labels {
+            costs[vertex as usize] = cost;
+            let mut work = 10;
+            for &(block, sets) in &self.visitors[vertex as usize] {
+                let Some(met) = met.get_mut(block as usize) else { break };
+                *met |= sets;
+                work += 1;
+            }
+            tally.spend(work)?;
+        }
+        met[last] &= (1 << (index % 64)) - 1;
+        tally.spend(met.len() * (1 + set.sinks.count_ones() as usize))?;
         let mut labels = Vec::new();
         for (block, met) in met.into_iter().enumerate().filter(|&(_, met)| met != 0) {
             for index in ones(ones(set.sinks).fold(met, |left, sink| left & !self.holders[block][sink])) {
@@ -202,24 +231,21 @@ impl Program<'_> {
                 let (sinks, ceiling) = (set.sinks | other.sinks, set.joint_ceiling(other));
                 let limit = self.target.min(ceiling.cost + 1);
                 let cheap = other.labels.partition_point(|label| label.0 + set.labels[0].0 < limit);
-                let sums =
-                    other.labels[..cheap].iter().map(|&(cost, at)| (cost + self.costs[at as usize], at));
+                let sums = other.labels[..cheap].iter().map(|&(cost, at)| (cost + costs[at as usize], at));
                 labels.clear();
                 labels.extend(sums.filter(|label| label.0 < limit));
-                meter.spend(100 + 2 * cheap + 30 * labels.len())?;
+                tally.spend(100 + 2 * cheap + 30 * labels.len())?;
                 if !labels.is_empty() {
-                    self.rest.leave_out(sinks);
-                    labels.retain(|&(cost, vertex)| cost + self.rest.through(vertex) < self.target);
+                    rest.leave_out(sinks);
+                    labels.retain(|&(cost, vertex)| cost + rest.through(vertex) < self.target);
                 }
                 if !labels.is_empty() {
-                    self.seed(sinks, ceiling, &labels);
-                    meter.hold(self.bytes)?;
+                    self.seed(sinks, ceiling, &labels, tally);
                 }
             }
         }
-        set.labels.iter().for_each(|label| self.costs[label.1 as usize] = MAX_COST);
-        self.done.push(set);
-        meter.hold(self.bytes)
+        set.labels.iter().for_each(|label| costs[label.1 as usize] = MAX_COST);
+        Ok(())
     }
 }
 
