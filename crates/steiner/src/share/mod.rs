@@ -14,6 +14,7 @@ pub(crate) use lockstep::lockstep;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use search::local::WORKER_STACK_BYTES;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -21,7 +22,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use crate::tuning::{POOL_POLL_INTERVAL, VERTICES_PER_THREAD};
 
 pub(crate) fn pool(threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
-    ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES).build()
+    builder(threads).build()
+}
+
+fn builder(threads: usize) -> ThreadPoolBuilder {
+    ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES)
 }
 
 /// Runs `task` in a pool of one thread, so that its parallel loops take no more. Its flag is set on an interruption.
@@ -32,14 +37,16 @@ pub(crate) fn alone(
     aside(1, task, interrupted)
 }
 
-/// The same in a pool of any size.
+/// The same in a pool of any size. But a task that is itself aside gets one thread, or pools would multiply.
 pub(crate) fn aside(
     threads: usize,
     task: impl FnOnce(&AtomicBool) + Send,
     interrupted: &dyn Fn() -> bool,
 ) -> Result<(), ThreadPoolBuildError> {
+    thread_local!(static IS_ASIDE: Cell<bool> = const { Cell::new(false) });
+    let builder = builder(if IS_ASIDE.get() { 1 } else { threads }).start_handler(|_| IS_ASIDE.set(true));
     let (stop, (running, ended)) = (&AtomicBool::new(interrupted()), mpsc::channel::<()>());
-    pool(threads)?.in_place_scope(|scope| {
+    builder.build()?.in_place_scope(|scope| {
         scope.spawn(move |_| {
             let _running = running;
             task(stop);

@@ -58,3 +58,14 @@ fn a_task_in_the_background_stops_when_it_is_dropped() {
         }
     });
 }
+
+#[test]
+fn pools_aside_do_not_multiply() {
+    let mut counts = [0; 2];
+    let outer = |_: &_| {
+        counts[0] = super::threads();
+        super::aside(3, |_| counts[1] = super::threads(), &|| false).unwrap();
+    };
+    super::aside(3, outer, &|| false).unwrap();
+    assert_eq!(counts, [3, 1]);
+}
