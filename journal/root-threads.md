@@ -12,20 +12,35 @@ there is any search to share. Only the LP's cuts used more than one thread.
 | Rounding, the LP's support, weighting | In the background (`share/background.rs`). One that is still busy misses a round |
 | Probing | Both sides of a vertex at once |
 | Subsets | Sets of one size, in batches: first their labels, then their unions |
+| The checker's subsets | Sets of one size, by code of its own (`proof/argument/crew.rs`) |
+| Regions | A case for each thread |
 | The race | Methods are compared by the time that their work takes (`race/pace.rs`). Otherwise the serial ones, a tenth of the work, would take half the time |
 
-The target was six times faster on 16 threads. **It is missed: the gain is about two to three.** These are real seconds on AMD EPYC
-machines. The columns come from different runs, so their ratio is only a guide.
+The target was six times faster on 16 threads. **It is not shown: 8 threads gain 2.8 to 5.2 times, and 3.5 as a geometric mean.**
+These are real seconds of one binary on an 8-core AMD EPYC, verified, with three seeds, one thread and eight in turn. Nothing else
+ran, except that two files took their one-thread runs at the same time. All proved the same optima.
 
-| File | One thread, unverified | 16 threads, verified, 3 to 9 runs |
-|---|---|---|
-| `lin37` | 29 to 35 (another labelling, nearby settings) | 10.5 to 11.8 |
-| `rt05` | 23 | 6.6 to 12.4 |
-| `poa1000-reach300` | 16 | 5.8 to 7.9 |
-| `cg-reach200` | 32 to 45 (seven labellings) | 11.4 to 15.8, and one run unproved at 18 |
-| `fnl4461fst` | 16 to 26 (four labellings) | 6.6 to 14 |
+| File | One thread | 8 threads | Ratio of medians |
+|---|---|---|---|
+| `cg-reach200` | 44.1, 65.0, 41.4 | 20.1, 15.2, 15.6 | 2.8 |
+| `poa1000-reach300` | 15.4, 14.5, 17.4 | 5.3, 6.2, 5.0 | 2.9 |
+| `lin36` | 23.0, 54.5, 26.3 | 5.1, 5.3, 5.0 | 5.2 |
+| `lin37` | 41.6, 38.1, 44.2 | 12.9, 10.7, 11.2 | 3.7 |
+| `rt05` | 30.0, 26.4, 19.5 | 13.1, 7.2, 8.8 | 3.0 |
+| `alut2625` | 30.4, 27.7, 25.5 | 8.3, 9.9, 8.7 | 3.2 |
+| `fnl4461fst` | 12.6, 23.9, 30.1 | 7.5, 11.5, 7.3 | 3.2 |
+| `blocks-420` | 32.9, 28.4, 16.0 | 7.2, 7.8, 6.8 | 3.9 |
+| `towers-750` | 33.2, 39.9, 43.8 | 12.2, 9.1, 7.3 | 4.4 |
 
-The program over subsets took `lin36` from 8 s to between 3.3 and 5.5 s on six busy cores, unverified.
+There is no such table for 16 threads. Earlier runs on 16, on another machine, were about as long as these on 8: `lin37` 10.5 to 11.8 s, `rt05` 6.6 to 12.4,
+`poa1000-reach300` 5.8 to 7.9, `fnl4461fst` 6.6 to 14, and `cg-reach200` 11.4 to 15.8 with one run unproved at 18. So expect a miss.
+
+**The checker** runs the program over subsets again, which on one thread took most of `lin36`'s time. Sharing it took 8 threads from 14.5, 15.6 and 14.4 s
+to 4.6, 4.8 and 3.7 s, in turn. Its count of work then depends on the order of the sets, so a certificate's stated work is still measured and checked on one thread.
+Alone on one busy core, checking `lin36` took 7.8 to 12.4 s before and 6.8 to 9.9 s after, in six runs each.
+
+**Regions within a region's case** each started a pool as large as the first. They now get one thread. In ten pairs on 8 threads `towers-750` went from
+a median of 10.3 s to 7.8, and was faster in seven. That is weak evidence: in three pairs on a busy machine `towers-900` was level, and `towers-600` went from 4.2 to 7.6 s.
 
 ## What lost
 
@@ -35,13 +50,18 @@ The program over subsets took `lin36` from 8 s to between 3.3 and 5.5 s on six b
 | A stretch for each thread, and stealing halves | A step back needs a new flow. On `fnl4461fst` a round's cuts took twice the work |
 | Once the cuts are in, taking the next steps while the last ones' rows are sought | Rows come a round late. On 16 threads `fnl4461fst` took 11 to 17 s against 7 to 14, and three other files were level |
 | Shards a third of the size | No gain on four files |
+| Half the steps in a round, scaled by the shards' share of the threads | On 8 threads `cg-reach200` took 15 and over 30 s against 12 and 13, and `fnl4461fst` 4 and over 30 against 9 and 26 |
+| All of the regions' cases on one thread | `towers-750` was faster in three pairs of six |
+| Counting only the longest of the cases that run side by side as work | `towers-750` was faster in four pairs of eight |
 
 ## What holds it back
 
 - A third of a round on `cg-reach200` is hardly shared: the order of the sinks, the exact bound, purging rows and building the shards.
 - Each thread builds a flow of its own. On `fnl4461fst` 16 threads find the cuts with ten times one thread's work, and on `poa1000-reach300` with 2.5 times.
-  That work also sets the number of steps, which have fewer threads. Scaling it by their share is the next thing to try.
-- The checker runs the program over subsets again, on one thread. So a verified run that ends that way cannot even be twice as fast.
+  On `fnl4461fst` nearly all of it goes to a few sinks, each up to a fifth of one thread's whole round, and every thread meets some. Shorter stretches cannot help that.
+- The race runs one method at a time, and the flow bound has one thread. In two slow runs of `towers-750` its turns took 3 to 4 s.
+  Running such turns beside the LP's is the next thing to try.
+- The checker reads the LP's duals on one thread, between turns: about a twentieth of `lin37`. The first cuts are a tenth of `poa1000-reach300`.
 - A search that is handed to the workers has each of them solve the root again.
 
 ## What one thread gained
