@@ -199,6 +199,7 @@ impl Subject {
         let bounds = [
             Technique::DualAscent,
             Technique::FlowBound,
+            Technique::ParentBound,
             Technique::StarBound,
             Technique::CoverBound,
             Technique::CutLp,
