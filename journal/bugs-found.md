@@ -100,3 +100,4 @@
 | A test was wrong. Once seeds set priorities from -8 to 8, a job that had been given a 64th of the fleet missed a deadline that allows for a quarter | sim: 33377443 and ten more in 270,000 (`no_subtree_lost`). All end right, given the time | The deadline grows with the gap between the running jobs' priorities, past a gap of two, and at most 16 times |
 | A test was wrong. A job that had pruned at a gap was resumed to its proof, and had to [search those nodes again](lower-bound.md#pruning-at-a-gap). They counted as repeated work | sim: seeds 33004429, 33637445, 33648250 and 33890442 at a2025d7 (`recovery`) | For a job with no gap, only an earlier visit at no gap makes a node a repeat. sim: `what_was_finished_within_a_gap_is_searched_again_only_for_a_proof` |
 | A job with a gap dropped its workers' last reports when it stopped, so its successor repeated up to a beat of each | sim: `what_was_finished_within_a_gap_is_searched_again_only_for_a_proof` | They are stored as bounds, like the rest of its codes |
+| A peer that had heard only a machine which was then revoked set all its records aside, the last copy of an acknowledged job among them | A separate check, on two and on three peers | It keeps jobs and trees, and forgets only their ends. End to end: `a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job` |

@@ -49,6 +49,9 @@ The peer notes on its disk the machine that it heard first, until it has heard a
 aside and starts again. Until then nobody who holds the revocation takes its messages, since its fingerprint shows that it lacks it.
 In a fleet of two machines there is no second, and revoking one must not empty the other. So the note lapses after five minutes, or when the operator revokes at that very peer.
 
+Our first version set the jobs aside too. A separate check then lost an acknowledged one: its only other copy was on the revoked machine. So the peer keeps what
+needs nobody's word, which is the file and the trees, and a job whose end nobody else knows is proved again. One that the thief submitted stays too, until an admin cancels it.
+
 ## What is left
 
 Two peers that both lack the revocation are each other's second machine, if they meet before either meets the fleet. So a thief can still

@@ -75,13 +75,13 @@ pub fn run(options: Options) -> Result<Ending> {
     let revocations = Revocations::open(&options.fleet, Some(&options.data));
     if let Some(machine) = revocations.misled_by() {
         let folder = format!("set-aside-{}", machine.serial);
-        store.set_aside(&folder).context("cannot set aside what a revoked machine has told this peer")?;
-        records.clear();
+        records =
+            store.set_aside(&folder).context("cannot set aside what a revoked machine has told this peer")?;
         revocations.hearsay.settle(machine.serial);
         tracing::error!(
             machine = machine.name,
             folder,
-            "this peer took news from a revoked machine, so it starts empty"
+            "this peer took news from a revoked machine, so it keeps only its jobs and their trees"
         );
     }
     store.convert(&records, options.version);

@@ -238,11 +238,29 @@ fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
     fleet.start(wiped);
     eventually("the empty disk hears of it", || fleet.http(wiped, "GET /v1/jobs", b"").1.contains(&job));
     (0..2).for_each(|peer| fleet.signal(peer, Signal::CONT));
-    eventually("it starts again", || fleet.desk.read("log-2").contains("so it starts empty"));
+    eventually("it starts again", || fleet.desk.read("log-2").contains("so it keeps only its jobs"));
     eventually("it is refilled", || fleet.ask_at(&fleet.api(wiped), "status").stdout.contains(&job));
     for peer in 0..3 {
         assert_eq!(fleet.ask_at(&fleet.api(peer), &format!("status {job}")).answer()["status"], "running");
     }
+}
+
+#[test]
+fn a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job() {
+    let mut fleet = fleet("ab", &[]);
+    let job = fleet.submit(PATH_OF_THREE);
+    fleet.ask_at(&fleet.api(0), &format!("result {job} --wait")).exits(0);
+    fleet.wipe(1);
+    // The revocation comes with the dead machine's replacement, and not from the operator.
+    fleet.desk.run(&format!("machine revoke m1 --keys . --peer {}", fleet.api(1)));
+    fleet.desk.run("machine add new --keys . -o new.toml").exits(0);
+    fleet.desk.write("machine-1.toml", &fleet.desk.read("new.toml"));
+    fleet.start(1);
+    eventually("it starts again", || fleet.desk.read("log-0").contains("so it keeps only its jobs"));
+    eventually("the job is proved again", || {
+        fleet.ask_at(&fleet.api(0), "recover");
+        fleet.ask_at(&fleet.api(0), &format!("status {job}")).stdout.contains("optimal")
+    });
 }
 
 #[test]
