@@ -193,12 +193,14 @@ impl<'a> Run<'a> {
     }
 
     /// The deadline allows for a job with a quarter of another's weight. A planner may have asked for less than that,
-    /// down to the one turn in 64 that the lightest job gets.
+    /// down to the one turn in 64 that the lightest job gets. It goes by the heaviest job that is still awaited.
     fn slowdown_by_priority(&self) -> u32 {
         let gap = |machine| {
             let running = self.world.peer(machine)?.census().running;
-            let priorities = || running.iter().map(|job| job.options.priority);
-            Some(priorities().max()?.abs_diff(priorities().min()?))
+            let is_awaited = |id| self.clients.jobs.iter().any(|job| job.id == Some(id) && !job.is_settled());
+            let awaited = running.iter().filter(|job| is_awaited(job.job));
+            let heaviest = running.iter().map(|job| job.options.priority).max()?;
+            Some(heaviest.abs_diff(awaited.map(|job| job.options.priority).max()?))
         };
         1 << (self.world.live().filter_map(gap).max().unwrap_or(0).clamp(2, 6) - 2)
     }
