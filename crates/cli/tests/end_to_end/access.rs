@@ -254,7 +254,7 @@ fn a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job() {
     // The revocation comes with the dead machine's replacement, and not from the operator.
     fleet.desk.run(&format!("machine revoke m1 --keys . --peer {}", fleet.api(1)));
     fleet.desk.run("machine add new --keys . -o new.toml").exits(0);
-    fleet.desk.write("machine-1.toml", &fleet.desk.read("new.toml"));
+    fleet.desk.write("machine-1.toml", fleet.desk.read("new.toml"));
     fleet.start(1);
     eventually("it starts again", || fleet.desk.read("log-0").contains("so it keeps only its jobs"));
     eventually("the job is proved again", || {
