@@ -101,3 +101,5 @@
 | A test was wrong. A job that had pruned at a gap was resumed to its proof, and had to [search those nodes again](lower-bound.md#pruning-at-a-gap). They counted as repeated work | sim: seeds 33004429, 33637445, 33648250 and 33890442 at a2025d7 (`recovery`) | For a job with no gap, only an earlier visit at no gap makes a node a repeat. sim: `what_was_finished_within_a_gap_is_searched_again_only_for_a_proof` |
 | A job with a gap dropped its workers' last reports when it stopped, so its successor repeated up to a beat of each | sim: `what_was_finished_within_a_gap_is_searched_again_only_for_a_proof` | They are stored as bounds, like the rest of its codes |
 | A peer that had heard only a machine which was then revoked set all its records aside, the last copy of an acknowledged job among them | A separate check, on two and on three peers | It keeps jobs and trees, and forgets only their ends. End to end: `a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job` |
+| A test was wrong. The deadline goes by the ledger's nodes, but took them from replies, which a lone site refuses. The ledger held 5,653 of the 5,668 nodes expanded, and the deadline allowed for 250 | sim: seed 41199339 (`no_subtree_lost`) | At a lone site they are read from the peers |
+| A test was wrong. By chance a client sent 14 cancels in a row for a job that it had never submitted, which took all of the minute | sim: seed 41457183 (`no_subtree_lost`) | It submits after eight |

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 /// A client gives up on a peer that does not answer for this long.
 const PATIENCE_BEATS: u32 = 4;
+const MOST_CANCELS_IN_A_ROW: u32 = 8;
 
 /// What the planners mean to do with one subject. Errands and subjects share their numbers.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +46,7 @@ pub(crate) struct Job {
     pub id: Option<JobId>,
     pub acknowledged: bool,
     pub cancel_sent: bool,
+    cancels_since_submission: u32,
     pub forget_sent: bool,
     pub latest: Option<Status>,
     /// The most nodes that any ledger has held of it. Repeated work does not count.
@@ -178,9 +180,11 @@ impl Clients {
         } else {
             90
         };
+        // No fleet can answer for a job that it was never sent.
+        let is_overdue = !job.acknowledged && job.cancels_since_submission >= MOST_CANCELS_IN_A_ROW;
         let ask = if job.ticket.is_none() {
             Ask::Ticket
-        } else if self.dice.percent(retry_percent) {
+        } else if self.dice.percent(retry_percent) || is_overdue {
             Ask::Submit
         } else if wants_cancel {
             Ask::Cancel
@@ -204,6 +208,8 @@ impl Clients {
         let resumed = self.jobs[call.job].errand.resumes.and_then(|stopped| self.jobs[stopped].id);
         let job = &mut self.jobs[call.job];
         job.cancel_sent |= call.ask == Ask::Cancel;
+        job.cancels_since_submission += u32::from(call.ask == Ask::Cancel);
+        job.cancels_since_submission *= u32::from(call.ask != Ask::Submit);
         job.forget_sent |= call.ask == Ask::Forget;
         let request = match (call.ask, job.ticket.clone().zip(job.id)) {
             (Ask::Ticket, _) | (_, None) => Request::Ticket,

@@ -286,6 +286,9 @@ impl<'a> Run<'a> {
         self.world.set_alarm(self.next_audit);
         self.onlooker.audit(&self.world);
         self.steps_at_audit = self.steps;
+        if self.clients.site_is_alone {
+            self.count_nodes_in_ledgers();
+        }
         let (is_calm, lost_disks) = (self.nemesis.is_calm, &mut self.checks.reads.lost_disks);
         let all_are_up = self.world.live().count() == self.world.machines.len();
         if !self.operator.is_waiting && (is_calm || all_are_up) {
@@ -297,6 +300,18 @@ impl<'a> Run<'a> {
             && self.operator.look(&mut self.world)
         {
             lost_disks.recovering(&self.clients.jobs, &self.world);
+        }
+    }
+
+    /// The deadline goes by a ledger's nodes, which clients learn from replies. A lone site gives them none.
+    fn count_nodes_in_ledgers(&mut self) {
+        let peers = self.world.live().filter_map(|machine| self.world.peer(machine));
+        for running in peers.flat_map(|peer| peer.census().running) {
+            for (job, subject) in self.clients.jobs.iter_mut().zip(&self.world.library.subjects) {
+                if job.id == Some(running.job) && !subject.is_hopeless(running.nodes) {
+                    job.nodes = job.nodes.max(running.nodes);
+                }
+            }
         }
     }
 
