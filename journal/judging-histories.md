@@ -57,3 +57,5 @@ The bugs are [listed apart](bugs-found.md). These findings shaped the method. Th
 | 8f3b122 | 323716133 | 21 scenarios held, with 841 deaths and 1,046,179 cases. So did 14 aimed schedules, with 0.6% repeated in `reserve-lost` and 6.8% in `heals-after-rescue`. One of 100,000 simulator seeds from 356692076 failed a [wrong limit on stalls](replaced-tests.md) |
 | 482b709 | | Those seeds held, and 100,000 more from 1311100682 |
 | 7b8968f | 1048259092 | The whole script held, in 1,154 s |
+| 2c03e1d | 204402865 | The synthetic and rounded scenarios, with 884 deaths and 1,314,834 cases. Two failed by [faults of the tests](replaced-tests.md) |
+| bf0fcaf | 1091906972 | [Three failures](../docs/promises.md#the-last-check), and no wrong answer |

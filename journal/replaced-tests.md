@@ -83,4 +83,13 @@ A separate review read every change to a scenario or a check since the tag `roun
 | The simulator's scenarios are in the lab's format (f560a3b) | No | Yes: the same limits and number of deaths. Restarts take 15 beats, not 0 to 30, which the seeds still draw |
 | A new fleet passes `/readyz` eventually, not at once (77c9a09) | Yes. Ready now means caught up | Yes, and two new tests demand that it fails |
 | Repeats are excused if the last live peer stopped with a full disk (29f205d) | Yes. In seed 31063852 no disk could have held that work | Yes. What a live peer holds is still owed, no limit moved, and the seed is kept |
+| A job of very low priority gets up to 16 times its work in time (75f77c6) | Yes. The deadline allowed for a quarter of another's weight, and a planner may ask for far less | Only since 83e843d. Before it the heaviest job got that time too. Runs without such priorities keep their deadline, and the limit on stalls is the same |
+| A node that was finished only within a gap is new to a job that has none (4b6d129) | Yes. Such a job must search it again | Yes. Jobs with a gap keep the old count, and a new test shows that lost work still counts as repeated |
+| A search is hopeless only if the bound by parents is off too (1832055) | Weak, not wrong | Stricter |
+| At a lone site the deadline reads the ledger's nodes from the peers, and a client submits after eight cancels in a row (4242e7b) | Yes, both. A lone site gives no replies, and no fleet can answer for a job that it was never sent | Yes. The time for each node and the limit on stalls are the same, and both seeds are kept |
 | A Python test makes its copy of `fleet.toml` private (d3a74e2) | Yes. It read the new warning for the line that it awaited | Yes. Nothing else changed |
+
+That review also changed two tests of its own, which **await a review by someone else**:
+
+- `scripts/check-promises` counts `optimal_rounded` as an end. It had called four proved jobs of `rounded-and-resumed` unfinished (seed 2141433314). The history checker still demands that rounding was asked for.
+- The recording clients stop making side jobs before they wait for the last. In `roles-churn` (seed 621037333) they had announced one and never sent it. No check, limit or load changed.
