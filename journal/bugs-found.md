@@ -103,3 +103,4 @@
 | A peer that had heard only a machine which was then revoked set all its records aside, the last copy of an acknowledged job among them | A separate check, on two and on three peers | It keeps jobs and trees, and forgets only their ends. End to end: `a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job` |
 | A test was wrong. The deadline goes by the ledger's nodes, but took them from replies, which a lone site refuses. The ledger held 5,653 of the 5,668 nodes expanded, and the deadline allowed for 250 | sim: seed 41199339 (`no_subtree_lost`) | At a lone site they are read from the peers |
 | A test was wrong. By chance a client sent 14 cancels in a row for a job that it had never submitted, which took all of the minute | sim: seed 41457183 (`no_subtree_lost`) | It submits after eight |
+| A disk's error lasted until a write succeeded. If the write that failed was no longer wanted, none came, so the peer was never again ready or fit to be a keeper, and a small fleet had no quorum for good | sim: seed 41727018 (`no_subtree_lost`) | After an error the roster is written once a beat |

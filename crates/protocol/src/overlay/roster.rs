@@ -30,8 +30,10 @@ impl Roster {
         self.members.len()
     }
 
-    /// Writes the addresses, if they have changed.
+    /// Writes the addresses, if they have changed. Also after a disk's error, which lasts until a write succeeds:
+    /// what failed may no longer be wanted, and there may be nothing else to write.
     pub fn save(&mut self, out: &mut Outbox) {
+        self.unsaved |= out.disk_error().is_some();
         if !out.is_writing(Key::Roster) && std::mem::take(&mut self.unsaved) {
             let addresses: Vec<_> = self.all().map(|member| (member.peer, member.identity())).collect();
             out.write(Key::Roster, seal(&addresses));
