@@ -89,7 +89,7 @@ A separate review read every change to a scenario or a check since the tag `roun
 | At a lone site the deadline reads the ledger's nodes from the peers, and a client submits after eight cancels in a row (4242e7b) | Yes, both. A lone site gives no replies, and no fleet can answer for a job that it was never sent | Yes. The time for each node and the limit on stalls are the same, and both seeds are kept |
 | A Python test makes its copy of `fleet.toml` private (d3a74e2) | Yes. It read the new warning for the line that it awaited | Yes. Nothing else changed |
 
-That review also changed two tests of its own, which **await a review by someone else**:
+That review also changed two tests of its own, and another found both old ones wrong and both new ones as strict:
 
 - `scripts/check-promises` counts `optimal_rounded` as an end. It had called four proved jobs of `rounded-and-resumed` unfinished (seed 2141433314). The history checker still demands that rounding was asked for.
 - The recording clients stop making side jobs before they wait for the last. In `roles-churn` (seed 621037333) they had announced one and never sent it. No check, limit or load changed.

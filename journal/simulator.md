@@ -69,5 +69,9 @@ want of a quorum and 58,365 after lost disks, all to clients that had not seen t
 
 It was repeated at 98f3dab, after further changes to the protocol: none broken, 220 s, fingerprint 8989770321032839438.
 
+**A million seeds** from 41,000,000, at 83e843d, took 18 core-hours. They include moves, replacements, sites of over 16 peers, changes of plan
+and changes of priority. Three failed: 41727018 on a bug, and 41199339 and 41457183 on wrong checks. All three are mended and kept as tests, but the million has
+not been run again since. Seed 41788732 holds, and alone takes minutes.
+
 The first campaign, at 7ca5bc1, failed on two seeds: one bug and one wrong check, both in
 [bugs-found.md](bugs-found.md). Each widening of what the seeds draw has found something, so the next one probably will.
