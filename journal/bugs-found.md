@@ -104,3 +104,4 @@
 | A test was wrong. The deadline goes by the ledger's nodes, but took them from replies, which a lone site refuses. The ledger held 5,653 of the 5,668 nodes expanded, and the deadline allowed for 250 | sim: seed 41199339 (`no_subtree_lost`) | At a lone site they are read from the peers |
 | A test was wrong. By chance a client sent 14 cancels in a row for a job that it had never submitted, which took all of the minute | sim: seed 41457183 (`no_subtree_lost`) | It submits after eight |
 | A disk's error lasted until a write succeeded. If the write that failed was no longer wanted, none came, so the peer was never again ready or fit to be a keeper, and a small fleet had no quorum for good | sim: seed 41727018 (`no_subtree_lost`) | After an error the roster is written once a beat |
+| Torn disks lost every copy of a file, and two of three verdicts. When a retried submission brought the file back, a poll dropped the third keeper's `optimal`, which it could not yet verify, and showed `queued` | sim: seed 817902717 (`never_worse`) | The poll waits for the parse, and begins again. That helps only a peer that has heard from that keeper. sim: `a_verdict_that_outlives_every_copy_of_its_file_is_shown_when_the_file_returns` |

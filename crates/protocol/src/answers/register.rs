@@ -65,6 +65,8 @@ struct Polling {
     sent_value: Option<(Mark, Time)>,
     /// When each site last said that it stores the proved answer.
     proof_stored: BTreeMap<Site, Time>,
+    /// Whether a better verdict is waiting to be verified here.
+    is_behind: bool,
 }
 
 impl Register {
@@ -144,11 +146,16 @@ impl Register {
         // The end of the job is what everyone waits for, so it does not queue behind an older poll.
         let end = job.verdict().mark().end;
         self.polling.take_if(|polling| polling.poll.value().mark().end != end);
+        // A keeper's word may be all that is left of a verdict that was shown. So the poll waits until the file
+        // is here to verify it, and then begins again.
+        let is_behind = job.file.unverified().is_some_and(|heard| !job.verdict().mark().covers(heard.mark()));
+        self.polling.take_if(|polling| polling.is_behind && !is_behind);
         if self.polling.is_none() && end.is_none() && !out.is_due(self.next_poll) {
             return;
         }
         let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
-        if polling.poll.advance(&keepers.epochs().chain(job.spec.ticket.founding)) {
+        polling.is_behind = is_behind;
+        if polling.poll.advance(&keepers.epochs().chain(job.spec.ticket.founding)) && !is_behind {
             keepers.confirm();
             job.acknowledged.raise(polling.poll.value().mark());
             self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);
@@ -172,8 +179,8 @@ impl Register {
         self.next_poll = out.now() + out.timing.poll_gap();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
-        let (sent, sent_value, proof_stored) = Default::default();
-        Polling { poll, started: out.now(), sent, next_send: out.now(), sent_value, proof_stored }
+        let (sent, sent_value, proof_stored, is_behind) = Default::default();
+        Polling { poll, started: out.now(), sent, next_send: out.now(), sent_value, proof_stored, is_behind }
     }
 
     fn show(

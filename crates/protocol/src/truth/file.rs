@@ -127,6 +127,10 @@ impl File {
         }
     }
 
+    pub fn unverified(&self) -> Option<&Verdict> {
+        self.unverified.as_ref()
+    }
+
     /// That verdict, once it can be verified or never will be.
     pub(super) fn take_unverified(&mut self) -> Option<Verdict> {
         let may_merge = self.instance.is_some() || self.lacks_memory();

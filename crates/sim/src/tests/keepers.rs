@@ -315,3 +315,30 @@ fn a_ticket_from_any_peer_outlives_a_blackout_that_comes_before_the_founding_is_
     fleet.wait(CALM);
     Trial { fleet, job, shown: Cost::MAX }.is_soon_readable_everywhere();
 }
+
+#[test]
+fn a_verdict_that_outlives_every_copy_of_its_file_is_shown_when_the_file_returns() {
+    for (nodes, status) in [(1, Status::Optimal), (1 << 20, Status::Running)] {
+        let fleet = Stage::new(1, 3, Duration::from_millis(200), vec![job(nodes, 0)]);
+        let Trial { mut fleet, job, .. } = Trial::begin(fleet);
+        let shown = |reply| match reply {
+            Reply::Job(view) => (view.status, view.best.map(|best| best.cost)),
+            other => panic!("{other:?}"),
+        };
+        let before = shown(fleet.ask(1, Request::Status { job, seen: None }));
+        assert!(before.0 == status && before.1.is_some(), "{before:?}");
+        (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
+        for machine in 0..3 {
+            let lost = [Key::File(job), Key::Plan(job), Key::Ledgers(job)];
+            for key in lost.into_iter().chain((machine != 1).then_some(Key::Job(job))) {
+                fleet.world.machines[machine].disk.set(key, None);
+            }
+            fleet.world.boot(machine);
+        }
+        fleet.ask(0, Request::Status { job, seen: None });
+        let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[0].file.clone());
+        let after = shown(fleet.ask(2, Request::Submit { ticket, options: options(0), file }));
+        assert!(after.1.is_some() && after.1 <= before.1, "{after:?} after {before:?}");
+        assert!(status == Status::Running || after.0 == status, "{after:?} after {before:?}");
+    }
+}
