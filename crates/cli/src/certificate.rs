@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io::{BufReader, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use steiner::format::{Amount, Tolls};
+use steiner::format::Amount;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How many peers may fail in the midst of a collection before it is given up.
@@ -100,34 +100,62 @@ async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Re
     Ok(())
 }
 
-/// Checks that the tree is optimal, or with no tree that there is none. Only the checker's own code decides.
-/// With `decimals`, that and the tree's cost are for costs rounded down to so many.
+/// What an answer says of its tree, in the file's own numbers and without tolls.
+#[derive(Clone, Copy)]
+pub struct Stated<'a> {
+    pub edges: &'a [Edge],
+    pub cost: &'a Decimal,
+    /// The cost, or after rounding the lower bound.
+    pub optimum: &'a Decimal,
+}
+
+/// Checks that the tree is optimal, or with no tree that there is none. Only the checker's own code decides that.
+///
+/// With `decimals`, the optimum is that of the costs rounded down to so many. The tree must then meet it too, or else
+/// cost no more in the file's own numbers, as `solver` reads them, than the certificate's tree.
 pub fn check(
     file: &[u8],
-    tolls: &Tolls,
+    solver: &steiner::Instance,
     decimals: Option<u32>,
-    tree: Option<(&Decimal, &[Edge])>,
+    tree: Option<Stated>,
     certificate: File,
     threads: usize,
 ) -> Result<()> {
     let instance = proof::Instance::parse_rounded(file, decimals)?;
-    let mut claimed = Proved::Infeasible;
-    if let Some((stated, edges)) = tree {
-        let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
-        let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
-        let with_tolls = Amount::parse(stated.as_str()).context("the cost is no number")?.plus(tolls.total());
-        let cost = instance.parse_cost(&with_tolls.to_string())?;
-        // A tree that is cheaper in the file's own numbers is shown in place of the one that meets the bound.
-        let amounts: Vec<_> = edges.iter().filter_map(|(.., cost)| Amount::parse(cost.as_str())).collect();
-        let is_bound = decimals.is_some() && Amount::parse(stated.as_str()) < Some(amounts.iter().sum());
-        ensure!(
-            instance.cost_of(&ends)? == cost || is_bound,
-            "by the checker's reading of the file, the tree does not cost {stated}"
-        );
-        claimed = Proved::Optimum(cost);
+    let mut input = BufReader::new(certificate);
+    let certificate = proof::Certificate::open(&mut input).context("the certificate")?;
+    let rival = certificate.tree().unwrap_or_default().to_vec();
+    let proved = certificate.check(&instance, threads).context("the certificate")?;
+    let not_optimal = "the certificate is sound, and shows that the answer is not the optimum";
+    let Some(Stated { edges, cost, optimum }) = tree else {
+        ensure!(proved == Proved::Infeasible, not_optimal);
+        return Ok(());
+    };
+    let with_tolls = |cost: &Decimal| {
+        Amount::parse(cost.as_str())
+            .map(|cost| cost.plus(solver.tolls().total()))
+            .context("a cost is no number")
+    };
+    let least = instance.parse_cost(&with_tolls(optimum)?.to_string())?;
+    ensure!(proved == Proved::Optimum(least), not_optimal);
+    let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
+    let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
+    let meets_it = instance.cost_of(&ends)? == least;
+    if decimals.is_none() {
+        ensure!(meets_it, "by the checker's reading of the file, the tree does not cost {cost}");
+        return Ok(());
     }
-    let proved =
-        proof::check(&instance, &mut BufReader::new(certificate), threads).context("the certificate")?;
-    ensure!(proved == claimed, "the certificate is sound, and shows that the answer is not the optimum");
+    // The checker prices the cheapest of parallel edges, and the answer may name another.
+    let stated =
+        |[from, to]: [u32; 2]| solver.stated_cost_between(instance.number(from), instance.number(to));
+    let most = |tree: &[[u32; 2]]| -> Result<Amount> {
+        let costs = tree.iter().copied().map(stated).collect::<Option<Vec<_>>>();
+        Ok(costs.context("the checker and the solver read the file differently")?.iter().sum())
+    };
+    let cost = with_tolls(cost)?;
+    ensure!(
+        meets_it && cost <= most(&ends)? || cost <= most(&rival)?,
+        "the tree is not optimal for the rounded costs, and costs more than the certificate's, which is"
+    );
     Ok(())
 }

@@ -1,11 +1,11 @@
 //! Checks a whole certificate. One thread follows the reductions, and the others take lemmas and fragments.
 //! Memory holds the graph, the refuted frontier and a record or two for each thread.
 
-use crate::format::{Claim, Literal, Move, PieceId, Record, Step};
+use crate::format::{Claim, Ends, Literal, Move, PieceId, Record, Step};
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
-use crate::search::{Coverage, Problem, Search};
-use crate::{Checked, Cost, Instance, Outline, Rejection, allowance, frame};
+use crate::search::{Coverage, Problem};
+use crate::{Checked, Cost, Instance, Outline, Rejection, allowance, frame, start_search};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
@@ -27,27 +27,50 @@ struct SearchedPiece {
 }
 
 pub fn check(instance: &Instance, certificate: &mut dyn Read, threads: usize) -> Checked<Proved> {
-    frame::read_magic(certificate)?;
-    let mut records = Records { input: certificate, count: 0, unspent: 0 };
-    let Some(Record::Claim(claim)) = records.next_decoded()? else {
-        return Err(rejection!("the certificate does not start with a claim"));
-    };
-    ensure!(claim.file_hash == instance.hash, "the certificate is for another file");
-    let Some(tree) = &claim.tree else {
-        ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
-        return Ok(Proved::Infeasible);
-    };
-    let cost = instance.cost_of(tree).map_err(|why| why.at("the claim"))?;
-    let (outline, parts) = with_workers(threads, |submit| follow(instance, &claim, &mut records, submit))?;
-    for (id, part) in parts.iter() {
-        let gap = part.refuted.lock().unwrap_or_else(PoisonError::into_inner).gap();
-        if let Some(code) = gap.filter(|_| part.target > 0) {
-            return Err(rejection!("piece {id}: no fragment refutes the node [{}]", describe(&code)));
-        }
+    Certificate::open(certificate)?.check(instance, threads)
+}
+
+/// One that has been read as far as its claim.
+pub struct Certificate<'a> {
+    claim: Claim,
+    records: Records<'a>,
+}
+
+impl<'a> Certificate<'a> {
+    pub fn open(input: &'a mut dyn Read) -> Checked<Self> {
+        frame::read_magic(input)?;
+        let mut records = Records { input, count: 0, unspent: 0 };
+        let Some(Record::Claim(claim)) = records.next_decoded()? else {
+            return Err(rejection!("the certificate does not start with a claim"));
+        };
+        Ok(Self { claim, records })
     }
-    let bound = outline.lower_bound(&claim.targets);
-    ensure!(bound >= cost, "the tree costs {cost} units, but the proof shows only {bound}");
-    Ok(Proved::Optimum(cost))
+
+    /// The one that it calls optimal.
+    pub fn tree(&self) -> Option<&[Ends]> {
+        self.claim.tree.as_deref()
+    }
+
+    pub fn check(self, instance: &Instance, threads: usize) -> Checked<Proved> {
+        let Self { claim, mut records } = self;
+        ensure!(claim.file_hash == instance.hash, "the certificate is for another file");
+        let Some(tree) = &claim.tree else {
+            ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
+            return Ok(Proved::Infeasible);
+        };
+        let cost = instance.cost_of(tree).map_err(|why| why.at("the claim"))?;
+        let (outline, parts) =
+            with_workers(threads, |submit| follow(instance, &claim, &mut records, submit))?;
+        for (id, part) in parts.iter() {
+            let gap = part.refuted.lock().unwrap_or_else(PoisonError::into_inner).gap();
+            if let Some(code) = gap.filter(|_| part.target > 0) {
+                return Err(rejection!("piece {id}: no fragment refutes the node [{}]", describe(&code)));
+            }
+        }
+        let bound = outline.lower_bound(&claim.targets);
+        ensure!(bound >= cost, "the tree costs {cost} units, but the proof shows only {bound}");
+        Ok(Proved::Optimum(cost))
+    }
 }
 
 struct Records<'a> {
@@ -151,7 +174,7 @@ fn check_fragment(parts: &Parts, record: Record) -> Checked {
 
 /// A fragment may leave a node that is only partly refuted, so what it has shown is noted before each return.
 fn refuted_by(part: &SearchedPiece, moves: &[Move]) -> Checked<Vec<Vec<Literal>>> {
-    let mut search = Search::new(part.problem.clone(), part.target);
+    let mut search = start_search(part.problem.clone(), part.target);
     let mut codes = Vec::new();
     for (index, next) in moves.iter().enumerate() {
         if *next == Move::Retract && !search.is_refuted() {

@@ -1,8 +1,8 @@
 //! The container. Each record is compressed by itself, so joining the work of many machines is concatenation.
 
 use crate::Checked;
-use crate::allowance::{self, ITEMS_PER_BYTE, PLAIN_PER_BYTE, items};
-use crate::format::Record;
+use crate::allowance::{self, ITEMS_PER_BYTE, PLAIN_PER_BYTE};
+use crate::format::{Record, items};
 use crate::rejection::{ensure, rejection};
 use std::io::{self, Read};
 

@@ -1,8 +1,8 @@
 //! The checker's own reading of a SteinLib or PACE file. It refuses whatever might change the problem.
 
-use crate::format::Ends;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
+use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 use std::collections::BTreeSet;
 
@@ -70,6 +70,11 @@ impl Instance {
         self.kept
             .as_ref()
             .map_or(Some(index), |kept| kept.binary_search(&index).ok().map(|place| place as Vertex))
+    }
+
+    /// What the file calls a vertex, which must be in range.
+    pub fn number(&self, vertex: Vertex) -> u32 {
+        1 + self.kept.as_ref().map_or(vertex, |kept| kept[vertex as usize])
     }
 
     /// Reads a cost that is written in the file's units.

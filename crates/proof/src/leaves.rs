@@ -3,7 +3,7 @@
 //! A tree with two edges at the terminal could trade one of them for any cheaper walk between their far ends.
 
 use crate::format::Leaf;
-use crate::reduce::Graph;
+use crate::graph::Graph;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
 use rustc_hash::FxHashMap;

@@ -8,31 +8,31 @@
 mod allowance;
 mod argument;
 mod check;
+mod fingerprint;
 pub mod format;
 pub mod frame;
+mod graph;
 mod instance;
+#[cfg(test)]
+mod layering;
 mod leaves;
+mod meter;
+mod nesting;
 mod outline;
 mod receipts;
 pub mod reduce;
 mod rejection;
 pub mod search;
-mod series;
 mod sets;
+mod units;
 
-pub use check::{Proved, check};
+pub use argument::measure;
+pub use check::{Certificate, Proved, check};
+pub use fingerprint::Fingerprint;
+pub use graph::Graph;
 pub use instance::Instance;
+pub use nesting::{check_argument, start_search};
 pub use outline::{Outline, Summary};
-pub use receipts::{Fingerprint, PieceReceipt, Receipts};
+pub use receipts::{PieceReceipt, Receipts};
 pub use rejection::{Checked, Rejection};
-
-/// The file's vertex `n` is vertex `n - 1`, until a step numbers the vertices afresh.
-pub type Vertex = u32;
-
-/// Counted in the file's finest decimal place, or in the one that its costs are rounded down to.
-pub type Cost = u64;
-
-/// No edge, scale or sum of fixed costs may exceed this, so that no bound overflows 128 bits.
-///
-/// Only a tree that costs less can be proved optimal, so a dearer edge may be counted as costing this.
-pub const MAX_COST: Cost = 1 << 60;
+pub use units::{Cost, MAX_COST, Vertex};

@@ -1,7 +1,7 @@
 //! How the bounds of the pieces add up to a bound on the file's graph.
 
 use crate::Cost;
-use crate::format::PieceId;
+use crate::units::PieceId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -3,36 +3,12 @@
 //!
 //! Receipts guard against bugs and damage. They are easy to forge, so a certificate holds none.
 
-use crate::format::Ends;
 use crate::rejection::ensure;
-use crate::{Checked, Cost, Instance, Summary, Vertex};
-use receipt::{Place, Receipt, hash};
+use crate::units::Ends;
+use crate::{Checked, Cost, Fingerprint, Instance, Summary};
+use receipt::{Receipt, hash};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-
-/// Of a graph's edges and terminals, in any order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 8]);
-
-impl Fingerprint {
-    /// Each edge has its lower end first.
-    pub(crate) fn of(
-        edges: impl Iterator<Item = (Ends, Cost)>,
-        terminals: impl Iterator<Item = Vertex>,
-    ) -> Self {
-        let edges = edges.map(|([a, b], cost)| hash(u64::from(a) << 32 | u64::from(b), cost));
-        let terminals = terminals.map(|terminal| hash(u64::MAX, terminal.into()));
-        Self(edges.chain(terminals).fold(0, u64::wrapping_add).to_le_bytes())
-    }
-
-    pub fn root(self) -> Place {
-        Place::root(self.number())
-    }
-
-    fn number(self) -> u64 {
-        u64::from_le_bytes(self.0)
-    }
-}
 
 /// The optimum of the `whole` is at least `min(cap, fixed + the optima of the rest)`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

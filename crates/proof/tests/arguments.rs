@@ -2,9 +2,9 @@
 //! true, and then claims a little more or keeps a little less.
 
 use gridwise_proof::format::{Argument, Ends, Literal, Merging, Method, Move, Region, Run, Side, Step};
-use gridwise_proof::reduce::{Graph, Piece, Sequel};
-use gridwise_proof::search::Search;
+use gridwise_proof::reduce::{Piece, Sequel};
 use gridwise_proof::{Cost, MAX_COST, Vertex};
+use gridwise_proof::{Graph, check_argument};
 use rand::seq::{IndexedMutRandom, IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
@@ -41,7 +41,7 @@ fn argument(bound: Cost, method: Method) -> Argument {
 /// Whether the method shows the optimum. It must never show more.
 #[track_caller]
 fn is_exact(graph: &Graph, truth: Cost, method: Method) -> bool {
-    let shows = |bound| argument(bound, method.clone()).check(graph.clone()).is_ok();
+    let shows = |bound| check_argument(&argument(bound, method.clone()), graph.clone()).is_ok();
     assert!(!shows(truth + 1), "{method:?} on {graph:?}");
     shows(truth)
 }
@@ -100,7 +100,9 @@ fn no_depths_prune_an_optimum() {
                 let is_raised = random.random_bool(if vertex == sink as usize { 0.9 } else { share });
                 deeper[vertex * sinks + column] += Cost::from(is_raised);
             }
-            if argument(0, Method::Subsets { root, depths: deeper.clone() }).check(graph.clone()).is_ok() {
+            if check_argument(&argument(0, Method::Subsets { root, depths: deeper.clone() }), graph.clone())
+                .is_ok()
+            {
                 depths = deeper;
             }
         }
@@ -325,7 +327,8 @@ fn an_argument_at_a_node_is_about_its_assumptions() {
     for seed in 0..2000 {
         let random = &mut Random::seed_from_u64(seed);
         let graph = tiny_graph(random, 9);
-        let mut search = Search::new(Piece::first(graph.clone()).problem().into(), Cost::MAX);
+        let mut search =
+            gridwise_proof::start_search(Piece::first(graph.clone()).problem().into(), Cost::MAX);
         let mut code = Vec::new();
         for vertex in graph.terminals().fold(shuffled(&graph, random), |mut order, terminal| {
             order.retain(|&vertex| vertex != terminal);

@@ -1,9 +1,9 @@
 //! Small certificates that ask for much memory or time. Each is refused or stays cheap, and honest ones never suffer.
 
+use gridwise_proof::Graph;
 use gridwise_proof::format::{
     Argument, Case, Cases, Claim, Dual, Ground, Literal, Method, Move, Record, Region, Run, Step, Walk,
 };
-use gridwise_proof::reduce::Graph;
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
 use std::sync::{Arc, Mutex};
@@ -158,7 +158,9 @@ fn programs_that_take_more_than_they_state() {
     for method in methods {
         HEAP.reset_peak_usage();
         let before = HEAP.current_usage();
-        let why = Argument { bound: 100, work: 1 << 28, method }.check(band(32)).unwrap_err().0;
+        let why = gridwise_proof::check_argument(&Argument { bound: 100, work: 1 << 28, method }, band(32))
+            .unwrap_err()
+            .0;
         let taken = (HEAP.peak_usage() - before) >> 20;
         assert!(
             (why.contains("more work") || why.contains("too much memory")) && taken <= 32,

@@ -1,7 +1,7 @@
 //! Random covers, multipliers, offers and rebates, against every tree of a tiny graph.
 
 use gridwise_proof::format::{Bundle, Cover, Dual, Layer, Literal, Move, Multipliers, Offers, Row};
-use gridwise_proof::search::{Problem, Search};
+use gridwise_proof::search::Problem;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
@@ -97,7 +97,8 @@ fn attack(seed: u64) -> usize {
     let trees = tiny.trees();
     let Some(target) = trees.choose(random).map(|tree| tree.1 + random.random_range(0..2)) else { return 0 };
     let problem = Problem::new(tiny.vertices as usize, tiny.edges.iter().copied(), 0..tiny.terminals);
-    let (mut search, mut code, mut rows, mut tight) = (Search::new(problem.into(), target), Vec::new(), 0, 0);
+    let (mut search, mut code, mut rows, mut tight) =
+        (gridwise_proof::start_search(problem.into(), target), Vec::new(), 0, 0);
     for _ in 0..150 {
         let literal =
             Literal { vertex: random.random_range(tiny.terminals..tiny.vertices), inside: random.random() };
@@ -130,7 +131,8 @@ fn attack_counts(seed: u64) -> usize {
     let trees = tiny.trees();
     let Some(target) = trees.choose(random).map(|tree| tree.1 + random.random_range(0..2)) else { return 0 };
     let problem = Problem::new(tiny.vertices as usize, tiny.edges.iter().copied(), 0..tiny.terminals);
-    let (mut search, mut code, mut lifted) = (Search::new(problem.into(), target), Vec::new(), 0);
+    let (mut search, mut code, mut lifted) =
+        (gridwise_proof::start_search(problem.into(), target), Vec::new(), 0);
     for _ in 0..60 {
         let literal = Literal {
             vertex: random.random_range(tiny.terminals..2 * tiny.vertices),

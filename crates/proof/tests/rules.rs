@@ -1,11 +1,12 @@
 //! Each rule by itself, against brute force. Steps are drawn blindly on tiny graphs with many ties, and
 //! whatever the checker lets through must never raise the optimum.
 
+use gridwise_proof::Graph;
 use gridwise_proof::format::{
     Case, Cases, Dual, Ends, Ground, Layer, Leaf, Literal, Move, Noise, Offers, Step, Table, Walk,
 };
-use gridwise_proof::reduce::{Graph, Piece, Sequel};
-use gridwise_proof::search::{Coverage, Search};
+use gridwise_proof::reduce::{Piece, Sequel};
+use gridwise_proof::search::Coverage;
 use gridwise_proof::{Cost, Instance, Outline, Vertex};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -313,7 +314,7 @@ fn no_moves_refute_a_piece_that_has_a_tree_below_the_target() {
         let mut refutes = |target| {
             let mut coverage = Coverage::default();
             for _ in 0..2 {
-                let mut search = Search::new(problem.clone(), target);
+                let mut search = gridwise_proof::start_search(problem.clone(), target);
                 for _ in 0..30 {
                     // A rejected move is skipped, which leaves the search no worse informed than its parent.
                     let _ = search.make(&Dice(random, piece.graph()).next_move());

@@ -3,8 +3,9 @@
 //! Blind steps seldom have all their cases right. So this takes one case by itself, about edges that brute force
 //! has found in an optimum, and tries hard to have it accepted.
 
+use gridwise_proof::Graph;
 use gridwise_proof::format::{Case, Cases, Ends, Ground, Layer, Step, Walk};
-use gridwise_proof::reduce::{Graph, Piece};
+use gridwise_proof::reduce::Piece;
 use gridwise_proof::{Cost, Vertex};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};

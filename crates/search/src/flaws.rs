@@ -37,6 +37,10 @@ pub enum Flaw {
     GiftsFinish,
     /// Rule 6: bounds come out one too high, as after rounding.
     RoundedBounds,
+    /// Rule 6: the solver counts one non-terminal more than every tree must have.
+    CountTooHigh,
+    /// Rule 13: the solver takes the bounds of its pieces for a twentieth more than they are.
+    InflatedPresolveBound,
     /// Rule 7: records are believed without their checksums.
     NoChecksum,
     /// Rule 7: a keeper's vote counts though it has booted since its epoch began.
@@ -64,7 +68,7 @@ thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = std::cell::Cell::n
 #[cfg(feature = "flaws")]
 fn of_process() -> Option<Flaw> {
     let name = std::env::var("GRIDWISE_TEST_FLAW").ok()?;
-    [Flaw::HalfFinishes, Flaw::DamagedPlan, Flaw::GiftsFinish]
+    [Flaw::HalfFinishes, Flaw::DamagedPlan, Flaw::GiftsFinish, Flaw::InflatedPresolveBound]
         .into_iter()
         .find(|flaw| format!("{flaw:?}") == name)
 }

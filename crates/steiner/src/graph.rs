@@ -10,7 +10,7 @@ pub type EdgeId = u32;
 ///
 /// An edge or a tree that costs more is counted as costing this. All the edges together have no limit, so any sum
 /// over a path or a tree that may not be optimal must use [`capped_sum`], or otherwise stop short of overflow.
-pub const TOO_DEAR: Cost = proof::MAX_COST;
+pub const TOO_DEAR: Cost = 1 << 60;
 
 pub fn capped_sum(costs: impl IntoIterator<Item = Cost>) -> Cost {
     costs.into_iter().fold(0, Cost::saturating_add).min(TOO_DEAR)

@@ -162,6 +162,14 @@ impl Instance {
         self.costs.stated(&self.graph, edge)
     }
 
+    /// The most that the file can state for an edge between the two that is cheapest after rounding.
+    pub fn stated_cost_between(&self, from: u32, to: u32) -> Option<Amount> {
+        let [from, to] = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
+        let edges = self.graph.neighbours(from).iter().filter(|next| next.vertex == to);
+        let least = edges.clone().map(|next| next.cost).min()?;
+        edges.filter(|next| next.cost == least).map(|next| self.stated_cost(next.edge)).max()
+    }
+
     pub fn tolls(&self) -> &Tolls {
         &self.tolls
     }

@@ -312,6 +312,8 @@ pub(crate) const COVER_STEP_GROWTH: f32 = 1.25;
 pub(crate) const COVER_MOMENTUM: f32 = 0.3;
 /// The row that counts vertices is dropped if the LP uses this many more.
 pub(crate) const COVER_COUNT_SLACK: f32 = 3.0;
+/// Overlaps are measured only if that is quick. The certificate's format fixes this.
+pub(crate) const COUNT_MOST_STEPS_PER_EDGE: usize = 64;
 /// About how many bits a typical price keeps.
 pub(crate) const COVER_PRICE_BITS: i32 = 12;
 /// A column's score counts its rows, times this plus how far its share is from whole.

@@ -76,7 +76,8 @@ pub fn run(args: Args) -> Result<Exit> {
     // After rounding a certificate proves the lower bound, which need not be the tree's cost.
     let decimals = claim.rounded.as_ref().map(|rounded| rounded.decimals);
     let bound = claim.lower_bound.as_ref().filter(|_| decimals.is_some()).or(claim.cost.as_ref());
-    let tree = bound.zip(claim.edges.as_deref());
+    let tree = bound.zip(claim.cost.as_ref()).zip(claim.edges.as_deref());
+    let tree = tree.map(|((optimum, cost), edges)| certificate::Stated { edges, cost, optimum });
     let checked = judge(&instance, &claim).and_then(|shown| {
         let Some(proof) = proof else {
             let unchecked = "Optimality was not checked, nor the lower bound: that takes a --certificate";
@@ -85,10 +86,22 @@ pub fn run(args: Args) -> Result<Exit> {
                 None => (Outcome::Infeasible, shown),
             });
         };
-        certificate::check(&bytes, instance.tolls(), decimals, tree, proof, args.threads.count())?;
+        certificate::check(&bytes, &instance, decimals, tree, proof, args.threads.count())?;
+        if let Some((stated, optimum)) =
+            claim.rounded.as_ref().and_then(|rounded| rounded.cost.as_ref()).zip(bound)
+        {
+            let [stated, optimum] = [stated, optimum].map(|cost| Amount::parse(cost.as_str()));
+            ensure!(stated == optimum, "the rounded cost is not the optimum of the rounded costs");
+        }
         let (verdict, proved) = match tree {
             Some(_) if bound == claim.cost.as_ref() => (Outcome::Optimal, "it optimal".into()),
-            Some((bound, _)) => (Outcome::OptimalRounded, format!("that no tree costs less than {bound}")),
+            Some(tree) => (
+                Outcome::OptimalRounded,
+                format!(
+                    "it as good as an optimum of the rounded costs, and that no tree costs less than {}",
+                    tree.optimum
+                ),
+            ),
             None => (Outcome::Infeasible, "it".into()),
         };
         Ok((verdict, format!("{shown}, and the certificate proves {proved}")))

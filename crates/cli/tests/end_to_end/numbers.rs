@@ -64,6 +64,24 @@ fn a_rounded_answer_says_so_and_holds_for_the_files_own_costs() {
 }
 
 #[test]
+fn a_certificate_passes_no_dear_tree_that_is_called_optimal_after_rounding() {
+    let desk = Desk::new();
+    for (costs, edges, cost) in [
+        (["1.5", "1.5", "9.5"], "[[1,3,9.5]]", "9.5"),
+        (["1", "1", "3"], "[[1,3,3]]", "3"),
+        (["1", "1", "3\nE 1 2 7.5"], "[[1,2,7.5],[2,3,1]]", "8.5"),
+    ] {
+        let count = format!("Edges {}", 3 + costs[2].lines().count());
+        desk.write("job.stp", triangle(costs).replace("Edges 4", &count));
+        desk.run("solve job.stp --round 0 --certificate proof").exits(0);
+        let rounded = r#""status":"optimal_rounded","lower_bound":2,"rounded":{"decimals":0,"cost":2}"#;
+        desk.write("answer.json", format!(r#"{{{rounded},"cost":{cost},"edges":{edges}}}"#));
+        let finding = desk.run(&format!("{CHECK} --json")).complains(1, "not optimal for the rounded costs");
+        assert_eq!(finding.answer()["optimality_checked"], false);
+    }
+}
+
+#[test]
 fn a_fleet_takes_dear_and_rounded_costs() {
     let fleet = Fleet::of("abc");
     for (file, flags) in [(dense().stp(), "--without presolve"), (triangle(MISLEADING), "--round 0")] {

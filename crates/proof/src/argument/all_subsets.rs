@@ -1,7 +1,7 @@
 //! The recurrence of Dreyfus and Wagner (1971) over every set of terminals. It needs no witness.
 
-use crate::allowance::Meter;
-use crate::reduce::Graph;
+use crate::graph::Graph;
+use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;

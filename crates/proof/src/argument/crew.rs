@@ -1,7 +1,7 @@
 //! Shares a dynamic program's tasks, and its meter, among the threads of the caller's pool.
 
 use crate::Checked;
-use crate::allowance::Meter;
+use crate::meter::Meter;
 use rayon::prelude::*;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

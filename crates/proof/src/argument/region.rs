@@ -1,9 +1,9 @@
 //! Some of a graph's edges, and what is shown of the forests that a tree can have among them.
 
 use super::crossing::{Crossing, MOST_PLACES, Places};
-use super::ones;
+use super::{Follow, ones};
 use crate::format::{self, Argument, Ends, Merging};
-use crate::reduce::Graph;
+use crate::graph::Graph;
 use crate::rejection::ensure;
 use crate::sets::Sets;
 use crate::{Checked, Cost, MAX_COST, Vertex};
@@ -96,7 +96,7 @@ impl Region {
     }
 
     /// A case's graph is the region's, with each block merged into its first place, which becomes a terminal.
-    pub fn check_cases(&self) -> Checked {
+    pub fn check_cases(&self, follow: Follow) -> Checked {
         self.cases.iter().enumerate().try_for_each(|(index, (case, argument))| {
             let name = |vertex: Vertex| match vertex as usize {
                 place if place < self.width && case.block(place) != 0 => case.block(place).trailing_zeros(),
@@ -106,7 +106,7 @@ impl Region {
             let terminals =
                 self.graph.terminals().chain(ones(case.used().into()).map(|place| place as Vertex));
             let graph = Graph::simplified(self.vertices.len(), edges, terminals.map(name));
-            argument.check(graph).map_err(|why| why.at(format_args!("case {index}")))
+            super::check(argument, graph, follow).map_err(|why| why.at(format_args!("case {index}")))
         })
     }
 

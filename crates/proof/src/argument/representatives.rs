@@ -8,7 +8,7 @@ use super::crossing::Crossing;
 use super::ones;
 use super::tables::Entry;
 use crate::Checked;
-use crate::allowance::Meter;
+use crate::meter::Meter;
 
 /// The result does not depend on the order of the entries, whose crossings are distinct.
 pub(super) fn thin(entries: Vec<Entry>, meter: &mut Meter) -> Checked<Vec<Entry>> {

@@ -6,8 +6,8 @@
 use super::all_subsets::shorten;
 use super::ones;
 use super::subsets::Sinks;
-use crate::allowance::Meter;
-use crate::reduce::Graph;
+use crate::graph::Graph;
+use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;

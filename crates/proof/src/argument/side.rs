@@ -1,18 +1,21 @@
 //! Shows that any optimal tree can be given one of a few listed forests in a region, with no change elsewhere
 //! (Polzin and Vahdati Daneshmand 2006).
 
+use super::Follow;
 use super::crossing::{Crossing, Places};
 use super::region::{self, Region};
-use crate::format::Side;
-use crate::reduce::Piece;
+use crate::format::{Ends, Side};
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
-use crate::{Checked, Cost, MAX_COST, Vertex};
+use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 
 /// Each two of them are compared.
 const MOST_CROSSINGS: usize = 256;
+
+/// The longest stretch on some way between two terminals.
+type Bottleneck<'a> = &'a dyn Fn(Ends) -> Option<Cost>;
 
 /// A side that has been read, and is yet to be checked.
 pub(crate) struct OpenSide {
@@ -25,12 +28,16 @@ pub(crate) struct OpenSide {
 }
 
 impl OpenSide {
-    pub fn read_all(piece: &Piece, sides: &[Side]) -> Checked<Vec<Self>> {
-        let regions = region::disjoint(piece.graph(), sides.iter().map(|side| &side.region))?;
-        regions.into_iter().zip(sides).map(|(region, side)| Self::read(piece, region, side)).collect()
+    pub fn read_all(graph: &Graph, bottleneck: Bottleneck, sides: &[Side]) -> Checked<Vec<Self>> {
+        let regions = region::disjoint(graph, sides.iter().map(|side| &side.region))?;
+        regions
+            .into_iter()
+            .zip(sides)
+            .map(|(region, side)| Self::read(graph, bottleneck, region, side))
+            .collect()
     }
 
-    fn read(piece: &Piece, region: Region, side: &Side) -> Checked<Self> {
+    fn read(graph: &Graph, bottleneck: Bottleneck, region: Region, side: &Side) -> Checked<Self> {
         ensure!(side.kept.len() + side.others.len() <= MOST_CROSSINGS, "there are too many forests");
         let forests = side.kept.iter().chain(&side.others);
         let forests = forests.map(|forest| read_forest(&region, forest)).collect::<Checked<_>>()?;
@@ -40,15 +47,14 @@ impl OpenSide {
             let place =
                 region.vertices[..region.width].iter().position(|vertex| Some(vertex) == path.first());
             let place = place.ok_or_else(|| rejection!("a path does not start at the boundary"))?;
-            let add = |sum: Cost, pair: &[Vertex]| {
-                Ok(MAX_COST.min(sum + piece.graph().existing([pair[0], pair[1]])?))
-            };
+            let add =
+                |sum: Cost, pair: &[Vertex]| Ok(MAX_COST.min(sum + graph.existing([pair[0], pair[1]])?));
             reaches.push((1 << place, path.windows(2).try_fold(0, add)?, path[path.len() - 1]));
         }
         let mut walks = FxHashMap::<Places, Cost>::default();
         for &(a, near, first) in &reaches {
             for &(b, far, last) in reaches.iter().filter(|other| other.0 > a) {
-                let longest = piece.bottleneck([first, last]).map_or(MAX_COST, |hop| hop.max(near).max(far));
+                let longest = bottleneck([first, last]).map_or(MAX_COST, |hop| hop.max(near).max(far));
                 let known = walks.entry(a | b).or_insert(MAX_COST);
                 *known = longest.min(*known);
             }
@@ -58,7 +64,7 @@ impl OpenSide {
 
     /// However the other edges of an optimal tree cross, its forest here costs no less than a kept one that completes
     /// them, or more than any forest that does so with the help of walks. The latter cannot be.
-    pub fn check(&self) -> Checked {
+    pub fn check(&self, follow: Follow) -> Checked {
         ensure!(self.region.crossing_count() <= MOST_CROSSINGS, "a side has too many crossings");
         let mut crossings = self.region.crossings();
         // A walk adds a link.
@@ -90,7 +96,7 @@ impl OpenSide {
                 return Err(rejection!("a forest that is not kept may cost {least}, and be needed"));
             }
         }
-        self.region.check_cases()
+        self.region.check_cases(follow)
     }
 }
 

@@ -9,8 +9,8 @@
 use super::crew::{Account, Tally, lock, share};
 use super::ones;
 use super::rest::Rest;
-use crate::allowance::Meter;
-use crate::reduce::Graph;
+use crate::graph::Graph;
+use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use rustc_hash::FxHashMap;

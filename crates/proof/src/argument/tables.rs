@@ -7,8 +7,8 @@
 use super::crossing::{Crossing, MOST_PLACES, Places};
 use super::region::Region;
 use super::representatives::thin;
-use crate::allowance::Meter;
-use crate::reduce::Graph;
+use crate::graph::Graph;
+use crate::meter::Meter;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use rustc_hash::{FxHashMap, FxHashSet};

@@ -2,21 +2,19 @@
 
 mod cases;
 mod dominance;
-mod graph;
 mod profits;
 mod sides;
 mod survey;
 mod walks;
 
-pub use graph::Graph;
-
 use crate::argument::OpenSide;
-use crate::format::{Case, Cases, Ends, Move, Noise, PieceId, Step};
+use crate::format::{Case, Cases, Ends, Move, Noise, PieceId, Run, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Detours, Problem, Search};
-use crate::{Checked, Cost, Fingerprint, Instance, MAX_COST, PieceReceipt, Summary, Vertex};
+use crate::{Checked, Cost, Fingerprint, Graph, Instance, MAX_COST, Outline, PieceReceipt, Summary, Vertex};
 use cases::{Goal, Supposition};
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use survey::Survey;
 
@@ -104,7 +102,7 @@ impl Piece {
     }
 
     /// The longest stretch on the surveyed way between two terminals.
-    pub fn bottleneck(&self, [a, b]: Ends) -> Option<Cost> {
+    fn bottleneck(&self, [a, b]: Ends) -> Option<Cost> {
         self.survey
             .as_ref()
             .filter(|_| self.graph.is_terminal(a) && self.graph.is_terminal(b))?
@@ -208,7 +206,7 @@ impl Piece {
             "the shift is too large"
         );
         ensure!(u128::from(noise.most) * (self.graph.edges().count() as u128) < 1 << shift, "too much noise");
-        let amount = |edge| if noise.most == 0 { 0 } else { noise.on(edge) };
+        let amount = |edge| if noise.most == 0 { 0 } else { noise_on(edge, noise).min(noise.most) };
         self.graph.change_costs(|edge, cost| (cost >> before << shift) + amount(edge));
         self.shift = shift;
         Ok(())
@@ -314,18 +312,27 @@ impl Piece {
     }
 }
 
+/// Few edges get much, and so lose nearly every tie that they are in. The lower end comes first.
+fn noise_on([a, b]: Ends, noise: &Noise) -> Cost {
+    let mix = |value: u64| (value ^ value >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    let draw = mix(mix(noise.seed ^ (u64::from(a) << 32 | u64::from(b))));
+    let is_favoured = [a, b].iter().all(|&end| noise.is_favoured.get(end as usize) == Some(&true));
+    let most = noise.most >> ((draw >> 32) % 9 + if is_favoured { 8 } else { 0 });
+    (((u128::from(most) + 1) * u128::from(mix(draw))) >> 64) as Cost
+}
+
 impl Lemma {
     pub fn check(self) -> Checked {
         match self.0 {
             Claim::Bound(bounding) => bounding.check(),
-            Claim::Sides(sides) => sides.iter().try_for_each(OpenSide::check),
+            Claim::Sides(sides) => sides.iter().try_for_each(|side| side.check(follow)),
         }
     }
 }
 
 impl Bounding {
     fn check(self) -> Checked {
-        let mut search = Search::new(Arc::new(self.problem), self.cap);
+        let mut search = Search::new(Arc::new(self.problem), self.cap, follow);
         search.play(&self.moves)?;
         ensure!(search.depth() == 0, "an assumption is not retracted");
         match self.conclusion {
@@ -334,4 +341,23 @@ impl Bounding {
             None => Err(rejection!("the bound is {}, short of {}", search.bound(), self.cap)),
         }
     }
+}
+
+/// The graph is piece 0 of a presolve of its own, and what the steps leave counts as free.
+pub(crate) fn follow(graph: Graph, records: &[Run]) -> Checked<Cost> {
+    let mut pieces = BTreeMap::from([(0, Piece::first(graph))]);
+    for Run { piece: id, steps } in records {
+        for (index, step) in steps.iter().enumerate() {
+            let place = |why: crate::Rejection| why.at(format_args!("inner piece {id}, step {index}"));
+            let piece = pieces.get_mut(id).ok_or_else(|| rejection!("there is no inner piece {id}"))?;
+            match piece.apply(step.clone()).map_err(place)? {
+                Sequel::Nothing => {}
+                Sequel::Detached(new) => {
+                    ensure!(pieces.insert(new.id(), *new).is_none(), "an inner piece's number is taken")
+                }
+                Sequel::Lemma(lemma) => lemma.check().map_err(place)?,
+            }
+        }
+    }
+    Ok(Outline(pieces.iter().map(|(&id, piece)| (id, piece.summary())).collect()).lower_bound(&[]))
 }

@@ -4,7 +4,7 @@
 //! A tree that gains the vertex can then trade one of those for it, so a walk through the vertex earns `p`. Such edges
 //! are bridges among all that are cheaper than their rivals, so the gains of several add up.
 
-use super::Graph;
+use crate::Graph;
 use crate::format::Ends;
 use crate::sets::Sets;
 use crate::{Cost, Vertex};

@@ -12,7 +12,7 @@ impl Piece {
     pub(super) fn keep_forests(&mut self, sides: &[Side]) -> Checked<Lemma> {
         // With a free edge, what is optimal need not be a tree.
         ensure!(self.graph.edges().all(|(_, cost)| cost > 0), "an edge costs nothing");
-        let open = OpenSide::read_all(self, sides)?;
+        let open = OpenSide::read_all(&self.graph, &|ends| self.bottleneck(ends), sides)?;
         for side in sides {
             let mut uses = vec![0; side.region.edges.len()];
             side.kept.iter().flatten().for_each(|&index| uses[index as usize] += 1);

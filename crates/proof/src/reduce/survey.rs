@@ -1,8 +1,8 @@
 //! Bottleneck distances between terminals: the least that the longest stretch from one terminal to the next
 //! can be, on a way between two of them. Mehlhorn's (1988) Voronoi regions give them all in one pass.
 
-use super::Graph;
 use super::profits::Profits;
+use crate::Graph;
 use crate::rejection::ensure;
 use crate::search::Detours;
 use crate::sets::Sets;

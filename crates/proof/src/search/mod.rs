@@ -12,21 +12,20 @@ mod inequalities;
 mod known;
 mod node;
 mod parents;
-mod played;
 mod residual;
 
 pub use coverage::Coverage;
 pub(crate) use detours::Detours;
 
-use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move};
+use crate::argument::{self, Follow};
+use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move, Played};
+use crate::graph::Graph;
 use crate::leaves;
-use crate::reduce::Graph;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Fingerprint, Rejection, Vertex};
 use inequalities::Proved;
 use known::Known;
 use node::{Node, Packed};
-pub use played::Played;
 use receipt::{Place, Receipt};
 use residual::Residual;
 use std::sync::{Arc, OnceLock};
@@ -125,6 +124,7 @@ pub struct Search {
     proved: Vec<Proved>,
     /// Of the last cover that was stated.
     residual: Option<Residual>,
+    follow: Follow,
 }
 
 #[derive(Clone, Default)]
@@ -142,7 +142,7 @@ struct Frame {
 }
 
 impl Search {
-    pub fn new(problem: Arc<Problem>, target: Cost) -> Self {
+    pub(crate) fn new(problem: Arc<Problem>, target: Cost, follow: Follow) -> Self {
         Self {
             known: Known::new(&problem.is_terminal),
             current: Frame { place: problem.fingerprint.root(), ..Frame::default() },
@@ -153,6 +153,7 @@ impl Search {
             is_leaf: Vec::new(),
             proved: Vec::new(),
             residual: None,
+            follow,
         }
     }
 
@@ -194,7 +195,7 @@ impl Search {
             }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
             Move::Solve(argument) => self.raise_bound(|search| search.solve(argument)),
-            Move::Checked(played) => played.resume(self),
+            Move::Checked(played) => self.resume(played),
             Move::Cover(cover) => self.state(cover),
             Move::Narrow => self.raise_bound(|search| {
                 let residual = search.residual.as_mut().ok_or_else(no_cover)?;
@@ -210,6 +211,11 @@ impl Search {
     pub fn play(&mut self, moves: &[Move]) -> Checked {
         let make = |(index, next)| self.make(next).map_err(|why| why.at(format_args!("move {index}")));
         moves.iter().enumerate().try_for_each(make)
+    }
+
+    /// One move that stands for all that it has made.
+    pub fn into_move(self) -> Move {
+        Move::Checked(Played(Arc::new(self)))
     }
 
     /// The codes of the refuted nodes on the current path and next to it.
@@ -246,6 +252,15 @@ impl Search {
             return Err(rejection!("edge {edge:?} is not ruled out"));
         }
         vertices.iter().try_for_each(|&vertex| self.known.ensure_required(vertex))
+    }
+
+    /// A search changes only by moves that pass, so any one can be believed.
+    fn resume(&mut self, played: &Played) -> Checked {
+        let earlier: &Self = played.0.downcast_ref().ok_or_else(|| rejection!("that is no search"))?;
+        ensure!(earlier.problem == self.problem, "the earlier moves were about another graph");
+        ensure!(earlier.target >= self.target, "the earlier moves had a lower target");
+        *self = Self { target: self.target, ..earlier.clone() };
+        Ok(())
     }
 
     fn assume(&mut self, literal: Literal) -> Checked {
@@ -333,7 +348,7 @@ impl Search {
         let is_left = |(ends, _): &(Ends, Cost)| ends.iter().all(|&end| !is_excluded[end as usize]);
         let terminals = (0..).zip(&is_terminal).filter(|pair| *pair.1).map(|(vertex, _)| vertex);
         let edges = self.problem.edges.iter().copied().filter(is_left);
-        argument.check(Graph::new(is_terminal.len(), edges, terminals))?;
+        argument::check(argument, Graph::new(is_terminal.len(), edges, terminals), self.follow)?;
         Ok(argument.bound)
     }
 

@@ -10,9 +10,9 @@ use proof::reduce::Piece;
 use search::Cost;
 use std::sync::Arc;
 
-pub(super) fn simplified(graph: &Graph) -> proof::reduce::Graph {
+pub(super) fn simplified(graph: &Graph) -> proof::Graph {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
-    proof::reduce::Graph::simplified(graph.vertex_count(), edges, graph.terminals().iter().copied())
+    proof::Graph::simplified(graph.vertex_count(), edges, graph.terminals().iter().copied())
 }
 
 /// The notes of a dynamic program that has shown that no tree is below `bound`. One that loses its race makes none.
@@ -26,9 +26,10 @@ pub(crate) fn program(
     notes.solve(|| {
         let argument = Argument { bound, work: u64::MAX, method: method() };
         match assurance {
-            Assurance::Certify => {
-                Argument { work: STATED_WORK_MARGIN * argument.measure(&simplified(graph)), ..argument }
-            }
+            Assurance::Certify => Argument {
+                work: STATED_WORK_MARGIN * proof::measure(&argument, &simplified(graph)),
+                ..argument
+            },
             _ => argument,
         }
     });

@@ -61,7 +61,7 @@ impl Auditor {
 
     pub fn watch(self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Box<dyn Cursor> {
         let Self { problem, piece, keeps_fragments } = self;
-        let (notes, search) = (Notes::new(true), Search::new(problem.clone(), Cost::MAX));
+        let (notes, search) = (Notes::new(true), proof::start_search(problem.clone(), Cost::MAX));
         let draft = keeps_fragments.then(|| Draft { piece, ..Draft::default() });
         Box::new(Audit {
             solver: solver(notes.clone()),
@@ -136,7 +136,7 @@ impl Cursor for Audit {
     fn jump(&mut self, code: &[Decision]) {
         self.notes.take();
         self.solver.jump(code);
-        (self.search, self.rejection) = (Search::new(self.problem.clone(), Cost::MAX), None);
+        (self.search, self.rejection) = (proof::start_search(self.problem.clone(), Cost::MAX), None);
         self.code.clear();
         if let Some(draft) = &mut self.draft {
             *draft = Draft { piece: draft.piece, ..Draft::default() };

@@ -2,8 +2,8 @@
 
 use super::walks::Walker;
 use crate::graph::Vertex;
+use proof::Graph;
 use proof::format::Ends;
-use proof::reduce::Graph;
 use rustc_hash::FxHashSet;
 use search::Cost;
 

@@ -12,6 +12,8 @@ mod graft;
 mod layers;
 mod notes;
 mod reading;
+#[cfg(test)]
+mod separation;
 mod size;
 #[cfg(test)]
 mod tests;
@@ -31,8 +33,14 @@ use proof::Rejection;
 use proof::search::Problem;
 use search::Failure;
 
+/// For tests that hold a bound against the checker directly.
+#[cfg(test)]
+pub(crate) fn search_of(graph: &Graph, target: search::Cost) -> proof::search::Search {
+    proof::start_search(problem_of(graph).into(), target)
+}
+
 /// The graph as the checker sees it.
-pub(crate) fn problem_of(graph: &Graph) -> Problem {
+fn problem_of(graph: &Graph) -> Problem {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
     Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied())
 }

@@ -7,7 +7,6 @@ use crate::graph::{EdgeId, Graph, Vertex};
 use crate::share::lock;
 use crate::tuning::NUMBERS_BEFORE_CONDENSING;
 use proof::format::{Argument, Dual, Layer, Leaf, Literal, Move, Offers};
-use proof::search::{Played, Search};
 use search::{Cost, Decision};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -99,9 +98,9 @@ impl Notes {
             list.iter().map(numbers).sum::<usize>() > NUMBERS_BEFORE_CONDENSING
         };
         if let Some(mut list) = self.list().filter(is_long) {
-            let mut search = Search::new(problem_of(graph).into(), cutoff);
+            let mut search = proof::start_search(problem_of(graph).into(), cutoff);
             if search.play(&list).is_ok() {
-                *list = vec![Move::Checked(Played(search.into()))];
+                *list = vec![search.into_move()];
             }
         }
     }

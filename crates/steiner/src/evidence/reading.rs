@@ -20,7 +20,7 @@ impl Reading {
         self.file.len()
     }
 
-    pub fn instance(&self) -> Result<Arc<proof::Instance>, Failure> {
+    pub(super) fn instance(&self) -> Result<Arc<proof::Instance>, Failure> {
         let parse = || proof::Instance::parse_rounded(&self.file, self.decimals).map(Arc::new);
         self.instance.get_or_init(parse).clone().map_err(failure)
     }

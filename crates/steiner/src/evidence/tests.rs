@@ -1,10 +1,11 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
-use super::{Auditor, Derivation, Reading, Trail};
+use super::{Auditor, Derivation, Notes, Reading, Trail, search_of};
 use crate::branch::{Engine, Part};
 use crate::{Assurance, Instance, Settings};
 use oracle::Case;
 use proof::format::{Cases, Step};
+use search::flaws::{Flaw, plant};
 use search::{Context, Cost, Cursor, Decision, Expansion, Failure, Solution, Walk};
 use std::sync::Arc;
 
@@ -63,6 +64,27 @@ fn a_bound_that_is_too_high_by_one_never_finishes_a_search() {
         let end = steps.find(|step| *step != Ok(search::Step::Expanded)).unwrap();
         assert!(end.is_err_and(|failure| failure.0.contains("the checker rejected")), "{}", case.stp());
     }
+}
+
+/// The terminals are every other corner of a cube, where the count is what closes the root.
+#[test]
+fn a_count_of_non_terminals_that_is_too_high_by_one_proves_no_dearer_tree() {
+    let corners = 0..16u32;
+    let edges = corners.clone().flat_map(|from| (0..4).map(move |bit| (from, from | 1 << bit, 1)));
+    let terminals = corners.filter(|corner| corner.count_ones() % 2 == 0).collect();
+    let case =
+        Case { vertices: 16, edges: edges.filter(|edge| edge.0 != edge.1).collect(), terminals, decimals: 0 };
+    let settings = Settings::default().with_assurance(Assurance::Verify);
+    let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
+    let (part, above) = (Arc::new(Part::new(graph, Vec::new(), &settings)), case.optimum().unwrap() + 1);
+    plant(Some(Flaw::CountTooHigh));
+    let notes = Notes::new(true);
+    let mut searcher = Engine::Cover.searcher(part.clone(), notes.clone());
+    searcher.jump(&[]);
+    assert_eq!(searcher.expand(&mut Holding(above), u64::MAX), Some(Expansion::Closed));
+    let mut checker = search_of(part.graph(), above);
+    checker.play(&notes.take()).unwrap();
+    assert!(!checker.is_refuted());
 }
 
 #[test]

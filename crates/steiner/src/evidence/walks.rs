@@ -1,8 +1,8 @@
 //! Short searches on the checker's graph, for the walks that no test has at hand.
 
 use crate::graph::Vertex;
+use proof::Graph;
 use proof::format::Ends;
-use proof::reduce::Graph;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -1,7 +1,7 @@
 //! Blindly drawn inequalities and prices, against every tree of a tiny graph.
 
 use crate::format::{Dual, Ends, Inequality, Literal, Move, Premise};
-use crate::search::{Problem, Search};
+use crate::search::Problem;
 use crate::{Cost, Vertex};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -54,7 +54,7 @@ fn attack(seed: u64) -> usize {
     let edges: Vec<_> = pairs.choose_multiple(random, count).copied().collect();
     let arcs: Vec<Ends> = edges.iter().flat_map(|&[a, b]| [[a, b], [b, a]]).collect();
     let edges = edges.into_iter().map(|ends| (ends, random.random_range(1..4)));
-    let mut search = Search::new(Problem::new(VERTICES as usize, edges, 0..TERMINALS).into(), 100);
+    let mut search = crate::start_search(Problem::new(VERTICES as usize, edges, 0..TERMINALS).into(), 100);
     let problem = search.problem.clone();
     let trees: Vec<u32> = (0..1 << count).filter(|&chosen| directed(&problem, chosen, 0).is_some()).collect();
     let edges_of = |tree: u32| (0..).zip(&problem.edges).filter(move |(edge, _)| tree >> edge & 1 == 1);

@@ -7,6 +7,7 @@
 //! In return a decision removes rows, so the [`Residual`] problem deep in a search is tiny, and [`Lookahead`] solves
 //! its LP for sixteen children at once.
 
+mod count;
 mod cuts;
 mod grain;
 mod lookahead;
@@ -18,6 +19,7 @@ mod sweep;
 mod tests;
 mod witness;
 
+pub use count::least_non_terminals;
 pub use lookahead::{Lookahead, Probe};
 pub use model::Model;
 pub use residual::Residual;

@@ -2,11 +2,10 @@
 
 use super::{Lookahead, Model, Probe, Residual};
 use crate::bound::subgraph::Status;
-use crate::evidence::{Notes, problem_of};
+use crate::evidence::{Notes, search_of};
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
 use proof::format::Move;
-use proof::search::Search;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
@@ -93,10 +92,9 @@ fn dive(seed: u64, seen: &mut Seen) {
     let mut model = model_with_cuts(&graph, guide, random, seen);
     model.state(&notes);
     notes.push(|| Move::Narrow);
-    let problem = problem_of(&graph);
-    let mut residual = Residual::new(&model, &graph, problem.least_non_terminals() as u32);
+    let mut residual = Residual::new(&model, &graph, super::least_non_terminals(&graph));
     let (mut lookahead, mut probe) = (Lookahead::new(&model), Probe::default());
-    let mut checker = Search::new(problem.into(), cutoff);
+    let mut checker = search_of(&graph, cutoff);
     let mut is_open = residual.shrink(&model, &mut Vec::new());
     while is_open && residual.vertices > 0 {
         lookahead.run(&residual, Lookahead::CANDIDATES);
@@ -146,7 +144,7 @@ fn counting_closes_the_gap_on_a_large_hypercube() {
     let edges = ends.filter(|ends| ends[0] != ends[1]).map(|ends| Edge { ends, cost: 1 }).collect();
     let graph = Graph::new(1024, edges, (0..1024u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
     let model = Model::fitted(&graph, &[true; 1024], &Notes::default(), &|| false);
-    let mut residual = Residual::new(&model, &graph, problem_of(&graph).least_non_terminals() as u32);
+    let mut residual = Residual::new(&model, &graph, super::least_non_terminals(&graph));
     assert!(residual.shrink(&model, &mut Vec::new()));
     let (mut lookahead, mut probe) = (Lookahead::new(&model), Probe::default());
     for _ in 0..8 {

@@ -1,11 +1,11 @@
 //! The current node of a search on the cover bound, and what its ancestors left for their children.
 
-use crate::bound::cover::{Lookahead, Model, Probe, Residual};
+use crate::bound::cover::{Lookahead, Model, Probe, Residual, least_non_terminals};
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
 use crate::branch::Part;
 use crate::branch::hints::Hints;
-use crate::evidence::{Notes, problem_of};
+use crate::evidence::Notes;
 use crate::graph::Vertex;
 use crate::settings::Technique;
 use crate::tuning::{
@@ -69,11 +69,7 @@ impl Node {
         let model = Model::fitted(&part.graph, &guide, &notes, &|| context.interrupted());
         let counts = part.settings.uses(Technique::Counting);
         Self {
-            least_non_terminals: if counts {
-                problem_of(&part.graph).least_non_terminals() as u32
-            } else {
-                0
-            },
+            least_non_terminals: if counts { least_non_terminals(&part.graph) } else { 0 },
             lookahead: Lookahead::new(&model),
             residual: Residual::default(),
             ancestors: Hints::default(),

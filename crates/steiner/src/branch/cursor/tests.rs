@@ -1,11 +1,10 @@
 use super::*;
 use crate::branch::Engine;
-use crate::evidence::{Auditor, problem_of};
+use crate::evidence::{Auditor, search_of};
 use crate::graph::{Edge, Graph};
 use crate::separator::districts::districts;
 use crate::{Assurance, Settings, heuristic};
 use proof::format::{Move, Record};
-use proof::search::Search;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_pcg::Pcg64Mcg;
 use search::{Cost, Problem, Solution, Step, Trie, Walk};
@@ -92,7 +91,7 @@ fn restarts_are_verified_and_certified() {
         let (_, graph) = districts(3, 7, 1..=3, seed);
         let assurance = [Assurance::Verify, Assurance::Certify][seed as usize % 2];
         let settings = Settings::default().without([Technique::Heuristics]).with_assurance(assurance);
-        let (problem, auditor) = (Arc::new(problem_of(&graph)), Auditor::new(&graph, 0, &settings));
+        let (problem, auditor) = (graph.clone(), Auditor::new(&graph, 0, &settings));
         let part = Arc::new(Part::new(graph, Vec::new(), &settings));
         let restless = |notes| Restless(PartCursor::new(part.clone(), notes), Pcg64Mcg::seed_from_u64(seed));
         let mut cursor = auditor.watch(|notes| Box::new(restless(notes)));
@@ -118,9 +117,9 @@ fn restarts_are_verified_and_certified() {
 }
 
 /// Returns how many of its moves are arguments.
-fn replay(problem: &Arc<proof::search::Problem>, fragment: search::Fragment, target: Cost) -> usize {
+fn replay(graph: &crate::graph::Graph, fragment: search::Fragment, target: Cost) -> usize {
     let Ok(Record::Fragment { moves, .. }) = proof::frame::decode(&fragment.bytes[4..]) else { panic!() };
-    let (mut checker, mut shown) = (Search::new(problem.clone(), target), Trie::blank().clone());
+    let (mut checker, mut shown) = (search_of(graph, target), Trie::blank().clone());
     for next in &moves {
         checker.make(next).unwrap();
         for code in checker.refuted_codes() {

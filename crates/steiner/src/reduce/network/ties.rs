@@ -5,7 +5,7 @@
 //! noise in each pass gives every edge a new chance to lose.
 
 use super::{Network, Wire};
-use crate::graph::TOO_DEAR;
+use crate::graph::{TOO_DEAR, Vertex};
 use proof::format::{Noise, Step};
 use rand::Rng;
 use search::Cost;
@@ -19,7 +19,7 @@ impl Network {
         let most = (1 << shift) / (2 * self.edge_count as Cost + 1);
         let is_favoured = self.nodes.iter().map(|node| node.in_tree).collect();
         let noise = Noise { seed: random.random(), most, is_favoured };
-        self.reprice(|wire| (wire.cost << shift) + noise.on(wire.ends));
+        self.reprice(|wire| (wire.cost << shift) + draw(&noise, wire.ends));
         self.trail.take(|| Step::Perturb { shift, noise });
         reduce(self);
         self.reprice(|wire| wire.cost >> shift);
@@ -34,4 +34,15 @@ impl Network {
             }
         }
     }
+}
+
+/// An edge's noise, as `docs/certificate.md` defines it. The checker draws it for itself.
+fn draw(noise: &Noise, mut ends: [Vertex; 2]) -> Cost {
+    let stir = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    ends.sort_unstable();
+    let name = ends.iter().fold(0, |name, &end| name << 32 | u64::from(end));
+    let bits = stir(stir(name ^ noise.seed));
+    let favour = 8 * u64::from(ends.iter().all(|&end| noise.is_favoured[end as usize]));
+    let choices = 1 + u128::from(noise.most >> (favour + (bits >> 32) % 9));
+    ((choices * u128::from(stir(bits))) >> 64) as Cost
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::evidence::problem_of;
+use crate::evidence::search_of;
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
 use crate::separator::districts::districts;
@@ -50,7 +50,7 @@ fn finish(mut regions: Regions, mut holder: Holder, threads: usize) -> Cost {
         _ => None,
     };
     let notes = share::pool(threads).unwrap().install(|| (0..10_000).find_map(turn).unwrap());
-    let mut checker = proof::search::Search::new(problem_of(regions.part.graph()).into(), holder.best.cost);
+    let mut checker = search_of(regions.part.graph(), holder.best.cost);
     checker.play(&notes.take()).unwrap();
     assert_eq!(checker.is_refuted(), regions.part.settings().assurance != Assurance::Plain);
     assert_eq!(holder.bound, holder.best.cost);

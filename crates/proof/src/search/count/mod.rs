@@ -4,6 +4,9 @@
 //! can be ordered so that each but the first is next to an earlier one, or shares a group with one. The groups that
 //! they both touch are not new.
 
+#[cfg(test)]
+mod tests;
+
 use super::Problem;
 use crate::sets::Sets;
 
@@ -11,7 +14,7 @@ use crate::sets::Sets;
 const MOST_STEPS_PER_EDGE: usize = 64;
 
 impl Problem {
-    pub fn least_non_terminals(&self) -> u64 {
+    pub(super) fn least_non_terminals(&self) -> u64 {
         let vertices = 0..self.is_terminal.len();
         let mut sets = Sets::new(vertices.len());
         let mut is_linked = vec![false; vertices.len()];

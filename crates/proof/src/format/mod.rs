@@ -1,15 +1,16 @@
 //! What a certificate says. The order of fields and variants is the wire format.
+//!
+//! The solver fills these in, so they work nothing out for it: an error in shared code would be checked against itself.
 
-use crate::allowance::items;
-use crate::{Cost, Receipts, Vertex, series};
+pub(crate) mod items;
+mod series;
+
+pub use crate::units::{Ends, PieceId};
+
+use crate::{Cost, Receipts, Vertex};
 use serde::{Deserialize, Serialize};
+use std::any::Any;
 use std::sync::Arc;
-
-/// Graphs are always simple, so an edge is named by its ends.
-pub type Ends = [Vertex; 2];
-
-/// The file's graph is piece 0. A piece's number is higher than that of the piece that it came from.
-pub type PieceId = u32;
 
 /// A certificate is one claim, then reductions, then fragments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,17 +112,6 @@ pub struct Noise {
     pub is_favoured: Vec<bool>,
 }
 
-impl Noise {
-    /// Few edges get much, and so lose nearly every tie that they are in.
-    pub fn on(&self, [a, b]: Ends) -> Cost {
-        let mix = |value: u64| (value ^ value >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-        let draw = mix(mix(self.seed ^ (u64::from(a.min(b)) << 32 | u64::from(a.max(b)))));
-        let is_favoured = [a, b].iter().all(|&end| self.is_favoured.get(end as usize) == Some(&true));
-        let most = self.most >> ((draw >> 32) % 9 + if is_favoured { 8 } else { 0 });
-        (((u128::from(most) + 1) * u128::from(mix(draw))) >> 64) as Cost
-    }
-}
-
 /// A tree of cases about one optimal tree, in prefix order, and the walks that they use.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cases {
@@ -182,7 +172,7 @@ pub struct Literal {
 
 impl Literal {
     #[must_use]
-    pub fn opposite(self) -> Self {
+    pub(crate) fn opposite(self) -> Self {
         Self { inside: !self.inside, ..self }
     }
 }
@@ -210,7 +200,19 @@ pub enum Move {
     Multipliers(Multipliers),
     /// Stands for all earlier moves, which the checker has passed and which were not kept. No bytes say this.
     #[serde(skip)]
-    Checked(crate::search::Played),
+    Checked(Played),
+}
+
+/// A search in place of the moves that made it, for a solver that would otherwise have to keep them all.
+#[derive(Clone, Debug)]
+pub struct Played(pub(crate) Arc<dyn Any + Send + Sync>);
+
+impl Eq for Played {}
+
+impl PartialEq for Played {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 /// Amounts in `unit`s of cost over `scale`, for trees that grow from `root`. Any values give a valid bound.
@@ -263,7 +265,7 @@ pub struct Bundle {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Multipliers {
     pub unit: u64,
-    /// A price on having fewer non-terminals than [`crate::search::Problem::least_non_terminals`], as no tree does.
+    /// A price on having fewer non-terminals than the checker counts, as no tree does.
     pub count: u64,
     /// By their places in the cover. The other rows have 0. Written after the list of moves.
     #[serde(skip)]
@@ -345,7 +347,7 @@ pub struct Table {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Argument {
     pub bound: Cost,
-    /// The most that its dynamic program may take, as [`Argument::measure`] counts it.
+    /// The most that its dynamic program may take, as [`crate::measure`] counts it.
     pub work: u64,
     pub method: Method,
 }

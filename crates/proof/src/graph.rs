@@ -1,7 +1,7 @@
 //! A simple graph with terminals, which the steps change. No vertex number, however wrong, makes a read panic.
 
-use crate::format::Ends;
 use crate::rejection::{ensure, rejection};
+use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 
 #[derive(Clone, Debug, Default)]
@@ -92,25 +92,25 @@ impl Graph {
         self.cost(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))
     }
 
-    pub(super) fn set_terminal(&mut self, vertex: Vertex, wanted: bool) {
+    pub(crate) fn set_terminal(&mut self, vertex: Vertex, wanted: bool) {
         if let Some(flag) = self.is_terminal.get_mut(vertex as usize) {
             self.terminal_count = self.terminal_count + usize::from(wanted) - usize::from(*flag);
             *flag = wanted;
         }
     }
 
-    pub(super) fn remove(&mut self, edge: Ends) -> Checked<Cost> {
+    pub(crate) fn remove(&mut self, edge: Ends) -> Checked<Cost> {
         let (end, slot) = self.find(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))?;
         Ok(self.detach(end, slot).1)
     }
 
     /// Removes all the vertex's edges, and returns them.
-    pub(super) fn isolate(&mut self, vertex: Vertex) -> Vec<(Vertex, Cost)> {
+    pub(crate) fn isolate(&mut self, vertex: Vertex) -> Vec<(Vertex, Cost)> {
         (0..self.links(vertex).len() as u32).rev().map(|slot| self.detach(vertex, slot)).collect()
     }
 
     /// Adds an edge between two distinct vertices, unless they have one as cheap. Says whether it did.
-    pub(super) fn offer(&mut self, ends: Ends, cost: Cost) -> Checked<bool> {
+    pub(crate) fn offer(&mut self, ends: Ends, cost: Cost) -> Checked<bool> {
         let Some((end, slot)) = self.find(ends) else {
             ensure!(cost <= MAX_COST, "a new edge costs too much");
             self.attach(ends, cost);
@@ -127,7 +127,7 @@ impl Graph {
     }
 
     /// A copy of the listed vertices, numbered in their order. Only the gate may have other neighbours.
-    pub(super) fn extract(&mut self, vertices: &[Vertex], gate: Option<Vertex>) -> Checked<Self> {
+    pub(crate) fn extract(&mut self, vertices: &[Vertex], gate: Option<Vertex>) -> Checked<Self> {
         self.numbers.resize(self.vertex_count(), 0);
         for (number, &vertex) in (0..).zip(vertices) {
             *self.numbers.get_mut(vertex as usize).ok_or_else(|| rejection!("no such vertex"))? = number;
@@ -152,7 +152,7 @@ impl Graph {
     }
 
     /// `change` is given each edge with its lower end first.
-    pub(super) fn change_costs(&mut self, change: impl Fn(Ends, Cost) -> Cost) {
+    pub(crate) fn change_costs(&mut self, change: impl Fn(Ends, Cost) -> Cost) {
         for (a, span) in (0..).zip(&self.spans) {
             let links = &mut self.links[span.start..][..span.length as usize];
             links.iter_mut().for_each(|(b, cost)| *cost = change([a.min(*b), a.max(*b)], *cost));

@@ -3,9 +3,8 @@
 //! Those are nearly all of a long proof, and each is close to the one before it, so only differences are written.
 //! Any numbers give a valid bound, so no verdict rests on this file.
 
+use super::{Dual, Move, items};
 use crate::Vertex;
-use crate::allowance::items;
-use crate::format::{Dual, Move};
 use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};

@@ -1,0 +1,30 @@
+//! A house rule, held against the source: imports go one way.
+
+/// From the bottom up. A module may use itself and those before it.
+const LAYERS: &[&str] = &[
+    "units",
+    "rejection",
+    "sets",
+    "meter",
+    "graph",
+    "fingerprint",
+    "outline",
+    "instance",
+    "receipts",
+    "format",
+    "allowance",
+    "frame",
+    "leaves",
+    "argument",
+    "search",
+    "reduce",
+    "nesting",
+    "check",
+];
+
+#[test]
+fn imports_go_only_downward() {
+    let checker = layering::Crate::read(env!("CARGO_MANIFEST_DIR"), LAYERS);
+    checker.assert_all_listed();
+    checker.assert_one_way();
+}
