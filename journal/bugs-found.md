@@ -105,3 +105,4 @@
 | A test was wrong. By chance a client sent 14 cancels in a row for a job that it had never submitted, which took all of the minute | sim: seed 41457183 (`no_subtree_lost`) | It submits after eight |
 | A disk's error lasted until a write succeeded. If the write that failed was no longer wanted, none came, so the peer was never again ready or fit to be a keeper, and a small fleet had no quorum for good | sim: seed 41727018 (`no_subtree_lost`) | After an error the roster is written once a beat |
 | Torn disks lost every copy of a file, and two of three verdicts. When a retried submission brought the file back, a poll dropped the third keeper's `optimal`, which it could not yet verify, and showed `queued` | sim: seed 817902717 (`never_worse`) | The poll waits for the parse, and begins again. That helps only a peer that has heard from that keeper. sim: `a_verdict_that_outlives_every_copy_of_its_file_is_shown_when_the_file_returns` |
+| A peer that was too small for a job, and was cut off for 630 s, set the job aside for the whole fleet | A trial by hand; sim: `small_peers_that_are_cut_off_for_long_do_not_end_a_job_that_others_work_on` | [Only a quorum sets a job aside](sick-peers.md#who-decides) |

@@ -32,6 +32,20 @@ A self-test before a peer may accuse a job was not built: a peer that is short o
 
 Afterwards all 96 jobs of the 12 real runs were proved. G107 was set aside after 27 and 33 s in two runs, and about 25 deaths, and the job beside it was proved.
 
+## Who decides
+
+At first any gateway did, and a peer that is alone is its own. One that was too small for a job was cut off for 630 s, found that no
+peer had the memory, and within 0.4 s of the heal every peer showed `failed`.
+
+| | |
+|---|---|
+| A gateway decides, but only while a quorum looks alive | It needs no message. But it is still one roster, and that one may lack the large peer while all others have it. Not built |
+| The keepers refuse to store a `failed` that they doubt | An end spreads with the catalog, and stops the workers before any keeper is asked. Not built |
+| **A gateway proposes, and a quorum of keepers agrees, each by its own view** | One more round trip, on a path that has already taken many seconds |
+
+A quorum's views can be stale together, too. After a cut between all three sites, two small ones may meet first, and neither has heard the large peer for ten minutes.
+So an absence counts only for as long as the judge has itself been in touch with a quorum.
+
 ## Which deaths count
 
 Power cuts and `kill -9` are frequent here, and a long presolve may meet several, so counting unclean stops would set

@@ -240,7 +240,7 @@ impl Peer {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         // The roles come first, since a gateway has duties.
         overlay.beat(digests(spread, answers), out);
-        schedule.beat(jobs, overlay, out);
+        schedule.beat(jobs, answers, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }
@@ -358,7 +358,9 @@ impl Peer {
             | Body::NothingToGive
             | Body::RollCall(_)
             | Body::Racing(..)
-            | Body::Setbacks(_) => self.schedule.receive(from, body, jobs, overlay, out),
+            | Body::Setbacks(_)
+            | Body::SetAside(_)
+            | Body::Agreed(..) => self.schedule.receive(from, body, jobs, answers, overlay, out),
             body => self.receive_about_job(from, body),
         }
     }

@@ -5,7 +5,6 @@ use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::EndKind;
-use crate::base::version::PRIORITY_CHANGES;
 use crate::overlay::Overlay;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
@@ -71,16 +70,10 @@ impl Requests {
                 Request::SetPriority { job: changed, priority, clock }
                     if let Some(job) = jobs.wake(changed).filter(|job| job.is_running()) =>
                 {
-                    if out.version() < PRIORITY_CHANGES {
-                        let why =
-                            "a priority cannot change while a peer of the previous release may be alive";
-                        Handled::NotYet(request, Reply::Unavailable(why.into()))
-                    } else {
-                        let change = PriorityChange::after(job.priority_change(), priority, clock);
-                        job.merge_priority(Some(change));
-                        self.unsaved.push((id, changed, change, deadline));
-                        Handled::Passed
-                    }
+                    let change = PriorityChange::after(job.priority_change(), priority, clock);
+                    job.merge_priority(Some(change));
+                    self.unsaved.push((id, changed, change, deadline));
+                    Handled::Passed
                 }
                 Request::List => Handled::Replied(list(jobs, out)),
                 Request::Fleet => Handled::Replied(Reply::Fleet(

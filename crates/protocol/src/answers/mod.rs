@@ -33,7 +33,7 @@ use founders::Founders;
 use inventory::Surveys;
 use keepers::Keepers;
 use register::Register;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use upkeep::Upkeep;
 
 pub struct Answers {
@@ -151,6 +151,17 @@ impl Answers {
             self.keepers.epochs().installed().filter_map(|epoch| epoch.foundings().first()).peekable();
         foundings.peek().is_none()
             || foundings.any(|&founding| self.keepers.look_reachable(founding, overlay, out))
+    }
+
+    /// Where the keepers of the job's chain are.
+    pub fn keepers_of(&self, job: &Job) -> Vec<PeerId> {
+        let chain = self.keepers.epochs().chain(job.spec.ticket.founding);
+        let peers = chain.iter().flat_map(|epoch| epoch.keepers()).map(|keeper| keeper.peer);
+        Vec::from_iter(peers.collect::<BTreeSet<_>>())
+    }
+
+    pub fn is_quorum(&self, job: &Job, among: impl Fn(&Process) -> bool) -> bool {
+        self.keepers.epochs().has_quorums(job.spec.ticket.founding, among)
     }
 
     pub fn view(&self, overlay: &Overlay, out: &Outbox) -> Option<KeepersView> {

@@ -136,7 +136,7 @@ pub struct JobView {
     pub seconds_left: Option<[f64; 2]>,
     /// From submission until now, or until the search ended. It does not run during a blackout.
     pub elapsed: Duration,
-    /// Unknown if the end has been through a peer of version 8.
+    /// Unknown for a job that was restored from an export.
     pub ended_by: Option<PeerId>,
     /// Of a job that has ended.
     pub last_plan: Option<crate::Digest>,

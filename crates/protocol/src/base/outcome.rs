@@ -1,7 +1,6 @@
 //! What a job came to, apart from any fleet: what an export keeps of its verdict.
 
 use super::verdict::{End, EndKind, Verdict};
-use super::version::Since;
 use crate::{JobView, Status};
 use search::{Cost, Instance, Solution};
 use serde::{Deserialize, Serialize};
@@ -55,8 +54,7 @@ impl Outcome {
         let Self { lower_bound, nodes, elapsed, failure, .. } = self;
         let failure =
             failure.map(|text| text[..text.floor_char_boundary(super::tuning::MOST_TEXT_BYTES)].to_owned());
-        verdict.end =
-            Some(End { kind, lower_bound, nodes, elapsed, failure, by: Since(None), plan: Since(None) });
+        verdict.end = Some(End { kind, lower_bound, nodes, elapsed, failure, by: None, plan: None });
         Some(Verified(verdict))
     }
 }

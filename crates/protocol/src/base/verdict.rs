@@ -1,6 +1,5 @@
 //! What clients are told of a job: its best whole solution, and how it ended. It only grows.
 
-use super::version::Since;
 use crate::{Digest, PeerId, Status};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
@@ -23,9 +22,9 @@ pub struct End {
     pub elapsed: Duration,
     pub failure: Option<String>,
     /// The peer that ended it, so that an operator knows whose log to read.
-    pub by: Since<9, PeerId>,
+    pub by: Option<PeerId>,
     /// The plan that it searched last, which is the one to collect a proof for.
-    pub plan: Since<9, Digest>,
+    pub plan: Option<Digest>,
 }
 
 /// Later kinds beat earlier ones (rule 7).

@@ -10,13 +10,11 @@ use std::cell::Cell;
 
 pub type Version = u8;
 
-pub const VERSION: Version = 9;
+pub const VERSION: Version = 10;
 /// The oldest that this build reads and writes.
-pub const PREVIOUS_VERSION: Version = 8;
-/// The first that knows a draft from a plan that is to be searched.
-pub const DRAFTS: Version = 9;
-/// The first in which a job's priority can change.
-pub const PRIORITY_CHANGES: Version = 9;
+pub const PREVIOUS_VERSION: Version = 9;
+/// The first in which the keepers can be asked to set a job aside.
+pub const PROPOSALS: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

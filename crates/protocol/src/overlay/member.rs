@@ -3,7 +3,6 @@
 use crate::base::message::{Capacity, RosterEntry};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CLOCK_OFFSET, ROSTER_NEWS_REPEATS};
-use crate::base::version::Since;
 use crate::{Identity, Incarnation, MemberView, Mib, PREVIOUS_VERSION, PeerId, Site, Time, Version};
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ pub struct Member {
     is_unfit: bool,
     memory: Mib,
     version: Version,
-    api_port: Since<9, u16>,
+    api_port: Option<u16>,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
     /// Its own site has called it dead, and knew of it up to about then.
@@ -81,7 +80,7 @@ impl Member {
             busy: 0,
             is_unfit: false,
             memory: 0,
-            api_port: Since(None),
+            api_port: None,
             version: PREVIOUS_VERSION,
         };
         Self::new(entry, Time::ZERO)
@@ -99,7 +98,7 @@ impl Member {
             busy: count(out.stats.busy),
             is_unfit,
             memory: out.config().memory,
-            api_port: Since(out.config().api_port),
+            api_port: out.config().api_port,
             version: out.config().version,
         };
         Self::new(entry, out.now())
@@ -210,7 +209,7 @@ impl Member {
 
     pub(super) fn view(&self, alive: bool, out: &Outbox) -> MemberView {
         let Self { peer, identity, incarnation, threads, busy, memory, version, .. } = *self;
-        let (silent_for, api_port) = (self.age(out), self.api_port.0);
+        let (silent_for, api_port) = (self.age(out), self.api_port);
         MemberView {
             peer,
             identity,

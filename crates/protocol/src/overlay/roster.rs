@@ -220,7 +220,6 @@ impl Roster {
 mod tests {
     use super::*;
     use crate::PREVIOUS_VERSION;
-    use crate::base::version::Since;
 
     const OTHER: u16 = 7;
 
@@ -235,7 +234,7 @@ mod tests {
             busy: 0,
             is_unfit: false,
             memory: 1,
-            api_port: Since(None),
+            api_port: None,
             version: PREVIOUS_VERSION,
         };
         roster.merge(&[entry], sender, out);

@@ -7,12 +7,14 @@ mod queue;
 mod rescue;
 mod reserve;
 mod roll_call;
+mod set_aside;
 mod setbacks;
 mod sharing;
 mod thief;
 mod victim;
 pub mod worker;
 
+use crate::answers::Answers;
 use crate::base::message::{Body, Subtree};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
@@ -20,6 +22,7 @@ use crate::truth::{Job, Jobs};
 use crate::{Death, Mib, PeerId, Report, WorkerId};
 use pool::Pool;
 use roll_call::RollCall;
+use set_aside::SetAside;
 use setbacks::Setbacks;
 use thief::Thief;
 use victim::Victim;
@@ -31,6 +34,7 @@ pub struct Schedule {
     victim: Victim,
     roll_call: RollCall,
     setbacks: Setbacks,
+    set_aside: SetAside,
 }
 
 impl Schedule {
@@ -84,10 +88,11 @@ impl Schedule {
         from: PeerId,
         body: Body,
         jobs: &mut Jobs,
+        answers: &Answers,
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let Self { pool, thief, victim, roll_call, setbacks } = self;
+        let Self { pool, thief, victim, roll_call, setbacks, set_aside } = self;
         match body {
             Body::Solution(id, solution) => {
                 if let Some(job) = jobs.wake(id.job) {
@@ -103,11 +108,13 @@ impl Schedule {
                 jobs.get(job).into_iter().for_each(|job| pool::on_racing(from, cost, job, out))
             }
             Body::Setbacks(report) => setbacks.on_report(from, report, jobs, overlay, out),
+            Body::SetAside(proposal) => set_aside.on_proposal(from, proposal, setbacks, jobs, overlay, out),
+            Body::Agreed(proposal, by) => set_aside.on_agreed(proposal, by, jobs, answers, out),
             _ => {}
         }
     }
 
-    pub fn beat(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn beat(&mut self, jobs: &mut Jobs, answers: &Answers, overlay: &Overlay, out: &mut Outbox) {
         let pool = &mut self.pool;
         // First, or this peer would take its own work for orphans.
         pool.renew_claims(jobs, out);
@@ -120,10 +127,11 @@ impl Schedule {
         pool.compare_trees(jobs, overlay, out);
         placement::place_by_memory(pool, jobs, overlay, out);
         pool.send_errand(jobs, overlay, out);
+        self.set_aside.propose(&mut self.setbacks, jobs, answers, overlay, out);
     }
 
     pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
-        let Self { pool, thief, victim, roll_call, setbacks } = self;
+        let Self { pool, thief, victim, roll_call, setbacks, .. } = self;
         // What may run here: how many threads, which work, and which jobs.
         pool.throttle(jobs, out);
         roll_call.advance(thief.idle_since(), pool, jobs, overlay, out);

@@ -9,7 +9,7 @@ use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::LARGEST_BATCH;
 use crate::base::verdict::Mark;
-use crate::base::version::{PRIORITY_CHANGES, Since};
+use crate::base::version::Since;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs, Search};
 use crate::{JobId, PeerId, Time};
@@ -146,8 +146,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
         ended: Some(job.verdict().mark()).filter(|mark| mark.end.is_some()),
         settled: job.is_settled(),
-        // What cannot be sent stays out of the digest too, or neighbours would try to repair it at every beat.
-        priority: Since(job.priority_change().filter(|_| out.version() >= PRIORITY_CHANGES)),
+        priority: Since(job.priority_change()),
     }
 }
 

@@ -10,7 +10,6 @@ use crate::base::claims::WireLease;
 use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS};
-use crate::base::version::Since;
 use crate::overlay::{Audience, Overlay};
 use crate::truth::{Job, Jobs, Search};
 use crate::{Digest, JobId, PeerId, Time};
@@ -154,7 +153,7 @@ impl Gossip {
         // The ledgers of two plans never merge (rule 3).
         let plan =
             job.plan().filter(|&plan| Some(plan) == gossip.plan || is_planted(Flaw::GossipCrossesPlans))?;
-        job.hints.note_forecast(gossip.forecast.0);
+        job.hints.note_forecast(gossip.forecast);
         match scope {
             Scope::Whole => job.plans.search_mut()?.set_totals(Totals::default()),
             Scope::Sample(totals) => job.plans.search_mut()?.set_totals(totals),
@@ -207,7 +206,7 @@ fn blank(job: &Job, scope: Scope) -> JobGossip {
         presolve_bound,
         presolve_claims,
         parts,
-        forecast: Since(job.hints.forecast()),
+        forecast: job.hints.forecast(),
     }
 }
 

@@ -8,7 +8,6 @@ use crate::base::priority::PriorityChange;
 use crate::base::record::seal;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
-use crate::base::version::{PRIORITY_CHANGES, Since};
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -19,7 +18,7 @@ pub struct JobRecord {
     pub spec: Spec,
     pub verdict: Verdict,
     pub settled: bool,
-    pub priority: Since<PRIORITY_CHANGES, PriorityChange>,
+    pub priority: Option<PriorityChange>,
 }
 
 /// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
@@ -112,7 +111,7 @@ pub(super) struct Contents<'a> {
 
 impl Disk {
     pub fn with_record(record: &JobRecord) -> Self {
-        let stored = Some((record.verdict.mark(), record.settled, record.priority.0));
+        let stored = Some((record.verdict.mark(), record.settled, record.priority));
         Self { record: Slot { stored, ..Slot::default() }, ..Self::default() }
     }
 
@@ -175,14 +174,7 @@ impl Disk {
             "a record never goes back (rule 9)"
         );
 
-        let record = || {
-            seal(&JobRecord {
-                spec: spec.clone(),
-                verdict: verdict.clone(),
-                settled,
-                priority: Since(priority),
-            })
-        };
+        let record = || seal(&JobRecord { spec: spec.clone(), verdict: verdict.clone(), settled, priority });
         let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);

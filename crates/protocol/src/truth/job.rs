@@ -18,7 +18,6 @@ use crate::base::priority::PriorityChange;
 use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
-use crate::base::version::{Since, VERSION};
 use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Note, Spec, Time};
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure, Instance, Ledger, Plan, Solution, Standing, Trie};
@@ -202,10 +201,8 @@ impl Job {
     pub fn adopt(&mut self, id: BlobId, bytes: Bytes, plan: Arc<dyn Plan>, out: &mut Outbox) -> bool {
         let Some(offer) = self.plans.weigh(id) else { return false };
         self.assemble_best(out);
-        // The previous release prunes at no gap, and would take no codes from a peer that did.
-        let gap_ppm = self.spec.options.gap_ppm.filter(|_| out.config().version == VERSION);
         let offset = self.file.instance().map(|instance| instance.offset());
-        let (gap_ppm, offset) = gap_ppm.zip(offset).unwrap_or_default();
+        let (gap_ppm, offset) = self.spec.options.gap_ppm.zip(offset).unwrap_or_default();
         let mut search = Search::new(offer, bytes, plan.clone(), Ledger::of_parts(&*plan, gap_ppm, offset));
         // Solutions and bounds outlive their plan. Finished codes do not (rule 3).
         self.presolve_bound = self.standing().lower_bound;
@@ -282,8 +279,8 @@ impl Job {
             nodes,
             elapsed: self.elapsed(out),
             failure,
-            by: Since(Some(out.me())),
-            plan: Since(self.plan()),
+            by: Some(out.me()),
+            plan: self.plan(),
         };
         self.merge(&Verdict { end: Some(end), ..self.verdict.clone() }, out);
         self.acknowledged.owe();
@@ -303,7 +300,7 @@ impl Job {
         self.failures.push((Assignment { job: self.id, activity, nodes: self.nodes() }, failure));
     }
 
-    /// Sets the job aside for the whole fleet. One peer's trouble is never reason enough (rule 11).
+    /// Sets the job aside for the whole fleet. A quorum must have agreed (rules 11 and 14).
     pub fn fail(&mut self, failure: Failure, out: &mut Outbox) {
         out.note(Note::trouble(self.id, &failure));
         self.end(EndKind::Failed, Some(failure.0), out);
@@ -389,7 +386,7 @@ impl Job {
         let record = unseal(bytes).filter(is_sound)?;
         let (disk, JobRecord { spec, verdict, settled, priority }) = (Disk::with_record(&record), record);
         let mut job = Self { file: File::new(true), verdict, disk, ..Self::new(spec, out) };
-        job.priority_change = priority.0;
+        job.priority_change = priority;
         if settled {
             job.acknowledged.raise(job.verdict.mark());
         }

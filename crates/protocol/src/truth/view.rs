@@ -42,8 +42,8 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         },
         seconds_left: forecast.and_then(|forecast| forecast.seconds_left(standing.nodes)),
         elapsed: job.elapsed(out),
-        last_plan: shown.end.as_ref().and_then(|end| end.plan.0),
-        ended_by: shown.end.as_ref().and_then(|end| end.by.0),
+        last_plan: shown.end.as_ref().and_then(|end| end.plan),
+        ended_by: shown.end.as_ref().and_then(|end| end.by),
         failure: shown.end.as_ref().and_then(|end| end.failure.clone()),
     }
 }

@@ -112,6 +112,34 @@ fn a_job_waits_for_the_only_large_peer_to_come_back() {
 }
 
 #[test]
+fn small_peers_that_are_cut_off_for_long_do_not_end_a_job_that_others_work_on() {
+    // One peer alone, a whole site, and a cut that leaves no quorum and heals first between the small sites.
+    for cuts in [&[&[0][..]][..], &[&[0, 1, 2, 3]], &[&[8, 9, 10, 11], &[0, 1, 2, 3]]] {
+        let mut fleet = small_but_for(&[11], vec![job(1 << 20, 0)]);
+        let job = fleet.submit_needing(0, UNREADABLE);
+        fleet.wait(10.0);
+        let machines = |places: &[usize]| places.iter().map(|&place| fleet.ranked[place]).collect();
+        let cuts: Vec<Vec<usize>> = cuts.iter().copied().map(machines).collect();
+        cuts.iter().for_each(|cut| fleet.cut_off(cut));
+        fleet.wait(630.0);
+        fleet.world.network.heal();
+        fleet.cut_off(&cuts[0]);
+        fleet.wait(20.0);
+        fleet.world.network.heal();
+        fleet.wait(10.0);
+        assert_eq!(fleet.status_of(job).failure, None, "{cuts:?}");
+    }
+}
+
+#[test]
+fn keepers_that_are_leaves_agree_that_a_job_fits_nowhere() {
+    let mut fleet = Stage::new(3, 20, Duration::from_millis(50), vec![job(101, 0)]);
+    let job = fleet.submit_needing(0, Needs { to_read: 1, to_work: 2 * AMPLE_MEMORY });
+    fleet.wait(5.0);
+    assert_eq!(fleet.status_of(job).status, Status::Failed);
+}
+
+#[test]
 fn jobs_that_fit_only_one_at_a_time_all_end() {
     let mut fleet = Stage::new(1, 1, Duration::from_millis(50), (0..4).map(|_| growing(101, 60)).collect());
     fleet.world.machines[0].threads = 4;

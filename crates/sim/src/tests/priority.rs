@@ -1,8 +1,8 @@
 //! Tests of changing a running job's priority.
 
 use super::stage::{Stage, job};
-use crate::world::{Damage, Partition, Sighting};
-use protocol::{JobId, Reply, Request, Time, VERSION, inspect};
+use crate::world::{Damage, Partition};
+use protocol::{JobId, Reply, Request, Time};
 use std::time::Duration;
 
 /// Three sites, which two long jobs share equally.
@@ -37,13 +37,6 @@ impl Stage {
         let [first, second] = [0, 1].map(|job| after[job] - before[job]);
         let share = first / (first + second);
         assert!((share - expected).abs() < 0.08, "{share}");
-    }
-
-    fn comparisons_in(&mut self, seconds: f64) -> usize {
-        self.log.clear();
-        self.wait(seconds);
-        let is_comparison = |sighting: &Sighting| matches!(sighting, Sighting::Sent { message, .. } if inspect::message(message).contains("Comparison"));
-        self.log.iter().filter(|(.., sighting)| is_comparison(sighting)).count()
     }
 }
 
@@ -118,27 +111,4 @@ fn a_change_is_on_its_peers_own_disk_by_the_reply() {
         assert_eq!(fleet.priorities(job)[1], priority);
         fleet.wait(10.0);
     }
-}
-
-#[test]
-fn an_older_peer_holds_changes_back_at_no_cost_and_learns_of_them_once_it_is_upgraded() {
-    let (mut fleet, [job, _]) = searching(2);
-    let last = fleet.ranked[5];
-    fleet.set_priority(0, job, 3, 1);
-    fleet.world.physics.mixes_versions = true;
-    // One boot in three is then of the previous version.
-    while fleet.world.peer(last).unwrap().members().iter().all(|member| member.version == VERSION) {
-        fleet.world.crash(last, Damage::Wiped);
-        fleet.world.boot(last);
-        fleet.wait(15.0);
-    }
-    assert!(matches!(fleet.set_priority(0, job, 4, 2), Reply::Unavailable(_)));
-    assert_eq!(fleet.priorities(job), [3, 3, 3, 3, 3, 0]);
-    assert_eq!(fleet.comparisons_in(10.0), 0);
-
-    fleet.world.physics.mixes_versions = false;
-    fleet.world.crash(last, Damage::None);
-    fleet.world.boot(last);
-    assert!(fleet.comparisons_in(15.0) > 0);
-    assert_eq!(fleet.priorities(job), [3; 6]);
 }

@@ -3,7 +3,7 @@
 use crate::base::priority::PriorityChange;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Mark;
-use crate::base::version::{PRIORITY_CHANGES, Since};
+use crate::base::version::Since;
 use crate::{BlobId, Incarnation, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -25,7 +25,7 @@ pub struct Summary {
     pub ended: Option<Mark>,
     /// Whether that verdict is final and acknowledged.
     pub settled: bool,
-    pub priority: Since<PRIORITY_CHANGES, PriorityChange>,
+    pub priority: Since<9, PriorityChange>,
 }
 
 /// What two peers with the same copy of a job agree on. The fields are those of its [`Summary`].
@@ -37,7 +37,7 @@ pub struct JobState {
     pub outgrown: Outgrown,
     pub ended: Option<Mark>,
     pub settled: bool,
-    pub priority: Since<PRIORITY_CHANGES, PriorityChange>,
+    pub priority: Since<9, PriorityChange>,
 }
 
 impl Summary {

@@ -2,7 +2,6 @@
 
 use crate::base::claims::WireLease;
 use crate::base::tuning::CLAIM_BYTES;
-use crate::base::version::Since;
 use crate::{Digest, JobId};
 use search::outlook::Forecast;
 use search::{Cost, Ledger, Standing, Trie};
@@ -27,7 +26,7 @@ pub struct JobGossip {
     pub presolve_bound: Cost,
     pub presolve_claims: Vec<WireLease>,
     pub parts: Vec<PartGossip>,
-    pub forecast: Since<9, Forecast>,
+    pub forecast: Option<Forecast>,
 }
 
 /// How much of its ledgers and claims the sender has put in.
@@ -80,7 +79,7 @@ impl PartGossip {
 pub struct Totals {
     pub lower_bound: Cost,
     pub nodes: u64,
-    /// Only version 8 reads it.
+    /// Nobody reads it any more, but version 9 has it on the wire.
     pub share_done: f32,
     pub holders: u32,
 }

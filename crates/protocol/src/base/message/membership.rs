@@ -54,5 +54,5 @@ pub struct RosterEntry {
     pub memory: Mib,
     /// The newest that it speaks.
     pub version: Version,
-    pub api_port: crate::base::version::Since<9, u16>,
+    pub api_port: Option<u16>,
 }

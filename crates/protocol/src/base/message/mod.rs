@@ -16,7 +16,7 @@ pub use work::*;
 
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Verdict;
-use crate::{BlobId, JobId, Lane, PeerId};
+use crate::{BlobId, Identity, JobId, Lane, PeerId};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -88,6 +88,11 @@ pub enum Body {
 
     /// From a peer that races a job's presolve to its holder, with the cost of the sender's best solution.
     Racing(JobId, Cost),
+
+    /// From a gateway to the keepers.
+    SetAside(Proposal),
+    /// From a keeper that sees it so too.
+    Agreed(Proposal, Identity),
 }
 
 impl Body {
@@ -114,6 +119,8 @@ impl Body {
                 | Self::Racing(..)
                 | Self::Keep(_)
                 | Self::Vote(_)
+                | Self::SetAside(_)
+                | Self::Agreed(..)
         )
     }
 

@@ -53,3 +53,10 @@ pub struct SetbackReport {
     pub serial: u64,
     pub setbacks: Vec<Setback>,
 }
+
+/// That a job be set aside, since no peer is left that might do it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub job: JobId,
+    pub round: u64,
+}

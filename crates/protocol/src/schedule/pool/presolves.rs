@@ -123,7 +123,6 @@ pub(super) fn tell_holder(job: &Job, overlay: &Overlay, out: &mut Outbox) {
         job.hints.claims(None).and_then(|claims| claims.live(out).next()).map(|(_, lease)| lease.holder);
     if let Some(peer) =
         holder.filter(|&holder| holder != Holder::me(out)).and_then(|it| overlay.roster.peer_of(it))
-        && out.version() >= crate::base::version::DRAFTS
     {
         out.send(peer, Body::Racing(job.id, job.verdict().mark().cost));
     }

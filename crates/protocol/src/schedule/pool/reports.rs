@@ -7,7 +7,6 @@ use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::task::Needless;
 use crate::base::verdict::EndKind;
-use crate::base::version::DRAFTS;
 use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
@@ -92,9 +91,7 @@ impl Pool {
             }
             (Report::Draft(id, bytes), _) => {
                 slot.draft = Some(id);
-                if out.version() >= DRAFTS {
-                    job.plans.add_draft(id, bytes);
-                }
+                job.plans.add_draft(id, bytes);
             }
             (Report::Found(solution), Some(part)) => {
                 self.spread_solution(None, part, &solution, job, overlay, out)

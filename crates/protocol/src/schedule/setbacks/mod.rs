@@ -1,7 +1,7 @@
 //! One machine's trouble is that machine's (rule 11).
 //!
 //! A peer cannot tell whether it or the work is at fault, so it tries the work on others. It tells the fleet,
-//! passes the work to a peer that has not failed at it, and rests. The job is set aside only when no peer is left
+//! passes the work to a peer that has not failed at it, and rests. The job is [set aside](super::set_aside) only when no peer is left
 //! that might do the work.
 
 mod candidates;
@@ -120,7 +120,7 @@ impl Setbacks {
             return;
         }
         self.report(jobs, overlay, out);
-        self.weigh(on_beat, jobs, overlay, out);
+        self.weigh(on_beat, jobs, out);
         self.impose_restrictions(jobs, out);
         // Only once a beat, or work would race round a fleet in which everyone rests.
         if on_beat || has_just_failed {
@@ -158,7 +158,7 @@ impl Setbacks {
         }
     }
 
-    fn weigh(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    fn weigh(&mut self, on_beat: bool, jobs: &Jobs, out: &Outbox) {
         let me = out.me();
         for (&id, case) in &mut self.cases {
             if !(std::mem::take(&mut case.is_fresh) || on_beat) {
@@ -169,14 +169,14 @@ impl Setbacks {
                 let mut deaths = case.evidence.standing(job, me).filter(|(_, setback)| setback.is_death);
                 deaths.any(|(peer, setback)| peer == me || setback.activity.is_handed_on())
             });
-            let job = job.filter(|_| on_beat && overlay.gateway_since().is_some());
-            if let Some(job) = job.inspect(|_| case.evidence.follow_moves(&overlay.roster.view(out)))
-                && let Some(why) = case.evidence.blame(job, me, &Candidates::new(job, overlay, out))
-                && let Some(job) = jobs.wake(id)
-            {
-                job.fail(Failure(why), out);
-            }
         }
+    }
+
+    /// Why the job should be set aside, if no peer that this one knows of is left to try it.
+    pub fn blame(&mut self, job: &Job, overlay: &Overlay, out: &Outbox) -> Option<String> {
+        let evidence = &mut self.cases.get_mut(&job.id)?.evidence;
+        evidence.follow_moves(&overlay.roster.view(out));
+        evidence.blame(job, out.me(), &Candidates::new(job, overlay, out))
     }
 
     fn impose_restrictions(&self, jobs: &mut Jobs, out: &mut Outbox) {
