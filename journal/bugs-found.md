@@ -106,3 +106,5 @@
 | A disk's error lasted until a write succeeded. If the write that failed was no longer wanted, none came, so the peer was never again ready or fit to be a keeper, and a small fleet had no quorum for good | sim: seed 41727018 (`no_subtree_lost`) | After an error the roster is written once a beat |
 | Torn disks lost every copy of a file, and two of three verdicts. When a retried submission brought the file back, a poll dropped the third keeper's `optimal`, which it could not yet verify, and showed `queued` | sim: seed 817902717 (`never_worse`) | The poll waits for the parse, and begins again. That helps only a peer that has heard from that keeper. sim: `a_verdict_that_outlives_every_copy_of_its_file_is_shown_when_the_file_returns` |
 | A peer that was too small for a job, and was cut off for 630 s, set the job aside for the whole fleet | A trial by hand; sim: `small_peers_that_are_cut_off_for_long_do_not_end_a_job_that_others_work_on` | [Only a quorum sets a job aside](sick-peers.md#who-decides) |
+| The lab counted 990 of 1,001 nodes. It read each peer's last counter, which is traced twice a second, and on a slow machine the job had ended just before the traces were copied. Submitted late on purpose, 2 runs of 5 showed it, and the workers' own lines added up to 1,001 in all | `a_fleet_that_the_lab_did_not_start_is_judged_by_its_fault_log`, seed 3596447782 | The report counts those lines too. lab: `nodes_after_a_traces_last_counter_are_counted` |
+| A disk from one site started in another, so two machines of one site could acknowledge as two sites | An outside review | [The disk and the credential name their site](credentials.md#a-site-is-not-a-flag). End to end: `a_disk_and_a_machines_credential_stay_in_their_site` |

@@ -33,6 +33,13 @@ start of 300: 28 to 39 CPU seconds, against 16 to 20 before. With P-256 it is 16
 
 **An owner travels in the job's settings**, which the protocol carries without reading, so no message or record changed.
 
+## A site is not a flag
+
+"Stored at two sites" rested on `--site` alone. One wrong word in a unit file made two machines in one room count as two sites, and a disk carried its
+votes along. Now an empty file in the directory names its site, since a name cannot be torn, and a machine's certificate names it too, where an editor cannot
+change it. A directory from 0.2 has no such file, but its roster lists the peer itself, so even its first start is checked. An empty disk with the shared
+`fleet.toml` still has only the flag to go by.
+
 ## The audit log
 
 A line is written when the request is dropped, and not when it is answered: a cancellation takes effect even if its client hangs up, or is

@@ -28,7 +28,7 @@ class Machine(Peer):
     def __init__(self, bench, site, number, flags):
         super().__init__(bench, "keys", site)
         self.name, self.flags = f"m{number}", flags
-        bench.run("machine", "add", self.name, "--keys", "keys", "-o", f"{self.name}.toml")
+        bench.run("machine", "add", self.name, "--site", site, "--keys", "keys", "-o", f"{self.name}.toml")
 
     def command(self):
         own = [f"{self.name}.toml" if word == "keys/fleet.toml" else word for word in super().command()]

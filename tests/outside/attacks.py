@@ -35,7 +35,8 @@ class Company:
         for number, site in enumerate(sites):
             peer = Peer(bench, keys, site)
             peer.machine, peer.flags = f"m{number}", [*flags, "--log", "debug", "--audit", f"{peer.data}.audit"]
-            bench.run("machine", "add", peer.machine, "--keys", keys, "-o", f"{keys}/{peer.machine}.toml")
+            own = f"{keys}/{peer.machine}.toml"
+            bench.run("machine", "add", peer.machine, "--site", site, "--keys", keys, "-o", own)
             self.peers.append(peer)
         for peer in self.peers:
             peer.start(self.peers)
@@ -362,7 +363,7 @@ def a_stranger_poses_as_the_fleet(bench, _):
         except ssl.SSLError as error:
             bench.expect(not is_valid, f"a machine's certificate is valid for {name}", error)
     for hosts in ("example.org", "gridwise.example.org", "10.0.0.1"):
-        flags = ["--keys", "names", "--hosts", hosts, "-o", "names/evil.toml"]
+        flags = ["--site", "a", "--keys", "names", "--hosts", hosts, "-o", "names/evil.toml"]
         bench.expect_code([2], f"the authority does not vouch for {hosts}", "machine", "add", "evil", *flags)
     fleet.close()
 

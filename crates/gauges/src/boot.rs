@@ -103,6 +103,15 @@ impl Boot {
         pauses.fold(end, |end, pause| end.min(pause.start)) - last_line
     }
 
+    /// The counter is traced twice a second, so a trace that was copied at once lacks its last nodes. The workers'
+    /// own lines have them. Those that a death has cost are estimated elsewhere, from the counter.
+    pub fn nodes(&self) -> u64 {
+        let searched =
+            |(_, note): &(_, Note)| if let Note::Searched { nodes, .. } = note { *nodes } else { 0 };
+        let reported = if self.killed { 0 } else { self.notes.iter().map(searched).sum() };
+        self.last_stats().nodes.max(reported)
+    }
+
     pub fn last_stats(&self) -> Stats {
         self.stats.last().map(|&(_, stats)| stats).unwrap_or_default()
     }

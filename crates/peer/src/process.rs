@@ -72,6 +72,7 @@ pub enum Ending {
 pub fn run(options: Options) -> Result<Ending> {
     let site = options.fleet.site_named(&options.site)?;
     let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
+    store.claim_for_site(&options.site, &options.fleet.sites, &records)?;
     let revocations = Revocations::open(&options.fleet, Some(&options.data));
     if let Some(machine) = revocations.misled_by() {
         let folder = format!("set-aside-{}", machine.serial);

@@ -207,8 +207,8 @@ fn no_message_overtakes_a_revocation() {
 #[test]
 fn a_revoked_machine_is_cut_off_in_both_directions_by_a_peer_that_only_heard_of_it() {
     let mut authority = keys(None).0;
-    let [told, mut other, mut stolen] =
-        ["told", "other", "stolen"].map(|name| Node::new(&authority.add_machine(name, Vec::new()).unwrap()));
+    let [told, mut other, mut stolen] = ["told", "other", "stolen"]
+        .map(|name| Node::new(&authority.add_machine(name, Some("a"), Vec::new()).unwrap()));
     for node in [&told, &stolen] {
         node.send(other.address, Lane::Urgent, b"hello");
         other.receive();

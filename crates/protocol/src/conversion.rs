@@ -3,7 +3,7 @@
 use crate::base::epochs::Epochs;
 use crate::base::record::{seal_in, unseal};
 use crate::truth::{Checkpoint, JobRecord};
-use crate::{Bytes, Identity, Key, PeerId, Version};
+use crate::{Bytes, Identity, Key, PeerId, Site, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -30,4 +30,13 @@ pub fn without_hearsay(record: &[u8]) -> Option<Bytes> {
 
 fn reseal<T: Serialize + DeserializeOwned>(record: &[u8], to: Version) -> Option<Bytes> {
     unseal::<T>(record).map(|value| seal_in(to, &value))
+}
+
+/// The sites in which the peer that wrote these records has listed itself.
+pub fn sites_of_writer(records: &[(Key, Bytes)]) -> Vec<Site> {
+    let record =
+        |wanted| records.iter().find(|(key, _)| *key == wanted).map_or(&[][..], |(_, record)| record);
+    let me = unseal::<(Identity, Epochs)>(record(Key::Keepers)).map(|(identity, _)| identity);
+    let roster = unseal::<Vec<(PeerId, Identity)>>(record(Key::Roster)).unwrap_or_default();
+    roster.into_iter().filter(|&(_, identity)| Some(identity) == me).map(|(peer, _)| peer.site).collect()
 }

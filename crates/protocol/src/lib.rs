@@ -45,7 +45,7 @@ pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Warm};
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Timing};
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
-pub use conversion::{convert, without_hearsay};
+pub use conversion::{convert, sites_of_writer, without_hearsay};
 pub use peer::Peer;
 pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;

@@ -17,6 +17,10 @@ enum Action {
     Add {
         name: String,
 
+        /// The only site that it can start in. A fleet of one site needs none
+        #[arg(long, value_name = "NAME")]
+        site: Option<String>,
+
         /// What browsers may call it. They must be within the --names of `gridwise init`
         #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
         hosts: Vec<String>,
@@ -35,9 +39,9 @@ enum Action {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
-        Action::Add { name, hosts, keys, output } => {
+        Action::Add { name, site, hosts, keys, output } => {
             require_new(&output)?;
-            keys.change(|authority| authority.add_machine(&name, hosts))?.write(&output)?;
+            keys.change(|authority| authority.add_machine(&name, site.as_deref(), hosts))?.write(&output)?;
             show::line(format!("{}: for the peer on {name}, and nobody else", output.display()))?;
             Ok(Exit::Done)
         }

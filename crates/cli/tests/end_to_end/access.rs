@@ -10,8 +10,11 @@ use std::os::unix::fs::PermissionsExt;
 /// Each machine has its own credential, issued before any revocation, so that only the fleet can tell it of one.
 fn fleet(sites: &str, users: &[(&str, &str)]) -> Fleet {
     let mut fleet = Fleet::stopped(sites);
-    for peer in 0..sites.len() {
-        fleet.desk.run(&format!("machine add m{peer} --keys . -o machine-{peer}.toml")).exits(0);
+    for (peer, site) in sites.chars().enumerate() {
+        fleet
+            .desk
+            .run(&format!("machine add m{peer} --site {site} --keys . -o machine-{peer}.toml"))
+            .exits(0);
     }
     fleet.start_all();
     eventually("all are ready", || {
@@ -253,7 +256,7 @@ fn a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job() {
     fleet.wipe(1);
     // The revocation comes with the dead machine's replacement, and not from the operator.
     fleet.desk.run(&format!("machine revoke m1 --keys . --peer {}", fleet.api(1)));
-    fleet.desk.run("machine add new --keys . -o new.toml").exits(0);
+    fleet.desk.run("machine add new --site b --keys . -o new.toml").exits(0);
     fleet.desk.write("machine-1.toml", fleet.desk.read("new.toml"));
     fleet.start(1);
     eventually("it starts again", || fleet.desk.read("log-0").contains("so it keeps only its jobs"));
@@ -297,8 +300,11 @@ fn a_peer_that_wakes_serves_nobody_until_it_has_asked_the_fleet() {
 fn a_fleet_moves_from_the_shared_file_to_one_for_each_machine_without_stopping() {
     let mut fleet = Fleet::of("abc");
     let job = fleet.submit(PATH_OF_THREE);
-    for peer in [1, 2] {
-        fleet.desk.run(&format!("machine add m{peer} --keys . -o machine-{peer}.toml")).exits(0);
+    for (peer, site) in [(1, 'b'), (2, 'c')] {
+        fleet
+            .desk
+            .run(&format!("machine add m{peer} --site {site} --keys . -o machine-{peer}.toml"))
+            .exits(0);
         fleet.end(peer, Signal::TERM);
         fleet.start(peer);
         eventually("all are ready", || (0..3).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));

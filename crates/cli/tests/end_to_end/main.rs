@@ -17,6 +17,7 @@ mod refusals;
 mod resuming;
 mod saves;
 mod sick;
+mod sites;
 mod solve;
 mod starting;
 mod tls;

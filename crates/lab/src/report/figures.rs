@@ -71,7 +71,7 @@ impl Figures {
             cuts: &cuts(history),
             links: &samples.links(),
             first_node: None,
-            nodes: Some(boots.iter().map(|boot| boot.last_stats().nodes).sum::<u64>() + uncounted),
+            nodes: Some(boots.iter().map(Boot::nodes).sum::<u64>() + uncounted),
             distinct_nodes: distinct_nodes.filter(|_| untraced.is_empty()),
             one_core_seconds: one_core_seconds.filter(|_| untraced.is_empty()),
         });

@@ -223,3 +223,18 @@ fn what_was_not_measured_is_null() {
         assert!(figures[key].is_null(), "{key} is {}", figures[key]);
     }
 }
+
+#[test]
+fn nodes_after_a_traces_last_counter_are_counted() {
+    let dir = tempfile::tempdir().unwrap();
+    write_run(dir.path());
+    let searched = |at, nodes| {
+        timed(
+            at,
+            json!({"note": "searched", "worker": 0, "job": "j", "part": 0, "nodes": nodes, "cpu_micros": 1}),
+        )
+    };
+    let trace = [life(0, 0, 20, 19), vec![searched(18.9, 1900), searched(19.4, 40)]].concat();
+    write_lines(&dir.path().join(evidence::TRACES).join("0.jsonl"), trace);
+    assert_eq!(figures(dir.path())["nodes"], 1940 + 800 + 100 + 200);
+}

@@ -48,7 +48,7 @@ impl Authority {
         let mut authority =
             Self { id, sites, secret, client_token_hash, signing_seed, key, certificate, issued: Vec::new() };
         authority.note(Kind::User, SHARED, Serial::of(token.as_bytes()), Some(Role::Admin));
-        let machine = authority.issue_machine(SHARED, names.iter().flat_map(Name::hosts).collect())?;
+        let machine = authority.issue_machine(SHARED, None, names.iter().flat_map(Name::hosts).collect())?;
         let fleet = FleetFile { client_token: Some(token.clone()), client_token_hash: None, ..machine };
         let client = authority.credential(token);
         Ok((authority, fleet, client))
@@ -106,15 +106,18 @@ impl Authority {
         Ok(self.credential(self.signer()?.token(&user)))
     }
 
-    /// `hosts` are what browsers may call it.
-    pub fn add_machine(&mut self, name: &str, hosts: Vec<String>) -> Result<FleetFile> {
+    /// `hosts` are what browsers may call it. Only a fleet of one site need not be told the `site`.
+    pub fn add_machine(&mut self, name: &str, site: Option<&str>, hosts: Vec<String>) -> Result<FleetFile> {
         check_new_name(name)?;
-        self.issue_machine(name, hosts)
+        let site =
+            self.sites.iter().find(|one| site.map_or(self.sites.len() == 1, |site| *one == site)).cloned();
+        let site = site.with_context(|| format!("--site must be one of {}", self.sites.join(", ")))?;
+        self.issue_machine(name, Some(&site), hosts)
     }
 
-    fn issue_machine(&mut self, name: &str, mut hosts: Vec<String>) -> Result<FleetFile> {
+    fn issue_machine(&mut self, name: &str, site: Option<&str>, mut hosts: Vec<String>) -> Result<FleetFile> {
         hosts.push(certificates::peer_name(&self.sites));
-        let Pem { certificate, key } = certificates::new_machine(&self.id, &self.key, name, hosts)?;
+        let Pem { certificate, key } = certificates::new_machine(&self.id, &self.key, name, site, hosts)?;
         let file = FleetFile {
             id: self.id.clone(),
             sites: self.sites.clone(),
@@ -209,14 +212,14 @@ mod tests {
             ("10.2.0.1", false),
             ("2001:db8::1", false),
         ] {
-            assert_eq!(authority.add_machine("n1", vec![host.into()]).is_ok(), is_valid, "{host}");
+            assert_eq!(authority.add_machine("n1", None, vec![host.into()]).is_ok(), is_valid, "{host}");
         }
     }
 
     #[test]
     fn a_machine_holds_no_key_of_the_authority_and_no_token() {
         let (mut authority, shared, client) = authority(&[]);
-        let machine = authority.add_machine("n1", Vec::new()).unwrap();
+        let machine = authority.add_machine("n1", None, Vec::new()).unwrap();
         let [own, shared] = [&machine, &shared].map(|file| toml::to_string(file).unwrap());
         for secret in [authority.key.lines().nth(2).unwrap(), &authority.signing_seed] {
             assert!(!own.contains(secret) && !shared.contains(secret));

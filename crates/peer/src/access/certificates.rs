@@ -5,9 +5,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
-use rustls::pki_types::DnsName;
+use rustls::pki_types::{CertificateDer, DnsName};
 use std::net::IpAddr;
 use std::str::FromStr;
+use x509_parser::prelude::{FromDer, X509Certificate};
 
 /// Every machine's certificate holds these.
 const OWN_NAMES: [&str; 4] = [api::SERVER_NAME, "localhost", "127.0.0.1", "::1"];
@@ -80,14 +81,27 @@ pub fn new_authority(fleet: &str, names: &[Name]) -> Result<Pem> {
     Ok(Pem { certificate: parameters.self_signed(&key)?.pem(), key: key.serialize_pem() })
 }
 
-pub fn new_machine(fleet: &str, authority_key: &str, name: &str, mut hosts: Vec<String>) -> Result<Pem> {
+pub fn new_machine(
+    fleet: &str,
+    authority_key: &str,
+    name: &str,
+    site: Option<&str>,
+    mut hosts: Vec<String>,
+) -> Result<Pem> {
     hosts.extend(OWN_NAMES.map(str::to_owned));
     let (mut parameters, key) = (CertificateParams::new(hosts)?, new_key()?);
     parameters.distinguished_name.push(DnType::CommonName, format!("Gridwise machine {name}"));
+    site.into_iter().for_each(|site| parameters.distinguished_name.push(DnType::LocalityName, site));
     parameters.use_authority_key_identifier_extension = true;
     parameters.extended_key_usages = uses();
     let issuer = Issuer::new(authority(fleet), KeyPair::from_pem(authority_key)?);
     Ok(Pem { certificate: parameters.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
+}
+
+/// The only site that a machine may be in. The shared certificate names none, and nor do those from before 0.3.
+pub fn site_of(certificate: &CertificateDer) -> Option<String> {
+    let (_, certificate) = X509Certificate::from_der(certificate).ok()?;
+    Some(certificate.subject().iter_locality().next()?.as_str().ok()?.to_owned())
 }
 
 /// An idle fleet makes thousands of handshakes when a job arrives. The default, P-384, made that take seconds, and

@@ -1,6 +1,6 @@
 //! A peer's `--fleet`: the `fleet.toml` that all share, or one machine's own. Neither can issue anything.
 
-use super::certificates::peer_name;
+use super::certificates::{peer_name, site_of};
 use super::statement::{User, Verifier};
 use super::{SHARED, files};
 use anyhow::{Context, Result, bail, ensure};
@@ -66,7 +66,11 @@ impl FleetFile {
         }
     }
 
+    /// Refuses a site that is not this machine's.
     pub fn site_named(&self, name: &str) -> Result<Site> {
+        if let Some(own) = site_of(&self.identity()?.0).filter(|own| own != name) {
+            bail!("the credential of {} is for site {own}, not for {name}", self.machine);
+        }
         match self.sites.iter().position(|site| site == name) {
             Some(index) => Ok(Site::try_from(index)?),
             None => bail!("the fleet has no site `{name}`; its sites are {}", self.sites.join(", ")),

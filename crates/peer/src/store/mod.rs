@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 
 /// An empty file with this prefix names the fleet that owns the directory. A name cannot be torn.
 const OWNER: &str = "fleet-";
+/// And one with this names its site. What it has vouched for counts for that site, so it cannot serve in another.
+const SITE: &str = "site-";
 const DRAFT: &str = ".draft";
 /// A peer that was killed a moment ago may still hold the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -128,6 +130,30 @@ impl Store {
             Some(owner) => bail!("it belongs to another fleet ({owner}, not {fleet_id})"),
         }
         Ok(())
+    }
+
+    /// `sites` are the fleet's. A directory from before 0.3 names no site, but its `records` do.
+    pub fn claim_for_site(&self, site: &str, sites: &[String], records: &[(Key, Bytes)]) -> Result<()> {
+        let mark = |site: &str| self.path.join(format!("{SITE}{site}"));
+        let mut homes: Vec<_> = sites.iter().filter(|site| mark(site).exists()).collect();
+        if homes.is_empty() {
+            homes.extend(
+                protocol::sites_of_writer(records).iter().filter_map(|&site| sites.get(usize::from(site))),
+            );
+        }
+        if let Some(home) = homes.first().filter(|_| homes.iter().all(|home| *home != site)) {
+            bail!(
+                "{} belongs to site {home}, not to {site}. If the machine has really moved, give it an empty directory",
+                self.path.display()
+            );
+        }
+        // A full disk must not keep its peer from searching. Its records will name the site.
+        match File::create(mark(site)).and_then(|_| self.directory.sync_all()) {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => {
+                Err(error).context("cannot mark the disk")
+            }
+            _ => Ok(()),
+        }
     }
 
     fn file(&self, key: Key) -> PathBuf {

@@ -101,7 +101,7 @@ fn no_read_goes_back_while_most_keepers_are_replaced() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes a minute, so only .ci/run runs it"]
 fn rival_proposals_need_no_agreement() {
     rivals().allows_only(&[BOTH_ANSWERED]);
 }
@@ -135,7 +135,7 @@ fn every_safeguard_is_needed() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes a minute, so only .ci/run runs it"]
 fn a_handover_must_read_its_rivals() {
     Fleet { flaw: Some(Flaw::IgnoresRivalEpochs), ..rivals() }.finds(NEVER_BACK);
 }
