@@ -68,6 +68,7 @@ Read these five first:
 |---|---|
 | [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |
 | [proving-programs](proving-programs.md) | The checker runs dynamic programs again, and one kind of argument serves sides, regions and restarts |
+| [rejected-steps](rejected-steps.md) | A step that the checker rejects is done again without its technique |
 | [receipts](receipts.md) | Checksums that add up check a fleet's plans, merges and coverage |
 | [small-certificates](small-certificates.md) | A record must be long enough for the memory and time that it asks for |
 | [certificate-size](certificate-size.md) | Differences, and no more bits than a bound needs |

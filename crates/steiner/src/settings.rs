@@ -120,11 +120,24 @@ pub struct Settings {
     switched_off: u64,
     pub assurance: Assurance,
     pub rounding: Option<Rounding>,
+    /// A test has planted a bug in this one.
+    #[cfg(test)]
+    #[serde(skip)]
+    pub(crate) flawed: Option<Technique>,
 }
 
 impl Settings {
     pub fn uses(&self, technique: Technique) -> bool {
         self.switched_off & (1 << technique as u32) == 0
+    }
+
+    /// Whether a step that the checker rejects is done again, instead of failing the job.
+    pub(crate) fn survives_rejections(&self) -> bool {
+        #[cfg(test)]
+        if self.flawed.is_some() {
+            return true;
+        }
+        !cfg!(debug_assertions)
     }
 
     #[must_use]

@@ -6,7 +6,7 @@
 
 mod common;
 
-use common::{Ends, LIMIT, bounds, cover, grid, hypercube, priced_cover, tangle};
+use common::{Ends, LIMIT, bounds, cover, grid, hubs_and_towns, hypercube, priced_cover, tangle};
 use gridwise_steiner::{Assurance, Settings, Technique};
 use oracle::Case;
 use rand::seq::{IndexedRandom, SliceRandom, index::sample};
@@ -227,4 +227,16 @@ fn flat_rates_on_cubes_and_random_graphs() {
         let count = random.random_range(8..=vertices / 2);
         priced(vertices, ends, sample(random, vertices, count).into_vec(), random)
     });
+}
+
+#[test]
+fn hubs_and_towns_with_a_few_direct_links() {
+    all_runs_agree(hubs_and_towns);
+    // The checker once lost track of about one in a hundred.
+    let settings = Settings::default().with_assurance(Assurance::Verify);
+    for seed in 20 * seeds().start..20 * seeds().end {
+        let file = hubs_and_towns(&mut Random::seed_from_u64(seed)).stp();
+        let options = Options { threads: 1, seed, time_limit: Some(TIME_LIMIT) };
+        bounds(&file, settings, &options).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
 }

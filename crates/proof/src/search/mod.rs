@@ -331,6 +331,10 @@ impl Search {
         for vertex in node.vertices().filter(|&vertex| node.is_required[vertex as usize]) {
             self.known.learn(Literal { vertex, inside: true });
         }
+        // The other bounds read only what is known of vertices.
+        for vertex in node.out_of_reach() {
+            self.known.learn(Literal { vertex, inside: false });
+        }
         self.current.node = Some(node.pack(&self.problem));
         Ok(bound)
     }

@@ -117,6 +117,13 @@ impl Node {
         self.open_arc([a, b]).or(self.open_arc([b, a])).is_some()
     }
 
+    /// The vertices, other than the root, that no open arc enters.
+    pub fn out_of_reach(&self) -> impl Iterator<Item = Vertex> {
+        let mut is_entered = vec![false; self.is_required.len()];
+        self.arcs().zip(&self.is_open).for_each(|((_, head, _), &open)| is_entered[head as usize] |= open);
+        self.vertices().filter(move |&vertex| !is_entered[vertex as usize] && Some(vertex) != self.root)
+    }
+
     /// Takes on what is known, and forgets the edges that the tree cannot have. Every node starts with this.
     pub fn restrict(&mut self, known: &Known) {
         self.is_required.clone_from(&known.is_required);

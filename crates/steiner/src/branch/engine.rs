@@ -108,6 +108,18 @@ impl Engine {
         }
     }
 
+    /// The switch for its bound.
+    pub fn technique(self) -> Technique {
+        match self {
+            Self::Stars => Technique::StarBound,
+            Self::Flow => Technique::FlowBound,
+            Self::Cuts => Technique::CutLp,
+            Self::Ascent => Technique::DualAscent,
+            Self::Cover => Technique::CoverBound,
+            Self::Parents => Technique::ParentBound,
+        }
+    }
+
     /// Whether its bound holds on this graph.
     pub fn suits(self, graph: &Graph) -> bool {
         self != Self::Stars || Stars::suit(graph)

@@ -20,6 +20,7 @@ mod hints;
 mod improver;
 mod parent_cursor;
 mod position;
+mod redo;
 mod relaxed;
 mod relaxed_cursor;
 mod restart;
@@ -30,6 +31,7 @@ mod trial;
 pub(crate) use depth_first::DepthFirst;
 pub(crate) use engine::{Engine, Searcher};
 pub(crate) use improver::Improver;
+pub(crate) use redo::Redoing;
 
 use crate::aside::held_cost;
 use crate::bitmap;
@@ -183,7 +185,9 @@ impl Problem for Part {
 
     fn cursor(self: Arc<Self>) -> Box<dyn Cursor> {
         match self.auditor.clone() {
-            Some(auditor) => auditor.watch(|notes| self.noting_cursor(notes)),
+            Some(auditor) => {
+                Box::new(Redoing::new(auditor.watch(|notes| self.clone().noting_cursor(notes)), self))
+            }
             None => self.noting_cursor(Notes::default()),
         }
     }
@@ -191,7 +195,7 @@ impl Problem for Part {
     fn side_cursor(self: Arc<Self>) -> Box<dyn Cursor> {
         let plain = |notes| Box::new(SideCursor(self.leader().searcher(self.clone(), notes))) as _;
         match &self.auditor {
-            Some(auditor) => auditor.clone().watch(plain),
+            Some(auditor) => Box::new(Redoing::new(auditor.clone().watch(plain), self.clone())),
             None => plain(Notes::default()),
         }
     }

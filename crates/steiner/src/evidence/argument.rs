@@ -68,7 +68,7 @@ impl Inner {
             Ok((runs, _)) if self.derivation.keeps_steps => Method::Steps(runs),
             Ok((_, pieces)) => Method::Checked(Receipts { roots: Vec::new(), pieces }),
             Err(why) => {
-                tracing::error!("the checker rejected an inner solver's work: {why}");
+                tracing::error!("in an inner solver, {why}");
                 nothing().method
             }
         };

@@ -23,7 +23,7 @@ pub(crate) struct Auditor {
     keeps_fragments: bool,
 }
 
-struct Audit {
+pub(crate) struct Audit {
     solver: Box<dyn Cursor>,
     notes: Notes,
     problem: Arc<Problem>,
@@ -59,11 +59,11 @@ impl Auditor {
         self.problem.fingerprint()
     }
 
-    pub fn watch(self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Box<dyn Cursor> {
+    pub fn watch(self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Audit {
         let Self { problem, piece, keeps_fragments } = self;
         let (notes, search) = (Notes::new(true), proof::start_search(problem.clone(), Cost::MAX));
         let draft = keeps_fragments.then(|| Draft { piece, ..Draft::default() });
-        Box::new(Audit {
+        Audit {
             solver: solver(notes.clone()),
             notes,
             problem,
@@ -71,16 +71,26 @@ impl Auditor {
             code: Code::new(),
             rejection: None,
             draft,
-        })
+        }
     }
 }
 
 impl Audit {
+    pub fn depth(&self) -> usize {
+        self.code.len()
+    }
+
+    /// Another takes up the current node. All that the checker has passed stays.
+    pub fn replace_solver(&mut self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) {
+        self.notes.take();
+        self.solver = solver(self.notes.clone());
+        self.solver.jump(&self.code);
+    }
+
     fn make(&mut self, next: Move) {
-        if self.rejection.is_none() {
-            self.rejection = self.search.make(&next).err();
-        }
-        if let Some(draft) = &mut self.draft {
+        if let Err(why) = self.search.make(&next) {
+            self.rejection.get_or_insert(why);
+        } else if let Some(draft) = &mut self.draft {
             draft.numbers += numbers(&next);
             draft.path.push(next.clone());
             draft.moves.push(next);
@@ -108,10 +118,12 @@ impl Audit {
         let mut left = Vec::new();
         for next in self.notes.take() {
             match next {
+                _ if self.rejection.is_some() => break,
                 Move::Retract if self.search.depth() == self.code.len() => left.extend(self.leave()),
                 next => self.make(next),
             }
         }
+        (self.code.len()..self.search.depth()).for_each(|_| self.make(Move::Retract));
         left.into_iter().rev().for_each(|decision| self.enter(decision));
     }
 

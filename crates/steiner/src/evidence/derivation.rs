@@ -2,9 +2,9 @@
 
 use super::argument::simplified;
 use super::{Reading, Trail, failure};
-use crate::Assurance;
 use crate::graph::Graph;
 use crate::share::lock;
+use crate::{Assurance, Technique};
 use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
 use proof::reduce::Piece;
 use proof::{Fingerprint, PieceReceipt, Receipts, Rejection, frame};
@@ -34,7 +34,7 @@ pub(crate) struct Derivation {
     last_piece: AtomicU32,
     receipts: Mutex<BTreeMap<PieceId, PieceReceipt>>,
     reductions: Mutex<Vec<u8>>,
-    rejection: OnceLock<Rejection>,
+    rejection: OnceLock<(Failure, Technique)>,
     /// Reductions by distances that the solver wanted to make, and those of them that had no witness.
     attempts: AtomicU32,
     refusals: AtomicU32,
@@ -84,14 +84,15 @@ impl Derivation {
         }
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.rejection.get().is_some()
+    /// The first step that was rejected, and the technique that took it.
+    pub fn rejection(&self) -> Option<&(Failure, Technique)> {
+        self.rejection.get()
     }
 
     /// All trails must have been filed or dropped.
     pub fn conclude(&self) -> Result<Evidence, Failure> {
-        if let Some(why) = self.rejection.get() {
-            return Err(failure(why.clone()));
+        if let Some((failure, _)) = self.rejection() {
+            return Err(failure.clone());
         }
         let [attempts, refusals] =
             [&self.attempts, &self.refusals].map(|count| count.swap(0, Ordering::Relaxed));
@@ -107,8 +108,8 @@ impl Derivation {
         })
     }
 
-    pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Vec<PieceReceipt>), Rejection> {
-        self.rejection.get().cloned().map_or(Ok(()), Err)?;
+    pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Vec<PieceReceipt>), Failure> {
+        self.rejection().map_or(Ok(()), |(failure, _)| Err(failure.clone()))?;
         let runs = self.inner.as_ref().map(|runs| std::mem::take(&mut *lock(runs)));
         Ok((runs.unwrap_or_default(), self.receipts()))
     }
@@ -134,8 +135,8 @@ impl Derivation {
         self.last_piece.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    pub(super) fn reject(&self, why: Rejection) {
-        self.rejection.get_or_init(|| why);
+    pub(super) fn reject(&self, failure: Failure, technique: Technique) {
+        self.rejection.get_or_init(|| (failure, technique));
     }
 
     pub(super) fn file_steps(&self, piece: PieceId, steps: Vec<Step>) {
@@ -144,7 +145,7 @@ impl Derivation {
         }
         match frame::encode(&Record::Reductions { piece, steps }) {
             Ok(bytes) => lock(&self.reductions).extend(bytes),
-            Err(error) => self.reject(Rejection(error.to_string())),
+            Err(error) => self.reject(Failure(error.to_string()), Technique::Presolve),
         }
     }
 

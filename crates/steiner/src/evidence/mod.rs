@@ -12,6 +12,7 @@ mod graft;
 mod layers;
 mod notes;
 mod reading;
+mod rejections;
 #[cfg(test)]
 mod separation;
 mod size;
@@ -20,11 +21,12 @@ mod tests;
 mod trail;
 mod walks;
 
-pub(crate) use audit::Auditor;
+pub(crate) use audit::{Audit, Auditor};
 pub(crate) use derivation::{Derivation, Evidence};
 pub(crate) use layers::Raises;
 pub use notes::Notes;
 pub(crate) use reading::Reading;
+pub(crate) use rejections::blame;
 pub(crate) use size::numbers_of_argument;
 pub(crate) use trail::Trail;
 
@@ -46,7 +48,5 @@ fn problem_of(graph: &Graph) -> Problem {
 }
 
 fn failure(why: Rejection) -> Failure {
-    Failure(format!(
-        "the checker rejected the solver's work, which is a bug (--no-verify goes without the check): {why}"
-    ))
+    Failure(format!("the checker rejected the solver's work, which is a bug: {why}"))
 }

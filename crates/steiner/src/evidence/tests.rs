@@ -1,8 +1,8 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
-use super::{Auditor, Derivation, Notes, Reading, Trail, search_of};
-use crate::branch::{Engine, Part};
-use crate::{Assurance, Instance, Settings};
+use super::{Auditor, Derivation, Notes, Reading, Trail, problem_of, search_of};
+use crate::branch::{Engine, Part, Redoing};
+use crate::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
 use proof::format::{Cases, Step};
 use search::flaws::{Flaw, plant};
@@ -22,6 +22,29 @@ impl Context for Holding {
     }
 
     fn offer(&mut self, _solution: Solution) {}
+
+    fn raise_bound(&mut self, _bound: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+/// The same, but it takes the cost of any better one.
+struct Lowering(Cost);
+
+impl Context for Lowering {
+    fn cutoff(&self) -> Cost {
+        self.0
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        None
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.0 = self.0.min(solution.cost);
+    }
 
     fn raise_bound(&mut self, _bound: Cost) {}
 
@@ -60,7 +83,7 @@ fn a_bound_that_is_too_high_by_one_never_finishes_a_search() {
         let mut cursor = Auditor::new(part.graph(), 0, &settings)
             .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
         let (mut walk, mut context) = (Walk::new(Vec::new()), Holding(case.optimum().unwrap() + 1));
-        let mut steps = std::iter::repeat_with(|| walk.step(&mut *cursor, &mut context));
+        let mut steps = std::iter::repeat_with(|| walk.step(&mut cursor, &mut context));
         let end = steps.find(|step| *step != Ok(search::Step::Expanded)).unwrap();
         assert!(end.is_err_and(|failure| failure.0.contains("the checker rejected")), "{}", case.stp());
     }
@@ -88,6 +111,31 @@ fn a_count_of_non_terminals_that_is_too_high_by_one_proves_no_dearer_tree() {
 }
 
 #[test]
+fn a_rejected_node_is_searched_again_by_another_bound() {
+    for case in (0..100).map(Case::tied) {
+        let mut settings = Settings::default().with_assurance(Assurance::Certify);
+        settings.flawed = Some(Technique::CutLp);
+        let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
+        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let audit = Auditor::new(part.graph(), 0, &settings)
+            .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
+        let mut cursor = Redoing::new(audit, part.clone());
+        // The flaw would close the root on this, and hide the optimum.
+        let (mut walk, mut context) = (Walk::new(Vec::new()), Lowering(case.optimum().unwrap() + 1));
+        while walk.step(&mut cursor, &mut context).unwrap() == search::Step::Expanded {}
+        assert_eq!(Some(context.0), case.optimum());
+    }
+}
+
+#[test]
+fn the_graph_of_a_rejected_step_is_written_as_a_file_to_solve() {
+    let graph = |text: &[u8]| Instance::parse(text, Settings::default()).unwrap().graph().clone();
+    let (first, mut written) = (graph(Case::tied(1).stp().as_bytes()), Vec::new());
+    super::rejections::write_stp(&first, &mut written).unwrap();
+    assert_eq!(problem_of(&graph(&written)), problem_of(&first));
+}
+
+#[test]
 fn a_false_reduction_fails_presolve_and_is_named() {
     // Three terminals, whose optimum is the star at vertex 3.
     let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
@@ -109,7 +157,13 @@ fn a_false_reduction_fails_presolve_and_is_named() {
         });
     };
     assert!(after(bypass).contains("bypassing 3"));
-    assert!(after(|trail| trail.close(7, &trail.notes())).contains("short of 7"));
+    // A bound's conclusion is checked before anything changes, so the trail goes on.
+    let close = |trail: &mut Trail| {
+        assert!(trail.close(7, &trail.notes()).unwrap_err().0.contains("short of 7"));
+        trail.delete([0, 1]);
+        assert!(trail.is_on());
+    };
+    assert_eq!(after(close), "");
 }
 
 /// The LP drops such an edge before it has a dual to note, and presolve then deletes it on the LP's word.
@@ -129,9 +183,7 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
     let edges = part.graph().edges().iter().zip(searcher.useful_edges());
     let useless: Vec<_> = edges.filter(|(_, is_useful)| !is_useful).map(|(edge, _)| edge.ends).collect();
     assert_eq!(useless, [[3, 4]]);
-    trail.start_pruning();
-    trail.delete([3, 4]);
-    trail.finish_pruning(1000, &notes);
+    trail.prune([[3, 4]].into_iter(), 1000, &notes).unwrap();
     drop(trail);
     assert_eq!(derivation.conclude().err(), None);
 }

@@ -5,13 +5,14 @@
 
 use super::size::numbers_of_step;
 use super::walks::Walker;
-use super::{Derivation, Notes, crossing, problem_of};
+use super::{Derivation, Notes, crossing, failure, problem_of};
+use crate::Technique;
 use crate::graph::{Graph, Vertex};
 use crate::tuning::NUMBERS_PER_RECORD;
 use proof::Rejection;
 use proof::format::{Cases, Ends, Ground, PieceId, Side, Step, Walk};
 use proof::reduce::{Piece, Sequel};
-use search::Cost;
+use search::{Cost, Failure};
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -25,8 +26,8 @@ struct Log {
     walker: Walker,
     steps: Vec<Step>,
     numbers: usize,
-    /// While a bound is being used: the edges that it has deleted so far.
-    pruned: Option<Vec<Ends>>,
+    /// The one that is taking steps.
+    technique: Technique,
 }
 
 impl Clone for Trail {
@@ -43,7 +44,7 @@ impl Trail {
             walker: Walker::default(),
             steps: Vec::new(),
             numbers: 0,
-            pruned: None,
+            technique: Technique::Presolve,
         })))
     }
 
@@ -56,13 +57,19 @@ impl Trail {
         self.0.is_some()
     }
 
-    /// For a dead end, a tie between two terminals, or while pruning.
+    /// Names the technique that takes the next steps.
+    pub fn follow(&mut self, technique: Technique) {
+        self.0.iter_mut().for_each(|log| log.technique = technique);
+    }
+
+    /// Ends the trail, and fails its derivation.
+    pub fn give_up(&mut self, failure: Failure) {
+        self.0.take().into_iter().for_each(|log| log.derivation.reject(failure.clone(), log.technique));
+    }
+
+    /// For a dead end, or a tie between two terminals.
     pub fn delete(&mut self, edge: Ends) {
         self.with_log(|log| {
-            if let Some(pruned) = &mut log.pruned {
-                pruned.push(edge);
-                return Ok(());
-            }
             let cases = Cases::way_round(log.find_walk(edge)?);
             log.take(Step::Delete { edge, cases }).map(drop)
         });
@@ -133,27 +140,26 @@ impl Trail {
         trail
     }
 
-    /// Deletions from now until [`Trail::finish_pruning`] rest on a bound.
-    pub fn start_pruning(&mut self) {
-        if let Some(log) = &mut self.0 {
-            log.pruned = Some(Vec::new());
-        }
+    /// The notes show that no tree below `cap` has any of the edges. If they do not, nothing has changed.
+    pub fn prune(
+        &mut self,
+        edges: impl Iterator<Item = Ends>,
+        cap: Cost,
+        notes: &Notes,
+    ) -> Result<(), Failure> {
+        self.try_step(|| Step::Prune {
+            cap,
+            moves: notes.take(),
+            edges: edges.collect(),
+            terminals: Vec::new(),
+        })
     }
 
-    /// The notes show that no tree below `cap` has any of the deleted edges.
-    pub fn finish_pruning(&mut self, cap: Cost, notes: &Notes) {
-        self.with_log(|log| match log.pruned.take().filter(|edges| !edges.is_empty()) {
-            Some(edges) => {
-                log.take(Step::Prune { cap, moves: notes.take(), edges, terminals: Vec::new() }).map(drop)
-            }
-            None => Ok(()),
-        });
-    }
-
-    /// The notes show that no tree costs less than `cap`. That ends the trail.
-    pub fn close(&mut self, cap: Cost, notes: &Notes) {
-        self.with_log(|log| log.take(Step::Close { cap, moves: notes.take() }).map(drop));
+    /// The notes show that no tree costs less than `cap`, which ends the trail. If they do not, nothing has changed.
+    pub fn close(&mut self, cap: Cost, notes: &Notes) -> Result<(), Failure> {
+        self.try_step(|| Step::Close { cap, moves: notes.take() })?;
         self.0 = None;
+        Ok(())
     }
 
     /// The piece's number, if `graph` is what is left of it.
@@ -170,12 +176,22 @@ impl Trail {
         self.0.iter_mut().for_each(|log| log.file());
     }
 
+    /// A step that is rejected changes nothing.
+    fn try_step(&mut self, step: impl FnOnce() -> Step) -> Result<(), Failure> {
+        let Some(log) = &mut self.0 else { return Ok(()) };
+        let before = log.piece.clone();
+        log.take(step()).map(drop).map_err(|why| {
+            log.piece = before;
+            log.failure(why)
+        })
+    }
+
     fn with_log(&mut self, act: impl FnOnce(&mut Log) -> Result<(), Rejection>) {
         if let Some(log) = &mut self.0
             && let Err(why) = act(log)
         {
-            log.derivation.reject(why.at(format_args!("presolve, piece {}", log.piece.id())));
-            self.0 = None;
+            let failure = log.failure(why);
+            self.give_up(failure);
         }
     }
 }
@@ -184,7 +200,12 @@ impl Log {
     /// Checks the step, and returns the piece that it detached, if any.
     fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
         let copy = self.derivation.keeps_steps.then(|| step.clone());
-        let sequel = self.piece.apply(step)?;
+        let detached = match self.piece.apply(step)? {
+            Sequel::Nothing => None,
+            Sequel::Detached(piece) => Some(*piece),
+            Sequel::Lemma(_) if self.derivation.is_checked_later() => None,
+            Sequel::Lemma(lemma) => lemma.check().map(|()| None)?,
+        };
         if let Some(step) = copy {
             self.numbers += numbers_of_step(&step);
             self.steps.push(step);
@@ -192,12 +213,11 @@ impl Log {
                 self.flush();
             }
         }
-        match sequel {
-            Sequel::Nothing => Ok(None),
-            Sequel::Detached(piece) => Ok(Some(*piece)),
-            Sequel::Lemma(_) if self.derivation.is_checked_later() => Ok(None),
-            Sequel::Lemma(lemma) => lemma.check().map(|()| None),
-        }
+        Ok(detached)
+    }
+
+    fn failure(&self, why: Rejection) -> Failure {
+        failure(why.at(format_args!("presolve, piece {}", self.piece.id())))
     }
 
     /// A dead end needs none.

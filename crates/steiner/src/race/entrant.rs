@@ -77,6 +77,16 @@ impl Entrant {
         if is_allowed { work } else { f64::INFINITY }
     }
 
+    pub fn technique(self) -> Technique {
+        match self {
+            Self::AllSubsets => Technique::AllSubsets,
+            Self::Subsets => Technique::Subsets,
+            Self::Treewidth => Technique::Treewidth,
+            Self::Regions => Technique::Regions,
+            Self::Search(engine) => engine.technique(),
+        }
+    }
+
     pub fn may_win(self, part: &Part) -> bool {
         !matches!(self, Self::Search(engine) if !engine.may_win(part))
     }

@@ -12,7 +12,6 @@ mod weighting;
 
 pub(crate) use entrant::Size;
 
-use crate::Settings;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::branch::{Engine, Part};
 use crate::evidence::Notes;
@@ -23,6 +22,7 @@ use crate::tuning::{
     ASCENT_WORK_PER_EDGE, GAVE_UP_FACTOR, HEAVY_PROGRAM_WORK, LEAST_TRY_PER_EDGE, LONGEST_TURN,
     TRAILING_AT_ROOT, TRAILING_BELOW_ROOT, TRAILING_UNBEGUN, TURN_SHARE, UNFINISHED_ROOT_FACTOR,
 };
+use crate::{Settings, Technique};
 use ::search::{Context, Cost};
 use entrant::Entrant;
 use held::Held;
@@ -81,6 +81,7 @@ pub(crate) struct Pruning {
     /// What it would cost to get that bound again.
     pub work: u64,
     pub notes: Notes,
+    pub technique: Technique,
 }
 
 /// What the last race has shown. It counts for less the more the graph has shrunk since.
@@ -135,7 +136,7 @@ enum Choice {
 pub(crate) enum Outcome {
     Undecided,
     /// Nothing beats the cutoff, as the notes show.
-    Proved(Notes),
+    Proved(Notes, Technique),
     /// The best that is left is a long search with the leader's bound.
     Share,
 }
@@ -312,7 +313,7 @@ impl Race {
         tracing::trace!(method = ?entrant, forecast, work = work - before, bound = self.held.gap().bound, cutoff = self.held.gap().cutoff, prospect = method.prospect(self.held.gap()).map(tracing::field::debug));
         let outcome = match turn {
             Turn::Paused => Outcome::Undecided,
-            Turn::Proved(notes) => Outcome::Proved(notes),
+            Turn::Proved(notes) => Outcome::Proved(notes, entrant.technique()),
             Turn::GaveUp => {
                 self.lanes[lane] = Lane::Out { work };
                 Outcome::Undecided

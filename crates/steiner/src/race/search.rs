@@ -44,7 +44,8 @@ impl Search {
         if let Some(split @ Expansion::Split(_)) = expansion {
             let useful = self.searcher.useful_edges();
             let share = useful.iter().filter(|&&useful| !useful).count() as f64 / useful.len() as f64;
-            self.pruning = Some(Pruning { useful, share, work: self.root_work(), notes: self.notes.copy() });
+            let (work, notes, technique) = (self.root_work(), self.notes.copy(), self.engine.technique());
+            self.pruning = Some(Pruning { useful, share, work, notes, technique });
             let (tree, _) = self.tree.insert((DepthFirst::default(), context.cutoff()));
             tree.advance(split, &mut *self.searcher, &self.notes);
         }

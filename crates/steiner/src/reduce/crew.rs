@@ -116,8 +116,8 @@ impl Crew<'_> {
                     Err(RecvTimeoutError::Disconnected) => break,
                 }
                 self.trees.listen(self.graph, context);
-                stop.fetch_or((self.has_failed)() || context.interrupted(), Relaxed);
-                pause.fetch_or(context.wants_pause(), Relaxed);
+                stop.fetch_or(context.interrupted(), Relaxed);
+                pause.fetch_or((self.has_failed)() || context.wants_pause(), Relaxed);
             }
         });
         Ok((pieces, run.stopped()))

@@ -5,11 +5,11 @@ use super::history::History;
 use super::network::Network;
 use super::piece::Piece;
 use super::schedule::Course;
-use crate::Assurance;
 use crate::evidence::{Derivation, Evidence, Trail};
 use crate::graph::EdgeId;
 use crate::heuristic::Tree;
 use crate::plan::PartBlueprint;
+use crate::{Assurance, Technique};
 use search::Failure;
 use std::sync::Arc;
 
@@ -19,11 +19,13 @@ pub(super) struct Lot {
     pub derivation: Option<Arc<Derivation>>,
     pub pieces: Vec<Piece>,
     pub work: u64,
+    /// It has been started again for a rejected step of each of these.
+    pub barred: Vec<Technique>,
 }
 
 impl Lot {
     pub fn whole(piece: Piece, derivation: Option<Arc<Derivation>>) -> Self {
-        Self { part: None, derivation, pieces: vec![piece], work: 0 }
+        Self { part: None, derivation, pieces: vec![piece], work: 0, barred: Vec::new() }
     }
 
     pub fn cold(part: PartBlueprint, history: &Arc<History>, assurance: Assurance, seed: u64) -> Self {
@@ -43,7 +45,7 @@ impl Lot {
         piece.start_afresh(trail.unwrap_or_default());
         piece.raise_bound(part.bound);
         piece.snapshot();
-        Self { part: Some(part), derivation, pieces: vec![piece], work: 0 }
+        Self { part: Some(part), derivation, pieces: vec![piece], work: 0, barred: Vec::new() }
     }
 
     /// The edges of the pieces that presolve has yet to finish.

@@ -11,6 +11,8 @@ mod distances;
 mod dominance;
 mod extension;
 mod first_tree;
+#[cfg(test)]
+mod flaws;
 mod history;
 mod lot;
 mod network;

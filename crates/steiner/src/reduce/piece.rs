@@ -4,15 +4,16 @@ use super::history::Origin;
 use super::network::Network;
 use super::schedule::Course;
 use crate::branch::Engine;
-use crate::evidence::{Notes, Trail};
+use crate::evidence::{Notes, Trail, blame};
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::plan::{PartBlueprint, project};
 use crate::race::Race;
+use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashSet;
-use search::Cost;
+use search::{Cost, Failure};
 use std::sync::Arc;
 
 /// The best solution seen, fixed edges included. Later reductions may cut it out of the network.
@@ -39,6 +40,8 @@ pub(super) struct Piece {
     pub spent_sides: FxHashSet<u64>,
     /// The bound that led the last race.
     pub engine: Option<Engine>,
+    /// The checker has rejected a step of each of these.
+    pub barred: Vec<Technique>,
     /// Presolve leaves the rest to the search.
     pub is_handed_over: bool,
     /// Only a solution that costs less, fixed edges included, is wanted. If there is none, the piece's bound and
@@ -62,6 +65,7 @@ impl Piece {
             race: None,
             spent_sides: FxHashSet::default(),
             engine: None,
+            barred: Vec::new(),
             is_handed_over: false,
             ceiling: Cost::MAX,
             heard: Cost::MAX,
@@ -159,12 +163,25 @@ impl Piece {
 
     /// Ends the piece with `tree`, a tree in the latest snapshot. The notes show that it is optimal, or that no tree
     /// is wanted.
-    pub fn settle(&mut self, tree: &Tree, notes: &Notes) {
+    pub fn settle(&mut self, tree: &Tree, notes: &Notes) -> Result<(), Failure> {
         let cutoff = self.cutoff(tree);
+        self.network.trail.close(cutoff, notes)?;
         self.raise_bound(cutoff);
-        self.network.trail.close(cutoff, notes);
         self.network.keep_only(&tree.edges);
         self.snapshot();
+        Ok(())
+    }
+
+    /// Goes on without a technique whose conclusion was rejected before it changed anything.
+    pub fn bar(&mut self, technique: Technique, failure: Failure, settings: Settings) {
+        (self.bound, self.engine, self.course.promise) = (0, None, None);
+        match blame(failure, [technique], &self.network.snapshot(), settings) {
+            Ok(culprit) => self.barred.push(culprit),
+            Err(failure) => {
+                self.network.trail.follow(technique);
+                self.network.trail.give_up(failure);
+            }
+        }
     }
 
     /// The piece itself goes on with its fixed edges, and whatever the blocks have left of its network.
@@ -174,6 +191,7 @@ impl Piece {
             .map(|block| Self {
                 course: self.course,
                 engine: self.engine,
+                barred: self.barred.clone(),
                 ..Self::new(block, self.random.random())
             })
             .collect();

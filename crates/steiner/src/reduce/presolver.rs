@@ -7,13 +7,13 @@ use super::network::Network;
 use super::piece::Piece;
 use super::progress::Progress;
 use super::{Run, schedule};
-use crate::evidence::{Derivation, Evidence};
+use crate::evidence::{Derivation, Evidence, blame};
 use crate::graph::{EdgeId, Graph};
 use crate::instance::Source;
 use crate::plan::{Blueprint, PartBlueprint};
 use crate::race::Sharing;
 use crate::tuning::{DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LEAST_DRAFT_WORK};
-use crate::{Settings, bitmap};
+use crate::{Settings, Technique, bitmap};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Context, Failure, Presolved, Seat, Slice};
@@ -101,7 +101,7 @@ impl Presolver {
                 Sharing::UnderWay { .. } => work >= slice,
                 _ => seat == Seat::FIRST && due(before + work, edges),
             },
-            has_failed: &|| derivations.iter().any(|derivation| derivation.has_failed()),
+            has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
         };
         let (pieces, is_interrupted) = crew.run(active, (progress, news), threads, context)?;
         for mut piece in pieces {
@@ -109,7 +109,26 @@ impl Presolver {
             lots[piece.lot].work += std::mem::take(&mut piece.work);
             lots[piece.lot].pieces.push(piece);
         }
+        lots.iter_mut().try_for_each(|lot| self.redo_if_rejected(lot, context))?;
         Ok(is_interrupted)
+    }
+
+    /// A local step is checked as it changes the network, so a lot that has taken a false one starts again.
+    fn redo_if_rejected(&self, lot: &mut Lot, context: &dyn Context) -> Result<(), Failure> {
+        let Some((failure, technique)) = lot.derivation.as_ref().and_then(|own| own.rejection()) else {
+            return Ok(());
+        };
+        let (failure, mut barred) = (Failure(format!("{failure} (seed {})", self.seed)), lot.barred.clone());
+        let graph = lot.part.as_ref().map_or_else(|| self.graph().clone(), PartBlueprint::graph);
+        let settings = self.settings().without(barred.iter().copied());
+        barred.push(blame(failure.clone(), [*technique, Technique::Presolve], &graph, settings)?);
+        *lot = match lot.part.take() {
+            Some(part) => Lot::cold(part, &self.history, settings.assurance, self.seed),
+            None => self.begin(context)?.ok_or(failure)?,
+        };
+        lot.pieces.iter_mut().for_each(|piece| piece.barred.clone_from(&barred));
+        lot.barred = barred;
+        Ok(())
     }
 
     fn settings(&self) -> Settings {

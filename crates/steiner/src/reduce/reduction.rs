@@ -177,8 +177,12 @@ pub(super) fn apply(
 ) {
     if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
         run.count(PASS_WORK_PER_EDGE * network.edge_count() as u64);
+        network.trail.follow(technique);
         reduce(network, run);
+        #[cfg(test)]
+        super::flaws::in_reduction(network, technique, run);
         if run.settings.uses(Technique::Degree) {
+            network.trail.follow(Technique::Degree);
             degree::reduce(network, run);
         }
     }

@@ -31,7 +31,8 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
     piece.raise_bound(bound);
     if bound >= piece.cutoff(&tree) {
-        piece.settle(&tree, &notes);
+        let verdict = piece.settle(&tree, &notes);
+        verdict.unwrap_or_else(|failure| piece.bar(Technique::RootBounds, failure, run.settings));
         return None;
     }
     // What can only tie with the tree may go too, so long as the tree itself stays.
@@ -40,16 +41,17 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     for &edge in &tree.edges {
         kept[edge as usize] = true;
     }
-    piece.network.trail.start_pruning();
+    let mut dear = vec![false; kept.len()];
     for dual in &duals {
         let detours = Detours::new(&graph, dual, cutoff);
-        for edge in (0..kept.len() as EdgeId).filter(|&edge| !kept[edge as usize]) {
-            if detours.through_edge(edge) >= cutoff {
-                piece.network.delete_edge(edge);
-            }
-        }
+        (0..).zip(&mut dear).for_each(|(edge, dear)| *dear |= detours.through_edge(edge) >= cutoff);
     }
-    piece.network.trail.finish_pruning(cutoff, &notes.copy());
+    let edges: Vec<_> =
+        (0..kept.len() as EdgeId).filter(|&edge| dear[edge as usize] && !kept[edge as usize]).collect();
+    if let Err(failure) = piece.network.prune(&edges, cutoff, &notes.copy()) {
+        piece.bar(Technique::RootBounds, failure, run.settings);
+        return None;
+    }
     let best = duals.iter().max_by_key(|dual| dual.bound);
     best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))
 }

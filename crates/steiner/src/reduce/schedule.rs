@@ -58,7 +58,7 @@ impl Course {
 /// Takes one step, and returns its work and what became of the piece.
 pub(super) fn advance(mut piece: Piece, run: Run) -> (u64, Vec<Piece>) {
     let work = AtomicU64::new(PRESOLVE_STEP_WORK);
-    let run = Run { work: &work, ..run };
+    let run = Run { work: &work, settings: run.settings.without(piece.barred.iter().copied()), ..run };
     piece.is_handed_over |= !run.settings.uses(Technique::Presolve);
     let mut pieces = if piece.is_finished() || run.stopped() { vec![piece] } else { step(piece, run) };
     for piece in &mut pieces {
@@ -102,6 +102,7 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
     }
     piece.course.keeps_a_tree |= piece.best.is_some();
     let may_split = run.settings.uses(Technique::Split) && !run.stopped();
+    piece.network.trail.follow(Technique::Split);
     match may_split.then(|| split::split(&mut piece.network)).flatten() {
         Some(blocks) => piece.divide(blocks),
         None => vec![piece],
@@ -155,7 +156,12 @@ fn take_turn(piece: &mut Piece, run: Run) {
     piece.course.promise = race.promise();
     match outcome {
         Outcome::Undecided => piece.race = Some(race),
-        Outcome::Proved(notes) => piece.settle(&race.tree(), &notes),
+        Outcome::Proved(notes, technique) => {
+            #[cfg(test)]
+            super::flaws::in_proof(&notes, technique, run);
+            let verdict = piece.settle(&race.tree(), &notes);
+            verdict.unwrap_or_else(|failure| piece.bar(technique, failure, run.settings));
+        }
         Outcome::Share => {
             (piece.race, piece.is_handed_over) = (Some(race), true);
             if run.sharing == Sharing::Offered {
@@ -192,11 +198,10 @@ fn end_race(piece: &mut Piece, run: Run) {
     let (tree, mut useful) = (race.tree(), pruning.useful.clone());
     tree.edges.iter().for_each(|&edge| useful[edge as usize] = true);
     let edges = piece.network.edge_count();
-    piece.network.trail.start_pruning();
-    for (edge, _) in (0..).zip(useful).filter(|&(_, useful)| !useful) {
-        piece.network.delete_edge(edge);
+    let useless: Vec<_> = (0..).zip(useful).filter(|&(_, useful)| !useful).map(|(edge, _)| edge).collect();
+    if let Err(failure) = piece.network.prune(&useless, race.gap().cutoff, &pruning.notes) {
+        return piece.bar(pruning.technique, failure, run.settings);
     }
-    piece.network.trail.finish_pruning(race.gap().cutoff, &pruning.notes);
     tidy(&mut piece.network, run);
     tracing::trace!(edges, left = piece.network.edge_count(), "pruned");
     piece.course.notice_change(1.0 - piece.network.edge_count() as f64 / edges as f64);

@@ -63,6 +63,7 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
             .iter()
             .flatten()
             .map(|(.., side)| (side.witness(), side.boundary().iter().map(reach).collect()));
+        network.trail.follow(Technique::Sides);
         network.trail.keep_forests(witnesses);
         network.keep_forests(&needless, &needed);
     });

@@ -105,3 +105,23 @@ pub fn bounds(file: &str, settings: Settings, options: &Options) -> Result<[Cost
     );
     Ok([lower, best.cost])
 }
+
+/// Hubs that each offer four towns a nearly flat rate, and a few direct links between towns. The star bound's
+/// witness is of one kind while such a link is worth using, and of another when it is not.
+pub fn hubs_and_towns(random: &mut Random) -> Case {
+    let (hubs, towns) = (random.random_range(20..40u32), random.random_range(18..32u32));
+    let mut ends = BTreeSet::new();
+    for hub in 0..hubs.max(towns) {
+        // The first two keep the graph connected.
+        let chosen =
+            (0..towns).choose_multiple(random, 2).into_iter().chain([hub % towns, (hub + 1) % towns]);
+        ends.extend(chosen.map(|town| (hub % hubs, hubs + town)));
+    }
+    let mut edges: Vec<_> =
+        ends.into_iter().map(|(hub, town)| (hub, town, random.random_range(100..=102))).collect();
+    for _ in 0..random.random_range(1..=3) {
+        let pair = (hubs..hubs + towns).choose_multiple(random, 2);
+        edges.push((pair[0], pair[1], random.random_range(120..=160)));
+    }
+    Case { vertices: (hubs + towns) as usize, edges, terminals: (hubs..hubs + towns).collect(), decimals: 0 }
+}

@@ -10,11 +10,11 @@ mod snapshot;
 mod ties;
 
 use super::history::{History, Origin};
-use crate::evidence::Trail;
+use crate::evidence::{Notes, Trail};
 use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
 use crate::race::Size;
 use proof::format::{Cases, Step};
-use search::Cost;
+use search::{Cost, Failure};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -104,6 +104,18 @@ impl Network {
             fixed_cost: 0,
             trail: Trail::default(),
         }
+    }
+
+    /// The notes show that no tree below `cap` has any of these edges. If the checker disagrees, they stay.
+    pub fn prune(&mut self, edges: &[EdgeId], cap: Cost, notes: &Notes) -> Result<(), Failure> {
+        if !edges.is_empty() {
+            let ends = edges.iter().filter_map(|&edge| Some(self.wires[edge as usize].as_ref()?.ends));
+            self.trail.prune(ends, cap, notes)?;
+            let trail = std::mem::take(&mut self.trail);
+            edges.iter().for_each(|&edge| self.delete_edge(edge));
+            self.trail = trail;
+        }
+        Ok(())
     }
 
     /// For a new network whose graph is not the instance's.

@@ -1,0 +1,28 @@
+# A rejected step costs that step
+
+**Problem.** `stalls/hubs-57` ended `failed`, with its optimum in hand, and so did 0.7% of graphs like it. The solver was right and the
+checker sound. The star bound states its witness as `Parents` when it can, since that is checked twenty times faster, and as a dual
+while an edge between terminals is worth using. A dual's exclusions were kept only as closed arcs, which `Parents` never reads. So a
+search that went from one kind to the other lost them. The checker now also learns that a vertex with no open arc in is excluded.
+
+That mends one such gap, and there will be others. Each used to fail the job, although any other technique would have proved it.
+
+**Decision.** The work is done again without the technique that took the step. How much is lost depends on when the step is checked.
+
+| The rejected step | What is done again | Without the technique |
+|---|---|---|
+| A node of the shared search (`branch/redo.rs`) | That node. All that the checker has passed stays | That node's subtree |
+| A bound or a program that closes or prunes a piece | That race. It is checked on a copy, before the piece changes | That piece, and its blocks |
+| A reduction by distances | Nothing. It was already refused one by one | |
+| Any other reduction | Its part of the last draft | That part |
+
+If the same work is rejected with nothing left to switch off, the job fails as before.
+
+**The last row costs more than a step.** Those reductions change the solver's graph and the checker's together, a million times a
+second, and count on each change. Two ways to lose less were considered and not built. A copy of both graphs before each pass would cost
+every job about as much as the pass. And having each reduction cope with a refusal would put a rarely run branch into all of them.
+Drafts already bound what a crash costs, and they bound this too.
+
+**A rejection is still a bug.** Presolve on several threads is not repeatable, so the warning names a file with the very graph, beside
+the reason and the techniques that were off. A build with assertions fails instead, so no test can pass over one. Tests plant bugs in
+two reductions, a bound and a program (`reduce/flaws.rs`), and in a search, and hold the answers against brute force.
