@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -42,6 +43,31 @@ impl Layout {
 
     pub fn site_names(&self) -> Vec<String> {
         (0..self.sites).map(site_name).collect()
+    }
+}
+
+/// Peers' `--memory` in MiB, under `all`, `site b` or `peer 4`.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Memory(BTreeMap<String, u32>);
+
+impl Memory {
+    /// The narrowest entry that names the peer.
+    pub fn of(&self, peer: usize, site: usize) -> Option<u32> {
+        Self::keys(peer, site).iter().find_map(|key| self.0.get(key).copied())
+    }
+
+    fn keys(peer: usize, site: usize) -> [String; 3] {
+        [format!("peer {peer}"), format!("site {}", site_name(site)), "all".into()]
+    }
+
+    pub(crate) fn check(&self, layout: &Layout) -> Result<()> {
+        for (key, &mib) in &self.0 {
+            let is_known =
+                (0..layout.machines()).any(|peer| Self::keys(peer, peer % layout.sites).contains(key));
+            ensure!(is_known, "[memory]: the fleet has no `{key}`");
+            ensure!(mib >= 64, "[memory]: a peer needs at least 64 MiB");
+        }
+        Ok(())
     }
 }
 

@@ -6,7 +6,7 @@ mod jobs;
 mod simulator;
 mod step;
 
-pub use fleet::{Layout, Shape, site_name};
+pub use fleet::{Layout, Memory, Shape, site_name};
 pub use jobs::{Options, Submission};
 pub use simulator::Simulator;
 pub use step::{Action, Choice, Group, Role, Step, Symptom};
@@ -34,6 +34,8 @@ pub struct Scenario {
     pub fleet: Layout,
     #[serde(default)]
     pub links: Shape,
+    #[serde(default)]
+    pub memory: Memory,
     #[serde(default)]
     pub clients: Clients,
     #[serde(default)]
@@ -165,6 +167,7 @@ impl Scenario {
 
     fn check(&self, submissions: &[Submission]) -> Result<()> {
         self.fleet.check()?;
+        self.memory.check(&self.fleet)?;
         self.simulator.check()?;
         ensure!((0.0..100.0).contains(&self.links.loss_percent), "a link loses from 0 to under 100 percent");
         ensure!((1..=256).contains(&self.clients.count), "a scenario has 1 to 256 clients");
@@ -225,6 +228,7 @@ mod tests {
             ("[[jobs]]\nname = 'x'", "either"),
             ("[[jobs]]\nname = 'x'\nfile = 'missing.stp'", "missing.stp"),
             ("[fleet]\nsites = 0", "sites"),
+            ("[memory]\n'site d' = 128", "site d"),
             ("[links]\nloss_percent = -5", "percent"),
         ] {
             let error = format!("{:#}", read(text).err().unwrap());

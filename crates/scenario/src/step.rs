@@ -18,6 +18,12 @@ pub enum Step {
     ExpectRunning(JobName),
     /// Fails the scenario unless new clients are shown the job in time, at peers of every site that runs.
     ExpectReadable(JobName),
+    /// Fails the scenario unless a new job is acknowledged in time.
+    ExpectAccepting,
+    /// Fails the scenario unless the picked peers fail `/readyz` in time.
+    ExpectUnready,
+    /// Fails the scenario unless every peer that is well says in time that so many more keepers may die.
+    ExpectMargin(u64),
     /// Waits until every running peer passes `/readyz`.
     UntilReady,
     /// Runs `gridwise recover`, and fails the scenario unless it was needed.
@@ -78,6 +84,8 @@ pub enum Role {
     Gateway,
     Relay,
     Leaf,
+    /// Of those, only the ones that are well.
+    Keeper,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,6 +95,10 @@ pub enum Symptom {
     NoThreads,
     /// An allocation fails in every task, and that aborts the process.
     NoMemory,
+    /// Its syncs return only once it is cured.
+    HungDisk,
+    /// It reaches others, and nothing that they send reaches it, as with a wrong `--advertise`.
+    Unreachable,
 }
 
 impl TryFrom<String> for Step {
@@ -107,6 +119,9 @@ impl Step {
             ["until", name, ref rest @ ..] => Self::Until(name.into(), job(rest)),
             ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),
             ["expect", "readable", ref rest @ ..] => Self::ExpectReadable(job(rest)),
+            ["expect", "accepting"] => Self::ExpectAccepting,
+            ["expect", "unready"] => Self::ExpectUnready,
+            ["expect", "margin", count] => Self::ExpectMargin(count.parse()?),
             ["recover"] => Self::Recover,
             ["pick", ref rest @ ..] => Self::Pick(choice(rest)?),
             ["add", ref rest @ ..] => Self::Add(choice(rest)?),
@@ -122,6 +137,8 @@ impl Step {
             ["sicken", "panics"] => Self::Act(Action::Sicken(Some(Symptom::Panics))),
             ["sicken", "threads"] => Self::Act(Action::Sicken(Some(Symptom::NoThreads))),
             ["sicken", "memory"] => Self::Act(Action::Sicken(Some(Symptom::NoMemory))),
+            ["sicken", "disk"] => Self::Act(Action::Sicken(Some(Symptom::HungDisk))),
+            ["sicken", "reach"] => Self::Act(Action::Sicken(Some(Symptom::Unreachable))),
             ["cure"] => Self::Act(Action::Sicken(None)),
             ["upgrade"] => Self::Act(Action::Upgrade),
             ["move"] => Self::Act(Action::Move),
@@ -158,6 +175,9 @@ impl Step {
             | Self::ConfineClients
             | Self::Heal
             | Self::Recover
+            | Self::ExpectAccepting
+            | Self::ExpectUnready
+            | Self::ExpectMargin(_)
             | Self::UntilReady => {}
         }
         Ok(())
@@ -188,6 +208,7 @@ fn role(name: &str) -> Result<Role> {
         "gateways" => Role::Gateway,
         "relays" => Role::Relay,
         "leaves" => Role::Leaf,
+        "keepers" => Role::Keeper,
         _ => bail!("not a group of peers"),
     })
 }

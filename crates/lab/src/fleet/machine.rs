@@ -4,6 +4,7 @@ use super::ports::Ports;
 use anyhow::{Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use scenario::Symptom;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
@@ -22,6 +23,7 @@ pub struct Machine {
     pub log: PathBuf,
     /// Whether its next start is of this version, and not the previous one.
     pub is_upgraded: AtomicBool,
+    pub(super) symptom: Mutex<Option<Symptom>>,
     state: Mutex<State>,
     host: IpAddr,
     /// All that it has had, so that none is given out again. It listens on the last.
@@ -42,6 +44,7 @@ impl Machine {
             data: dir.join(format!("data/{index}")),
             log: dir.join(format!("logs/{index}.log")),
             is_upgraded: true.into(),
+            symptom: Mutex::default(),
             state: Mutex::default(),
             host: address,
             ports: Mutex::new(vec![ports]),
@@ -51,6 +54,14 @@ impl Machine {
     pub fn listen(&self) -> SocketAddr {
         let ports = self.ports.lock().unwrap_or_else(PoisonError::into_inner);
         (self.host, ports.last().map_or(0, |ports| ports.listen)).into()
+    }
+
+    /// While it is unreachable, this is an address at which nobody listens.
+    pub fn advertised(&self) -> SocketAddr {
+        match self.symptom() {
+            Some(Symptom::Unreachable) => (Ipv4Addr::new(127, 0, 0, 2), self.listen().port()).into(),
+            _ => self.listen(),
+        }
     }
 
     /// Other peers will find it at a new address. Clients reach it as before, as through a service's name.

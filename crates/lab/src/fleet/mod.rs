@@ -1,10 +1,12 @@
 //! A fleet of real `gridwise peer` processes on this machine.
 
+mod disks;
 mod machine;
 mod ports;
 mod roles;
 mod sickness;
 
+pub use disks::Disks;
 pub use machine::Machine;
 
 use crate::network::Network;
@@ -12,7 +14,7 @@ use crate::process::{self, Binary};
 use anyhow::{Context, Result, bail, ensure};
 use ports::Ports;
 use rand::seq::IteratorRandom;
-use scenario::{Layout, Shape, site_name};
+use scenario::{Layout, Memory, Shape, site_name};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -29,6 +31,8 @@ pub struct Fleet {
     pub layout: Layout,
     pub machines: Vec<Machine>,
     pub network: Network,
+    pub memory: Memory,
+    pub disks: Disks,
     /// Where peers write traces, if they do. Traces grow for as long as peers run.
     pub traces: Option<PathBuf>,
     /// A build of the previous version. Without one, this build is held at it.
@@ -65,6 +69,8 @@ impl Fleet {
             layout,
             machines,
             network,
+            memory: Memory::default(),
+            disks: Disks::default(),
             traces: None,
             previous: Binary::default(),
             binary: binary.clone(),
@@ -128,6 +134,12 @@ impl Fleet {
         running.try_for_each(|peer| self.await_route(peer, "readyz", deadline))
     }
 
+    /// Whether it answers `/readyz`, and says no.
+    pub fn is_unready(&self, peer: usize) -> bool {
+        let reply = agent().get(format!("http://{}/readyz", self.machines[peer].api)).call();
+        matches!(reply, Err(ureq::Error::StatusCode(503)))
+    }
+
     pub fn kill(&self, peers: &[usize], on_death: impl FnOnce()) {
         Machine::kill_all(peers.iter().map(|&peer| &self.machines[peer]), on_death);
     }
@@ -157,6 +169,8 @@ impl Fleet {
         command.args(["--site", &self.site_name(peer), "--threads", &self.layout.threads.to_string()]);
         command.args(["--listen", &machine.listen().to_string(), "--api", &machine.api.to_string()]);
         command.args(["--join", &self.contacts()]).stdout(log.try_clone()?).stderr(log);
+        command.args(["--advertise", &machine.advertised().to_string()]);
+        command.envs(self.memory.of(peer, machine.site).map(|mib| ("GRIDWISE_MEMORY", format!("{mib}M"))));
         // Not the flag, which an older `--binary` would not know.
         command.env("GRIDWISE_ALLOW_SYNTHETIC", "1");
         command.env("GRIDWISE_FAULT_FILE", machine.sickness_file());

@@ -29,6 +29,13 @@ impl Fleet {
         let peer_at = |address: &Value| {
             running.iter().copied().find(|&peer| *address == self.machines[peer].listen().to_string())
         };
+        if role == Role::Keeper {
+            let views = running.iter().filter(|&&peer| self.machines[peer].is_well());
+            let views = views.filter_map(|&peer| self.view_of(&self.machines[peer]).ok());
+            let newest = views.max_by_key(|view| view["keepers"]["epoch"].as_u64()).unwrap_or_default();
+            let keepers = newest["keepers"]["addresses"].as_array().into_iter().flatten();
+            return Ok(keepers.filter_map(peer_at).filter(|&peer| self.machines[peer].is_well()).collect());
+        }
         // A peer that has only just started may know few of the others.
         let order = running
             .iter()
@@ -41,6 +48,12 @@ impl Fleet {
             .context("no peer lists all the running peers of its site")?;
         let places = order.into_iter().enumerate();
         Ok(places.filter(|&(place, _)| role_at(place, running.len()) == role).map(|(_, peer)| peer).collect())
+    }
+
+    /// How many more keepers may die, as each peer that is well has it.
+    pub fn margins(&self) -> Vec<Option<u64>> {
+        let well = self.machines.iter().filter(|machine| machine.is_well());
+        well.map(|machine| self.view_of(machine).ok()?["keepers"]["margin"].as_u64()).collect()
     }
 
     fn view_of(&self, machine: &Machine) -> Result<Value> {

@@ -1,11 +1,12 @@
 //! Peers that are up, and fail at their work.
 
-use super::Machine;
+use super::{Disks, Machine};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use scenario::Symptom;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::PoisonError;
 
 /// Room for the heap to grow, but not for the stack of one more solver's thread.
 const ADDRESS_SPACE_LEFT: u64 = 48 << 20;
@@ -21,12 +22,22 @@ impl Machine {
         self.sickness_file().exists()
     }
 
-    /// `None` cures it.
-    pub fn set_sickness(&self, symptom: Option<Symptom>) -> Result<()> {
+    pub fn symptom(&self) -> Option<Symptom> {
+        *self.symptom.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn is_well(&self) -> bool {
+        self.is_running() && self.symptom().is_none()
+    }
+
+    /// `None` cures it. Its reach changes only at its next start.
+    pub fn set_sickness(&self, symptom: Option<Symptom>, disks: &Disks) -> Result<()> {
+        *self.symptom.lock().unwrap_or_else(PoisonError::into_inner) = symptom;
+        disks.set_hung(&self.data, symptom == Some(Symptom::HungDisk));
         let word = match symptom {
             Some(Symptom::Panics) => "panics",
             Some(Symptom::NoMemory) => "memory",
-            Some(Symptom::NoThreads) | None => "",
+            Some(Symptom::NoThreads | Symptom::HungDisk | Symptom::Unreachable) | None => "",
         };
         fs::write(self.sickness_file(), word)?;
         let Some(pid) = self.pid() else { return Ok(()) };

@@ -1,19 +1,20 @@
 //! Plays fault scripts on a fleet, and records each fault in the history.
 
 use super::session::{Play, time_until};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Machine};
 use anyhow::{Context, Result, ensure};
-use history::{Event, Moment, Reason, Recorder, Seconds};
+use history::{Event, Job, Moment, Optimum, Reason, Recorder, Seconds};
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64;
-use scenario::{Action, Choice, Fault, Group, Step};
+use scenario::{Action, Choice, Fault, Group, Step, Symptom};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-const READABLE_WITHIN: Duration = Duration::from_secs(15);
+/// How long the fleet has to meet an `expect`.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Stage<'a> {
     pub fleet: &'a Fleet,
@@ -48,10 +49,32 @@ impl Stage<'_> {
         wanted()
     }
 
+    fn expect_accepting(&self) -> Result<()> {
+        let began = self.recorder.now();
+        let name = format!("new-at-{began}");
+        let job = Job { load: true, ..Job::new(name.clone(), "SYNTHETIC nodes=1", Optimum::Unknown) };
+        self.play.clients.submit(job, self.fleet.machines.iter().position(Machine::is_well));
+        let sighting = self.recorder.wait_for(&name, Moment::JobAcknowledged, PATIENCE);
+        ensure!(sighting.is_some(), "no new job was acknowledged in {PATIENCE:?}");
+        self.record(Event::Note { text: format!("a new job took {:.2} s", self.recorder.now() - began) });
+        Ok(())
+    }
+
     fn record(&self, event: Event) {
         eprintln!("{:7.2} s  {}", self.play.began.elapsed().as_secs_f64(), crate::evidence::describe(&event));
         self.recorder.record(event);
     }
+}
+
+fn soon(holds: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        if holds() {
+            return true;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    false
 }
 
 pub fn started(fleet: &Fleet, peer: usize) -> Event {
@@ -97,13 +120,24 @@ impl<'a> Script<'a> {
             }
             Step::ExpectReadable(job) => {
                 let (job, began) = (job.as_deref().unwrap_or(first_job), recorder.now());
-                ensure!(
-                    play.clients.can_read(job, READABLE_WITHIN),
-                    "{job} was not readable in {READABLE_WITHIN:?}"
-                );
+                ensure!(play.clients.can_read(job, PATIENCE), "{job} was not readable in {PATIENCE:?}");
                 self.stage.record(Event::Note {
                     text: format!("{job} was readable in {:.2} s", recorder.now() - began),
                 });
+            }
+            Step::ExpectAccepting => self.stage.expect_accepting()?,
+            Step::ExpectUnready => {
+                let is_unready = |&peer: &usize| self.stage.fleet.is_unready(peer);
+                ensure!(
+                    soon(|| self.picked.iter().all(is_unready)),
+                    "of {:?}, some pass /readyz",
+                    self.picked
+                );
+            }
+            Step::ExpectMargin(count) => {
+                let margins = || self.stage.fleet.margins();
+                let agree = || margins().iter().all(|margin| *margin == Some(*count));
+                ensure!(soon(agree), "the margins are {:?}, not {count}", margins());
             }
             Step::UntilReady => self.stage.fleet.await_readiness()?,
             Step::Recover => {
@@ -210,7 +244,7 @@ impl<'a> Script<'a> {
                 machines.try_for_each(|machine| machine.back_up())?;
             }
             Action::Sicken(symptom) => {
-                machines.try_for_each(|machine| machine.set_sickness(symptom))?;
+                peers.iter().try_for_each(|&peer| self.sicken(peer, symptom))?;
                 let state = symptom.map_or("cured".into(), |symptom| format!("sick: {symptom:?}"));
                 stage.record(Event::Note { text: format!("peers {peers:?} are {state}") });
             }
@@ -238,6 +272,20 @@ impl<'a> Script<'a> {
             | Action::Upgrade
             | Action::Sicken(_) => true,
         }
+    }
+
+    /// A peer takes a new `--advertise` only from a restart.
+    fn sicken(&self, peer: usize, symptom: Option<Symptom>) -> Result<()> {
+        let (stage, fleet) = (self.stage, self.stage.fleet);
+        let machine = &fleet.machines[peer];
+        let advertised = machine.advertised();
+        machine.set_sickness(symptom, &fleet.disks)?;
+        if machine.advertised() != advertised && machine.pid().is_some() {
+            fleet.kill(&[peer], || stage.record(Event::Killed { peers: vec![peer] }));
+            stage.record(started(fleet, peer));
+            fleet.start(peer)?;
+        }
+        Ok(())
     }
 
     /// Leaving takes a while, so other scripts go on meanwhile.

@@ -16,7 +16,7 @@ use crate::process::Binary;
 use crate::report::Report;
 use anyhow::{Result, ensure};
 use faults::Stage;
-use scenario::{Scenario, Step, Submission};
+use scenario::{Action, Scenario, Step, Submission, Symptom};
 use session::{Options, Play, Session};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
@@ -91,6 +91,10 @@ impl Run {
         let shape = (!self.unshaped).then_some(scenario.links);
         let mut fleet = Fleet::new(scenario.fleet, shape, &self.binary, &session.dir)?;
         fleet.previous.binary.clone_from(&self.previous);
+        fleet.memory.clone_from(&scenario.memory);
+        if scenario.steps().any(|step| *step == Step::Act(Action::Sicken(Some(Symptom::HungDisk)))) {
+            fleet.network.sites.iter().try_for_each(|site| fleet.disks.watch(site))?;
+        }
         fleet.traces = Some(session.dir.join(evidence::TRACES));
         session.manifest.links = fleet.network.measure()?;
         (0..fleet.layout.peers()).for_each(|peer| session.recorder.record(faults::started(&fleet, peer)));

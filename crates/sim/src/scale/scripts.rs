@@ -58,6 +58,7 @@ impl Script {
                     scenario::Symptom::Panics => Symptom::Panics,
                     scenario::Symptom::NoThreads => Symptom::NoThreads,
                     scenario::Symptom::NoMemory => Symptom::NoMemory,
+                    _ => bail!("only the lab can play {symptom:?}"),
                 };
                 self.hurt(Harm::Sick(Sickness { symptom, percent: 100, job: None }))?;
             }
