@@ -14,6 +14,19 @@ the end. cc3-11p's stood still from 45 s to 720 s. `--gap` only watched that bou
 Only the last was built. It is given 1% of the workers' time, all of which is lost to the proof. The bound rises with the logarithm of that time, so
 more would buy little. A step is a twelfth of the gap, and is halved when a leaf takes more nodes than all lifts before it.
 
+## A bound that never falls
+
+On 912 peers, 6 to 9% of reads showed a lower bound below an earlier one. Each peer showed what its own ledgers said, and those are up to three beats apart.
+After a blackout in presolve it fell to 0, since no record held it.
+
+| Option | |
+|---|---|
+| Each peer remembers the highest that it has heard | Mends one peer's reads, and not two peers' |
+| The client sends the bound that it has seen | Mends one client's reads. A page that is opened anew still sees less |
+| **The bound is part of the verdict** | Polls and handovers then keep it as they keep the tree, by the same argument. A read of a job whose bound has moved costs the keepers a sync |
+
+A bound needs no file to be verified against, so it travels in the verdict's mark, and a poll sends no tree for its sake.
+
 ## Pruning at a gap
 
 A job with a gap prunes at a cutoff below its best tree. Codes travel with the cutoff that they rest on, as they did with the tree's cost, so rule 2 is

@@ -25,6 +25,7 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
 pub fn without_hearsay(record: &[u8]) -> Option<Bytes> {
     let mut job = unseal::<JobRecord>(record).filter(|job| !job.verdict.mark().is_forgotten())?;
     (job.verdict.end, job.settled, job.priority) = (None, false, Default::default());
+    job.verdict.bound = Default::default();
     Some(seal_in(*record.first()?, &job))
 }
 

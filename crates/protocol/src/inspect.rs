@@ -14,6 +14,7 @@ pub struct Stored {
     pub cost: Cost,
     pub unrounded: Option<search::Unrounded>,
     pub end: Option<Status>,
+    pub bound: Cost,
 }
 
 /// `None` if the record is damaged.
@@ -21,7 +22,8 @@ pub fn job_record(bytes: &[u8]) -> Option<Stored> {
     let record: JobRecord = unseal(bytes)?;
     let mark = record.verdict.mark();
     let end = mark.end.map(|end| end.status());
-    Some(Stored { file: record.spec.file, cost: mark.cost, unrounded: mark.unrounded, end })
+    let bound = record.verdict.lower_bound();
+    Some(Stored { file: record.spec.file, cost: mark.cost, unrounded: mark.unrounded, end, bound })
 }
 
 /// The plan that a record of ledgers needs, and a fingerprint of what they hold. `None` if it is damaged.

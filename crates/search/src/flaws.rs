@@ -51,6 +51,8 @@ pub enum Flaw {
     NoWriteBack,
     /// Rule 9: a poll writes what its own peer holds without reading the keepers.
     NoRead,
+    /// Rule 9: a client is shown the lower bound that its own peer has heard of.
+    BoundsAreLocal,
     /// Rule 9: a poll asks only the installed epoch, though a handover may have read it already.
     IgnoresPendingEpochs,
     /// Rule 9: a handover reads only the installed epoch, though a rival one may have been installed elsewhere.

@@ -38,5 +38,6 @@ caught! {
     rule_8_acknowledging_before_the_sync: AcknowledgesUnsynced breaks Durable;
     rule_9_reading_without_writing_back: NoWriteBack breaks NeverWorse | Durable;
     rule_9_writing_without_reading: NoRead breaks NeverWorse;
+    rule_9_showing_a_bound_that_no_keeper_holds: BoundsAreLocal breaks NeverWorse;
     rule_9_changing_keepers_without_a_quorum: SealsWithoutQuorum breaks NeverWorse;
 }

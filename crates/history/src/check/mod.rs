@@ -1,6 +1,7 @@
 //! Judges a history against `docs/promises.md`. Each check has a file, and all read the same evidence.
 
 mod evidence;
+mod gap_never_grows;
 mod jobs_end;
 mod lower_bounds;
 mod never_early;
@@ -42,13 +43,14 @@ pub struct Violation {
 
 type Check = fn(&Evidence, &mut Findings);
 
-const CHECKS: [(&str, Check); 11] = [
+const CHECKS: [(&str, Check); 12] = [
     ("well_formed", well_formed::check),
     ("optimal", optimal::check),
     ("lower_bounds", lower_bounds::check),
     ("jobs_end", jobs_end::check),
     ("never_early", never_early::check),
     ("never_worse", never_worse::check),
+    ("gap_never_grows", gap_never_grows::check),
     ("two_sites", two_sites::check),
     ("survives", survives::check),
     ("stays_ended", stays_ended::check),

@@ -81,7 +81,7 @@ fn decimal_costs_are_added_exactly() {
 fn a_lower_bound_must_not_pass_the_optimum_and_must_reach_it() {
     let bounded = |bound| with(says("running", Some(10)), "lower_bound", json!(bound));
     Script::star().read(3, bounded(9)).ends(optimal()).holds();
-    Script::star().read(3, bounded(10)).ends(optimal()).breaks(&["lower_bounds"]);
+    Script::star().read(3, bounded(10)).ends(optimal()).breaks(&["lower_bounds", "gap_never_grows"]);
     Script::star().ends(with(optimal(), "lower_bound", json!(8))).breaks(&["lower_bounds"]);
 }
 

@@ -54,3 +54,12 @@ fn optimal_beats_cancelled() {
     Script::star().cancel(3, cancelled.clone()).ends(optimal()).holds();
     Script::star().read(6, optimal()).cancel(3, cancelled).ends(optimal()).breaks(&["stays_ended"]);
 }
+
+#[test]
+fn a_later_client_is_never_told_a_lower_bound() {
+    let bounded = |bound: u64| with(says("running", Some(10)), "lower_bound", bound.into());
+    let told = Script::star().read(3, bounded(7));
+    told.clone().read(6, bounded(8)).ends(optimal()).holds();
+    told.clone().read(6, bounded(6)).amend(|call| call.invoked -= 0.05).ends(optimal()).holds();
+    told.read(6, bounded(6)).ends(optimal()).breaks(&["gap_never_grows"]);
+}

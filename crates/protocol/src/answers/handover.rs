@@ -115,7 +115,9 @@ impl Handover {
         let lacking =
             self.lacking.iter().filter(|(process, _)| process.peer == peer).flat_map(|(_, jobs)| jobs.keys());
         let fetch = lacking.filter_map(|&job| Some((job, self.wanted.get(job)?, *self.holders.get(&job)?)));
-        let fetch = fetch.filter(|(_, mark, _)| mark.end.is_none() && mark.cost < Cost::MAX).collect();
+        let fetch = fetch
+            .filter(|(_, mark, _)| mark.end.is_none() && (mark.cost < Cost::MAX || mark.bound.0 > Some(0)))
+            .collect();
         (buckets != 0).then(|| Survey {
             round: self.round,
             epochs: epochs.clone(),

@@ -57,9 +57,10 @@ impl Inventory {
 
     pub fn digests(&self) -> BTreeMap<u8, u64> {
         let mut digests = BTreeMap::new();
-        for (job, Mark { cost, unrounded, end }) in self.marks() {
+        for (job, Mark { cost, unrounded, end, bound }) in self.marks() {
             let cost = unrounded.iter().flat_map(|digits| digits.0).fold(cost, |all, digit| mix(all) ^ digit);
-            let end = end.map_or(0, |kind| kind as u64 + 1);
+            let end =
+                end.map_or(0, |kind| kind as u64 + 1) ^ bound.0.filter(|&bound| bound > 0).map_or(0, mix);
             *digests.entry(index(job)).or_default() ^= mix(mix(mix(job.short()) ^ cost) ^ end);
         }
         digests

@@ -91,6 +91,7 @@ impl Answers {
         if let Some(epochs) = &vote.epochs {
             self.keepers.learn(epochs, out);
         }
+        vote.stored.into_iter().for_each(|stored| job.take_bound_of(stored));
         let is_verified = vote.verdict.as_ref().is_none_or(|verdict| job.merge(verdict, out));
         if let Some(register) = self.registers.get_mut(&job.id).filter(|_| is_verified) {
             register.on_vote(from, vote, job, out);

@@ -57,6 +57,9 @@ impl Poll {
         if self.is_reading && theirs.is_some_and(|theirs| !self.value.mark().covers(theirs)) {
             self.value = merged.clone();
         }
+        if self.is_reading {
+            self.value.raise_bound(vote.stored.and_then(|stored| stored.bound.0));
+        }
     }
 
     /// Returns whether the value may now be shown. `chain` must take in what every vote so far has told of epochs.
@@ -74,9 +77,10 @@ impl Poll {
         !self.is_reading && self.has_quorums(holds)
     }
 
+    /// Whether it need not be sent the value. A bound travels in the mark.
     pub fn is_stored_at(&self, peer: PeerId) -> bool {
         let mut stored = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).filter_map(|(_, &mark)| mark);
-        stored.any(|stored| stored.covers(self.value.mark()))
+        stored.any(|stored| stored.covers(self.value.mark().without_bound()))
     }
 
     fn has_quorums(&self, counts: impl Fn(Option<Mark>) -> bool) -> bool {

@@ -174,7 +174,7 @@ impl Register {
     }
 
     fn start_poll(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) -> Polling {
-        job.assemble_best(out);
+        job.prepare_to_show(out);
         self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
         self.next_poll = out.now() + out.timing.poll_gap();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
@@ -242,12 +242,13 @@ impl Polling {
         }
         // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway.
         // And one that is slow is more likely waiting for its disk than for another copy.
+        let tree = mark.without_bound();
         let must_send = (mark.end.is_some()
             || is_slow
-            || ((job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(mark)))
-            && self.sent_value.is_none_or(|(sent, at)| sent != mark || out.since(at) >= out.timing.silence());
+            || ((job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(tree)))
+            && self.sent_value.is_none_or(|(sent, at)| sent != tree || out.since(at) >= out.timing.silence());
         if must_send {
-            self.sent_value = Some((mark, out.now()));
+            self.sent_value = Some((tree, out.now()));
         }
         let (lacking, others): (Vec<_>, Vec<_>) =
             peers.into_iter().partition(|&peer| must_send && !poll.is_stored_at(peer));
@@ -270,7 +271,8 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
         round: asker.round,
         incarnation: keepers.signature(job.spec.ticket.founding, out),
         epochs: keepers.unless_known(asker.epochs),
-        verdict: (asker.read && !asker.mark.covers(job.verdict().mark())).then(|| job.verdict().clone()),
+        verdict: (asker.read && !asker.mark.without_bound().covers(job.verdict().mark()))
+            .then(|| job.verdict().clone()),
         stored: job.stored(),
     };
     out.send(to, Body::Vote(vote));

@@ -127,6 +127,7 @@ pub struct JobView {
     /// The one to show instead, where costs were rounded: the best in the user's own numbers.
     pub cheapest: Option<Arc<Solution>>,
     pub acknowledged: Acknowledged,
+    /// Acknowledged like the solution, so it never falls (rule 9).
     pub lower_bound: Cost,
     /// The size of the search tree so far, without repeated work.
     pub nodes: u64,

@@ -1,5 +1,6 @@
-//! What clients are told of a job: its best whole solution, and how it ended. It only grows.
+//! What clients are told of a job: its best whole solution, a lower bound, and how it ended. It only grows.
 
+use super::version::{SHOWN_BOUNDS, Since};
 use crate::{Digest, PeerId, Status};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ pub struct Verdict {
     /// Only where costs were rounded: the best in the user's own numbers, which is the one shown (rule 9).
     pub cheapest: Option<(Unrounded, Arc<Solution>)>,
     pub end: Option<End>,
+    /// No solution costs less.
+    pub bound: Since<SHOWN_BOUNDS, Cost>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,12 +60,18 @@ pub struct Mark {
     pub cost: Cost,
     pub unrounded: Option<Unrounded>,
     pub end: Option<EndKind>,
+    /// Without one a mark says nothing of bounds: it is final, or came in a version that has none.
+    pub bound: Since<SHOWN_BOUNDS, Cost>,
 }
 
 impl Mark {
     /// Of a running job.
     pub fn of_cost(cost: Cost) -> Self {
-        Self { cost, unrounded: None, end: None }
+        Self { cost, unrounded: None, end: None, bound: Since(None) }
+    }
+
+    pub fn without_bound(self) -> Self {
+        Self { bound: Since(None), ..self }
     }
 
     /// Whether it has a solution that `other` has no match for.
@@ -76,7 +85,8 @@ impl Mark {
 
     /// Whether this says at least as much as `other`.
     pub fn covers(self, other: Self) -> bool {
-        self.is_forgotten() || (!other.is_cheaper_than(self) && self.end >= other.end)
+        let has_bound = self.bound.0.zip(other.bound.0).is_none_or(|(mine, theirs)| mine >= theirs);
+        self.is_forgotten() || (!other.is_cheaper_than(self) && self.end >= other.end && has_bound)
     }
 
     /// The least mark that covers both.
@@ -86,7 +96,12 @@ impl Mark {
             return Self { end, ..Self::of_cost(Cost::MAX) };
         }
         let unrounded = self.unrounded.into_iter().chain(other.unrounded).min();
-        Self { cost: self.cost.min(other.cost), unrounded, end }
+        Self { cost: self.cost.min(other.cost), unrounded, end, bound: Since(None) }
+            .with_bound(self.bound.0.max(other.bound.0))
+    }
+
+    fn with_bound(self, bound: Option<Cost>) -> Self {
+        Self { bound: Since(bound.filter(|_| !self.is_final())), ..self }
     }
 
     pub fn is_proved(self) -> bool {
@@ -116,7 +131,17 @@ impl Verdict {
     pub fn mark(&self) -> Mark {
         let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let unrounded = self.cheapest.as_ref().map(|&(cost, _)| cost);
-        Mark { cost, unrounded, end: self.end.as_ref().map(|end| end.kind) }
+        let end = self.end.as_ref().map(|end| end.kind);
+        Mark { cost, unrounded, end, bound: Since(None) }.with_bound(Some(self.lower_bound()))
+    }
+
+    pub fn lower_bound(&self) -> Cost {
+        self.bound.0.unwrap_or(0).max(self.end.as_ref().map_or(0, |end| end.lower_bound))
+    }
+
+    /// A bound needs no verifying here, so a mark is enough to pass one on.
+    pub fn raise_bound(&mut self, bound: Option<Cost>) {
+        self.bound.0 = self.bound.0.max(bound.filter(|&bound| bound > 0));
     }
 
     /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2).
@@ -156,6 +181,7 @@ impl Verdict {
             self.best = Some(best.clone());
         }
         let (mine, theirs) = (self.mark(), other.mark());
+        self.raise_bound(mine.bound.0.max(theirs.bound.0));
         let supported = match theirs.end {
             Some(EndKind::Optimal) => self.best.is_some() && mine.cost == theirs.cost,
             Some(EndKind::Infeasible) => self.best.is_none(),

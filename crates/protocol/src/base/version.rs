@@ -15,6 +15,8 @@ pub const VERSION: Version = 10;
 pub const PREVIOUS_VERSION: Version = 9;
 /// The first in which the keepers can be asked to set a job aside.
 pub const PROPOSALS: Version = 10;
+/// The first whose verdicts have a lower bound.
+pub const SHOWN_BOUNDS: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

@@ -9,7 +9,7 @@ use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::LARGEST_BATCH;
 use crate::base::verdict::Mark;
-use crate::base::version::Since;
+use crate::base::version::{SHOWN_BOUNDS, Since};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs, Search};
 use crate::{JobId, PeerId, Time};
@@ -136,6 +136,7 @@ pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) 
 }
 
 fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
+    let mark = job.verdict().mark();
     Summary {
         job: job.id,
         spec: with_spec.then(|| job.spec.clone()),
@@ -144,7 +145,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         plan: job.offered().map(Search::offer),
         kept: job.kept.offer(),
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
-        ended: Some(job.verdict().mark()).filter(|mark| mark.end.is_some()),
+        ended: mark.end.map(|_| if out.version() >= SHOWN_BOUNDS { mark } else { mark.without_bound() }),
         settled: job.is_settled(),
         priority: Since(job.priority_change()),
     }

@@ -136,7 +136,7 @@ impl Gossip {
     ) -> Option<JobGossip> {
         let scope = gossip.scope;
         job.hints.set_disturbed(true);
-        job.raise_presolve_bound(gossip.presolve_bound);
+        job.raise_bound(gossip.bound);
         if gossip.hurry && scope.is_from_below() {
             job.hints.hurry();
         }
@@ -156,7 +156,10 @@ impl Gossip {
         job.hints.note_forecast(gossip.forecast);
         match scope {
             Scope::Whole => job.plans.search_mut()?.set_totals(Totals::default()),
-            Scope::Sample(totals) => job.plans.search_mut()?.set_totals(totals),
+            Scope::Sample(totals) => {
+                job.raise_bound(totals.lower_bound);
+                job.plans.search_mut()?.set_totals(totals);
+            }
             Scope::Paths if gossip.parts.iter().any(|part| !part.claims.is_empty()) => {
                 job.hints.leaves_at_work.insert(from, out.now());
             }
@@ -196,14 +199,13 @@ fn compose(job: &mut Job, audience: Audience, overlay: &Overlay, out: &mut Outbo
 }
 
 fn blank(job: &Job, scope: Scope) -> JobGossip {
-    let (plan, presolve_bound, (presolve_claims, parts)) =
-        (job.plan(), job.presolve_bound(), Default::default());
+    let (plan, bound, (presolve_claims, parts)) = (job.plan(), job.bound(), Default::default());
     JobGossip {
         job: job.id,
         plan,
         scope,
         hurry: false,
-        presolve_bound,
+        bound,
         presolve_claims,
         parts,
         forecast: job.hints.forecast(),

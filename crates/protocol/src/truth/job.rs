@@ -37,7 +37,8 @@ pub struct Job {
     pub hints: Hints,
     verdict: Verdict,
     priority_change: Option<PriorityChange>,
-    presolve_bound: Cost,
+    /// The greatest that this peer has heard of. The verdict takes it in only when someone will look.
+    bound: Cost,
     submitted: Time,
     disk: Disk,
     /// This peer's own, until they are taken.
@@ -57,7 +58,7 @@ impl Job {
             hints: Hints::new(out),
             verdict: Verdict::default(),
             priority_change: None,
-            presolve_bound: 0,
+            bound: 0,
             submitted: out.now(),
             disk: Disk::default(),
             failures: Vec::new(),
@@ -102,12 +103,13 @@ impl Job {
         seen.max(self.search().map_or(0, |search| search.totals().holders as usize))
     }
 
-    pub fn presolve_bound(&self) -> Cost {
-        self.presolve_bound
+    /// What is known of the optimum apart from the present ledgers.
+    pub fn bound(&self) -> Cost {
+        self.bound.max(self.verdict.lower_bound())
     }
 
-    pub fn raise_presolve_bound(&mut self, bound: Cost) {
-        self.presolve_bound = self.presolve_bound.max(bound);
+    pub fn raise_bound(&mut self, bound: Cost) {
+        self.bound = self.bound.max(bound);
     }
 
     pub fn submitted(&self) -> Time {
@@ -182,7 +184,7 @@ impl Job {
 
     pub fn standing(&self) -> Standing {
         let mut standing = self.search().map(Search::standing).unwrap_or_default();
-        standing.lower_bound = standing.lower_bound.max(self.presolve_bound);
+        standing.lower_bound = standing.lower_bound.max(self.bound());
         standing
     }
 
@@ -205,7 +207,7 @@ impl Job {
         let (gap_ppm, offset) = self.spec.options.gap_ppm.zip(offset).unwrap_or_default();
         let mut search = Search::new(offer, bytes, plan.clone(), Ledger::of_parts(&*plan, gap_ppm, offset));
         // Solutions and bounds outlive their plan. Finished codes do not (rule 3).
-        self.presolve_bound = self.standing().lower_bound;
+        self.bound = self.standing().lower_bound;
         for (part, solution) in search.project(self.verdict.best.as_deref()) {
             search.improve(part, &solution);
         }
@@ -329,8 +331,21 @@ impl Job {
 
     /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
     pub fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
+        self.take_bound_of(mark);
         if mark.cost < self.verdict.mark().cost {
             self.assemble_best(out);
+        }
+    }
+
+    pub fn take_bound_of(&mut self, mark: Mark) {
+        self.verdict.raise_bound(mark.bound.0);
+    }
+
+    /// Brings the verdict up to date for a client. Once the job has ended, what this peer alone has heard is left out.
+    pub fn prepare_to_show(&mut self, out: &mut Outbox) {
+        self.assemble_best(out);
+        if self.is_running() {
+            self.verdict.raise_bound(Some(self.standing().lower_bound));
         }
     }
 
@@ -343,8 +358,7 @@ impl Job {
         if theirs.is_cheaper_than(mine) {
             self.verdict.merge_unread(&Verdict { end: None, ..predecessor.verdict.clone() });
         }
-        let bound = predecessor.verdict.end.as_ref().map_or(0, |end| end.lower_bound);
-        self.presolve_bound = self.presolve_bound.max(bound);
+        self.take_bound_of(theirs);
         if theirs.is_final() {
             self.merge(&predecessor.verdict, out);
         }

@@ -114,7 +114,8 @@ impl Search {
     }
 
     pub fn standing(&self) -> Standing {
-        self.totals.complete(Standing::of(self.plan.fixed_cost(), self.ledgers()))
+        let own = Standing::of(self.plan.fixed_cost(), self.ledgers());
+        Standing { nodes: own.nodes.max(self.totals.nodes), ..own }
     }
 
     pub fn reach(&self) -> Reach {

@@ -2,9 +2,10 @@
 
 use super::Job;
 use crate::base::outbox::Outbox;
-use crate::base::verdict::{End, EndKind, Mark, Verdict};
+use crate::base::verdict::{EndKind, Mark, Verdict};
 use crate::{Acknowledged, JobSample, JobView, Status};
 use search::Standing;
+use search::flaws::{Flaw, is_planted};
 
 pub fn job_sample(job: &Job, out: &Outbox) -> JobSample {
     let Standing { upper_bound, lower_bound, nodes } = job.standing();
@@ -18,9 +19,11 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
     debug_assert!(job.verdict().mark().covers(shown.mark()), "a peer shows only what it holds");
     let Mark { cost, end, .. } = shown.mark();
     let figures = shown.end.as_ref().or(job.verdict().end.as_ref());
-    let standing = match figures {
-        Some(&End { lower_bound, nodes, .. }) => Standing { lower_bound, nodes, ..Standing::default() },
-        None => job.standing(),
+    let nodes = figures.map_or_else(|| job.nodes(), |end| end.nodes);
+    let lower_bound = if is_planted(Flaw::BoundsAreLocal) && end.is_none() {
+        job.standing().lower_bound
+    } else {
+        shown.lower_bound()
     };
     let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
     let forecast = job.hints.forecast();
@@ -33,14 +36,10 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         best: shown.best.clone(),
         cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),
         acknowledged,
-        lower_bound: standing.lower_bound.min(cost),
-        nodes: standing.nodes.max(proved.into()),
-        share_done: if proved {
-            1.0
-        } else {
-            forecast.map_or(0.0, |forecast| forecast.share_done(standing.nodes))
-        },
-        seconds_left: forecast.and_then(|forecast| forecast.seconds_left(standing.nodes)),
+        lower_bound: lower_bound.min(cost),
+        nodes: nodes.max(proved.into()),
+        share_done: if proved { 1.0 } else { forecast.map_or(0.0, |forecast| forecast.share_done(nodes)) },
+        seconds_left: forecast.and_then(|forecast| forecast.seconds_left(nodes)),
         elapsed: job.elapsed(out),
         last_plan: shown.end.as_ref().and_then(|end| end.plan),
         ended_by: shown.end.as_ref().and_then(|end| end.by),

@@ -16,6 +16,8 @@ struct Shown {
     cost: Cost,
     /// Of the tree that is shown, if the job is rounded.
     unrounded: Cost,
+    /// It is left at 0 where versions mix, since the previous one stores none.
+    bound: Cost,
     status: Status,
 }
 
@@ -42,7 +44,7 @@ impl Reads {
             _ => return Ok(()),
         };
         require(Some(view.job) == job.id, NeverWorse, || "a retry made a second job".into())?;
-        let now = Shown::of(view);
+        let now = Shown::of(view, world);
         if let Ask::Status { seen: Some(seen) } = call.ask {
             require(now.keeps(seen), NeverWorse, || {
                 format!("a client that had seen {seen} was shown {now:?}")
@@ -53,12 +55,12 @@ impl Reads {
         require(!lacks_quorum || (call.ask == Ask::StatusWithoutQuorum && is_proved), NeverWorse, || {
             format!("{call:?} was shown {now:?} without a quorum")
         })?;
-        // A resumed job must also keep the tree that the stopped job showed.
+        // A resumed job must also keep the tree and the bound that the stopped job showed.
         let histories = [call.job].into_iter().chain(job.errand.resumes);
         let answers =
             histories.flat_map(|of| self.shown.get(&of).into_iter().flatten().map(move |shown| (of, shown)));
         for (of, &(asked, given, earlier)) in answers.filter(|(_, (_, given, _))| *given < call.sent_at) {
-            if now.follows(&earlier) || (of != call.job && now.keeps_tree_of(&earlier)) {
+            if now.follows(&earlier) || (of != call.job && now.keeps_bounds_of(&earlier)) {
                 continue;
             }
             let has_it = |stored: &_| Shown::stored(stored).follows(&earlier);
@@ -83,20 +85,28 @@ impl Reads {
 }
 
 impl Shown {
-    fn of(view: &JobView) -> Self {
+    fn of(view: &JobView, world: &World) -> Self {
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let shown = view.cheapest.as_ref();
         let unrounded = shown.map_or(Cost::MAX, |tree| unrounded(tree.cost, &tree.bytes));
-        Self { cost, unrounded, status: view.status }
+        let bound = if world.physics.mixes_versions { 0 } else { view.lower_bound };
+        Self { cost, unrounded, bound, status: view.status }
     }
 
     fn stored(stored: &Stored) -> Self {
         let unrounded = stored.unrounded.map_or(Cost::MAX, |cost| cost.0[3]);
-        Self { cost: stored.cost, unrounded, status: stored.end.unwrap_or(Status::Running) }
+        Self {
+            cost: stored.cost,
+            unrounded,
+            bound: stored.bound,
+            status: stored.end.unwrap_or(Status::Running),
+        }
     }
 
-    fn keeps_tree_of(&self, earlier: &Self) -> bool {
-        self.keeps(earlier.cost) && (self.unrounded <= earlier.unrounded || self.status == Status::Forgotten)
+    fn keeps_bounds_of(&self, earlier: &Self) -> bool {
+        let keeps_bound = self.bound >= earlier.bound || self.status == Status::Infeasible;
+        let keeps_all = self.cost <= earlier.cost && self.unrounded <= earlier.unrounded && keeps_bound;
+        keeps_all || self.status == Status::Forgotten
     }
 
     fn keeps(&self, cost: Cost) -> bool {
@@ -107,6 +117,6 @@ impl Shown {
         // Deleting reaches each peer in its own time. Until then that peer shows the final answer.
         let least =
             strength(if earlier.status == Status::Forgotten { Status::Optimal } else { earlier.status });
-        self.keeps_tree_of(earlier) && strength(self.status) >= least
+        self.keeps_bounds_of(earlier) && strength(self.status) >= least
     }
 }

@@ -168,8 +168,14 @@ impl Subject {
         self.presolve = if is_real {
             Course::Stepwise { stride: slices::count_steps(&*self.instance).div_ceil(steps) }
         } else {
-            Course::Delayed { steps, slice }
+            Course::Delayed { steps, slice, rise: 0 }
         };
+    }
+
+    /// A presolve of so many steps and no draft, each of which raises the lower bound by 1.
+    #[cfg(test)]
+    pub fn with_rising_bound(self, steps: u32) -> Self {
+        Self { presolve: Course::Delayed { steps, slice: steps, rise: 1 }, ..self }
     }
 
     /// Each takes as long as a node.

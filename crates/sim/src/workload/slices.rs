@@ -19,6 +19,8 @@ pub(super) enum Course {
     Delayed {
         steps: u32,
         slice: u32,
+        /// Each step raises the lower bound by this much.
+        rise: Cost,
     },
 }
 
@@ -41,8 +43,11 @@ impl Presolver for Sliced {
     fn run(&mut self, seat: Seat, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         let (interrupted, best) = (context.interrupted(), context.best());
         match self.course {
-            Course::Delayed { steps, slice } if self.done < steps && !interrupted => {
+            Course::Delayed { steps, slice, rise } if self.done < steps && !interrupted => {
                 self.done += 1;
+                if rise > 0 {
+                    context.raise_bound(rise * Cost::from(self.done));
+                }
                 // Now and then a racer has news too, so that rival drafts cross.
                 let speaks = seat == Seat::FIRST || mix(self.seed ^ u64::from(self.done)).is_multiple_of(8);
                 if self.done < self.drafted + slice || !speaks {

@@ -4,7 +4,7 @@ use crate::base::claims::WireLease;
 use crate::base::tuning::CLAIM_BYTES;
 use crate::{Digest, JobId};
 use search::outlook::Forecast;
-use search::{Cost, Ledger, Standing, Trie};
+use search::{Cost, Ledger, Trie};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -23,7 +23,8 @@ pub struct JobGossip {
     pub scope: Scope,
     /// A task has ended, and it may have been the last.
     pub hurry: bool,
-    pub presolve_bound: Cost,
+    /// On the whole job, apart from these ledgers.
+    pub bound: Cost,
     pub presolve_claims: Vec<WireLease>,
     pub parts: Vec<PartGossip>,
     pub forecast: Option<Forecast>,
@@ -82,15 +83,4 @@ pub struct Totals {
     /// Nobody reads it any more, but version 9 has it on the wire.
     pub share_done: f32,
     pub holders: u32,
-}
-
-impl Totals {
-    /// What this peer's own paths show, raised to what the totals say.
-    pub fn complete(&self, own: Standing) -> Standing {
-        Standing {
-            upper_bound: own.upper_bound,
-            lower_bound: own.lower_bound.max(self.lower_bound),
-            nodes: own.nodes.max(self.nodes),
-        }
-    }
 }

@@ -96,7 +96,7 @@ impl Pool {
             (Report::Found(solution), Some(part)) => {
                 self.spread_solution(None, part, &solution, job, overlay, out)
             }
-            (Report::Bound(bound), None) => job.raise_presolve_bound(bound),
+            (Report::Bound(bound), None) => job.raise_bound(bound),
             // A bound that is capped by its cutoff holds whatever solution a peer has.
             (Report::Bound(bound), Some(id)) => {
                 job.add_progress(id.part, &Trie::bounded(bound), search::Cost::MAX, out)

@@ -1,0 +1,67 @@
+//! A planner's gap never grows, whichever peer is asked.
+
+use super::stage::{Stage, job};
+use crate::world::Damage;
+use protocol::{JobId, Reply, Request};
+use search::Cost;
+use std::time::Duration;
+
+struct Reader {
+    fleet: Stage,
+    job: JobId,
+    shown: Cost,
+}
+
+impl Reader {
+    /// Of a job whose bound rises by 1 every 10 ms, at one peer.
+    fn new(peers_per_site: usize) -> Self {
+        let subject = job(1, 0).with_rising_bound(100_000);
+        let mut fleet = Stage::new(3, peers_per_site, Duration::from_millis(10), vec![subject]);
+        let job = fleet.submit(fleet.ranked[0], 0..1)[0];
+        fleet.wait(5.0);
+        Self { fleet, job, shown: 0 }
+    }
+
+    fn read(&mut self, machine: usize) {
+        let reply = self.fleet.ask(machine, Request::Status { job: self.job, seen: None });
+        let Reply::Job(view) = reply else { panic!("{reply:?}") };
+        assert!(view.lower_bound >= self.shown.max(1), "{} after {}", view.lower_bound, self.shown);
+        self.shown = view.lower_bound;
+    }
+
+    fn read_everywhere(&mut self) {
+        self.fleet.ranked.clone().into_iter().for_each(|machine| self.read(machine));
+    }
+}
+
+#[test]
+fn no_peer_shows_a_lower_bound_below_one_that_another_has_shown() {
+    let mut reader = Reader::new(20);
+    reader.read_everywhere();
+    reader.read_everywhere();
+    assert!(reader.shown > 1000, "it goes on rising");
+}
+
+#[test]
+fn a_lower_bound_outlives_a_blackout_and_the_wiping_of_each_site_in_turn() {
+    let mut reader = Reader::new(2);
+    let all = reader.fleet.ranked.clone();
+    reader.fleet.wait(100.0);
+    reader.read_everywhere();
+    let wipes = all.chunks(2).map(|site| (site, Damage::Wiped));
+    for (machines, damage) in [(&all[..], Damage::None)].into_iter().chain(wipes) {
+        machines.iter().for_each(|&machine| reader.fleet.world.crash(machine, damage));
+        machines.iter().for_each(|&machine| reader.fleet.world.boot(machine));
+        reader.fleet.wait(15.0);
+        reader.read_everywhere();
+    }
+}
+
+#[test]
+fn a_cancellation_at_a_peer_that_lags_keeps_the_bound() {
+    let mut reader = Reader::new(20);
+    let (first, last) = (reader.fleet.ranked[0], reader.fleet.ranked[59]);
+    reader.read(first);
+    reader.fleet.ask(last, Request::Cancel { job: reader.job });
+    reader.read(last);
+}
