@@ -52,12 +52,12 @@ impl Schedule {
     }
 
     pub fn is_leaving(&self) -> bool {
-        self.pool.leaving
+        self.pool.is_leaving()
     }
 
     /// Whether every worker has stopped since, and reported what it had done.
     pub fn has_left(&self) -> bool {
-        self.pool.leaving && self.pool.busy() == 0
+        self.pool.is_leaving() && self.pool.busy() == 0
     }
 
     pub fn on_report(
@@ -123,10 +123,9 @@ impl Schedule {
         // What it now holds is shared out: among its threads, among the jobs, and to peers with the memory for it.
         pool.even_out(jobs, out);
         sharing::share_fleet(pool, jobs, overlay, out);
-        pool.review_challenges(jobs, overlay, out);
-        pool.compare_trees(jobs, overlay, out);
+        pool.beat(jobs, overlay, out);
         placement::place_by_memory(pool, jobs, overlay, out);
-        pool.send_errand(jobs, overlay, out);
+        pool.look_ahead(jobs, overlay, out);
         self.set_aside.propose(&mut self.setbacks, jobs, answers, overlay, out);
     }
 
@@ -142,17 +141,13 @@ impl Schedule {
         thief.take_early_gifts(pool, jobs, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
         pool.schedule(jobs, out);
-        pool.challenge(jobs, out);
         victim.serve(pool, jobs, out);
         sharing::make_way_for_challenger(pool, jobs, overlay, out);
         // Threads that are still free look for work elsewhere, and do spare work while they wait.
         thief.advance(pool, jobs, overlay, out);
-        pool.improve_while_idle(jobs, out);
-        pool.race(thief.idle_since(), jobs, overlay, out);
-        // All that has decided which jobs are worth their memory.
-        pool.admit_jobs(jobs, out);
+        pool.fill_spare_time(thief.idle_since(), jobs, overlay, out);
         out.stats.busy = pool.busy().min(out.threads());
-        if pool.leaving {
+        if pool.is_leaving() {
             Victim::hand_over(pool, jobs, overlay, out);
         }
     }

@@ -24,7 +24,7 @@ pub fn rescue(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
     // Only a gateway must remember whose an orphan was.
     let memory =
         overlay.gateway_since().and(turns.iter().max()).map_or(Duration::ZERO, |&last| lease_time + last);
-    let on_duty = overlay.gateway_since().filter(|_| !pool.leaving && !overlay.doubts_itself(out));
+    let on_duty = overlay.gateway_since().filter(|_| !pool.is_leaving() && !overlay.doubts_itself(out));
     jobs.for_each_running(|job| {
         // A live holder's claim may take a whole lease to reach a peer that has only begun to watch.
         let watched = on_duty.map(|since| since.max(job.hints.watched_since()) + lease_time);

@@ -22,7 +22,8 @@ impl Pool {
     /// `idle_since` is when this peer began to look for work, if it has found none.
     pub fn release_reserve_if_idle(&mut self, idle_since: Option<Time>, jobs: &mut Jobs, out: &mut Outbox) {
         if self.reserve.len() > 0
-            && (self.leaving || idle_since.is_some_and(|since| out.is_due(since + out.timing.reserve_wait())))
+            && (self.is_leaving()
+                || idle_since.is_some_and(|since| out.is_due(since + out.timing.reserve_wait())))
         {
             jobs.for_each_running(|job| self.reserve.move_to(&mut self.queue, job, out));
         }

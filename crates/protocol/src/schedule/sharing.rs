@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use std::time::Duration;
 
 pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    if pool.free_threads(out) == 0 && !pool.leaving {
+    if pool.free_threads(out) == 0 && !pool.is_leaving() {
         join_poorer_job(pool, jobs, overlay, out);
         shed_richest_job(pool, jobs, overlay, out);
     }

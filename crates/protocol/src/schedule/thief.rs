@@ -57,7 +57,7 @@ impl Thief {
 
     pub fn on_gift(&mut self, from: PeerId, gift: Gift, pool: &mut Pool, jobs: &mut Jobs, out: &mut Outbox) {
         // Peers that leave together would pass it to and fro without end. Its claim runs out instead.
-        if pool.leaving {
+        if pool.is_leaving() {
             return;
         }
         let Some(job) = jobs.wake(gift.job).filter(|job| job.is_running() && job.plan() == gift.plan) else {
@@ -110,9 +110,9 @@ impl Thief {
     }
 
     pub fn advance(&mut self, pool: &mut Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let (free, task_time) = (pool.free_threads(out), pool.last_task_time.take());
+        let (free, task_time) = (pool.free_threads(out), pool.take_task_time());
         let is_ready = |job| jobs.get(job).is_some_and(Job::is_ready);
-        if free == 0 || pool.leaving || pool.queue.jobs().any(is_ready) {
+        if free == 0 || pool.is_leaving() || pool.queue.jobs().any(is_ready) {
             return self.stop(out);
         }
         if let Some(task_time) = task_time {

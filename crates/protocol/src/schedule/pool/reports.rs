@@ -1,7 +1,9 @@
 //! What workers report, and where it goes.
 
+use super::Pool;
 use super::presolves::tell_holder;
-use super::{Pool, Slot, State};
+use super::task::Task;
+use super::workers::{Slot, State};
 use crate::base::activity::Activity;
 use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
@@ -10,8 +12,9 @@ use crate::base::verdict::EndKind;
 use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
-use crate::{Effect, Ending, Note, Order, PeerId, Progress, Report, WorkerId};
+use crate::{Digest, Ending, Note, Order, PeerId, Progress, Report, WorkerId};
 use search::flaws::{Flaw, is_planted};
+use search::outlook::Findings;
 use search::{Code, Solution, Trie};
 use std::sync::Arc;
 
@@ -29,9 +32,9 @@ impl Pool {
         if !flood_solution(from, id, solution, job, overlay, out) {
             return;
         }
-        for (&worker, slot) in &self.slots {
-            if (slot.job, slot.plan, slot.subtree.part) == (id.job, Some(id.plan), Some(id.part)) {
-                out.emit(Effect::Order(worker, Order::Solution(solution.clone())));
+        for slot in self.workers.iter() {
+            if (slot.job, slot.plan, slot.task.part()) == (id.job, Some(id.plan), Some(id.part)) {
+                slot.order(Order::Solution(solution.clone()), out);
             }
         }
     }
@@ -61,36 +64,36 @@ impl Pool {
             }
             return;
         }
-        let Some(mut slot) = self.slots.remove(&worker) else { return };
+        let Some(mut slot) = self.workers.take(worker) else { return };
         slot.heard = out.now();
         let ended = matches!(report, Report::Ended(_));
         let is_stale = |job: &Job| job.plan() != slot.plan && !is_planted(Flaw::ReportsOutlivePlan);
         if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && !is_stale(job)) {
             self.apply(&mut slot, report, job, overlay, out);
         } else if let Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) = &report
-            && let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.subtree.part)
+            && let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.task.part())
         {
             job.kept.add(plan, part, &last.trie, last.cutoff);
         }
         if !ended {
-            self.slots.insert(worker, slot);
+            self.workers.put_back(slot);
         }
     }
 
     fn apply(&mut self, slot: &mut Slot, report: Report, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
-        let part = slot.plan.zip(slot.subtree.part).map(|(plan, part)| PartId { job: job.id, plan, part });
+        let part = slot.plan.zip(slot.task.part()).map(|(plan, part)| PartId { job: job.id, plan, part });
         match (report, part) {
             (Report::Found(solution), None) => {
-                slot.cutoff = slot.cutoff.min(solution.cost);
+                slot.task.told().into_iter().for_each(|told| told.cost = told.cost.min(solution.cost));
                 job.found_whole(solution, out);
-                if slot.is_challenging() {
-                    self.project_best(job, overlay, out);
-                } else if slot.is_spare {
-                    tell_holder(job, overlay, out);
+                match slot.task {
+                    Task::Challenge { .. } => self.project_best(job, overlay, out),
+                    Task::Race { .. } => tell_holder(job, overlay, out),
+                    _ => {}
                 }
             }
             (Report::Draft(id, bytes), _) => {
-                slot.draft = Some(id);
+                slot.task.told().into_iter().for_each(|told| told.draft = Some(id));
                 job.plans.add_draft(id, bytes);
             }
             (Report::Found(solution), Some(part)) => {
@@ -106,15 +109,15 @@ impl Pool {
             }
             (Report::Progress(progress), _) => _ = self.on_progress(slot, progress, job, out),
             (Report::Ended(Ok(Ending::Searched(progress))), _) => {
-                if self.on_progress(slot, progress, job, out) && slot.state != State::Dismissed {
-                    self.queue.push(job, slot.subtree.clone(), slot.generation, out);
+                if self.on_progress(slot, progress, job, out) {
+                    self.queue_again(slot, job, out);
                 }
                 self.last_task_time = Some(out.since(slot.since));
                 job.hints.hurry();
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
                 let parts = plan.parts().len() as u32;
-                let is_too_late = slot.is_spare && job.plans.awaits_search() && parts > 0;
+                let is_too_late = slot.task.is_spare() && job.plans.awaits_search() && parts > 0;
                 if !is_too_late && job.adopt(id, bytes, plan, out) {
                     (0..parts).for_each(|part| {
                         self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
@@ -123,27 +126,26 @@ impl Pool {
                 }
             }
             (Report::Ended(Ok(Ending::Challenged(challenger, was_idle))), _) => {
-                self.end_turn(slot, challenger, was_idle, out.since(slot.since))
+                self.challenges.end_turn(slot, challenger, was_idle, out)
             }
             (Report::Ended(Ok(Ending::Infeasible)), _) => job.end(EndKind::Infeasible, None, out),
             (Report::Ended(Ok(ending @ (Ending::Nothing | Ending::Paused(_)))), None) => {
-                if let (Ending::Paused(warm), false) = (ending, slot.aborted) {
-                    self.pause(slot, warm, out);
+                if let (Ending::Paused(warm), false) = (ending, slot.is_aborted()) {
+                    self.presolves.pause(slot, warm, out);
                 }
-                if slot.state == State::Stopping && !slot.is_challenging() {
-                    self.queue.push(job, Subtree::default(), slot.generation, out);
+                if slot.state() == State::Stopping && slot.task.holds_a_presolver() {
+                    let generation = slot.task.claim().map_or(0, |(_, generation)| generation);
+                    self.queue.push(job, Subtree::default(), generation, out);
                 }
             }
             (Report::Ended(Err(failure)), _) => {
-                if !slot.is_spare && slot.state != State::Dismissed {
-                    self.queue.push(job, slot.subtree.clone(), slot.generation, out);
-                }
-                let activity = match part {
-                    _ if slot.is_spare => Activity::Search,
-                    None => Activity::Presolve,
-                    Some(PartId { plan, part, .. }) => {
-                        Activity::Subtree { plan, part, code: slot.subtree.code.clone() }
+                self.queue_again(slot, job, out);
+                let activity = match (&slot.task, slot.plan) {
+                    (Task::Presolve { .. }, _) => Activity::Presolve,
+                    (Task::Search(it), Some(plan)) => {
+                        Activity::Subtree { plan, part: it.part, code: it.code.clone() }
                     }
+                    _ => Activity::Search,
                 };
                 job.set_back(activity, failure);
             }
@@ -157,19 +159,42 @@ impl Pool {
         }
     }
 
+    /// What a worker that has ended leaves undone.
+    fn queue_again(&mut self, slot: &Slot, job: &mut Job, out: &Outbox) {
+        if let Some((subtree, generation)) = slot.task.claim().filter(|_| !slot.is_dismissed()) {
+            self.queue.push(job, subtree, generation, out);
+        }
+    }
+
     /// Returns whether the worker has work left.
     fn on_progress(&mut self, slot: &mut Slot, progress: Progress, job: &mut Job, out: &mut Outbox) -> bool {
-        let Some(part) = slot.subtree.part else { return false };
-        job.add_progress(part, &progress.trie, progress.cutoff, out);
+        let is_dismissed = slot.is_dismissed();
+        let Task::Search(searching) = &mut slot.task else { return false };
+        job.add_progress(searching.part, &progress.trie, progress.cutoff, out);
         if let Some(code) = progress.gift {
-            slot.asked = None;
-            if slot.state != State::Dismissed {
-                self.queue.push(job, Subtree { part: Some(part), code }, slot.generation, out);
+            searching.asked = None;
+            if !is_dismissed {
+                self.queue.push(job, Subtree { part: Some(searching.part), code }, searching.generation, out);
             }
         }
         let Some(remaining) = progress.remaining else { return false };
-        slot.own_nodes = progress.trie.wanted(&remaining).map_or(0, Trie::nodes);
-        slot.subtree.code = remaining;
+        searching.own_nodes = progress.trie.wanted(&remaining).map_or(0, Trie::nodes);
+        searching.code = remaining;
         true
+    }
+
+    fn on_findings(
+        &self,
+        job: &mut Job,
+        plan: Digest,
+        findings: Findings,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        for (part, solution) in findings.solutions {
+            self.spread_solution(None, PartId { job: job.id, plan, part }, &solution, job, overlay, out);
+        }
+        findings.bounds.iter().for_each(|(part, trie)| job.add_progress(*part, trie, search::Cost::MAX, out));
+        job.hints.note_forecast(findings.forecast);
     }
 }

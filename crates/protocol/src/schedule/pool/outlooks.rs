@@ -3,17 +3,16 @@
 //! Both take the whole ledger, so leaves do neither. The peers that have it share the lifts, and one of them makes the
 //! survey, whose forecast goes round with the gossip. None of it is claimed, since nobody waits for it.
 
-use super::Pool;
-use crate::base::message::PartId;
+use super::workers::Workers;
 use crate::base::outbox::Outbox;
 use crate::base::task::Errand;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
-use crate::{Digest, Effect, JobId, Order, PeerId, Site};
+use crate::{Digest, JobId, Order, PeerId, Site};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use search::outlook::{Allowance, Findings, Outlook};
-use search::{Cost, mix};
+use search::mix;
+use search::outlook::{Allowance, Outlook};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
@@ -21,13 +20,13 @@ use std::sync::{Arc, Mutex};
 type Shared = Arc<Mutex<Outlook>>;
 
 #[derive(Default)]
-pub(super) struct Errands {
+pub struct Outlooks {
     outlooks: BTreeMap<(JobId, Digest), (Shared, Allowance)>,
     /// Their cursors take memory, so there are none while any job runs that this peer was short of memory with.
     crowded_by: Vec<JobId>,
 }
 
-impl Errands {
+impl Outlooks {
     pub fn is_crowded(&self) -> bool {
         !self.crowded_by.is_empty()
     }
@@ -37,21 +36,26 @@ impl Errands {
         self.crowded_by = jobs.running().map(|job| job.id).collect();
         !std::mem::take(&mut self.outlooks).is_empty()
     }
-}
 
-impl Pool {
     /// Once a beat, one worker is sent on one errand.
-    pub fn send_errand(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let mut known = std::mem::take(&mut self.errands.outlooks);
-        self.errands.crowded_by.retain(|&job| jobs.get(job).is_some_and(Job::is_running));
+    pub fn beat(
+        &mut self,
+        holds: impl Fn(JobId) -> bool,
+        workers: &Workers,
+        jobs: &Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        let mut known = std::mem::take(&mut self.outlooks);
+        self.crowded_by.retain(|&job| jobs.get(job).is_some_and(Job::is_running));
         // A death on an errand would be laid to the worker's own job.
         let has_suspects = jobs.running().any(|job| job.hints.restrictions.alone);
-        if overlay.is_leaf() || has_suspects || self.errands.is_crowded() {
+        if overlay.is_leaf() || has_suspects || self.is_crowded() {
             return;
         }
         for job in jobs.running().filter(|job| job.is_ready()) {
             let surveys = drawn(job, Duty::Survey, overlay, out) == Some(out.me());
-            let Some(plan) = job.plan().filter(|_| surveys || self.holds(job.id)) else { continue };
+            let Some(plan) = job.plan().filter(|_| surveys || holds(job.id)) else { continue };
             let new = || (Arc::new(Mutex::new(Outlook::new(out.rng.random()))), Allowance::default());
             let (outlook, mut earned) = known
                 .remove(&(job.id, plan))
@@ -63,36 +67,19 @@ impl Pool {
             let lifters: usize = (0..out.config().sites).map(|site| with_ledgers(site, overlay).len()).sum();
             earned.lift += share / lifters.max(1) as u32;
             earned.survey = if surveys { earned.survey + share } else { Default::default() };
-            self.errands.outlooks.insert((job.id, plan), (outlook, earned));
+            self.outlooks.insert((job.id, plan), (outlook, earned));
         }
-        let is_any_out = self.errands.outlooks.values().any(|(outlook, _)| Arc::strong_count(outlook) > 1);
+        let is_any_out = self.outlooks.values().any(|(outlook, _)| Arc::strong_count(outlook) > 1);
         // The worker with the smallest subtree is the least likely to keep a thief waiting.
-        let searching =
-            self.slots.iter().filter(|(_, slot)| slot.is_working() && slot.subtree.part.is_some());
-        if let Some((&worker, _)) =
-            searching.max_by_key(|(_, slot)| slot.subtree.code.len()).filter(|_| !is_any_out)
-            && let Some((&(job, plan), (outlook, earned))) = self.errands.outlooks.iter().choose(&mut out.rng)
+        let searching = workers.iter().filter(|slot| slot.searching().is_some());
+        if let Some(slot) = searching.max_by_key(|slot| slot.depth()).filter(|_| !is_any_out)
+            && let Some((&(job, plan), (outlook, earned))) = self.outlooks.iter().choose(&mut out.rng)
             && let Some(search) = jobs.get(job).and_then(Job::search)
         {
             let (ledgers, longest) = (search.ledgers().cloned().collect(), out.timing.longest_errand());
             let errand = Errand { job, plan, outlook: outlook.clone(), ledgers, earned: *earned, longest };
-            out.emit(Effect::Order(worker, Order::LookAhead(errand)));
+            slot.order(Order::LookAhead(errand), out);
         }
-    }
-
-    pub(super) fn on_findings(
-        &self,
-        job: &mut Job,
-        plan: Digest,
-        findings: Findings,
-        overlay: &Overlay,
-        out: &mut Outbox,
-    ) {
-        for (part, solution) in findings.solutions {
-            self.spread_solution(None, PartId { job: job.id, plan, part }, &solution, job, overlay, out);
-        }
-        findings.bounds.iter().for_each(|(part, trie)| job.add_progress(*part, trie, Cost::MAX, out));
-        job.hints.note_forecast(findings.forecast);
     }
 }
 
@@ -102,13 +89,13 @@ fn with_ledgers(site: Site, overlay: &Overlay) -> &[PeerId] {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Duty {
+pub enum Duty {
     Survey,
     Challenge,
 }
 
 /// A peer with whole ledgers, for a duty. It is drawn by the job's hash, so that it seldom changes.
-pub(super) fn drawn(job: &Job, duty: Duty, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
+pub fn drawn(job: &Job, duty: Duty, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
     let draw = |number: u64| mix(number ^ (u128::from_le_bytes(job.id.0) as u64).wrapping_add(duty as u64));
     let sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty());
     let site = sites.min_by_key(|&site| draw(site.into()))?;

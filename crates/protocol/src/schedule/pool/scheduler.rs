@@ -1,0 +1,307 @@
+//! Which task gets which thread.
+//!
+//! Claimed work comes first: the jobs held here share the threads by weight, and in turn if there are too few. Then a
+//! challenger has its turn. What is still free once thieves have been served does spare work.
+
+use super::Pool;
+use super::memory::admit_jobs;
+use super::presolves::is_pausing;
+use super::task::{Searching, Task};
+use super::workers::{Slot, State};
+use crate::base::message::Subtree;
+use crate::base::outbox::Outbox;
+use crate::base::task::Work;
+use crate::base::tuning::{HEURISTIC_ROUNDS, MOST_SLICES};
+use crate::overlay::Overlay;
+use crate::schedule::queue::End;
+use crate::truth::{Job, Jobs};
+use crate::{JobId, Order, Time, Timing};
+use rand::Rng;
+use search::Seat;
+use std::time::Duration;
+
+/// What lies between a queued job and a worker, where some job must run alone.
+enum Way {
+    Clear,
+    /// It is the turn of other jobs, which may use every thread.
+    Taken,
+    /// Its turn begins once the others have stopped.
+    Clearing,
+}
+
+impl Slot {
+    fn bars(&self, job: &Job) -> bool {
+        self.job != job.id && !self.is_dismissed() && (self.is_alone || job.hints.restrictions.alone)
+    }
+
+    /// How long this worker runs before a job with no worker here gets one.
+    fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
+        let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
+        let weight = job.weight() / waiting.weight();
+        let slices = if waiting.hints.last_served != Time::ZERO {
+            weight.clamp(1.0, MOST_SLICES)
+        } else if self.is_active() && matches!(self.task, Task::Presolve { patience: None, .. }) {
+            // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
+            weight.min(1.0)
+        } else {
+            0.0
+        };
+        timing.slice().mul_f64(slices)
+    }
+}
+
+impl Pool {
+    /// Puts queued work on threads, and makes more of it if threads are free.
+    pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        while !self.is_leaving
+            && let Some(job) = self.next_job(jobs, out)
+            && let Some(job) = jobs.wake(job)
+        {
+            if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
+                && !self.is_searching(job, &subtree)
+            {
+                self.start_claimed(job, subtree, generation, out);
+            }
+        }
+        let coming = self.shares_due(out) + self.queued_for_this_turn(jobs);
+        let mut wanted = self.free_threads(out).saturating_sub(coming);
+        while wanted > 0 && self.ask_to_share(|_| true, Duration::ZERO, out) {
+            wanted -= 1;
+        }
+        self.challenge(jobs, out);
+    }
+
+    /// The most deserving job that a worker can start on.
+    fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
+        for id in self.most_deserving_first(jobs) {
+            match self.part_from_suspects(jobs.get(id)?, jobs, out) {
+                Way::Clear if self.make_room(id, jobs, out) => return Some(id),
+                Way::Clear | Way::Taken => {}
+                // Those behind it wait too, or its turn might never come.
+                Way::Clearing => return None,
+            }
+        }
+        None
+    }
+
+    /// A job that must run alone takes turns for the whole peer, so all workers in `job`'s way stop together.
+    fn part_from_suspects(&mut self, job: &Job, jobs: &Jobs, out: &mut Outbox) -> Way {
+        let is_over =
+            self.workers.iter().filter(|slot| slot.bars(job) && !slot.task.is_spare()).any(|slot| {
+                slot.state() == State::Stopping
+                    || out.is_due(slot.turn_began + slot.turn_before(job, jobs, out.timing))
+            });
+        for slot in self.workers.iter_mut().filter(|slot| slot.bars(job) && slot.is_active()) {
+            if slot.task.is_spare() {
+                slot.stop(Order::Abort, State::Dismissed, out);
+            } else if is_over {
+                slot.stop(Order::Yield, State::Stopping, out);
+            }
+        }
+        if !self.workers.any(|slot| slot.bars(job)) {
+            Way::Clear
+        } else if is_over {
+            Way::Clearing
+        } else {
+            Way::Taken
+        }
+    }
+
+    /// The queued subtrees, but for those that must wait for their job's turn.
+    fn queued_for_this_turn(&self, jobs: &Jobs) -> usize {
+        let is_barred = |job: &&Job| self.workers.any(|slot| slot.bars(job));
+        let barred = jobs.running().filter(is_barred).map(|job| self.queue.len_of(job.id));
+        self.queue.len() - barred.sum::<usize>()
+    }
+
+    /// Evens out the threads among the jobs held here. It runs once a beat.
+    pub fn even_out(&mut self, jobs: &Jobs, out: &mut Outbox) {
+        for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
+            if self.workers_on(job.id) > 0 && self.overserved_beside(job, jobs).is_some() {
+                self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
+            }
+        }
+    }
+
+    /// A subtree can reach a peer twice, and claims do not tell a peer's own workers apart.
+    fn is_searching(&self, job: &Job, subtree: &Subtree) -> bool {
+        let working = self.workers.iter().filter(|slot| slot.is_active() && slot.job == job.id);
+        let mut held = working.filter_map(|slot| slot.task.claim());
+        held.any(|(held, _)| held.part == subtree.part && subtree.code.starts_with(&held.code))
+    }
+
+    fn share_of(&self, job: &Job, extra_workers: usize) -> f64 {
+        (self.workers_on(job.id) + extra_workers) as f64 / job.weight()
+    }
+
+    /// The queued jobs, by their share of this peer and then by how long they have waited.
+    fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
+        let mut ready: Vec<&Job> =
+            self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
+        ready.retain(|job| job.file.instance().is_some());
+        let wait = |job: &Job| (job.hints.last_served, job.submitted());
+        ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
+        ready.into_iter().map(|job| job.id).collect()
+    }
+
+    /// A job that would have the larger share even after giving `job` a thread.
+    fn overserved_beside(&self, job: &Job, jobs: &Jobs) -> Option<JobId> {
+        let others = jobs.running().filter(|other| self.workers_on(other.id) > 1);
+        let largest = others.max_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)))?;
+        (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
+    }
+
+    /// Returns whether a worker can start on `job`, having stopped another if need be.
+    fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
+        let Some(job) =
+            jobs.get(job).filter(|job| job.search().is_some() || !is_pausing(job.id, &self.workers, out))
+        else {
+            return false;
+        };
+        if !self.make_memory_for(job, jobs, out) {
+            return false;
+        }
+        let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
+        let (threads, has_thread) = (out.threads(), self.workers.len() < self.throttle.most_workers(out));
+        let will_have_thread = has_thread || self.workers.any(|slot| !slot.is_active());
+        if self.workers.count(Slot::is_active) < threads && will_have_thread {
+            return has_thread;
+        }
+        let mut must_yield = |slot: &Slot| {
+            slot.task.only_fills_time()
+                || (!slot.task.is_spare() && Some(slot.job) == overserved)
+                || (starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)))
+        };
+        let able = self.workers.iter_mut().filter(|slot| slot.is_active() && must_yield(slot));
+        let Some(slot) = able.min_by_key(|slot| (!slot.task.is_spare(), slot.since)) else { return false };
+        match slot.task {
+            Task::Challenge { .. } => slot.stop(Order::Yield, State::Dismissed, out),
+            Task::Race { .. } | Task::Improve { .. } => slot.stop(Order::Abort, State::Dismissed, out),
+            Task::Presolve { .. } | Task::Search(_) => slot.stop(Order::Yield, State::Stopping, out),
+        }
+        has_thread
+    }
+
+    fn start_claimed(&mut self, job: &mut Job, subtree: Subtree, generation: u32, out: &mut Outbox) {
+        let started = match (job.search(), subtree) {
+            (Some(search), Subtree { part: Some(part), code }) => search.ledger(part).map(|ledger| {
+                let (problem, tolerance) = (ledger.problem().clone(), ledger.tolerance());
+                let plan = (search.offer().id.digest, search.plan_bytes().clone());
+                let work = Work::Search { problem, code: code.clone(), plan, part, tolerance };
+                (Task::Search(Searching { part, code, generation, own_nodes: 0, asked: None }), work)
+            }),
+            (Some(_), _) => None,
+            (None, _) => {
+                self.presolves.resume(job, Seat::FIRST, generation, self.threads_for_presolve(out), out)
+            }
+        };
+        started.into_iter().for_each(|(task, work)| self.workers.start(job, task, work, out));
+    }
+
+    fn threads_for_presolve(&self, out: &Outbox) -> usize {
+        (self.free_threads(out) / (1 + self.queue.len())).max(1)
+    }
+
+    /// It waits for a free thread, or takes one that has had a turn.
+    fn challenge(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        let has_thread = out.threads() > 0 && self.workers.len() < self.throttle.most_workers(out);
+        let Some(waiting) =
+            self.challenges.next(&self.workers, jobs).filter(|_| has_thread && !self.is_leaving)
+        else {
+            return;
+        };
+        if self.workers.count(Slot::is_active) >= out.threads() {
+            let turn = |slot: &Slot| slot.turn_before(waiting, jobs, out.timing).max(out.timing.slice());
+            let able = self
+                .workers
+                .iter_mut()
+                .filter(|slot| slot.searching().is_some() && out.since(slot.since) >= turn(slot));
+            let Some(slot) = able.max_by_key(|slot| slot.depth()) else { return };
+            slot.stop(Order::Yield, State::Stopping, out);
+        }
+        let Some(job) = jobs.wake(waiting.id) else { return };
+        job.assemble_best(out);
+        if let Some((task, work)) = self.challenges.begin_turn(job) {
+            self.workers.start(job, task, work, out);
+        }
+    }
+
+    /// `idle_since` is when this peer began to look for work, if it has found none.
+    pub fn fill_spare_time(
+        &mut self,
+        idle_since: Option<Time>,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        jobs.for_each_running(|job| self.improve(job, out));
+        let racing = self.race(idle_since, jobs, overlay, out);
+        // All that has decided which jobs are worth their memory.
+        admit_jobs(|job| self.has_use_for(job, racing == Some(job.id)), jobs, out);
+    }
+
+    fn improve(&mut self, job: &mut Job, out: &mut Outbox) {
+        while !self.is_leaving
+            && self.workers.may_start_spare(job)
+            && self.workers.len() < out.threads()
+            && out.since(job.hints.watched_since()) < out.timing.lease()
+            && let Some(search) = job.plans.search()
+            && job.hints.heuristic_rounds < HEURISTIC_ROUNDS * out.threads()
+            && search.part_count() > 0
+        {
+            job.hints.heuristic_rounds += 1;
+            let part = out.rng.random_range(0..search.part_count());
+            if let Some(ledger) = search.ledger(part).filter(|ledger| !ledger.trie().is_finished()) {
+                let work = Work::Improve { problem: ledger.problem().clone(), seed: out.rng.random() };
+                self.workers.start(job, Task::Improve { part }, work, out);
+            }
+        }
+    }
+
+    /// Returns the job that it races now, or will once the file is parsed.
+    fn race(
+        &mut self,
+        idle_since: Option<Time>,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) -> Option<JobId> {
+        if self.workers.len() + self.queue.len() > 0 || out.threads() == 0 {
+            return None;
+        }
+        let open = jobs.running().filter(|job| {
+            job.plans.draft().is_some()
+                && job.is_up_to_date()
+                && self.workers.may_start_spare(job)
+                && self.has_memory_for(job, jobs, out)
+        });
+        let (id, seat) = self.presolves.choose_seat(open, overlay, out)?;
+        idle_since.filter(|&since| out.is_due(since + out.timing.race_wait()))?;
+        let job = jobs.wake(id)?;
+        if let Some((task, work)) = self.presolves.resume(job, seat, 0, self.threads_for_presolve(out), out) {
+            self.workers.start(job, task, work, out);
+        }
+        Some(id)
+    }
+
+    /// Whether there is work on it here, or its ledgers pass through here (rule 2).
+    fn has_use_for(&self, job: &Job, is_raced: bool) -> bool {
+        let has_work = is_raced || self.presolves.is_paused(job.id) || self.queue.len_of(job.id) > 0;
+        job.search().is_some()
+            || (job.fit.suits_peers_like_this() && job.plans.awaits_search())
+            || (job.fit.suits_this_peer() && has_work)
+            || self.workers.any(|slot| slot.job == job.id)
+    }
+
+    fn has_memory_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        self.throttle.has_memory_for(job, &self.workers, &self.presolves, jobs, out)
+    }
+
+    /// Racers give way to work that has no room beside them.
+    fn make_memory_for(&mut self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        if !self.has_memory_for(job, jobs, out) {
+            self.presolves.retain(|id| self.queue.len_of(id) > 0 && jobs.get(id).is_some_and(Job::is_ready));
+        }
+        self.has_memory_for(job, jobs, out)
+    }
+}

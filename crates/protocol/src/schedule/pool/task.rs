@@ -1,0 +1,114 @@
+//! All that a worker may be doing, each with what the peer must remember of it.
+
+use crate::base::message::Subtree;
+use crate::truth::Job;
+use crate::{BlobId, Order, Time};
+use search::{Code, Cost};
+use std::time::Duration;
+
+/// The first ones are claimed. The others are **spare**: nobody waits for them, and they give way to claimed work.
+pub enum Task {
+    Presolve {
+        generation: u32,
+        told: Told,
+        patience: Patience,
+    },
+    Search(Searching),
+    /// Presolves beside the peer that holds the claim.
+    Race {
+        told: Told,
+        patience: Patience,
+    },
+    /// Presolves beside the search. It alone of the spare tasks may take a thread for its turn.
+    Challenge {
+        told: Told,
+    },
+    /// Runs heuristics on a part, while the search is too young to have nodes for every thread.
+    Improve {
+        part: u32,
+    },
+}
+
+/// How long a presolve could be kept waiting when it went on. `None` in its first turn.
+pub type Patience = Option<Duration>;
+
+/// The last draft and the cheapest whole solution that a worker has been told of.
+pub struct Told {
+    pub draft: Option<BlobId>,
+    pub cost: Cost,
+}
+
+pub struct Searching {
+    pub part: u32,
+    /// What the worker has left to do.
+    pub code: Code,
+    pub generation: u32,
+    /// The nodes under `code` that the worker has itself reported.
+    pub own_nodes: u64,
+    /// When it was told to share, and a node of what age, if it has not yet.
+    pub asked: Option<(Time, Duration)>,
+}
+
+impl Told {
+    pub fn all_of(job: &Job) -> Self {
+        Self { draft: job.plans.draft().map(|(id, _)| id), cost: job.verdict().mark().cost }
+    }
+
+    pub fn bring_up_to_date(&mut self, job: &Job) -> Vec<Order> {
+        let mut orders = Vec::new();
+        if let Some((id, bytes)) = job.plans.draft().filter(|&(id, _)| self.draft != Some(id)) {
+            self.draft = Some(id);
+            orders.push(Order::Draft(id, bytes));
+        }
+        if let Some(best) = job.verdict().best.as_ref().filter(|best| best.cost < self.cost) {
+            self.cost = best.cost;
+            orders.push(Order::Solution(best.clone()));
+        }
+        orders
+    }
+}
+
+impl Task {
+    /// What it holds, and the generation of that claim.
+    pub fn claim(&self) -> Option<(Subtree, u32)> {
+        match self {
+            Self::Presolve { generation, .. } => Some((Subtree::default(), *generation)),
+            Self::Search(Searching { part, code, generation, .. }) => {
+                Some((Subtree { part: Some(*part), code: code.clone() }, *generation))
+            }
+            Self::Race { .. } | Self::Challenge { .. } | Self::Improve { .. } => None,
+        }
+    }
+
+    pub fn is_spare(&self) -> bool {
+        matches!(self, Self::Race { .. } | Self::Challenge { .. } | Self::Improve { .. })
+    }
+
+    /// Whether its thread counts as free all the same.
+    pub fn only_fills_time(&self) -> bool {
+        matches!(self, Self::Race { .. } | Self::Improve { .. })
+    }
+
+    pub fn is_challenge(&self) -> bool {
+        matches!(self, Self::Challenge { .. })
+    }
+
+    pub fn holds_a_presolver(&self) -> bool {
+        matches!(self, Self::Presolve { .. } | Self::Race { .. })
+    }
+
+    /// `None` if its solutions and bounds are the whole instance's.
+    pub fn part(&self) -> Option<u32> {
+        match *self {
+            Self::Search(Searching { part, .. }) | Self::Improve { part } => Some(part),
+            Self::Presolve { .. } | Self::Race { .. } | Self::Challenge { .. } => None,
+        }
+    }
+
+    pub fn told(&mut self) -> Option<&mut Told> {
+        match self {
+            Self::Presolve { told, .. } | Self::Race { told, .. } | Self::Challenge { told } => Some(told),
+            Self::Search(_) | Self::Improve { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The workers that run now. This starts and stops them, and decides nothing.
+
+use super::task::{Searching, Task};
+use crate::base::outbox::Outbox;
+use crate::base::task::Work;
+use crate::truth::Job;
+use crate::{Digest, Effect, JobId, Order, Time, WorkerId};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Workers {
+    slots: BTreeMap<WorkerId, Slot>,
+    last: WorkerId,
+}
+
+/// One worker, as its peer sees it.
+pub struct Slot {
+    id: WorkerId,
+    pub job: JobId,
+    pub plan: Option<Digest>,
+    pub task: Task,
+    state: State,
+    is_aborted: bool,
+    /// No other job may start beside it.
+    pub is_alone: bool,
+    pub since: Time,
+    /// Taken over from the workers beside it, so that new ones cannot prolong a turn for the whole peer.
+    pub turn_began: Time,
+    pub heard: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Active,
+    /// Told to stop. What it leaves is queued when it does.
+    Stopping,
+    /// Told to stop, and what it leaves is of no interest.
+    Dismissed,
+}
+
+impl Slot {
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.state == State::Active
+    }
+
+    pub fn is_dismissed(&self) -> bool {
+        self.state == State::Dismissed
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.is_aborted
+    }
+
+    /// On something that is claimed.
+    pub fn is_working(&self) -> bool {
+        self.is_active() && !self.task.is_spare()
+    }
+
+    pub fn searching(&self) -> Option<&Searching> {
+        match &self.task {
+            Task::Search(searching) if self.is_active() => Some(searching),
+            _ => None,
+        }
+    }
+
+    /// Of the subtree that it is searching.
+    pub fn depth(&self) -> Option<usize> {
+        self.searching().map(|searching| searching.code.len())
+    }
+
+    pub fn order(&self, order: Order, out: &mut Outbox) {
+        out.emit(Effect::Order(self.id, order));
+    }
+
+    pub fn stop(&mut self, order: Order, state: State, out: &mut Outbox) {
+        self.state = state;
+        self.is_aborted |= matches!(order, Order::Abort);
+        self.order(order, out);
+    }
+}
+
+impl Workers {
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.slots.values_mut()
+    }
+
+    pub fn count(&self, which: impl Fn(&Slot) -> bool) -> usize {
+        self.iter().filter(|slot| which(slot)).count()
+    }
+
+    pub fn any(&self, which: impl Fn(&Slot) -> bool) -> bool {
+        self.iter().any(which)
+    }
+
+    pub fn free_threads(&self, out: &Outbox) -> usize {
+        out.threads().saturating_sub(self.count(|slot| slot.is_active() && !slot.task.only_fills_time()))
+    }
+
+    pub fn on(&self, job: JobId) -> usize {
+        self.count(|slot| slot.job == job && slot.is_working())
+    }
+
+    /// Spare work is not worth a risk, or a second suspect.
+    pub fn may_start_spare(&self, job: &Job) -> bool {
+        job.is_ready() && !job.hints.restrictions.alone && !self.any(|slot| slot.is_alone)
+    }
+
+    /// While a report of its worker is dealt with. Unless that was the last, it is [put back](Self::put_back).
+    pub fn take(&mut self, worker: WorkerId) -> Option<Slot> {
+        self.slots.remove(&worker)
+    }
+
+    pub fn put_back(&mut self, slot: Slot) {
+        self.slots.insert(slot.id, slot);
+    }
+
+    pub fn start(&mut self, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
+        let best = match task.part() {
+            Some(part) => job.search().and_then(|search| Some(search.ledger(part)?.best().clone())),
+            None => job.verdict().best.clone(),
+        };
+        if !task.is_spare() {
+            job.hints.last_served = out.now();
+        }
+        self.last += 1;
+        let turns = self.iter().filter(|slot| slot.is_working()).map(|slot| slot.turn_began);
+        let turn_began = turns.min().unwrap_or(out.now());
+        self.put_back(Slot {
+            id: self.last,
+            job: job.id,
+            plan: job.plan(),
+            task,
+            state: State::Active,
+            is_aborted: false,
+            is_alone: job.hints.restrictions.alone,
+            since: out.now(),
+            turn_began,
+            heard: out.now(),
+        });
+        debug_assert!(self.len() <= out.config().most_workers(), "the host has a thread for each worker");
+        let (nodes, report_every) = (job.nodes(), out.timing.beat);
+        out.emit(Effect::Start(self.last, crate::Task { job: job.id, work, best, nodes, report_every }));
+    }
+}
