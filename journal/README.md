@@ -86,6 +86,7 @@ Read these five first:
 | [saved-runs](saved-runs.md) | A local solve is always saved, and continued only on request |
 | [maps](maps.md) | Where towns' names live, and which routes to propose |
 | [reading-gis-files](reading-gis-files.md) | Which libraries read roads, and what damaged files did to them |
+| [reading-sheets](reading-sheets.md) | A row or a number that is not sure fails the import |
 | [reach-and-revenue](reach-and-revenue.md) | Sites that are served from afar, or only if they pay |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |

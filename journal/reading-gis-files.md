@@ -10,7 +10,7 @@ Peers also import what the page uploads, so a bad file must not take a peer down
 | GDAL and PROJ | Every format, and datum grids | A system library on 900 machines, whose memory cannot be budgeted. Not built |
 | **A crate for each format** (osmpbf, shapefile, geojson, geozero over a built-in SQLite, proj4rs) | One binary | Four formats, no grids, and decoders that trust their input |
 
-Each reader cuts its file into features first, so that a bad one is a finding and not a failure. It asks a `Budget` for memory before it takes any.
+Each reader cuts its file into features first, so that a bad one can be named, and a bad road [is only a finding](reading-sheets.md). It asks a `Budget` for memory before it takes any.
 
 ## What the libraries got wrong
 

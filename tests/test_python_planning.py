@@ -70,6 +70,17 @@ def test_prizes_may_be_an_attribute_and_are_checked():
             gridwise.solve(graph, [0], prizes=prizes)
 
 
+def test_nothing_is_assumed_or_left_out_without_a_word():
+    graph = nx.path_graph(4)
+    nx.set_edge_attributes(graph, {(0, 1): 2, (2, 3): 9}, "weight")
+    with pytest.warns(UserWarning, match=r"weigh 1: 1, such as \(1, 2\)"):
+        tree = gridwise.solve(graph, [0], prizes={2: 4, 3: 0})
+    assert tree.graph["unserved"] == [3] and "weigh 1: 1" in tree.graph["notes"]
+    graph.edges[1, 2]["weight"] = 1
+    with pytest.raises(ValueError, match="node 3 has the prize '1,200'"):
+        gridwise.solve(graph, [0], prizes={3: "1,200"})
+
+
 @pytest.fixture(params=["local", "fleet"])
 def on(request):
     if request.param == "local":

@@ -86,10 +86,6 @@ impl Opened {
         self.drawn_from == Some(blake3::hash(instance))
     }
 
-    pub fn source(&self) -> Source<'_> {
-        self.dataset().file
-    }
-
     pub fn dataset(&self) -> Dataset<'_> {
         let mut companions: Vec<_> = self.files.iter().map(|(name, bytes)| Source { name, bytes }).collect();
         Dataset { file: companions.remove(0), companions, layer: self.layer.as_deref() }

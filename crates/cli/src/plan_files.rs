@@ -62,13 +62,12 @@ impl PlanFiles {
     pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
         let plan = atlas.map(|atlas| atlas.plan(answer));
         let written = plan.as_ref().map_or(Ok(()), |plan| self.write(plan));
-        if let Some(atlas) = atlas {
+        if let Some(plan) = &plan {
             if answer.edges.is_none() {
                 eprintln!("{} has no tree, so the plan has no cables.", answer.name);
             }
             let is_news = |note: &&String| as_json || !answer.notes.contains(note);
-            atlas
-                .notes()
+            plan.notes
                 .iter()
                 .filter(is_news)
                 .for_each(|note| eprintln!("{}", note.replace(char::is_control, " ")));
@@ -78,6 +77,7 @@ impl PlanFiles {
             // Along roads, vertex numbers tell a planner nothing.
             Some(plan) => {
                 show::layer::<4>(&plan.bill.layer(), 2)?;
+                show::line(plan.tally())?;
                 show::answer(&Answer { edges: None, ..answer.clone() })?;
             }
             None => show::answer(answer)?,

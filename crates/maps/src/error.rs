@@ -2,6 +2,7 @@
 
 /// An error quotes no more of a cell than this.
 const QUOTED_LETTERS: usize = 40;
+const LISTED_FAULTS: usize = 5;
 
 /// Names the file, and the row and the column or the feature and the property.
 #[derive(Debug, thiserror::Error)]
@@ -17,4 +18,22 @@ impl ImportError {
 pub fn quote(text: &str) -> String {
     let letters = text.chars().map(|letter| if letter.is_control() { ' ' } else { letter });
     format!("`{}`", letters.take(QUOTED_LETTERS).collect::<String>())
+}
+
+/// All of them, unless any is bad. The error then has the first few, and their count.
+pub fn all_or_faults<T>(
+    outcomes: impl Iterator<Item = Result<T, ImportError>>,
+) -> Result<Vec<T>, ImportError> {
+    let (mut all, mut faults, mut count) = (Vec::new(), Vec::new(), 0);
+    for outcome in outcomes {
+        match outcome {
+            Ok(good) => all.push(good),
+            Err(ImportError(fault)) => {
+                count += 1;
+                faults.extend((count <= LISTED_FAULTS).then_some(fault));
+            }
+        }
+    }
+    faults.extend((count > LISTED_FAULTS).then(|| format!("In all, {count} cannot be read.")));
+    if count == 0 { Ok(all) } else { Err(ImportError(faults.join("\n"))) }
 }

@@ -1,7 +1,7 @@
 //! What an instance file says about its map. Each entry is one comment line of JSON, which other solvers skip.
 
 use crate::earth::Position;
-use crate::gis::Attributes;
+use crate::gis::{Attributes, Fields};
 use api::Decimal;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -57,7 +57,7 @@ pub struct Site {
     pub vertex: Option<u32>,
     pub id: String,
     pub name: String,
-    pub at: Position,
+    pub at: Option<Position>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revenue: Option<Decimal>,
     pub attributes: Attributes,
@@ -72,10 +72,23 @@ pub struct Finding {
     pub at: Option<Position>,
 }
 
-/// A line that makes no sense is just a comment.
-pub fn read(file: &[u8]) -> impl Iterator<Item = Entry> {
-    let lines = file.split(|&byte| byte == b'\n');
-    lines.filter_map(|line| serde_json::from_slice(line.strip_prefix(PREFIX.as_bytes())?).ok())
+/// `None` for a line that is marked as the legend's, but makes no sense.
+pub fn read(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
+    let lines = file.split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(PREFIX.as_bytes()));
+    lines.map(|line| serde_json::from_slice(line).ok())
+}
+
+/// Whether a feature is one of a plan's.
+pub fn is_of_plan(fields: &Fields) -> bool {
+    fields.text(&["kind"]).is_some_and(|kind| ["cable", "site", "town"].contains(&kind.as_str()))
+}
+
+/// Leaves of a plan's feature only what it had from its road or its site.
+pub fn strip_plan(fields: &mut Fields) {
+    if is_of_plan(fields) {
+        let own = ["kind", "class", "status", "metres", "cost", "served", "connected"];
+        own.into_iter().for_each(|name| fields.remove(name));
+    }
 }
 
 /// Whether it was imported from roads, without reading all of its legend.
@@ -99,7 +112,7 @@ pub fn brief_notes(file: &[u8]) -> Vec<String> {
         bytes <= MOST_BRIEF_BYTES
     };
     let lines = file.split(|&byte| byte == b'\n').filter(|line| line.starts_with(b"#map {\"note\""));
-    lines.flat_map(read).filter_map(brief).take(MOST_BRIEF_NOTES).take_while(fits).collect()
+    lines.flat_map(read).flatten().filter_map(brief).take(MOST_BRIEF_NOTES).take_while(fits).collect()
 }
 
 impl fmt::Display for Entry {

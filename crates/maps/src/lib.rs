@@ -3,6 +3,7 @@
 //! An imported instance is a plain SteinLib file. What the solver has no use for, such as names, rides in
 //! its comments as a `legend`, so it reaches every peer with the job. This crate knows nothing of peers.
 
+mod avoid;
 mod budget;
 mod earth;
 mod error;
@@ -13,9 +14,12 @@ mod join;
 mod legend;
 pub mod plan;
 pub mod roads;
+mod sites;
 mod stp;
+mod table;
 
 pub use budget::Budget;
 pub use error::ImportError;
 pub use legend::{brief_notes, is_of_roads};
 pub use plan::Atlas;
+pub use table::{DecimalMark, Hints};

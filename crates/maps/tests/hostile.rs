@@ -56,25 +56,29 @@ fn mutant(mut file: Vec<u8>, dice: &mut Pcg64Mcg) -> Vec<u8> {
 
 /// Inside the archive, whose checksums would catch it all.
 fn zipped_mutant(file: &[u8], dice: &mut Pcg64Mcg) -> Vec<u8> {
-    let (mut archive, damaged) =
-        (zip::ZipArchive::new(std::io::Cursor::new(file)).unwrap(), dice.random_range(0..3));
-    let members = [0, 1, 2].map(|index| {
+    let mut archive = zip::ZipArchive::new(std::io::Cursor::new(file)).unwrap();
+    let damaged = dice.random_range(0..archive.len());
+    let members = Vec::from_iter((0..archive.len()).map(|index| {
         let (mut member, mut content) = (archive.by_index(index).unwrap(), Vec::new());
         member.read_to_end(&mut content).unwrap();
         (member.name().unwrap().to_string(), if index == damaged { mutant(content, dice) } else { content })
-    });
-    files::zipped(&members.each_ref().map(|(name, content)| (&name[..], &content[..])))
+    }));
+    files::zipped(&Vec::from_iter(members.iter().map(|(name, content)| (&name[..], &content[..]))))
 }
 
 fn damaged_files() {
     let mut dice = Pcg64Mcg::seed_from_u64(1);
-    for (format, file) in files::all().into_iter().enumerate() {
+    let [roads, ..] = files::all();
+    let workbook = files::workbook(&[("a", "id|lat|lon\na|#48|#9.5\nb|#48.01|#9.51")]);
+    for (format, file) in files::all().into_iter().chain([workbook.clone()]).enumerate() {
         let mut imported = 0;
         for number in 0..MUTANTS {
             let is_inside = file.starts_with(b"PK") && number % 4 > 0;
-            let roads =
+            let bytes =
                 if is_inside { zipped_mutant(&file, &mut dice) } else { mutant(file.clone(), &mut dice) };
-            let town = Town { roads, sites: files::SITES.into(), ..Town::default() };
+            let (roads, sites) =
+                if file == workbook { (roads.clone(), bytes) } else { (bytes, files::SITES.into()) };
+            let town = Town { roads, sites, ..Town::default() };
             imported += usize::from(survives(&format!("mutant {number} of format {format}"), &town));
         }
         assert!((10..MUTANTS - 10).contains(&imported), "{imported} of format {format}");
@@ -99,6 +103,7 @@ fn bombs() -> Vec<(&'static str, Town)> {
     packer.write_all(&files::bytes(2, &[]).repeat(8 << 20)).unwrap();
     let lines =
         |course: fn(f64) -> [[f64; 2]; 2]| layer((0..2000).map(|at| line(&course(at.into()), json!({}))));
+    let long_sheet = (0..20_000).fold("lat|lon".to_owned(), |rows, row| format!("{rows}\n#48|#9.0{row}"));
     let zeros = vec![0; 50 << 20];
     let strips = (0..500).map(|at| area([f64::from(at), -9.0], [f64::from(at) + 0.5, 3000.0], json!({})));
     vec![
@@ -124,6 +129,7 @@ fn bombs() -> Vec<(&'static str, Town)> {
         ("cable on every road", Town { existing: Some(grid(60).roads), ..grid(60) }),
         ("bad rows", with_sites(format!("lat,lon\n48,9\n{}", "x\n".repeat(100_000)))),
         ("short rows", with_sites(format!("lat,lon\n{}", "48,9\n".repeat(50_000)))),
+        ("a long workbook", Town { sites: files::workbook(&[("a", &long_sheet)]), ..grid(2) }),
         ("a wide sheet", with_sites(format!("lat,lon{0}\n48,9{0}", ",1".repeat(5000)))),
     ]
 }

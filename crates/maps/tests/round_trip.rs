@@ -15,7 +15,7 @@ const ROUTES: &str = "from,to,cost\nb,k,0.1\nm,k,1234567890.123456\n";
 
 fn import(towns: &[u8], routes: Routes) -> Result<Imported, String> {
     let towns = Source { name: "towns", bytes: towns }.into();
-    Import { name: "test", towns, routes, attribution: Some("By us") }
+    Import { name: "test", towns, routes, hints: Default::default(), attribution: Some("By us") }
         .run(&Budget::unlimited())
         .map_err(|error| error.to_string())
 }
@@ -78,7 +78,7 @@ fn a_german_spreadsheet_reads_like_an_english_one() {
 
 #[test]
 fn semicolons_go_with_points_that_cannot_mark_thousands() {
-    for routes in ["from,to,cost\nb,k,980\nb,m,1.250\nk,m,1.5", "from,to,cost\nb,k,980.000\nb,m,1.250"] {
+    for routes in ["from,to,cost\nb,k,980\nb,m,1.250\nk,m,1.5", "from,to,cost\nb,k,0.980\nb,m,1.250"] {
         let file = |routes: &str| import(TOWNS.as_bytes(), given(routes)).unwrap().file;
         assert_eq!(file(&routes.replace(',', ";")), file(routes));
     }
@@ -94,7 +94,7 @@ fn errors_name_the_row_and_the_column() {
         (b"id,lat,lon\n,2,3", "row 2, column `id`"),
         (b"id,lat,lon,serve\n1,2,3,maybe", "row 2, column `serve`"),
         (b"id,lat,lon,serve\n1,2,3", "row 2, column `serve`"),
-        (b"id,name,lat,lon\n1,K\xf6ln,2,3", "row 2, column `name`"),
+        (b"\xef\xbb\xbfid,name,lat,lon\n1,K\xf6ln,2,3", "row 2, column `name`"),
         (b"id,lat,lon\n1,52,5,13,4", "row 2, column `4`"),
         (b"", "there are no towns"),
     ];
@@ -107,7 +107,8 @@ fn errors_name_the_row_and_the_column() {
         ("from,to,cost\nb,k,1\nb,x,1", "row 3, column `to`: no town has the id `x`"),
         ("from,to,cost\nb,k,-1", "row 2, column `cost`"),
         ("from;to;cost\nb;k;1,5\nb;m;1.250", "row 3, column `cost`"),
-        ("from;to;cost\nb;k;980\nb;m;1.250", "row 3, column `cost`: expected a decimal comma or no point"),
+        ("from;to;cost\nb;k;980\nb;m;1.250", "row 3, column `cost`: `1.250` is 1.250 if"),
+        ("from;to;cost\nb;k;1.980\nb;m;1.250", "row 2, column `cost`: `1.980` is"),
         ("from,to,cost\nb,k,5000\nb,m,0.30000000000000004\nk,m,1", "row 3, column `cost`: with 17 decimal"),
         (r#"{"features":[{"properties":{"from":"b","to":"k"}}]}"#, "feature 1, property `cost`"),
         (

@@ -14,7 +14,7 @@ fn proposing_routes_stops_when_its_grant_is_withdrawn() {
         let file = Source { name: "towns.csv", bytes: sheet.as_bytes() };
         let towns = Dataset { file, companions: Vec::new(), layer: None };
         let routes = Routes::BetweenNeighbours;
-        let import = Import { name: "twins", towns, routes, attribution: None };
+        let import = Import { name: "twins", towns, routes, hints: Default::default(), attribution: None };
         import.run(&Budget::new(&grant))
     };
     assert!(run(100).is_err());

@@ -35,7 +35,7 @@ export function describe(facts) {
     const revenue = facts.revenue != null && `revenue ${number(facts.revenue)}`;
     return join(facts.name, facts.change, SITE_STATUSES[facts.status], revenue);
   }
-  const where = facts.class ? join(facts.name, facts.class) : `${facts.from_name} to ${facts.to_name}`;
+  const where = facts.class ? join(facts.name, facts.class, facts.crosses && `across a ${facts.crosses}`) : `${facts.from_name} to ${facts.to_name}`;
   const length = facts.metres != null ? `${number(facts.metres)} m` : facts.km != null && `${facts.km} km`;
   return `${where}: ${join(facts.change, facts.status, length, `cost ${number(facts.cost)}`)}`;
 }

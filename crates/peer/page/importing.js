@@ -2,9 +2,11 @@
 
 import * as api from "./api.js";
 
-const ROAD_FILES = ["roads", "sites", "tariffs", "existing", "avoid"];
+const ROAD_FILES = ["roads", "sites", "tariffs", "existing", "avoid", "barriers"];
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "prj", "cpg"];
+/** Parts of a Shapefile that hold nothing new. */
+const INDEXES = ["shx", "sbn", "sbx", "qix", "qmd", "xml"];
 
 export const stem = (file) => file.name.replace(/(\.osm)?\.[^.]*$/, "");
 const extension = (file) => file.name.split(".").at(-1).toLowerCase();
@@ -22,7 +24,11 @@ async function layer(fields, name) {
   const files = [...fields[name].files];
   const main = files.length === 1 ? files : files.filter((file) => extension(file) === "shp");
   if (files.length === 0) return undefined;
-  if (main.length !== 1) throw new Error(`For ${name}, choose one file, or the parts of one Shapefile.`);
+  const isPart = (file) =>
+    file === main[0] || (file.name.startsWith(stem(main[0])) && [...COMPANIONS, ...INDEXES].includes(extension(file)));
+  if (main.length !== 1 || !files.every(isPart)) {
+    throw new Error(`For ${name}, choose one file, or the parts of one Shapefile.`);
+  }
   const sent = { name: main[0].name, base64: await inBase64(main[0]) };
   for (const file of files.filter((file) => file !== main[0] && COMPANIONS.includes(extension(file)))) {
     sent[extension(file)] = await inBase64(file);
@@ -31,7 +37,8 @@ async function layer(fields, name) {
 }
 
 async function imported(fields, name, layers, options) {
-  const request = { name, ...options };
+  const shared = ["crs", "attribution", "decimal_mark"].map((key) => [key, fields[key].value || undefined]);
+  const request = { name, ...Object.fromEntries(shared), ...options };
   for (const each of layers) request[each] = await layer(fields, each);
   const body = JSON.stringify(request);
   const { file, obstacle } = await api.json("import", { method: "POST", body, seconds: 600 });
@@ -45,8 +52,7 @@ export async function importAll(fields) {
   if (ROAD_FILES.some(chosen)) {
     if (!chosen("roads") || !chosen("sites")) throw new Error("A plan along roads needs roads and sites.");
     const numbers = ROAD_NUMBERS.filter((name) => fields[name].value).map((name) => [name, +fields[name].value]);
-    const [crs, attribution] = [fields.crs, fields.attribution].map(({ value }) => value || undefined);
-    const options = { ...Object.fromEntries(numbers), crs, attribution, no_transit: fields.no_transit.checked };
+    const options = { ...Object.fromEntries(numbers), transit: fields.transit.checked };
     instances.push(await imported(fields, stem(chosen("sites")), ROAD_FILES, options));
   }
   if (chosen("routes") && !chosen("towns")) throw new Error("Routes need their towns.");
@@ -54,5 +60,7 @@ export async function importAll(fields) {
     const options = { junctions: fields.junctions.checked };
     instances.push(await imported(fields, stem(chosen("towns")), ["towns", "routes"], options));
   }
+  const unused = ROAD_NUMBERS.find((name) => fields[name].value && !chosen("roads"));
+  if (unused) throw new Error(`The ${unused.replace("_", " ")} is only for a plan along roads.`);
   return instances;
 }

@@ -51,7 +51,7 @@ export function offerUploads(onJob) {
       form.reset();
       dialog.close();
     } catch (error) {
-      write(find("#upload-error"), error.message);
+      write(find("#upload-error"), error.message.replaceAll("with --decimal-mark", "under Decimal mark"));
     }
     write(find("#upload-progress"), "");
     fields.start.disabled = false;

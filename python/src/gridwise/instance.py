@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import warnings
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -11,7 +12,7 @@ import networkx as nx
 from .answer import Answer
 from .errors import GridwiseError, Infeasible
 from .prizes import Plain
-from .weights import as_decimal, bound_like, is_decimal, value
+from .weights import as_decimal, bound_like, ensure_amount, is_decimal, value
 
 Node = TypeVar("Node", bound=Hashable)
 
@@ -43,13 +44,17 @@ class Instance(Generic[Node]):
             choices = ", ".join([*sorted(map(repr, attributes)), "None"])
             raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
         self._graph, self._weight = graph, weight
+        bare = [ends for *ends, data in graph.edges(data=True) if weight in attributes and weight not in data]
+        self._notes = [f"Edges with no {weight!r}, which weigh 1: {len(bare)}, such as {tuple(bare[0])!r}."] if bare else []
+        for note in self._notes:
+            warnings.warn(note, stacklevel=3)
         self._numbers = {node: number for number, node in enumerate(graph, 1)}
         offered = _prizes(graph, prizes)
         self._required = dict.fromkeys([*terminals, *(node for node in offered if offered[node] == math.inf)])
         for node in [*self._required, *offered]:
             if node not in self._numbers:
                 raise nx.NodeNotFound(f"node {node!r} is not in the graph")
-        self._has_prizes = prizes is not None
+        self._has_prizes, self._offered = prizes is not None, list(offered)
         self._prizes = {
             node: offered[node] for node in graph if offered.get(node) and node not in self._required
         }
@@ -72,8 +77,7 @@ class Instance(Generic[Node]):
         listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
         for name in listed:
             edge = Edge(self._weight_of(graph.edges[name]), name)
-            if edge.weight != edge.weight or edge.weight < 0:
-                raise ValueError(f"edge {name!r} has the weight {edge.weight!r}; it must be zero or more")
+            ensure_amount(edge.weight, f"edge {name!r} has the weight")
             start, end = sorted(self._numbers[node] for node in name[:2])
             if edge.weight != math.inf and (
                 (start, end) not in edges or edge.weight < edges[start, end].weight
@@ -107,6 +111,7 @@ class Instance(Generic[Node]):
         cost: Any = sum(self._weight_of(data) for *_, data in tree.edges(data=True))
         if self._has_prizes:
             tree.graph["forgone"] = sum(forgone)
+            tree.graph["unserved"] = [node for node in self._offered if node not in tree]
             cost += tree.graph["forgone"]
         status, bound = answer["status"], answer["lower_bound"] or 0
         # The file holds only the first digits of a fraction.
@@ -121,6 +126,8 @@ class Instance(Generic[Node]):
             lower_bound=cost if status == "optimal" else bound_like(cost, bound),
             rounded=answer["rounded"] and answer["rounded"]["decimals"],
         )
+        if self._notes:
+            tree.graph["notes"] = " ".join(self._notes)
         if mended := answer["start"]:
             tree.graph["start"] = {key: mended[key] for key in ("missing_edges", "added_edges")}
         return tree
@@ -135,6 +142,5 @@ def _prizes(graph: nx.Graph[Node], prizes: Mapping[Node, Any] | str | None) -> d
     if isinstance(prizes, str) and not found:
         raise ValueError(f"no node has the attribute {prizes!r}")
     for node, prize in found.items():
-        if prize != prize or prize < 0:
-            raise ValueError(f"node {node!r} has the prize {prize!r}; it must be zero or more")
+        ensure_amount(prize, f"node {node!r} has the prize")
     return found

@@ -33,8 +33,8 @@ def solve(
 ) -> nx.Graph[Node]:
     """Returns a cheapest tree that joins the terminals.
 
-    It is called like `networkx.approximation.steiner_tree`: an edge without the `weight` attribute weighs 1,
-    multigraphs work, and the tree keeps its nodes' and edges' attributes. A weight of `inf` forbids an edge.
+    It is called like `networkx.approximation.steiner_tree`: an edge without the `weight` attribute weighs 1
+    (with a warning, if others have it), multigraphs work, and the tree keeps its nodes' and edges' attributes. A weight of `inf` forbids an edge.
     A `weight` that no edge has is an error, unless it is the default and the edges have no attributes at all.
     With `weight=None` every edge weighs 1.
 
@@ -42,7 +42,7 @@ def solve(
 
     `prizes` maps nodes to what joining each is worth, or names the nodes' attribute for that. Such a node is joined
     only if that pays. The cost then includes the prizes of those left out, which `tree.graph["forgone"]` adds up.
-    There need be no terminals.
+    `tree.graph["unserved"]` lists them. There need be no terminals.
 
     Integers and decimals are exact. So are floats, as they print, while a tree's cost fits in 18 digits. Beyond
     that they are rounded down for the search, to about 17 digits of a tree's cost. `round` names the number of

@@ -3,11 +3,17 @@
 import math
 from decimal import ROUND_FLOOR, Context, Decimal
 from fractions import Fraction
-from numbers import Integral, Rational
+from numbers import Integral, Rational, Real
 from typing import Any
 
 # A third has no decimal form. This is far more than the solver keeps.
 FRACTIONS = Context(prec=60, rounding=ROUND_FLOOR)
+
+
+def ensure_amount(amount: Any, what: str) -> None:
+    """Text is refused, since `"1,200"` cannot be read for sure."""
+    if not isinstance(amount, (Real, Decimal)) or amount != amount or amount < 0:
+        raise ValueError(f"{what} {amount!r}; it must be a number, and zero or more")
 
 
 def is_decimal(weight: Any) -> bool:

@@ -76,9 +76,14 @@ fn by_numbers(args: &Args) -> Result<()> {
         let edges =
             edges.with_context(|| format!("{}: expected two plans, or two answers", path.display()))?;
         let edge = |(from, to, cost): Edge| {
-            (from.min(to), from.max(to), Amount::parse(cost.as_str()).unwrap_or_default())
+            let amount = Amount::parse(cost.as_str());
+            Ok((
+                from.min(to),
+                from.max(to),
+                amount.with_context(|| format!("{}: {cost} is no cost", path.display()))?,
+            ))
         };
-        anyhow::Ok(edges.into_iter().map(edge).collect::<BTreeSet<_>>())
+        edges.into_iter().map(edge).collect::<Result<BTreeSet<_>>>()
     };
     let (a, b) = (read(&args.a)?, read(&args.b)?);
     eprintln!(

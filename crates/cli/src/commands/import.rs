@@ -2,15 +2,16 @@ use crate::exit::Exit;
 use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
-use maps::Budget;
 use maps::gis::{Crs, Fields, write};
 use maps::import::{Import, Imported, Routes};
 use maps::roads::{RoadImport, Rules};
+use maps::{Budget, DecimalMark, Hints};
 use std::path::{Path, PathBuf};
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
 ///
-/// A layer is a GeoPackage, a Shapefile (.shp or .zip) or GeoJSON, in any EPSG system. FILE:LAYER picks one of several.
+/// A layer is a GeoPackage, a Shapefile (.shp or .zip) or GeoJSON, in any EPSG system. A sheet is CSV or .xlsx.
+/// FILE:LAYER picks one of several. A row that cannot be read for sure fails the import, and is named.
 /// With --towns and no --routes, straight routes between neighbours are proposed, and the optimum is over those.
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("network").args(["roads", "towns"]).required(true)))]
@@ -22,6 +23,14 @@ pub struct Args {
     /// Where the data is from. Every plan carries it
     #[arg(long, value_name = "TEXT")]
     attribution: Option<String>,
+
+    /// The coordinate system of files that do not name their own, and of columns x,y. Such as EPSG:25832
+    #[arg(long)]
+    crs: Option<String>,
+
+    /// `point` or `comma`: how to read a number such as 1,200, where the rest of its column does not show
+    #[arg(long, value_name = "MARK")]
+    decimal_mark: Option<DecimalMark>,
 
     #[command(flatten)]
     roads: Roads,
@@ -56,6 +65,10 @@ struct Roads {
     #[arg(long, value_name = "FILE")]
     avoid: Option<PathBuf>,
 
+    /// A layer of rivers and railways. Drops that cross them are reported. An .osm.pbf of roads brings its own
+    #[arg(long, value_name = "FILE")]
+    barriers: Option<PathBuf>,
+
     /// Serve a site, at no cost, from any cable that comes this near
     #[arg(long, value_name = "METRES")]
     reach: Option<f64>,
@@ -72,13 +85,13 @@ struct Roads {
     #[arg(long, value_name = "METRES", default_value_t = Rules::default().snap)]
     snap: f64,
 
-    /// Let no cable come into a site by one drop and leave by another. At a building none ever does
+    /// Let cable come into a site by one drop and leave by another. At a building none ever does
     #[arg(long)]
-    no_transit: bool,
+    transit: bool,
 
-    /// The coordinate system of files that do not name their own, and of columns x,y. Such as EPSG:25832
-    #[arg(long)]
-    crs: Option<String>,
+    /// This is the default
+    #[arg(long, hide = true, conflicts_with = "transit")]
+    no_transit: bool,
 
     /// Where to write what was skipped, joined or out of reach, as .geojson or .gpkg [default: beside the instance]
     #[arg(long, value_name = "OUT")]
@@ -113,13 +126,16 @@ pub fn run(args: Args) -> Result<Exit> {
         &roads.tariffs,
         &roads.existing,
         &roads.avoid,
+        &roads.barriers,
     ];
     let inputs: Vec<_> = inputs.into_iter().flatten().map(|path| layers::split(path).0).collect();
     output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
     let name = output.file_stem().unwrap_or_default().to_string_lossy();
+    let crs = args.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?;
+    let hints = Hints { crs, decimal_mark: args.decimal_mark };
     let imported = match roads.roads {
-        Some(_) => roads.import(&name, args.attribution.as_deref())?,
-        None => towns.import(&name, args.attribution.as_deref())?,
+        Some(_) => roads.import(&name, hints, args.attribution.as_deref())?,
+        None => towns.import(&name, hints, args.attribution.as_deref())?,
     };
     output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
@@ -132,7 +148,7 @@ pub fn run(args: Args) -> Result<Exit> {
         })?;
         eprintln!("{}: {} findings, each with its place.", report.display(), layer.rows.len());
     }
-    imported.obstacle.iter().for_each(|obstacle| eprintln!("warning: {obstacle}"));
+    imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
     if imported.file.len() > api::MAX_FILE_BYTES {
         eprintln!("warning: {}. Take a smaller area, or fewer attributes", api::Upload::too_large());
     }
@@ -144,25 +160,26 @@ fn open(path: &Option<PathBuf>) -> Result<Option<Opened>> {
 }
 
 impl Roads {
-    fn import(&self, name: &str, attribution: Option<&str>) -> Result<Imported> {
+    fn import(&self, name: &str, hints: Hints, attribution: Option<&str>) -> Result<Imported> {
         let (roads, sites) = open(&self.roads)?.zip(open(&self.sites)?).context("--roads needs --sites")?;
-        let (tariffs, avoid) = (open(&self.tariffs)?, open(&self.avoid)?);
+        let (tariffs, avoid, barriers) = (open(&self.tariffs)?, open(&self.avoid)?, open(&self.barriers)?);
         let plan = |path: &Path| {
             Opened::plan(path)?.with_context(|| {
                 format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
             })
         };
         let existing = self.existing.as_deref().map(plan).transpose()?;
-        let &Self { reach, drops, longest_drop, snap, no_transit, .. } = self;
+        let &Self { reach, drops, longest_drop, snap, transit, .. } = self;
         let import = RoadImport {
             name,
             roads: roads.dataset(),
             sites: sites.dataset(),
-            tariffs: tariffs.as_ref().map(Opened::source),
+            tariffs: tariffs.as_ref().map(Opened::dataset),
             existing: existing.as_ref().map(Opened::dataset),
             avoid: avoid.as_ref().map(Opened::dataset),
-            rules: Rules { reach, drops, longest_drop, snap, transit: !no_transit },
-            crs: self.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?,
+            barriers: barriers.as_ref().map(Opened::dataset),
+            rules: Rules { reach, drops, longest_drop, snap, transit },
+            hints,
             attribution,
         };
         Ok(import.run(&Budget::unlimited())?)
@@ -170,9 +187,9 @@ impl Roads {
 }
 
 impl Towns {
-    fn import(&self, name: &str, attribution: Option<&str>) -> Result<Imported> {
+    fn import(&self, name: &str, hints: Hints, attribution: Option<&str>) -> Result<Imported> {
         let (towns, routes) = (open(&self.towns)?.context("--towns is missing")?, open(&self.routes)?);
         let routes = Routes::new(routes.as_ref().map(Opened::dataset), self.junctions);
-        Ok(Import { name, towns: towns.dataset(), routes, attribution }.run(&Budget::unlimited())?)
+        Ok(Import { name, towns: towns.dataset(), routes, hints, attribution }.run(&Budget::unlimited())?)
     }
 }

@@ -68,6 +68,13 @@ pub struct Feature {
     pub attributes: Attributes,
 }
 
+impl Feature {
+    /// For a reader of the report.
+    pub fn name(&self, purpose: Purpose) -> String {
+        format!("{} {}", purpose.noun(), self.id.clone().unwrap_or_else(|| self.number.to_string()))
+    }
+}
+
 /// What a layer is read for, which picks it from a file of several.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -75,6 +82,8 @@ pub enum Purpose {
     Cables,
     Sites,
     Areas,
+    /// Rivers and railways.
+    Barriers,
 }
 
 impl Purpose {
@@ -83,6 +92,7 @@ impl Purpose {
             Self::Roads | Self::Cables => shape == Shape::Line,
             Self::Sites => shape != Shape::Line,
             Self::Areas => shape == Shape::Area,
+            Self::Barriers => shape != Shape::Point,
         }
     }
 
@@ -92,6 +102,7 @@ impl Purpose {
             Self::Cables => "cable",
             Self::Sites => "site",
             Self::Areas => "area",
+            Self::Barriers => "barrier",
         }
     }
 
@@ -101,6 +112,7 @@ impl Purpose {
             Self::Cables => "cables",
             Self::Sites => "sites",
             Self::Areas => "avoid",
+            Self::Barriers => "barriers",
         }
     }
 }
@@ -161,6 +173,26 @@ impl Reader<'_> {
             catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
         outcome.map_err(|fault| ImportError::in_file(dataset.file.name, fault))?;
         Ok(found.features)
+    }
+
+    /// For a file of which no feature may be missed, since a plan would then be wrong.
+    pub fn read_all(
+        self,
+        dataset: &Dataset,
+        purpose: Purpose,
+    ) -> Result<Vec<(Geometry, Feature)>, ImportError> {
+        let whole = |mut feature: Feature| {
+            let fault = match std::mem::replace(&mut feature.geometry, Ok(None)) {
+                Ok(Some(geometry)) if purpose.takes(geometry.shape) => return Some(Ok((geometry, feature))),
+                // A plan holds both its cables and its sites.
+                Ok(_) if crate::legend::is_of_plan(&feature.attributes.fields()) => return None,
+                Ok(Some(_)) => format!("its shape is not that of any {}", purpose.noun()),
+                Ok(None) => "it has no shape".into(),
+                Err(fault) => fault,
+            };
+            Some(Err(ImportError::in_file(dataset.file.name, format!("feature {}: {fault}", feature.number))))
+        };
+        crate::error::all_or_faults(self.read(dataset, purpose)?.into_iter().filter_map(whole))
     }
 }
 

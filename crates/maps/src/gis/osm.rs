@@ -1,4 +1,4 @@
-//! OpenStreetMap's PBF. Roads are its ways with a `highway`, and sites are its buildings.
+//! OpenStreetMap's PBF. Roads are its ways with a `highway`, sites are its buildings, and barriers its rivers and railways.
 //!
 //! It is read in passes, from relations to ways to nodes, so that only what is wanted is ever held.
 
@@ -19,6 +19,8 @@ const MOST_GROWTH: u64 = 100;
 const BYTES_PER_NODE: usize = 80;
 /// These have a `highway`, but are no road on the ground.
 const UNBUILT: &[&str] = &["proposed", "planned", "abandoned", "razed", "no"];
+const WATERS: &[&str] = &["river", "canal", "stream", "riverbank"];
+const RAILS: &[&str] = &["rail", "light_rail", "narrow_gauge", "tram", "subway", "funicular", "preserved"];
 
 struct Wanted {
     number: i64,
@@ -30,13 +32,13 @@ struct Wanted {
 
 pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     let shape = match found.purpose {
-        Purpose::Roads => Shape::Line,
+        Purpose::Roads | Purpose::Barriers => Shape::Line,
         Purpose::Sites => Shape::Area,
         Purpose::Cables | Purpose::Areas => Err("OpenStreetMap files give only roads and buildings")?,
     };
     let budget = found.reader.budget;
     budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes)?)?;
-    let wanted = ways(bytes, shape, budget)?;
+    let wanted = ways(bytes, found.purpose, budget)?;
     let nodes = wanted.iter().flat_map(|wanted| wanted.parts.iter().flatten());
     let mut places: HashMap<i64, Option<Position>> = nodes.map(|&node| (node, None)).collect();
     each(bytes, |element| {
@@ -54,7 +56,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         let runs: Vec<Vec<_>> =
             runs.map(|run| run.iter().filter_map(|node| places[node]).collect()).collect();
         let attributes = fields.into();
-        if runs.len() > parts.len() && shape == Shape::Line {
+        if runs.len() > parts.len() && found.purpose == Purpose::Roads {
             let geometry = Err("some of its nodes are not in the file; the rest of it is used".into());
             found.add(Feature { number, id: Some(id.clone()), geometry, attributes: Default::default() })?;
         }
@@ -81,17 +83,17 @@ fn each(bytes: &[u8], mut take: impl FnMut(Element) -> Result<(), Fault>) -> Res
     outcome
 }
 
-fn ways(bytes: &[u8], shape: Shape, budget: &Budget) -> Result<Vec<Wanted>, Fault> {
+fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, Fault> {
     let mut wanted = Vec::new();
     // The buildings that each way is an outline of.
     let mut outlines: HashMap<i64, Vec<usize>> = HashMap::new();
-    if shape == Shape::Area {
+    if purpose == Purpose::Sites {
         each(bytes, |element| {
             let Element::Relation(relation) = element else { return Ok(()) };
             if !relation.tags().any(|tag| tag == ("type", "multipolygon")) {
                 return Ok(());
             }
-            let Some(building) = pick("relation", relation.id(), relation.tags(), shape, budget)? else {
+            let Some(building) = pick("relation", relation.id(), relation.tags(), purpose, budget)? else {
                 return Ok(());
             };
             for member in relation.members().filter(|member| member.member_type == RelMemberType::Way) {
@@ -104,7 +106,7 @@ fn ways(bytes: &[u8], shape: Shape, budget: &Budget) -> Result<Vec<Wanted>, Faul
     }
     each(bytes, |element| {
         let Element::Way(way) = element else { return Ok(()) };
-        let own = pick("way", way.id(), way.tags(), shape, budget)?.map(|own| {
+        let own = pick("way", way.id(), way.tags(), purpose, budget)?.map(|own| {
             wanted.push(own);
             wanted.len() - 1
         });
@@ -121,11 +123,14 @@ fn pick<'a>(
     kind: &str,
     number: i64,
     tags: impl Iterator<Item = (&'a str, &'a str)> + Clone,
-    shape: Shape,
+    purpose: Purpose,
     budget: &Budget,
 ) -> Result<Option<Wanted>, Fault> {
-    let is_wanted = |(key, value): (&str, &str)| match shape {
-        Shape::Line => key == "highway" && !UNBUILT.contains(&value),
+    let is_wanted = |(key, value): (&str, &str)| match purpose {
+        Purpose::Roads => key == "highway" && !UNBUILT.contains(&value),
+        Purpose::Barriers => {
+            (key == "waterway" && WATERS.contains(&value)) || (key == "railway" && RAILS.contains(&value))
+        }
         _ => key == "building" && value != "no",
     };
     if !tags.clone().any(is_wanted) {

@@ -48,7 +48,15 @@ impl Atlas {
         let (notes, towns, sites, findings, forgone, stretches, bends) = Default::default();
         let mut atlas =
             Self { instance, is_geographic: false, notes, towns, sites, findings, forgone, stretches, bends };
-        legend::read(file).for_each(|entry| atlas.learn(entry));
+        let damaged = legend::read(file)
+            .map(|entry| entry.map(|entry| atlas.learn(entry)))
+            .filter(Option::is_none)
+            .count();
+        if damaged > 0 {
+            let note =
+                "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
+            atlas.notes.insert(0, format!("{note}: {damaged}."));
+        }
         atlas.stretches.sort_by_key(|stretch| stretch.0);
         for &terminal in atlas.instance.graph().terminals().iter().filter(|_| atlas.sites.is_empty()) {
             let vertex = atlas.instance.number_of(terminal);

@@ -47,6 +47,13 @@ impl Drawing {
                     continue;
                 };
                 let mut fields = feature.attributes.fields();
+                let mut amounts = ["cost", "revenue"].into_iter().filter_map(|name| fields.text(&[name]));
+                if let Some(text) = amounts.find(|text| Amount::parse(text).is_none()) {
+                    return Err(fault(format!(
+                        "expected an amount of zero or more, found {}",
+                        crate::error::quote(&text)
+                    )));
+                }
                 for course in geometry.parts {
                     budget.spend(
                         fields.iter().map(|(name, value)| 150 + name.len() + value.get().len()).sum(),

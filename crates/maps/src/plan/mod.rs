@@ -31,24 +31,11 @@ pub struct Plan {
     /// The answer's name, status and costs.
     head: Fields,
     is_geographic: bool,
-    notes: Vec<String>,
+    pub notes: Vec<String>,
     pub cables: Layer,
     pub sites: Layer,
     pub report: Layer,
     pub bill: Bill,
-}
-
-/// Whether a feature is one of a plan's.
-pub(crate) fn is_own(fields: &Fields) -> bool {
-    fields.text(&["kind"]).is_some_and(|kind| ["cable", "site", "town"].contains(&kind.as_str()))
-}
-
-/// Leaves of a plan's feature only what it had from its road or its site.
-pub(crate) fn strip_own(fields: &mut Fields) {
-    if is_own(fields) {
-        let own = ["kind", "class", "status", "metres", "cost", "served", "connected"];
-        own.into_iter().for_each(|name| fields.remove(name));
-    }
 }
 
 /// A feature's own attributes go after ours. One that would clash with those gets a prefix.
@@ -80,6 +67,19 @@ pub(crate) fn report_layer(findings: &[Finding]) -> Layer {
     Layer { name: "report", shape: Some(Shape::Point), columns: &["finding", "feature", "detail"], rows }
 }
 
+/// The import marked each drop that would cross. These are the ones that are laid.
+fn crossings(cables: &[Row]) -> Vec<Finding> {
+    let finding = |Row { course, fields }: &Row| {
+        let what = fields
+            .text(&[crate::roads::CROSSES])
+            .filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
+        let (kind, feature) = ("laid_across".into(), "a drop of this plan".into());
+        let at = earth::to_centimetres(earth::between([*course.first()?, *course.last()?], 0.5));
+        Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
+    };
+    cables.iter().filter_map(finding).collect()
+}
+
 impl Atlas {
     pub fn plan(&self, answer: &Answer) -> Plan {
         let laid = self.find(answer.edges.as_deref().unwrap_or_default());
@@ -97,14 +97,17 @@ impl Atlas {
             .with("name", &answer.name)
             .with("status", answer.status)
             .with("cost", &answer.cost);
+        let crossings = crossings(&cables);
+        let count = format!("Drops of this plan that cross a river or a railway: {}.", crossings.len());
+        let notes = (!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned());
         Plan {
             head: head.with("lower_bound", &answer.lower_bound).with("rounded", &answer.rounded),
             is_geographic: self.is_geographic,
-            notes: self.notes().to_vec(),
+            notes: notes.collect(),
             bill: Bill::of(&cables, &sites),
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: cable_columns, rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: site_columns, rows: sites },
-            report: report_layer(&self.findings),
+            report: report_layer(&[&crossings[..], &self.findings].concat()),
         }
     }
 
@@ -153,7 +156,7 @@ impl Atlas {
                 .with("status", status)
                 .with("revenue", &site.revenue);
             Row {
-                course: vec![site.at],
+                course: site.at.into_iter().collect(),
                 fields: with_attributes(fields, &site.attributes.fields(), SITE_COLUMNS, "site"),
             }
         };
@@ -162,6 +165,27 @@ impl Atlas {
 }
 
 impl Plan {
+    /// Every site that went in is counted.
+    pub fn tally(&self) -> String {
+        let count = |status: &str| {
+            self.sites
+                .rows
+                .iter()
+                .filter(|site| site.fields.text(&["status"]).as_deref() == Some(status))
+                .count()
+        };
+        let others = [(bill::DOES_NOT_PAY, "do not pay"), ("left_out", "left out")].into_iter();
+        let others = others
+            .filter(|(status, _)| count(status) > 0)
+            .map(|(status, words)| format!(", {} {words}", count(status)));
+        format!(
+            "{} of {} sites served{}.",
+            count("served"),
+            self.sites.rows.len(),
+            others.collect::<String>()
+        )
+    }
+
     fn geojson(&self, head: Fields, layers: &[&Layer], out: impl Write) -> io::Result<()> {
         let bill: Vec<_> = self.bill.layer().rows.into_iter().map(|row| row.fields).collect();
         write::geojson(

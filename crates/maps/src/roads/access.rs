@@ -1,13 +1,15 @@
 //! Where each site can be served from: by a drop from a road, or by cable that comes within reach.
 
 use super::Rules;
-use super::avoid::Areas;
+use super::barriers::Barriers;
 use super::report::{Kind, Report};
-use super::sites::Site;
 use super::streets::{Piece, Segment, Spot, Streets};
+use super::tariffs::{Price, Tariffs};
+use crate::avoid::Areas;
 use crate::earth::{self, Plane, Position};
 use crate::join::{Crowded, TOUCH_METRES};
 use crate::legend::Role;
+use crate::sites::Site;
 use crate::{Budget, ImportError};
 use geo::line_intersection::line_intersection;
 use std::collections::HashSet;
@@ -35,29 +37,52 @@ impl Access {
     }
 }
 
+/// What a straight drop may run into.
+pub struct Ground {
+    pub areas: Areas,
+    pub barriers: Barriers,
+    pub tariffs: Tariffs,
+}
+
+impl Ground {
+    fn allows(&self, leg: [Position; 2]) -> Result<bool, Crowded> {
+        let is_forbidden = matches!(self.tariffs.of_drops(self.barriers.across(leg)?), Price::Forbidden);
+        Ok(!is_forbidden && !self.areas.blocks(leg)?)
+    }
+}
+
 pub fn find(
     sites: &[Site],
     streets: &mut Streets,
-    areas: &Areas,
+    ground: &Ground,
     rules: Rules,
     budget: &Budget,
     report: &mut Report,
 ) -> Result<Vec<Access>, ImportError> {
     let most = rules.longest_drop.max(rules.reach.unwrap_or(0.0));
     let mut wanted = Vec::new();
-    for site in sites.iter().filter(|site| site.serve) {
-        let nearest = |metres| Ok(streets.feet(site.at, metres, |_| true)?.first().map(|foot| foot.0.piece));
+    for at in sites.iter().filter(|site| site.serve).filter_map(|site| site.at) {
+        budget.go_on()?;
+        let nearest = |metres| Ok(streets.feet(at, metres, |_| true)?.first().map(|foot| foot.0.piece));
         wanted.extend(widening(most, nearest)?);
     }
     streets.keep_mainland(&wanted, report);
     let mut found = Vec::new();
     for site in sites {
-        let access = match rules.reach {
-            _ if !site.serve => Access::Drops(Vec::new()),
-            Some(reach) if !spans(streets, site.at, reach)?.is_empty() => {
-                Access::Reach(rim(streets, site.at, reach)?)
+        budget.go_on()?;
+        let access = match (site.at.filter(|_| site.serve), rules.reach) {
+            (None, _) => {
+                let (kind, why) = match site.serve {
+                    true => (Kind::Unreachable, "its outline is not in the file"),
+                    false => (Kind::Unwanted, "its `serve` is 0"),
+                };
+                report.add(kind, &format!("site {}", site.id), why, site.at);
+                Access::Drops(Vec::new())
             }
-            _ => Access::Drops(drops(site, streets, areas, rules, report)?),
+            (Some(at), Some(reach)) if !spans(streets, at, reach)?.is_empty() => {
+                Access::Reach(rim(streets, at, reach)?)
+            }
+            (Some(at), _) => Access::Drops(drops(site, at, streets, ground, rules, report)?),
         };
         budget.spend(BYTES_PER_TAP * access.nodes().len())?;
         found.push(access);
@@ -88,17 +113,16 @@ fn widening<T>(
 
 fn drops(
     site: &Site,
+    at: Position,
     streets: &mut Streets,
-    areas: &Areas,
+    ground: &Ground,
     rules: Rules,
     report: &mut Report,
 ) -> Result<Vec<usize>, Crowded> {
-    let within =
-        |metres: f64| candidates(streets, areas, site.at, metres.min(rules.longest_drop), rules.drops);
+    let within = |metres: f64| candidates(streets, ground, at, metres.min(rules.longest_drop), rules.drops);
     let shortest = widening(rules.longest_drop, |metres| Ok(within(metres)?.first().map(|foot| foot.1)))?;
     let mut feet = shortest.map_or(Ok(Vec::new()), |metres| within(metres + SPARE_METRES))?;
-    let own =
-        streets.feet(site.at, OWN_METRES, |piece| streets.ways[piece.way].role == Role::ExistingDrop)?;
+    let own = streets.feet(at, OWN_METRES, |piece| streets.ways[piece.way].role == Role::ExistingDrop)?;
     let name = format!("site {}", site.id);
     match shortest.filter(|_| own.is_empty()) {
         None if own.is_empty() => {
@@ -106,10 +130,10 @@ fn drops(
                 "no drop of up to {} m leads from {} to a usable road",
                 rules.longest_drop, site.name
             );
-            report.add(Kind::Unreachable, &name, detail, Some(site.at));
+            report.add(Kind::Unreachable, &name, detail, Some(at));
         }
         Some(metres) if metres > rules.reach.unwrap_or(2.0 * SPARE_METRES) => {
-            report.add(Kind::LongDrop, &name, format!("its shortest drop is {metres:.0} m"), Some(site.at));
+            report.add(Kind::LongDrop, &name, format!("its shortest drop is {metres:.0} m"), Some(at));
         }
         _ => {}
     }
@@ -120,7 +144,7 @@ fn drops(
 /// The nearest few roads, and as many existing cables, that a straight drop can lead to. Nearest first.
 fn candidates(
     streets: &Streets,
-    areas: &Areas,
+    ground: &Ground,
     at: Position,
     metres: f64,
     few: usize,
@@ -138,7 +162,7 @@ fn candidates(
         let is_sequel = streets.end_at(spot).is_some_and(|end| passed.contains(&end));
         passed.extend(piece.ends);
         let count = &mut counts[usize::from(way(piece).role == Role::Road)];
-        if is_sequel || *count == few || areas.blocks([at, spot.at])? {
+        if is_sequel || *count == few || !ground.allows([at, spot.at])? {
             continue;
         }
         // It stops short at both ends, where it may touch a road.
@@ -205,9 +229,10 @@ fn add_insides(
     reach: f64,
     budget: &Budget,
 ) -> Result<(), ImportError> {
+    let at = |site: usize| sites[site].at.unwrap_or_default();
     let is_required = |&site: &usize| sites[site].revenue.is_none() && !found[site].nodes().is_empty();
     let required: Vec<_> = (0..sites.len()).filter(is_required).collect();
-    let apart = |one: usize, other: usize| earth::metres(sites[one].at, sites[other].at);
+    let apart = |one: usize, other: usize| earth::metres(at(one), at(other));
     let farthest = |&from: &usize| required.iter().copied().max_by_key(|&site| apart(from, site) as u64);
     // Two that are far from each other, and how far from each a plan must come.
     let outposts = std::iter::successors(required.first().copied(), farthest).skip(1).take(2);
@@ -215,7 +240,7 @@ fn add_insides(
         found[site]
             .nodes()
             .iter()
-            .map(|&node| earth::metres(sites[site].at, streets.nodes[node]))
+            .map(|&node| earth::metres(at(site), streets.nodes[node]))
             .fold(reach, f64::max)
     };
     let outposts: Vec<_> = outposts.map(|site| (site, radius(site))).collect();
@@ -226,7 +251,7 @@ fn add_insides(
         if is_left && !nodes.is_empty() {
             continue;
         }
-        for (segment, span) in spans(streets, sites[site].at, reach)? {
+        for (segment, span) in spans(streets, at(site), reach)? {
             let [from, to] =
                 [span.start(), span.end()].map(|share| streets.spot(segment, share.clamp(0.0, 1.0)).along);
             let before = nodes.len();

@@ -1,25 +1,26 @@
 //! Numbers the vertices and edges, prices them, and writes the file with its legend.
 
 use super::Rules;
-use super::access::{Access, SPARE_METRES};
+use super::access::{Access, Ground, SPARE_METRES};
 use super::model::{self, Demand, Edge};
 use super::report::{Kind, Report};
-use super::sites::Site;
 use super::streets::Streets;
-use super::tariffs::{DROP, Price, Tariffs};
+use super::tariffs::{CROSSES, DROP, Price};
 use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::gis::Attributes;
+use crate::gis::{Attributes, Fields};
 use crate::import::Imported;
 use crate::legend::{self, Entry, Role, Stretch};
+use crate::sites::Site;
 use crate::stp::Outline;
-use steiner::format::{MAX_EDGES, MAX_VERTICES, Scale, TOLL_PREFIX};
+use std::ops::Range;
+use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale, TOLL_PREFIX};
 
 pub struct Parts {
     pub streets: Streets,
     pub sites: Vec<Site>,
     pub access: Vec<Access>,
-    pub tariffs: Tariffs,
+    pub ground: Ground,
     pub rules: Rules,
     pub report: Report,
 }
@@ -34,8 +35,9 @@ struct Graph {
 }
 
 impl Parts {
-    pub fn write(self, name: &str, credits: Vec<&str>) -> Result<Imported, ImportError> {
-        let Self { streets, sites, access, tariffs, rules, mut report } = self;
+    pub fn write(self, name: &str, credits: Vec<String>) -> Result<Imported, ImportError> {
+        let Self { streets, sites, access, ground, rules, mut report } = self;
+        let tariffs = &ground.tariffs;
         let served = || sites.iter().zip(&access).filter(|(_, access)| !access.nodes().is_empty());
         if served().next().is_none() {
             let most = rules.longest_drop;
@@ -43,7 +45,7 @@ impl Parts {
                 "no site to serve is within {most} m of a usable road. Are latitudes and longitudes swapped?"
             )));
         }
-        let drop_price = match tariffs.of_drops() {
+        let drop_price = match tariffs.of_drops(None) {
             Price::Listed(price) => price,
             Price::Dearest(price) => {
                 report.add(
@@ -58,13 +60,24 @@ impl Parts {
         };
         let scale = Scale { places: tariffs.places() };
         let (positions, vertex_of_node) =
-            (served().map(|(site, _)| site.at).collect(), vec![None; streets.nodes.len()]);
+            (served().filter_map(|(site, _)| site.at).collect(), vec![None; streets.nodes.len()]);
         let mut graph = Graph { scale, positions, vertex_of_node, edges: Vec::new(), legend: Vec::new() };
         graph.add_streets(&streets, drop_price);
-        let demands: Vec<_> = served()
-            .enumerate()
-            .map(|(vertex, (site, access))| graph.add_site(vertex, site, access, &streets, drop_price, rules))
-            .collect();
+        let mut demands = Vec::new();
+        for (vertex, (site, access)) in served().enumerate() {
+            let edges = graph.add_site(vertex, site, access, &streets, &ground, &mut report)?;
+            // Cable through a site could come within reach of another from inside its rim.
+            let is_leaf = rules.reach.is_some() || site.is_building || !rules.transit;
+            let revenue = site.revenue.as_ref().map(|exact| {
+                let revenue = revenue_units(scale, exact);
+                if scale.amount(revenue) != *exact {
+                    let detail = format!("its revenue of {exact} counts as {}", scale.format(revenue));
+                    report.add(Kind::Rounded, &format!("site {}", site.id), detail, site.at);
+                }
+                revenue
+            });
+            demands.push(Demand { edges, is_leaf, revenue });
+        }
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
         drop(streets);
@@ -81,8 +94,9 @@ impl Parts {
         }
         let options = model.forgone.len();
         let summary = format!(
-            "{} sites ({options} with a revenue) and {:.1} km of lines, as {} vertices and {} edges.",
-            demands.len(),
+            "{} sites ({options} with a revenue, {} left out) and {:.1} km of lines, as {} vertices and {} edges.",
+            sites.len(),
+            sites.len() - demands.len(),
             metres / 1e3,
             model.vertices,
             model.edges.len()
@@ -92,12 +106,13 @@ impl Parts {
         let site = |(site, access): (Site, &Access)| {
             let Site { id, name, at, revenue, attributes, .. } = site;
             let vertex = (!access.nodes().is_empty()).then(|| vertices.next()).flatten();
-            let revenue = revenue.and_then(|revenue| scale.format(units(scale, revenue)).parse().ok());
+            let revenue =
+                revenue.and_then(|revenue| scale.format(revenue_units(scale, &revenue)).parse().ok());
             Entry::Site(legend::Site { vertex, id, name, at, revenue, attributes })
         };
         let entries = [Entry::Geographic]
             .into_iter()
-            .chain(notes.iter().cloned().chain(credits.into_iter().map(str::to_owned)).map(Entry::Note))
+            .chain(notes.iter().cloned().chain(credits).map(Entry::Note))
             .chain(sites.into_iter().zip(&access).map(site))
             .chain((options > 0).then_some(Entry::Forgone(model.forgone.start + 1, options)))
             .chain(report.findings.iter().cloned().map(Entry::Finding));
@@ -109,6 +124,7 @@ impl Parts {
         Ok(Imported {
             file,
             remarks,
+            warnings: Vec::new(),
             obstacle: None,
             report: Some(crate::plan::report_layer(&report.findings)),
         })
@@ -130,6 +146,11 @@ fn terms(rules: Rules, scale: Scale, has_revenues: bool) -> Vec<String> {
 
 fn units(scale: Scale, amount: f64) -> u64 {
     (amount * 10f64.powi(scale.places as i32)).round() as u64
+}
+
+fn revenue_units(scale: Scale, revenue: &Amount) -> u64 {
+    let text = revenue.to_string();
+    scale.parse(&text).unwrap_or_else(|| units(scale, text.parse().unwrap_or(f64::INFINITY)))
 }
 
 impl Graph {
@@ -189,29 +210,41 @@ impl Graph {
         }
     }
 
+    /// Returns its edges.
     fn add_site(
         &mut self,
         vertex: usize,
         site: &Site,
         access: &Access,
         streets: &Streets,
-        drop_price: f64,
-        rules: Rules,
-    ) -> Demand {
-        let (first, is_reach) = (self.edges.len(), matches!(access, Access::Reach(_)));
+        ground: &Ground,
+        report: &mut Report,
+    ) -> Result<Range<usize>, ImportError> {
+        let first = self.edges.len();
+        let mut drops = Vec::new();
         for &node in access.nodes() {
             let ends = [vertex, self.vertex(streets, node)];
-            if is_reach { self.edges.push((ends, 0)) } else { self.add_straight(ends, drop_price) }
+            match access {
+                Access::Reach(_) => self.edges.push((ends, 0)),
+                Access::Drops(_) => {
+                    drops.push((ground.barriers.across(ends.map(|end| self.positions[end]))?, ends))
+                }
+            }
         }
-        if !is_reach {
-            self.describe(first, Role::Drop, DROP, &Attributes::default());
+        drops.sort_unstable();
+        for alike in drops.chunk_by(|one, other| one.0 == other.0) {
+            let (first, crosses) = (self.edges.len(), alike[0].0);
+            let (Price::Listed(price) | Price::Dearest(price)) = ground.tariffs.of_drops(crosses) else {
+                continue;
+            };
+            alike.iter().for_each(|&(_, ends)| self.add_straight(ends, price));
+            self.describe(first, Role::Drop, DROP, &Fields::default().with(CROSSES, crosses).into());
         }
-        // Cable through a site could come within reach of another from inside its rim.
-        let is_leaf = rules.reach.is_some() || site.is_building || !rules.transit;
-        Demand {
-            edges: first..self.edges.len(),
-            is_leaf,
-            revenue: site.revenue.map(|revenue| units(self.scale, revenue)),
+        if let Some(&(Some(what), _)) = drops.last() {
+            let share = if drops[0].0.is_some() { "every one" } else { "one" };
+            let detail = format!("{share} of its drops crosses a {what}");
+            report.add(Kind::Barrier, &format!("site {}", site.id), detail, site.at);
         }
+        Ok(first..self.edges.len())
     }
 }

@@ -1,27 +1,30 @@
 //! A road network and the sites beside it become an instance file.
 //!
 //! Lines are read and priced (`ways`), joined into a graph (`streets`), and tapped by sites (`access`). Then sites
-//! that are leaves or may go unserved are put in terms of a plain problem (`model`). A feature that cannot be used fails
+//! that are leaves or may go unserved are put in terms of a plain problem (`model`). A road that cannot be used fails
 //! nothing else, and is never dropped without a word (`report`).
 
 mod access;
-mod avoid;
+mod barriers;
 mod instance;
 mod model;
 mod report;
-mod sites;
 mod streets;
 mod tariffs;
 mod ways;
 
+pub(crate) use tariffs::CROSSES;
 pub(crate) use ways::level;
 
-use crate::gis::{Crs, Dataset, Format, Reader, Source};
+use crate::avoid::Areas;
+use crate::gis::{Dataset, Format, Reader};
 use crate::import::Imported;
 use crate::join::NEAR_METRES;
-use crate::{Budget, ImportError};
-use avoid::Areas;
-use report::Report;
+use crate::sites::{Site, Sites};
+use crate::{Budget, Hints, ImportError};
+use access::Ground;
+use barriers::Barriers;
+use report::{Kind, Report};
 use streets::Streets;
 use tariffs::Tariffs;
 
@@ -34,12 +37,13 @@ pub struct RoadImport<'a> {
     pub name: &'a str,
     pub roads: Dataset<'a>,
     pub sites: Dataset<'a>,
-    pub tariffs: Option<Source<'a>>,
+    pub tariffs: Option<Dataset<'a>>,
     pub existing: Option<Dataset<'a>>,
     pub avoid: Option<Dataset<'a>>,
+    /// Rivers and railways, besides those of an extract of OpenStreetMap that has the roads.
+    pub barriers: Option<Dataset<'a>>,
     pub rules: Rules,
-    /// For files that do not name their own.
-    pub crs: Option<Crs>,
+    pub hints: Hints,
     pub attribution: Option<&'a str>,
 }
 
@@ -59,7 +63,7 @@ pub struct Rules {
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { reach: None, drops: 3, longest_drop: 1000.0, snap: 0.0, transit: true }
+        Self { reach: None, drops: 3, longest_drop: 1000.0, snap: 0.0, transit: false }
     }
 }
 
@@ -81,21 +85,45 @@ impl Rules {
 impl RoadImport<'_> {
     pub fn run(&self, budget: &Budget) -> Result<Imported, ImportError> {
         self.rules.check()?;
-        let (reader, mut report) = (Reader { crs: self.crs.as_ref(), budget }, Report::default());
-        let tariffs = self.tariffs.map_or(Ok(Tariffs::flat()), |source| Tariffs::read(source, budget))?;
-        let sites = sites::read(&self.sites, reader, &mut report)?;
-        let areas = Areas::read(self.avoid.as_ref(), reader, &mut report)?;
+        let (reader, mut report) = (Reader { crs: self.hints.crs.as_ref(), budget }, Report::default());
+        let read_tariffs = |dataset| Tariffs::read(dataset, &self.hints, budget);
+        let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
+        let warnings = tariffs.warnings();
+        warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
+        let mut sites = Sites::read(&self.sites, "sites", Some(&self.roads), &self.hints, budget)?;
+        let (remark, notes) = (sites.remark.take(), std::mem::take(&mut sites.table.notes));
+        let sites = tidy(sites, &mut report);
+        let areas = Areas::read(self.avoid.as_ref(), reader)?;
         let mut ways = ways::Ways::default();
         ways.add_roads(&self.roads, reader, &tariffs, &areas, &mut report)?;
         if let Some(existing) = &self.existing {
             ways.add_existing(existing, reader, &tariffs, &mut report)?;
         }
+        let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
+        let barriers =
+            Barriers::read([&self.roads].into_iter().filter(is_osm).chain(&self.barriers), reader)?;
         let mut streets = Streets::join(ways, self.rules.snap, &areas, budget, &mut report)?;
-        let access = access::find(&sites, &mut streets, &areas, self.rules, budget, &mut report)?;
-        let is_osm =
-            [&self.roads, &self.sites].iter().any(|data| Format::of(data.file.bytes) == Some(Format::Osm));
-        let credits = self.attribution.into_iter().chain(is_osm.then_some(OSM_CREDIT));
-        let parts = instance::Parts { streets, sites, access, tariffs, rules: self.rules, report };
-        parts.write(self.name, credits.collect())
+        let ground = Ground { areas, barriers, tariffs };
+        let access = access::find(&sites, &mut streets, &ground, self.rules, budget, &mut report)?;
+        let credit = [&self.roads, &self.sites].iter().any(is_osm).then_some(OSM_CREDIT);
+        let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);
+        let parts = instance::Parts { streets, sites, access, ground, rules: self.rules, report };
+        let mut imported =
+            parts.write(self.name, credits.chain(notes.clone()).chain(warnings.clone()).collect())?;
+        imported.remarks.extend(notes.into_iter().chain(remark));
+        Ok(Imported { warnings, ..imported })
     }
+}
+
+/// Gives each an id of its own.
+fn tidy(sites: Sites, report: &mut Report) -> Vec<Site> {
+    let (twins, mut all) = (sites.twins(), sites.all);
+    all.iter_mut().for_each(|site| site.at = site.at.map(crate::earth::to_centimetres));
+    for [twin, _] in twins {
+        let Site { id, at, .. } = &mut all[twin];
+        let own = format!("{id}#{}", twin + 1);
+        report.add(Kind::Renamed, &format!("site {id}"), format!("its id is taken, so it is {own}"), *at);
+        *id = own;
+    }
+    all
 }

@@ -2,13 +2,14 @@
 
 use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::gis::{Dataset, Feature, Geometry, Purpose};
+use crate::gis::Dataset;
 use crate::legend::Finding;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Unreachable,
+    Unwanted,
     Unreadable,
     Forbidden,
     Avoided,
@@ -18,7 +19,10 @@ pub enum Kind {
     Bridge,
     Crossing,
     NearMiss,
+    Barrier,
+    HiddenTariff,
     NoTariff,
+    Rounded,
     Renamed,
     LongDrop,
 }
@@ -28,7 +32,8 @@ impl Kind {
     fn words(self) -> [&'static str; 3] {
         match self {
             Self::Unreachable => ["unreachable", "NOT SERVED", "sites out of reach"],
-            Self::Unreadable => ["unreadable", "Skipped", "unreadable features"],
+            Self::Unwanted => ["unwanted", "NOT SERVED", "sites with `serve` 0"],
+            Self::Unreadable => ["unreadable", "Skipped", "unreadable roads"],
             Self::Forbidden => ["forbidden", "Skipped", "forbidden roads"],
             Self::Avoided => ["avoided", "Skipped", "roads in avoided areas"],
             Self::Island => ["island", "Skipped", "islands of roads"],
@@ -37,6 +42,9 @@ impl Kind {
             Self::Bridge => ["bridge", "Not joined", "bridges and tunnels"],
             Self::Crossing => ["crossing", "Not joined", "crossings with no shared point"],
             Self::NearMiss => ["near_miss", "Not joined", "near misses"],
+            Self::Barrier => ["barrier", "Beware", "sites with a drop across a river or a railway"],
+            Self::HiddenTariff => ["hidden_tariff", "Beware", "tariffs hidden by a row above"],
+            Self::Rounded => ["rounded", "Assumed", "rounded revenues"],
             Self::NoTariff => ["no_tariff", "Assumed", "classes at the dearest tariff"],
             Self::Renamed => ["renamed", "Assumed", "new ids"],
             Self::LongDrop => ["long_drop", "Assumed", "long drops"],
@@ -62,45 +70,12 @@ impl Report {
         });
     }
 
-    /// The features that have a shape of use for the purpose, each with its name. There must be one.
-    pub fn usable(
-        &mut self,
-        features: Vec<Feature>,
-        dataset: &Dataset,
-        purpose: Purpose,
-    ) -> Result<Vec<(String, Geometry, Feature)>, ImportError> {
-        let (mut usable, first) = (Vec::with_capacity(features.len()), self.findings.len());
-        let noun = purpose.noun();
-        for mut feature in features {
-            let name = format!("{noun} {}", feature.id.clone().unwrap_or_else(|| feature.number.to_string()));
-            let (fault, at) = match std::mem::replace(&mut feature.geometry, Ok(None)) {
-                Ok(Some(geometry)) if purpose.takes(geometry.shape) => {
-                    usable.push((name, geometry, feature));
-                    continue;
-                }
-                // A plan holds both its cables and its sites.
-                Ok(Some(_)) if crate::plan::is_own(&feature.attributes.fields()) => continue,
-                Ok(Some(other)) => (format!("its shape is not that of a {noun}"), Some(other.parts[0][0])),
-                Ok(None) => ("it has no shape".into(), None),
-                Err(fault) => (fault, None),
-            };
-            self.add(Kind::Unreadable, &name, fault, at);
-        }
-        // Last quarter may have laid nothing, and there may be nothing to avoid.
-        let may_be_empty =
-            matches!(purpose, Purpose::Cables | Purpose::Areas) && self.findings.len() == first;
-        if usable.is_empty() && !may_be_empty {
-            return Err(self.nothing_usable(dataset, noun, first));
-        }
-        Ok(usable)
-    }
-
     /// `first` is how many findings there were before this file's.
-    pub fn nothing_usable(&self, dataset: &Dataset, noun: &str, first: usize) -> ImportError {
+    pub fn no_roads(&self, dataset: &Dataset, first: usize) -> ImportError {
         let why = self.findings.get(first).map(|found| format!(" ({}: {})", found.feature, found.detail));
         ImportError::in_file(
             dataset.file.name,
-            format!("there is no usable {noun} in it{}", why.unwrap_or_default()),
+            format!("there is no usable road in it{}", why.unwrap_or_default()),
         )
     }
 

@@ -1,8 +1,8 @@
 //! The joined lines as a graph that can be searched by place, and cut anywhere.
 
-use super::avoid::Areas;
 use super::report::{Kind, Report};
 use super::ways::{Way, Ways};
+use crate::avoid::Areas;
 use crate::earth::{self, Plane, Position};
 use crate::join::{self, Crowded, Index, Joined, NEAR_METRES};
 use crate::legend::Role;

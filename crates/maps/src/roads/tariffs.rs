@@ -1,13 +1,17 @@
 //! What a metre costs. A sheet has a column of prices, and its other columns say which roads each is for.
 
-use crate::gis::{Fields, Source};
-use crate::import::table::{Row, Table};
-use crate::import::towns::PRICE;
+use crate::error::quote;
+use crate::gis::{Dataset, Fields, Purpose};
+use crate::table::columns::PRICE;
+use crate::table::{Hints, Numbers, Row, Table, yes_or_no};
 use crate::{Budget, ImportError};
+use std::collections::{BTreeSet, HashSet};
 
 /// These stand for a road's class, whatever its own file calls that.
 pub const CLASS: &[&str] = &["class", "highway", "fclass", "link_type", "road_class", "road_type", "type"];
 pub const DROP: &str = "drop";
+/// What a drop crosses, if anything.
+pub const CROSSES: &str = "crosses";
 pub const EXISTING: &str = "existing";
 const ANY: &[&str] = &["", "*", "default", "other"];
 const NEVER: &[&str] = &["never", "forbidden", "inf", "infinity"];
@@ -15,14 +19,44 @@ const REMARKS: &[&str] = &["comment", "note", "remark", "description"];
 const DEAREST: f64 = 1e9;
 /// Every road is held against every row.
 const MOST_ROWS: usize = 1000;
+const MOST_EXAMPLES: usize = 3;
 /// Costs are kept to hundredths, or as much finer as it takes for a centimetre to cost something.
 const PLACES: std::ops::RangeInclusive<u32> = 2..=8;
 
 struct Tariff {
+    /// In the sheet.
+    row: usize,
     /// An attribute, and the value that it must have.
     conditions: Vec<(String, String)>,
     /// `None` forbids the road.
     price: Option<f64>,
+}
+
+/// A row's conditions, in a form that can be compared.
+type Key = BTreeSet<(String, String)>;
+
+impl Tariff {
+    fn key(&self) -> Key {
+        let name =
+            |name: &String| if CLASS.contains(&name.as_str()) { CLASS[0].into() } else { name.clone() };
+        self.conditions.iter().map(|(own, value)| (name(own), value.to_lowercase())).collect()
+    }
+
+    fn is_for_class(&self) -> bool {
+        matches!(&self.conditions[..], [(name, _)] if CLASS.contains(&name.as_str()))
+    }
+
+    /// Whether it is for something other than roads.
+    fn is_special(&self) -> bool {
+        let is_it = |value: &String| [DROP, EXISTING].iter().any(|class| value.eq_ignore_ascii_case(class));
+        self.conditions.iter().any(|(name, value)| name == CROSSES || is_it(value))
+    }
+
+    fn words(&self) -> String {
+        let conditions: Vec<_> =
+            self.conditions.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        format!("row {} ({})", self.row, quote(&conditions.join(" ")))
+    }
 }
 
 pub struct Tariffs {
@@ -39,20 +73,22 @@ pub enum Price {
 
 impl Tariffs {
     pub fn flat() -> Self {
-        Self { rows: vec![Tariff { conditions: Vec::new(), price: Some(1.0) }] }
+        Self { rows: vec![Tariff { row: 0, conditions: Vec::new(), price: Some(1.0) }] }
     }
 
     /// A bad row fails the import, since it may be meant for any number of roads.
-    pub fn read(source: Source, budget: &Budget) -> Result<Self, ImportError> {
-        let table = Table::sheet(source, budget)?.refuse_bad_rows()?;
+    pub fn read(dataset: &Dataset, hints: &Hints, budget: &Budget) -> Result<Self, ImportError> {
+        let (table, source) = (Table::read(dataset, "tariffs", Purpose::Roads, hints, budget)?, dataset.file);
         table.require(&[PRICE])?;
-        let mut rows = table.rows.iter().map(|row| tariff(&table, row)).collect::<Result<Vec<_>, _>>()?;
+        table.unread(&[PRICE])?;
+        let prices = table.numbers(PRICE);
+        let mut rows = table.each(|row| tariff(&table, row, &prices))?;
         if rows.len() > MOST_ROWS || rows.iter().all(|row| row.price.is_none()) {
             return Err(ImportError::in_file(source.name, format!("expected from 1 to {MOST_ROWS} prices")));
         }
         rows.sort_by_key(|row| std::cmp::Reverse(row.conditions.len()));
         let tariffs = Self { rows };
-        if matches!(tariffs.of_drops(), Price::Forbidden) {
+        if matches!(tariffs.of_drops(None), Price::Forbidden) {
             return Err(ImportError::in_file(
                 source.name,
                 "drops cannot be forbidden: give the class `drop` a price",
@@ -69,8 +105,40 @@ impl Tariffs {
         self.price(self.rows.iter().find(|row| row.conditions.iter().all(holds)))
     }
 
-    pub fn of_drops(&self) -> Price {
-        self.price(self.named(DROP).or_else(|| self.rows.iter().find(|row| row.conditions.is_empty())))
+    /// One that crosses something may have a row of its own.
+    pub fn of_drops(&self, crosses: Option<&str>) -> Price {
+        let holds = |(name, value): &(String, String)| match name.as_str() {
+            CROSSES => crosses.is_some_and(|own| is_same(own, value) || yes_or_no(value) == Some(true)),
+            _ => value.eq_ignore_ascii_case(DROP),
+        };
+        self.price(self.rows.iter().find(|row| row.conditions.iter().all(holds)))
+    }
+
+    /// Of two rows with as many conditions the first holds, which is easily overlooked. It is taken as meant only where
+    /// the first forbids the road, or is an exception to a whole class.
+    pub fn warnings(&self) -> Vec<String> {
+        let settled: HashSet<_> = self.rows.iter().map(Tariff::key).collect();
+        let rows: Vec<_> = self.rows.iter().map(|row| (row, row.key())).collect();
+        let warning = |(place, (row, key)): (usize, &(&Tariff, Key))| {
+            let hides = |(above, its): &&(&Tariff, Key)| {
+                let both: Key = key | its;
+                let names: HashSet<_> = both.iter().map(|(name, _)| name).collect();
+                let is_meant =
+                    above.price.is_none() || row.is_for_class() || above.is_special() || row.is_special();
+                let overlaps = names.len() == both.len() && !is_meant && !settled.contains(&both);
+                above.price != row.price && its.len() == key.len() && (its == key || overlaps)
+            };
+            let above: Vec<_> = rows[..place].iter().filter(hides).map(|(above, _)| above.words()).collect();
+            let more = if above.len() > MOST_EXAMPLES { ", and others" } else { "" };
+            let above =
+                above.get(..above.len().min(MOST_EXAMPLES)).filter(|above| !above.is_empty())?.join(", ");
+            Some(format!(
+                "The tariff in {} never applies to a road that also fits {above}{more}. Of rows with as many conditions the \
+                 first holds, so move it up, or add a row for both.",
+                row.words()
+            ))
+        };
+        rows.iter().enumerate().filter_map(warning).collect()
     }
 
     /// Free, unless a row names it.
@@ -103,23 +171,23 @@ impl Tariffs {
 
 /// `2` is `2.0`, and `yes` is `T`.
 fn is_same(one: &str, other: &str) -> bool {
-    let (number, flag) = (|text: &str| text.parse::<f64>().ok(), crate::import::towns::yes_or_no);
+    let (number, flag) = (|text: &str| text.parse::<f64>().ok(), yes_or_no);
     one.eq_ignore_ascii_case(other)
         || number(one).is_some_and(|one| Some(one) == number(other))
         || flag(one).is_some_and(|one| Some(one) == flag(other))
 }
 
-fn tariff(table: &Table, row: &Row) -> Result<Tariff, ImportError> {
-    let cell = table.cell(row, PRICE);
-    let price = match cell.number()?.parse() {
-        _ if NEVER.contains(&cell.text.to_lowercase().as_str()) => None,
-        Ok(price) if (0.0..=DEAREST).contains(&price) => Some(price),
-        _ => return Err(cell.expected("a price for a metre, of zero or more, or `never`")),
+fn tariff(table: &Table, row: &Row, prices: &Numbers) -> Result<Tariff, ImportError> {
+    let (cell, what) = (table.cell(row, PRICE), "a price for a metre, of zero or more, or `never`");
+    let price = || {
+        let price = prices.read(&cell, what)?.parse().ok().filter(|price| (0.0..=DEAREST).contains(price));
+        price.ok_or_else(|| cell.expected(what))
     };
-    let cells = table.headings.iter().cloned().zip(row.cells.iter().map(|cell| cell.trim().to_owned()));
+    let price = (!NEVER.contains(&cell.text.to_lowercase().as_str())).then(price).transpose()?;
+    let cells = table.headings.iter().cloned().zip(row.cells.iter().map(|cell| cell.text.trim().to_owned()));
     let is_condition = |(name, value): &(String, String)| {
         !PRICE.iter().chain(REMARKS).any(|other| other == name)
             && !ANY.contains(&value.to_lowercase().as_str())
     };
-    Ok(Tariff { conditions: cells.filter(is_condition).collect(), price })
+    Ok(Tariff { row: row.number, conditions: cells.filter(is_condition).collect(), price })
 }

@@ -1,14 +1,14 @@
 //! Roads and existing cables, priced and ready to be joined.
 
-use super::avoid::Areas;
 use super::report::{Kind, Report};
 use super::tariffs::{CLASS, DROP, EXISTING, Price, Tariffs};
+use crate::avoid::Areas;
 use crate::earth::{self, Position};
 use crate::error::{ImportError, quote};
-use crate::gis::{Attributes, Dataset, Fields, Format, Purpose, Reader};
-use crate::import::towns::yes_or_no;
+use crate::gis::{Attributes, Dataset, Fields, Format, Purpose, Reader, Shape};
 use crate::join::{Line, spans_date_line};
-use crate::legend::Role;
+use crate::legend::{Role, is_of_plan, strip_plan};
+use crate::table::yes_or_no;
 use std::collections::HashSet;
 
 const UNCLASSED: &str = "road";
@@ -53,9 +53,17 @@ impl Ways {
         // There a shared node is a junction, by definition.
         let is_noded = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (mut unpriced, first) = (HashSet::new(), report.findings.len());
-        for (name, geometry, feature) in
-            report.usable(reader.read(dataset, Purpose::Roads)?, dataset, Purpose::Roads)?
-        {
+        for feature in reader.read(dataset, Purpose::Roads)? {
+            let name = feature.name(Purpose::Roads);
+            let geometry = match feature.geometry {
+                Ok(Some(geometry)) if geometry.shape == Shape::Line => geometry,
+                Ok(_) if is_of_plan(&feature.attributes.fields()) => continue,
+                other => {
+                    let at = other.iter().flatten().map(|other| other.parts[0][0]).next();
+                    report.add(Kind::Unreadable, &name, other.err().unwrap_or("it is not a line".into()), at);
+                    continue;
+                }
+            };
             let (fields, at) = (feature.attributes.fields(), Some(geometry.parts[0][0]));
             let class = fields.text(CLASS).unwrap_or_else(|| UNCLASSED.into());
             let price = match tariffs.of_road(&class, &fields) {
@@ -89,7 +97,7 @@ impl Ways {
             let (level, attributes) = (level(&fields), feature.attributes);
             self.add(Way { name, role: Role::Road, class, price, level, attributes }, courses, is_noded);
         }
-        if self.lines.is_empty() { Err(report.nothing_usable(dataset, "road", first)) } else { Ok(()) }
+        if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(()) }
     }
 
     /// It needs no digging, so it may run through an area to avoid.
@@ -103,13 +111,11 @@ impl Ways {
         let Price::Listed(price) = tariffs.of_existing() else {
             return Err(ImportError::in_file(dataset.file.name, "the tariffs forbid existing cable"));
         };
-        for (name, geometry, feature) in
-            report.usable(reader.read(dataset, Purpose::Cables)?, dataset, Purpose::Cables)?
-        {
-            let mut fields = feature.attributes.fields();
+        for (geometry, feature) in reader.read_all(dataset, Purpose::Cables)? {
+            let (name, mut fields) = (feature.name(Purpose::Cables), feature.attributes.fields());
             let class = fields.text(CLASS).unwrap_or_else(|| EXISTING.into());
             let role = if class == DROP { Role::ExistingDrop } else { Role::Existing };
-            crate::plan::strip_own(&mut fields);
+            strip_plan(&mut fields);
             let courses = tidy(geometry.parts, &name, report);
             self.add(
                 Way { name, role, class, price, level: level(&fields), attributes: fields.into() },

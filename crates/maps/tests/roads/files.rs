@@ -77,6 +77,39 @@ pub fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
     archive.finish().unwrap().into_inner()
 }
 
+/// A workbook of named sheets. A cell is text, or a number after `#`, or a formula with no value after `=`.
+pub fn workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
+    let cell = |text: &str| match (text.strip_prefix('#'), text.strip_prefix('=')) {
+        (Some(number), _) => format!("<c><v>{number}</v></c>"),
+        (_, Some(formula)) => format!("<c><f>{formula}</f></c>"),
+        _ => format!(r#"<c t="inlineStr"><is><t>{text}</t></is></c>"#),
+    };
+    let row = |row: &str| format!("<row>{}</row>", row.split('|').map(cell).collect::<String>());
+    let (mut members, mut listed, mut linked) = (Vec::new(), String::new(), String::new());
+    let kind = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
+    for (number, (name, rows)) in sheets.iter().enumerate() {
+        let rows: String = rows.lines().map(row).collect();
+        members.push((
+            format!("xl/worksheets/{number}.xml"),
+            format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"),
+        ));
+        listed += &format!(r#"<sheet name="{name}" r:id="s{number}"/>"#);
+        linked += &format!(
+            r#"<Relationship Id="s{number}" Type="{kind}/worksheet" Target="worksheets/{number}.xml"/>"#
+        );
+    }
+    let root = format!(r#"<Relationship Id="b" Type="{kind}/officeDocument" Target="xl/workbook.xml"/>"#);
+    members.extend([
+        (
+            "xl/workbook.xml".into(),
+            format!(r#"<workbook xmlns:r="{kind}"><sheets>{listed}</sheets></workbook>"#),
+        ),
+        ("xl/_rels/workbook.xml.rels".into(), format!("<Relationships>{linked}</Relationships>")),
+        ("_rels/.rels".into(), format!("<Relationships>{root}</Relationships>")),
+    ]);
+    zipped(&Vec::from_iter(members.iter().map(|(name, content)| (&name[..], content.as_bytes()))))
+}
+
 fn varint(value: u64) -> Vec<u8> {
     if value < 128 { vec![value as u8] } else { [vec![value as u8 | 128], varint(value >> 7)].concat() }
 }

@@ -4,5 +4,6 @@ mod files;
 mod formats;
 mod optima;
 mod plans;
+mod sheets;
 mod streets;
 mod town;

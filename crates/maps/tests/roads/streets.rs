@@ -1,6 +1,7 @@
 //! What is joined, priced, avoided and reported.
 
 use crate::town::{Town, area, layer, line, point, sites};
+use gridwise_maps::Budget;
 use gridwise_maps::roads::Rules;
 use serde_json::{Value, json};
 
@@ -86,26 +87,27 @@ fn nothing_new_is_laid_in_an_area_to_avoid_but_existing_cable_is_used_there() {
 }
 
 #[test]
-fn cable_may_pass_through_a_point_but_not_through_a_building() {
+fn cable_passes_through_a_point_only_on_request_and_never_through_a_building() {
     let roads = layer([
         line(&[[0.0, 0.0], [500.0, 0.0]], json!({})),
         line(&[[500.0, 0.0], [500.0, 60.0], [0.0, 60.0]], json!({})),
     ]);
-    let with = |middle| {
+    let with = |middle, transit| {
         let sites = layer([point([0.0, 0.0], json!({})), point([0.0, 60.0], json!({})), middle]);
         Town {
             roads: roads.clone(),
             sites,
-            rules: Rules { longest_drop: 40.0, ..Rules::default() },
+            rules: Rules { longest_drop: 40.0, transit, ..Rules::default() },
             ..Town::default()
         }
     };
-    with(point([100.0, 30.0], json!({}))).plan().assert_costs(260.0);
-    with(area([95.0, 25.0], [105.0, 35.0], json!({}))).plan().assert_costs(1090.0);
+    with(point([100.0, 30.0], json!({})), Rules::default().transit).plan().assert_costs(1090.0);
+    with(point([100.0, 30.0], json!({})), true).plan().assert_costs(260.0);
+    with(area([95.0, 25.0], [105.0, 35.0], json!({})), true).plan().assert_costs(1090.0);
 }
 
 #[test]
-fn a_bad_feature_is_reported_and_fails_nothing_else() {
+fn a_bad_road_is_reported_and_fails_nothing_else() {
     let shaped = |geometry| json!({"type": "Feature", "geometry": geometry, "properties": {}});
     let roads = [
         line(&[[0.0, 0.0], [100.0, 0.0]], json!({})),
@@ -116,11 +118,57 @@ fn a_bad_feature_is_reported_and_fails_nothing_else() {
         point([0.0, 0.0], json!({})),
         json!(7),
     ];
-    let sites = "id,lat,lon,revenue\na,48,9,\nb,north,9,\nc,48,9.001,-5\nd,48\na,48,9.001,\ne,9,48,".into();
+    let sites = "id,lat,lon,revenue\na,48,9,\na,48,9.001,\ne,9,48,".into();
     let plan = Town { roads: layer(roads), sites, ..Town::default() }.plan();
     plan.assert_costs(74.6);
     let mut unreadable = plan.found("unreadable");
     unreadable.sort_unstable();
-    assert_eq!(unreadable.join(","), "road 2,road 3,road 4,road 5,road 6,road 7,site b,site c,site d");
+    assert_eq!(unreadable.join(","), "road 2,road 3,road 4,road 5,road 6,road 7");
     assert_eq!([plan.found("renamed"), plan.found("unreachable")], [["site a"], ["site e"]]);
+}
+
+#[test]
+fn a_tariff_that_a_row_above_hides_is_warned_of_and_the_example_has_none() {
+    let town = |tariffs| Town {
+        tariffs: Some(tariffs),
+        ..crossing(false, json!({"class": "track", "bridge": "yes"}))
+    };
+    let warnings = |tariffs| town(tariffs).import(&Budget::unlimited()).unwrap().warnings;
+    let hidden = "class,bridge,price\ntrack,,2\n*,yes,9\n*,,1";
+    assert!(
+        warnings(hidden)[0].contains("row 3 (`bridge=yes`) never applies to a road that also fits row 2")
+    );
+    assert_eq!(town(hidden).plan().found("hidden_tariff").len(), 1);
+    assert_eq!(warnings("class,price\ntrack,2\nTrack,3").len(), 1);
+    assert!(warnings("class,bridge,price\ntrack,,2\n*,yes,9\ntrack,yes,9").is_empty());
+    let example = include_str!("../../../../examples/tariffs.csv");
+    assert!(warnings(example).is_empty());
+    town(example).plan().assert_costs(600.0 * 55.0 + 500.0 * 25.0 + 800.0 * 250.0);
+}
+
+#[test]
+fn a_drop_across_a_river_is_reported_and_may_have_its_own_price() {
+    let river = |properties| Some(layer([line(&[[-50.0, 10.0], [50.0, 10.0]], properties)]));
+    let town = Town {
+        roads: layer([
+            line(&[[0.0, 0.0], [500.0, 0.0], [500.0, 60.0]], json!({})),
+            line(&[[500.0, 60.0], [0.0, 60.0]], json!({})),
+        ]),
+        sites: sites(&[[0.0, 20.0], [200.0, -5.0]]),
+        barriers: river(json!({"waterway": "river"})),
+        ..Town::default()
+    };
+    let plan = town.plan();
+    plan.assert_costs(225.0);
+    assert_eq!((plan.found("barrier"), plan.found("laid_across").len()), (vec!["site 1"], 1));
+    assert_eq!(plan.those("crosses", "river").len(), 1);
+    assert!(plan.map["notes"][0].as_str().unwrap().ends_with("cross a river or a railway: 1."));
+    Town { tariffs: Some("class,crosses,price\ndrop,yes,3\n*,,1"), ..town.clone() }
+        .plan()
+        .assert_costs(265.0);
+    let forbidden =
+        Town { tariffs: Some("class,crosses,price\ndrop,river,never\n*,,1"), ..town.clone() }.plan();
+    assert!(forbidden.cost > 300.0 && forbidden.found("laid_across").is_empty());
+    let culvert = river(json!({"waterway": "river", "tunnel": "culvert"}));
+    assert!(Town { barriers: culvert, ..town }.plan().found("barrier").is_empty());
 }

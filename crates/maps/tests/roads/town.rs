@@ -6,7 +6,7 @@ use gridwise_maps::gis::{Dataset, Source};
 use gridwise_maps::import::Imported;
 use gridwise_maps::plan::Drawing;
 use gridwise_maps::roads::{RoadImport, Rules};
-use gridwise_maps::{Atlas, Budget};
+use gridwise_maps::{Atlas, Budget, Hints};
 use search::Instance as _;
 use search::local::{self, Options, Outcome};
 use serde_json::{Value, json};
@@ -51,7 +51,9 @@ pub struct Town {
     pub tariffs: Option<&'static str>,
     pub existing: Option<Vec<u8>>,
     pub avoid: Option<Vec<u8>>,
+    pub barriers: Option<Vec<u8>>,
     pub rules: Rules,
+    pub hints: Hints,
 }
 
 fn dataset(bytes: &[u8]) -> Dataset<'_> {
@@ -64,11 +66,12 @@ impl Town {
             name: "town",
             roads: dataset(&self.roads),
             sites: dataset(&self.sites),
-            tariffs: self.tariffs.map(|text| dataset(text.as_bytes()).file),
+            tariffs: self.tariffs.map(|text| dataset(text.as_bytes())),
             existing: self.existing.as_deref().map(dataset),
             avoid: self.avoid.as_deref().map(dataset),
             rules: self.rules,
-            crs: None,
+            barriers: self.barriers.as_deref().map(dataset),
+            hints: self.hints.clone(),
             attribution: None,
         };
         import.run(budget).map_err(|error| error.to_string())

@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
 use maps::import::{Import, Imported, Routes};
 use maps::roads::{RoadImport, Rules};
-use maps::{Budget, ImportError};
+use maps::{Budget, DecimalMark, Hints, ImportError};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -29,13 +29,20 @@ pub struct ImportRequest {
     tariffs: Option<File>,
     existing: Option<File>,
     avoid: Option<File>,
+    barriers: Option<File>,
     reach: Option<f64>,
     drops: Option<usize>,
     longest_drop: Option<f64>,
     snap: Option<f64>,
     #[serde(default)]
+    transit: bool,
+    /// This is the default.
+    #[serde(default)]
     no_transit: bool,
     crs: Option<String>,
+    /// `point` or `comma`.
+    #[schema(value_type = Option<String>)]
+    decimal_mark: Option<DecimalMark>,
     towns: Option<File>,
     /// Without it, routes between neighbours are proposed.
     routes: Option<File>,
@@ -77,6 +84,8 @@ pub struct ImportReply {
     file: String,
     /// What was read, skipped and joined.
     remarks: Vec<String>,
+    /// What may be a mistake in the files.
+    warnings: Vec<String>,
     /// Why the towns cannot all be joined.
     obstacle: Option<String>,
 }
@@ -98,43 +107,45 @@ impl File {
 impl ImportRequest {
     fn run(&self, memory: &Arc<Memory>, is_wanted: impl Fn() -> bool) -> Result<Imported, api::Error> {
         let (name, attribution) = (&*self.name, self.attribution.as_deref());
+        let crs =
+            self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
+        let hints = Hints { crs, decimal_mark: self.decimal_mark };
+        // An option that does not apply is refused, and not ignored.
+        let is_for_roads =
+            [&self.tariffs, &self.existing, &self.avoid, &self.barriers].iter().any(|file| file.is_some())
+                || self.reach.or(self.longest_drop).or(self.snap).is_some()
+                || self.drops.is_some()
+                || self.transit;
         match (&self.roads, &self.sites, &self.towns) {
-            (Some(roads), Some(sites), None) => {
+            (Some(roads), Some(sites), None) if self.routes.is_none() && !self.junctions => {
                 let usual = Rules::default();
                 let import = RoadImport {
                     name,
                     roads: roads.dataset(),
                     sites: sites.dataset(),
-                    tariffs: self.tariffs.as_ref().map(|file| file.dataset().file),
+                    tariffs: self.tariffs.as_ref().map(File::dataset),
                     existing: self.existing.as_ref().map(File::dataset),
                     avoid: self.avoid.as_ref().map(File::dataset),
+                    barriers: self.barriers.as_ref().map(File::dataset),
                     rules: Rules {
                         reach: self.reach,
                         drops: self.drops.unwrap_or(usual.drops),
                         longest_drop: self.longest_drop.unwrap_or(usual.longest_drop),
                         snap: self.snap.unwrap_or(usual.snap),
-                        transit: !self.no_transit,
+                        transit: self.transit && !self.no_transit,
                     },
-                    crs: self
-                        .crs
-                        .as_deref()
-                        .map(str::parse)
-                        .transpose()
-                        .map_err(|error: String| bad_input(error).0)?,
+                    hints,
                     attribution,
                 };
                 within(memory, is_wanted, |budget| import.run(budget))
             }
-            (None, None, Some(towns))
-                if [&self.tariffs, &self.existing, &self.avoid].iter().all(|file| file.is_none())
-                    && self.reach.is_none() =>
-            {
+            (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !self.junctions) => {
                 let routes = Routes::new(self.routes.as_ref().map(File::dataset), self.junctions);
                 within(memory, is_wanted, |budget| {
-                    Import { name, towns: towns.dataset(), routes, attribution }.run(budget)
+                    Import { name, towns: towns.dataset(), routes, hints, attribution }.run(budget)
                 })
             }
-            _ => Err(bad_input("give either `roads` and `sites` with their options, or `towns`").0),
+            _ => Err(bad_input("give either `roads` and `sites` or `towns`, with only their own options").0),
         }
     }
 }
@@ -175,8 +186,9 @@ pub async fn import(state: Shared, body: Body) -> Outcome<Json<ImportReply>> {
     let convert = move || {
         let request: ImportRequest = serde_json::from_slice(&body).map_err(|error| bad_input(error).0)?;
         drop(body);
-        let Imported { file, remarks, obstacle, .. } = request.run(&memory, || client.strong_count() > 0)?;
-        Ok(Json(ImportReply { file, remarks, obstacle }))
+        let Imported { file, remarks, warnings, obstacle, .. } =
+            request.run(&memory, || client.strong_count() > 0)?;
+        Ok(Json(ImportReply { file, remarks, warnings, obstacle }))
     };
     state.offload(convert).await
 }

@@ -1,6 +1,5 @@
 //! Areas where nothing new may be laid.
 
-use super::report::Report;
 use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::gis::{Dataset, Purpose, Reader};
@@ -17,11 +16,16 @@ pub struct Areas {
 }
 
 impl Areas {
-    pub fn read(dataset: Option<&Dataset>, reader: Reader, report: &mut Report) -> Result<Self, ImportError> {
-        let read = |dataset| report.usable(reader.read(dataset, Purpose::Areas)?, dataset, Purpose::Areas);
+    pub fn read(dataset: Option<&Dataset>, reader: Reader) -> Result<Self, ImportError> {
+        let areas = dataset.map_or(Ok(Vec::new()), |dataset| reader.read_all(dataset, Purpose::Areas))?;
+        Self::new(areas.into_iter().map(|(geometry, _)| geometry.parts).collect())
+    }
+
+    /// Each area is its rings.
+    pub fn new(areas: Vec<Vec<Vec<Position>>>) -> Result<Self, ImportError> {
         let (mut rings, mut boxes, mut borders) = (Vec::new(), Vec::new(), Vec::new());
-        for (area, (_, geometry, _)) in dataset.map(read).transpose()?.into_iter().flatten().enumerate() {
-            for ring in geometry.parts {
+        for (area, parts) in areas.into_iter().enumerate() {
+            for ring in parts {
                 let ring = Polygon::new(LineString::from(ring), Vec::new());
                 let Some(bounds) = ring.bounding_rect().filter(|_| ring.exterior().0.len() > 3) else {
                     continue;

@@ -1,0 +1,167 @@
+//! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
+
+use crate::Budget;
+use crate::earth::Position;
+use crate::error::{ImportError, quote};
+use crate::gis::{Attributes, Dataset, Fields, Format, Geometry, Purpose, Shape};
+use crate::table::columns::{Column, ID, LATITUDE, LONGITUDE, NAME, REVENUE, SERVE, SOURCE, X, Y};
+use crate::table::{Hints, Numbers, Row, Table};
+use geo::Centroid;
+use std::collections::HashMap;
+use steiner::format::Amount;
+
+const COLUMNS: [Column; 9] = [ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, SOURCE];
+const BYTES_PER_ROW: usize = 800;
+const MOST_REVENUE: f64 = 1e12;
+
+#[derive(Clone, Default)]
+pub struct Site {
+    pub id: String,
+    pub name: String,
+    /// `None` for a building that an extract of OpenStreetMap has cut off.
+    pub at: Option<Position>,
+    pub is_building: bool,
+    pub serve: bool,
+    /// With one, it is served only if that pays.
+    pub revenue: Option<Amount>,
+    pub attributes: Attributes,
+}
+
+pub struct Sites<'a> {
+    /// One for each row.
+    pub all: Vec<Site>,
+    pub table: Table<'a>,
+    /// Which columns were not read.
+    pub remark: Option<String>,
+}
+
+struct Reading<'a> {
+    table: &'a Table<'a>,
+    hints: &'a Hints,
+    is_osm: bool,
+    revenues: Numbers,
+    axes: [Numbers; 2],
+}
+
+impl<'a> Sites<'a> {
+    /// `plural` is what the user calls them. The file may also hold `lines`, if it is theirs too.
+    pub fn read(
+        dataset: &Dataset<'a>,
+        plural: &str,
+        lines: Option<&Dataset>,
+        hints: &Hints,
+        budget: &Budget,
+    ) -> Result<Self, ImportError> {
+        let table = Table::read(dataset, plural, Purpose::Sites, hints, budget)?;
+        if let Some(stray) =
+            table.strays.first().filter(|_| lines.is_none_or(|lines| lines.file.bytes != dataset.file.bytes))
+        {
+            return Err(ImportError::in_file(
+                table.file,
+                format!("feature {stray}: expected a point or an area, found a line"),
+            ));
+        }
+        if table.rows.is_empty() {
+            return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
+        }
+        table.require(if table.has(X) && !table.has(LATITUDE) { &[X, Y] } else { &[LATITUDE, LONGITUDE] })?;
+        let letters: usize = table.headings.iter().map(String::len).sum();
+        budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
+        let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
+        let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
+        let reading = Reading { table: &table, hints, is_osm, revenues, axes };
+        let (remark, all) = (table.unread(&COLUMNS)?, table.each(|row| reading.site(row))?);
+        Ok(Self { all, table, remark })
+    }
+
+    /// Each site whose id an earlier one has, and that one.
+    pub fn twins(&self) -> Vec<[usize; 2]> {
+        let mut firsts = HashMap::new();
+        let pairs =
+            self.all.iter().enumerate().map(|(own, site)| [own, *firsts.entry(&site.id).or_insert(own)]);
+        pairs.filter(|[own, first]| own != first).collect()
+    }
+
+    /// For when other files name them by their ids.
+    pub fn require_ids(&self) -> Result<(), ImportError> {
+        let table = &self.table;
+        table.require(&[ID])?;
+        table.each(|row| match table.cell(row, ID) {
+            id if id.text.is_empty() => Err(id.expected("an id")),
+            _ => Ok(()),
+        })?;
+        let Some(&[own, first]) = self.twins().first() else { return Ok(()) };
+        let (id, first) = (table.cell(&table.rows[own], ID), table.row_name(table.rows[first].number));
+        Err(id.fault(&format!("{} is also the id in {first}", quote(id.text))))
+    }
+}
+
+impl Reading<'_> {
+    fn site(&self, row: &Row) -> Result<Site, ImportError> {
+        let cell = |column| self.table.cell(row, column);
+        let text = |column| Some(cell(column).text).filter(|text| !text.is_empty()).map(str::to_owned);
+        let mut fields = self.fields(row);
+        let id = text(ID).unwrap_or_else(|| row.number.to_string());
+        let address =
+            || Some(format!("{} {}", fields.text(&["addr:street"])?, fields.text(&["addr:housenumber"])?));
+        let name = text(NAME).or_else(address).unwrap_or_else(|| id.clone());
+        crate::legend::strip_plan(&mut fields);
+        [ID, NAME, SERVE, REVENUE].concat().into_iter().for_each(|name| fields.remove(name));
+        Ok(Site {
+            id,
+            name,
+            at: self.place(row)?,
+            is_building: row.geometry.as_ref().is_some_and(|geometry| geometry.shape == Shape::Area),
+            serve: cell(SERVE).flag()?.unwrap_or(true),
+            revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,
+            attributes: fields.into(),
+        })
+    }
+
+    fn fields(&self, row: &Row) -> Fields {
+        if let Some(attributes) = &row.attributes {
+            return attributes.fields();
+        }
+        let is_place =
+            |heading: &str| [LATITUDE, LONGITUDE, X, Y].iter().any(|column| column.contains(&heading));
+        let cells = self.table.headings.iter().zip(row.cells.iter().map(|cell| cell.text.trim()));
+        let cells = cells.filter(|(heading, text)| !text.is_empty() && !is_place(heading));
+        cells.fold(Fields::default(), |fields, (heading, text)| fields.with(heading, text))
+    }
+
+    fn revenue(&self, row: &Row) -> Result<Amount, ImportError> {
+        let (cell, what) = (self.table.cell(row, REVENUE), "a revenue from 0 to a million million");
+        let text = self.revenues.read(&cell, what)?;
+        let fits = text.parse().is_ok_and(|revenue: f64| revenue <= MOST_REVENUE);
+        Amount::parse(&text).filter(|_| fits).ok_or_else(|| cell.expected(what))
+    }
+
+    fn place(&self, row: &Row) -> Result<Option<Position>, ImportError> {
+        let table = self.table;
+        if table.is_layer {
+            return match &row.geometry {
+                Some(Geometry { shape: Shape::Area, parts }) => Ok(Some(middle(parts))),
+                Some(Geometry { parts, .. }) if parts.concat().len() == 1 => Ok(Some(parts[0][0])),
+                Some(_) => Err(table.row_fault(row, "it has several points; make each a feature of its own")),
+                None if self.is_osm => Ok(None),
+                None => Err(table.row_fault(row, "it has no shape")),
+            };
+        }
+        let [x, y] = if table.has(LATITUDE) { [LONGITUDE, LATITUDE] } else { [X, Y] }
+            .map(|axis| table.cell(row, axis));
+        let Some(crs) = self.hints.crs.as_ref().filter(|_| !table.has(LATITUDE)) else {
+            let latitude = y.degrees("latitude", 90.0)?;
+            return Ok(Some([x.degrees("longitude", 180.0)?, latitude]));
+        };
+        let number = |axis: usize, cell| {
+            self.axes[axis].read(cell, "a number").map(|text| text.parse().unwrap_or(f64::NAN))
+        };
+        crs.degrees([number(0, &x)?, number(1, &y)?]).map(Some).map_err(|fault| x.fault(&fault))
+    }
+}
+
+/// A building's is the middle of its walls.
+fn middle(rings: &[Vec<Position>]) -> Position {
+    let walls: geo::MultiLineString = rings.iter().cloned().collect();
+    walls.centroid().map_or(rings[0][0], Into::into)
+}

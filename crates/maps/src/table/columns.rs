@@ -1,0 +1,34 @@
+//! The columns that an import reads.
+
+/// A column's name, then the other headings that it is known by.
+pub type Column = &'static [&'static str];
+
+pub const ID: Column = &["id", "town", "site"];
+pub const NAME: Column = &["name"];
+pub const LATITUDE: Column = &["lat", "latitude"];
+pub const LONGITUDE: Column = &["lon", "longitude", "lng", "long"];
+pub const X: Column = &["x", "easting"];
+pub const Y: Column = &["y", "northing"];
+pub const SERVE: Column = &["serve"];
+pub const REVENUE: Column = &["revenue"];
+pub const SOURCE: Column = &["source"];
+
+pub const FROM: Column = &["from"];
+pub const TO: Column = &["to"];
+pub const COST: Column = &["cost"];
+
+/// Of a tariff.
+pub const PRICE: Column = &[
+    "price",
+    "price_per_metre",
+    "price_per_meter",
+    "price_per_m",
+    "cost_per_metre",
+    "cost_per_meter",
+    "cost_per_m",
+    "per_metre",
+    "per_meter",
+    "cost",
+    "tariff",
+    "rate",
+];

@@ -1,0 +1,69 @@
+//! A GIS layer as a table.
+
+use super::columns::{COST, Column, FROM, ID, NAME, REVENUE, SERVE, SOURCE, TO};
+use super::{DecimalMark, Row, Table, Value};
+use crate::ImportError;
+use crate::error::all_or_faults;
+use crate::gis::{Dataset, Feature, Fields, Format, Purpose, Reader, Shape};
+
+const COLUMNS: [Column; 8] = [ID, NAME, SERVE, REVENUE, SOURCE, FROM, TO, COST];
+const BYTES_PER_ROW: usize = 700;
+
+pub fn read(
+    dataset: &Dataset,
+    purpose: Purpose,
+    reader: Reader,
+    table: &mut Table,
+) -> Result<(), ImportError> {
+    let features = reader.read(dataset, purpose)?;
+    reader
+        .budget
+        .spend(features.iter().map(|feature| BYTES_PER_ROW + 2 * feature.attributes.json().len()).sum())?;
+    let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
+    table.rows = all_or_faults(features.into_iter().map(|feature| row(feature, is_osm, dataset.file.name)))?;
+
+    // One file may hold both the places and the lines between them, as a plan does.
+    let is_other = |row: &mut Row| match &row.geometry {
+        Some(geometry) => (geometry.shape == Shape::Line) == (purpose == Purpose::Sites),
+        None => false,
+    };
+    table.strays =
+        table.rows.extract_if(.., is_other).filter(|row| !is_of_plan(row)).map(|row| row.number).collect();
+
+    // As in a sheet, a column that is there at all must be filled in.
+    let is_used = |index: usize| table.rows.iter().any(|row| !row.cells[index].text.is_empty());
+    let heading = |(index, column): (usize, Column)| if is_used(index) { column[0] } else { "" }.to_owned();
+    table.headings = COLUMNS.into_iter().enumerate().map(heading).collect();
+    (table.is_layer, table.usual_mark) = (true, Some(DecimalMark::Point));
+    Ok(())
+}
+
+fn is_of_plan(row: &Row) -> bool {
+    row.attributes.as_ref().is_some_and(|attributes| crate::legend::is_of_plan(&attributes.fields()))
+}
+
+fn row(
+    Feature { number, id, geometry, attributes }: Feature,
+    is_osm: bool,
+    file: &str,
+) -> Result<Row, ImportError> {
+    let geometry =
+        geometry.map_err(|fault| ImportError::in_file(file, format!("feature {number}: {fault}")))?;
+    // OpenStreetMap's tags are anybody's words, and say nothing of what a carrier wants.
+    let mut fields = attributes.fields();
+    [SERVE, REVENUE, SOURCE].iter().filter(|_| is_osm).for_each(|column| fields.remove(column[0]));
+    if fields.text(ID).is_none() {
+        fields.remove(ID[0]);
+        fields.set(ID[0], id.unwrap_or_else(|| number.to_string()));
+    }
+    let cells = COLUMNS.map(|column| value(&fields, column)).into();
+    Ok(Row { number: number as usize, cells, geometry, attributes: Some(attributes) })
+}
+
+fn value(fields: &Fields, column: Column) -> Value {
+    let text = fields.text(column).unwrap_or_default();
+    Value {
+        is_number: fields.iter().any(|(name, raw)| name.eq_ignore_ascii_case(column[0]) && raw.get() == text),
+        text,
+    }
+}

@@ -1,0 +1,209 @@
+//! Rows of named cells, whichever format they came in, and errors that point at one cell.
+//!
+//! Nothing is guessed here. A row that cannot be read for sure fails the import, since a plan without it would still be
+//! called optimal (rule 12).
+
+pub mod columns;
+mod features;
+mod numbers;
+mod text;
+mod workbook;
+
+pub use numbers::{DecimalMark, Numbers};
+
+use crate::Budget;
+use crate::error::{ImportError, all_or_faults, quote};
+use crate::gis::{Attributes, Crs, Dataset, Format, Geometry, Purpose, Reader};
+use columns::Column;
+
+/// What a file may leave unsaid.
+#[derive(Clone, Default)]
+pub struct Hints {
+    /// For files that do not name their own.
+    pub crs: Option<Crs>,
+    /// For numbers such as `1,200`, in a column that does not show what it means.
+    pub decimal_mark: Option<DecimalMark>,
+}
+
+pub struct Table<'a> {
+    pub file: &'a str,
+    /// Whether its rows are the features of a layer.
+    pub is_layer: bool,
+    /// In lower case.
+    pub headings: Vec<String>,
+    pub rows: Vec<Row>,
+    /// The numbers of the features that are no rows: lines among places, or places among lines.
+    pub strays: Vec<usize>,
+    /// What was assumed in reading it.
+    pub notes: Vec<String>,
+    /// What the user says that it is, and what the kind of file suggests.
+    given_mark: Option<DecimalMark>,
+    usual_mark: Option<DecimalMark>,
+}
+
+#[derive(Default)]
+pub struct Row {
+    /// As a spreadsheet shows it, where the headings are row 1. Features count from 1.
+    pub number: usize,
+    pub cells: Vec<Value>,
+    /// Only a feature has these.
+    pub geometry: Option<Geometry>,
+    pub attributes: Option<Attributes>,
+}
+
+#[derive(Clone, Default)]
+pub struct Value {
+    pub text: String,
+    /// Whether the file holds it as a number, so that its point is a decimal mark.
+    is_number: bool,
+}
+
+pub struct Cell<'a> {
+    table: &'a Table<'a>,
+    row: usize,
+    heading: &'a str,
+    /// Empty if the row or the table lacks the column.
+    pub text: &'a str,
+    is_number: bool,
+}
+
+impl<'a> Table<'a> {
+    /// `name` picks a workbook's sheet, and `purpose` a GIS file's layer.
+    pub fn read(
+        dataset: &Dataset<'a>,
+        name: &str,
+        purpose: Purpose,
+        hints: &Hints,
+        budget: &Budget,
+    ) -> Result<Self, ImportError> {
+        let mut table = Self {
+            file: dataset.file.name,
+            is_layer: false,
+            headings: Vec::new(),
+            rows: Vec::new(),
+            strays: Vec::new(),
+            notes: Vec::new(),
+            given_mark: hints.decimal_mark,
+            usual_mark: None,
+        };
+        match Format::of(dataset.file.bytes) {
+            Some(Format::Zip) if workbook::is_one(dataset.file.bytes, budget)? => {
+                workbook::read(dataset, name, &mut table, budget)?;
+            }
+            Some(_) => {
+                features::read(dataset, purpose, Reader { crs: hints.crs.as_ref(), budget }, &mut table)?
+            }
+            None => text::read(dataset.file.bytes, &mut table, budget)?,
+        }
+        Ok(table)
+    }
+
+    /// The first row that is not blank holds the headings.
+    fn add_row(&mut self, number: usize, cells: Vec<Value>) {
+        if cells.iter().all(|cell| cell.text.trim().is_empty()) {
+            return;
+        }
+        if self.headings.is_empty() {
+            self.headings = cells.iter().map(|heading| heading.text.trim().to_lowercase()).collect();
+        } else {
+            self.rows.push(Row { number, cells, ..Row::default() });
+        }
+    }
+
+    fn find(&self, column: Column) -> Option<usize> {
+        column.iter().find_map(|name| self.headings.iter().position(|heading| heading == name))
+    }
+
+    pub fn has(&self, column: Column) -> bool {
+        self.find(column).is_some()
+    }
+
+    /// A feature that lacks a property is caught at its cell instead.
+    pub fn require(&self, columns: &[Column]) -> Result<(), ImportError> {
+        match columns.iter().find(|column| !self.is_layer && !self.has(column)) {
+            Some(column) => {
+                let found = quote(&self.headings.join(","));
+                Err(self.fault(1, column[0], &format!("there is no such heading, only {found}")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Says which headings are none of `read`, since one may be a misspelling. One that is read must be there only once.
+    pub fn unread(&self, read: &[Column]) -> Result<Option<String>, ImportError> {
+        let used: Vec<_> =
+            read.iter().filter_map(|column| Some(&self.headings[self.find(column)?])).collect();
+        if let Some(twice) =
+            used.iter().find(|used| self.headings.iter().filter(|own| own == *used).count() > 1)
+        {
+            return Err(self.fault(1, twice, "two columns have this heading"));
+        }
+        let unread = self.headings.iter().filter(|heading| !heading.is_empty() && !used.contains(heading));
+        let names: Vec<_> = unread.take(20).map(|heading| quote(heading)).collect();
+        let remark =
+            || format!("{}: these columns change nothing in the plan: {}.", self.file, names.join(", "));
+        Ok((!names.is_empty() && !self.is_layer).then(remark))
+    }
+
+    /// Fails with the first few bad rows and their count, so that they can all be mended at once.
+    pub fn each<T>(&self, read: impl FnMut(&Row) -> Result<T, ImportError>) -> Result<Vec<T>, ImportError> {
+        all_or_faults(self.rows.iter().map(read))
+    }
+
+    pub fn cell(&'a self, row: &'a Row, column: Column) -> Cell<'a> {
+        let index = self.find(column);
+        let value = index.and_then(|index| row.cells.get(index));
+        Cell {
+            table: self,
+            row: row.number,
+            heading: index.map_or(column[0], |index| &self.headings[index]),
+            text: value.map_or("", |value| value.text.trim()),
+            is_number: value.is_some_and(|value| value.is_number),
+        }
+    }
+
+    pub fn row_name(&self, row: usize) -> String {
+        format!("{} {row}", if self.is_layer { "feature" } else { "row" })
+    }
+
+    pub fn fault(&self, row: usize, heading: &str, fault: &str) -> ImportError {
+        let column = if self.is_layer { "property" } else { "column" };
+        ImportError(format!("{}: {}, {column} {}: {fault}", self.file, self.row_name(row), quote(heading)))
+    }
+
+    pub fn row_fault(&self, row: &Row, fault: &str) -> ImportError {
+        ImportError(format!("{}: {}: {fault}", self.file, self.row_name(row.number)))
+    }
+}
+
+impl Cell<'_> {
+    pub fn fault(&self, fault: &str) -> ImportError {
+        self.table.fault(self.row, self.heading, fault)
+    }
+
+    pub fn expected(&self, what: &str) -> ImportError {
+        let found = if self.text.is_empty() { "nothing".into() } else { quote(self.text) };
+        self.fault(&format!("expected {what}, found {found}"))
+    }
+
+    /// No angle has thousands, so a comma is a decimal mark.
+    pub fn degrees(&self, what: &str, limit: f64) -> Result<f64, ImportError> {
+        let degrees = self.text.replace(',', ".").parse().ok().filter(|degrees: &f64| degrees.abs() <= limit);
+        degrees.ok_or_else(|| self.expected(&format!("a {what} from -{limit} to {limit}")))
+    }
+
+    /// `None` if it is blank.
+    pub fn flag(&self) -> Result<Option<bool>, ImportError> {
+        let flag =
+            || yes_or_no(self.text).ok_or_else(|| self.expected("1 or 0, yes or no, or true or false"));
+        (!self.text.is_empty()).then(flag).transpose()
+    }
+}
+
+pub fn yes_or_no(text: &str) -> Option<bool> {
+    match text.to_lowercase().as_str() {
+        "1" | "1.0" | "true" | "t" | "yes" | "y" => Some(true),
+        "0" | "0.0" | "false" | "f" | "no" | "n" => Some(false),
+        _ => None,
+    }
+}

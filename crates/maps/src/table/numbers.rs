@@ -1,0 +1,120 @@
+//! Numbers as people write them. `1,200` is twelve hundred in London and a little over one in Berlin, so it is read only
+//! where its column, or the user, shows which.
+
+use super::columns::{Column, LATITUDE, LONGITUDE};
+use super::{Cell, Table};
+use crate::error::{ImportError, quote};
+use serde::Deserialize;
+
+const CURRENCIES: [char; 4] = ['€', '$', '£', '¥'];
+/// These only ever stand between thousands.
+const SPACES: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DecimalMark {
+    Point,
+    Comma,
+}
+
+impl std::str::FromStr for DecimalMark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "point" | "." => Ok(Self::Point),
+            "comma" | "," => Ok(Self::Comma),
+            _ => Err("expected `point` or `comma`"),
+        }
+    }
+}
+
+impl DecimalMark {
+    const BOTH: [Self; 2] = [Self::Point, Self::Comma];
+
+    fn letter(self) -> char {
+        ['.', ','][self as usize]
+    }
+
+    fn other(self) -> Self {
+        Self::BOTH[1 - self as usize]
+    }
+
+    /// As a program would write it, if it is a number with this mark.
+    fn read(self, text: &str) -> Option<String> {
+        let text = text.trim_matches(CURRENCIES).trim();
+        let (whole, fraction) = text.split_once(self.letter()).map_or((text, None), |(a, b)| (a, Some(b)));
+        let is_between = |letter| letter == self.other().letter() || SPACES.contains(&letter);
+        let mut groups = whole.trim_start_matches('-').split(is_between);
+        let (first, rest): (_, Vec<_>) = (groups.next()?, groups.collect());
+        let is_grouped = (1..=3).contains(&first.len())
+            && !first.starts_with('0')
+            && rest.iter().all(|group| group.len() == 3);
+        let plain =
+            whole.replace(is_between, "") + &fraction.map_or(String::new(), |digits| format!(".{digits}"));
+        ((rest.is_empty() || is_grouped) && plain.parse().is_ok_and(f64::is_finite)).then_some(plain)
+    }
+
+    /// The mark that a number must have, if it makes sense with only one.
+    fn shown_by(cell: &Cell) -> Option<Self> {
+        match Self::BOTH.map(|mark| !cell.is_number && mark.read(cell.text).is_some()) {
+            [true, false] => Some(Self::Point),
+            [false, true] => Some(Self::Comma),
+            _ => None,
+        }
+    }
+}
+
+/// What the numbers of one column show about each decimal mark.
+pub struct Numbers {
+    /// That one of them has it, and that one of those also has the other between its thousands.
+    is_used: [bool; 2],
+    has_thousands: [bool; 2],
+    given: Option<DecimalMark>,
+    usual: Option<DecimalMark>,
+}
+
+impl Table<'_> {
+    pub fn numbers(&self, column: Column) -> Numbers {
+        // Points in coordinates show nothing, since they are pasted from elsewhere. Commas come from the user's settings.
+        let mut places =
+            self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
+        let usual =
+            places.any(|cell| cell.text.contains(',')).then_some(DecimalMark::Comma).or(self.usual_mark);
+        let mut numbers =
+            Numbers { is_used: [false; 2], has_thousands: [false; 2], given: self.given_mark, usual };
+        for cell in self.rows.iter().map(|row| self.cell(row, column)) {
+            if let Some(mark) = DecimalMark::shown_by(&cell) {
+                numbers.is_used[mark as usize] = true;
+                numbers.has_thousands[mark as usize] |= cell.text.contains(mark.other().letter());
+            }
+        }
+        numbers
+    }
+}
+
+impl Numbers {
+    /// With a point for its decimal mark, and nothing between its thousands. `what` says what was expected.
+    pub fn read(&self, cell: &Cell, what: &str) -> Result<String, ImportError> {
+        match DecimalMark::BOTH.map(|mark| mark.read(cell.text)) {
+            [Some(point), Some(comma)] if point != comma && !cell.is_number => match self.mark_of(cell.text) {
+                Some(mark) => Ok([point, comma][mark as usize].clone()),
+                None => Err(cell.fault(&format!(
+                    "{} is {point} if the decimal mark is a point, and {comma} if it is a comma; say which with \
+                     --decimal-mark",
+                    quote(cell.text)
+                ))),
+            },
+            [point, comma] => point.or(comma).ok_or_else(|| cell.expected(what)),
+        }
+    }
+
+    /// For a number with one separator, and three digits after it.
+    fn mark_of(&self, text: &str) -> Option<DecimalMark> {
+        let own = if text.contains('.') { DecimalMark::Point } else { DecimalMark::Comma };
+        let [is_used, is_other_used] = [own, own.other()].map(|mark| self.is_used[mark as usize]);
+        let is_decimal = !is_other_used && (is_used || self.usual == Some(own));
+        let marks_thousands = !is_used && self.has_thousands[own.other() as usize];
+        self.given.or(is_decimal.then_some(own)).or(marks_thousands.then_some(own.other()))
+    }
+}

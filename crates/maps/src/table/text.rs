@@ -1,0 +1,91 @@
+//! CSV as spreadsheets write it: in UTF-8, UTF-16 or Windows-1252, with commas, semicolons or tabs, and any line ending.
+
+use super::{DecimalMark, Row, Table, Value};
+use crate::error::all_or_faults;
+use crate::{Budget, ImportError};
+use csv::ReaderBuilder;
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+
+const OLD_WORKBOOK: &[u8] = b"\xD0\xCF\x11\xE0";
+
+pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), ImportError> {
+    if bytes.starts_with(OLD_WORKBOOK) {
+        return Err(ImportError::in_file(
+            table.file,
+            "this is an .xls, or has a password; save it as a plain .xlsx",
+        ));
+    }
+    let count = |marks: &[u8]| bytes.iter().filter(|byte| marks.contains(byte)).count();
+    budget.spend(12 * bytes.len() + 80 * count(b",;\t") + 500 * count(b"\n").max(count(b"\r")))?;
+    let encoding = encoding(bytes);
+    let (text, is_damaged) = encoding.decode_with_bom_removal(bytes);
+    if encoding == WINDOWS_1252 {
+        // Notes travel with a job, and the file's folders are nobody else's business.
+        let name = table.file.rsplit('/').next().unwrap_or_default();
+        table.notes.push(format!("{name} is not Unicode, and was read as Windows-1252."));
+    }
+    let (delimiter, text) = delimiter(&text);
+    table.usual_mark = (delimiter == b',').then_some(DecimalMark::Point);
+    let mut reader = ReaderBuilder::new()
+        .has_headers(false)
+        .flexible(true)
+        .delimiter(delimiter)
+        .from_reader(text.as_bytes());
+    let mut number = 0;
+    for record in reader.records() {
+        let record = record.map_err(|error| ImportError::in_file(table.file, error))?;
+        let start = record.position().map_or(0, |start| start.byte() as usize);
+        number += 1 + blank_lines_at(text.as_bytes(), start);
+        table.add_row(
+            number,
+            record.iter().map(|text| Value { text: text.into(), is_number: false }).collect(),
+        );
+    }
+    all_or_faults(table.rows.iter().map(|row| check(table, row, delimiter, is_damaged))).map(drop)
+}
+
+fn encoding(bytes: &[u8]) -> &'static Encoding {
+    match (Encoding::for_bom(bytes), bytes) {
+        (Some((marked, _)), _) => marked,
+        (_, [_, 0, ..]) => UTF_16LE,
+        (_, [0, _, ..]) => UTF_16BE,
+        _ if str::from_utf8(bytes).is_ok() => UTF_8,
+        _ => WINDOWS_1252,
+    }
+}
+
+/// The one that Excel's first line names, or else the commonest among the headings. The rest of the text follows it.
+fn delimiter(text: &str) -> (u8, &str) {
+    if let [b's', b'e', b'p', b'=', named @ (b',' | b';' | b'\t'), b'\r' | b'\n', ..] = text.as_bytes() {
+        return (*named, text[5..].trim_start_matches(['\r', '\n']));
+    }
+    let headings = text.trim_start().split(['\r', '\n']).next().unwrap_or_default();
+    let uses = |delimiter: &u8| headings.bytes().filter(|byte| byte == delimiter).count();
+    ([b'\t', b';', b','].into_iter().max_by_key(uses).unwrap_or(b','), text)
+}
+
+/// The reader skips blank lines, but a spreadsheet numbers them.
+fn blank_lines_at(bytes: &[u8], start: usize) -> usize {
+    let gap = (start..bytes.len()).take_while(|&at| b"\r\n".contains(&bytes[at]));
+    gap.filter(|&at| !bytes[..=at].ends_with(b"\r\n")).count()
+}
+
+fn check(table: &Table, row: &Row, delimiter: u8, is_damaged: bool) -> Result<(), ImportError> {
+    for (index, Value { text, .. }) in row.cells.iter().enumerate() {
+        let heading = table.headings.get(index);
+        // A quote that is not closed takes in the rows after it, up to the next one.
+        let lines = text.split(['\r', '\n']).count();
+        let holds_rows = lines > 1 && text.matches(char::from(delimiter)).count() + 1 >= table.headings.len();
+        let fault = if heading.is_none() && !text.trim().is_empty() {
+            "the row has more cells than there are headings; put quotes round a cell with a comma"
+        } else if holds_rows {
+            "a quote is not closed, so this cell holds the rows after it"
+        } else if is_damaged && text.contains(char::REPLACEMENT_CHARACTER) {
+            "this is not in the encoding that the file says it has"
+        } else {
+            continue;
+        };
+        return Err(table.fault(row.number, heading.unwrap_or(&(index + 1).to_string()), fault));
+    }
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! One sheet of an .xlsx file.
+
+use super::{Table, Value};
+use crate::error::quote;
+use crate::gis::Dataset;
+use crate::{Budget, ImportError};
+use calamine::{DataRef, Reader, Xlsx};
+use std::io::{Cursor, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// What the library takes for each byte of the archive's list, and of its members.
+const GROWTH: usize = 16;
+/// Real workbooks unpack to about ten times their size.
+const MOST_GROWTH: u64 = 200;
+const BYTES_PER_CELL: usize = 100;
+const BYTES_PER_ROW: usize = 500;
+
+type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
+type Fault = Box<dyn std::error::Error>;
+
+pub fn is_one(bytes: &[u8], budget: &Budget) -> Result<bool, ImportError> {
+    budget.borrow(GROWTH * bytes.len())?;
+    Ok(zip::ZipArchive::new(Cursor::new(bytes)).is_ok_and(|mut all| all.by_name("xl/workbook.xml").is_ok()))
+}
+
+pub fn read(dataset: &Dataset, usual: &str, table: &mut Table, budget: &Budget) -> Result<(), ImportError> {
+    let read = || {
+        let bytes = dataset.file.bytes;
+        budget.spend(GROWTH * (bytes.len() + unpacked_size(bytes)?))?;
+        let mut workbook = Xlsx::new(Cursor::new(bytes))?;
+        let sheet = choose(&mut workbook, dataset.layer, usual)?;
+        fill(&mut workbook, &sheet, table, budget)
+    };
+    let outcome = catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
+    outcome.map_err(|fault| ImportError::in_file(dataset.file.name, fault))
+}
+
+/// Measured, since an archive may lie about it.
+fn unpacked_size(bytes: &[u8]) -> Result<usize, Fault> {
+    let (mut archive, most) = (zip::ZipArchive::new(Cursor::new(bytes))?, MOST_GROWTH * bytes.len() as u64);
+    let mut size = 0;
+    for index in 0..archive.len() {
+        size += std::io::copy(&mut archive.by_index(index)?.take(most), &mut std::io::sink())?;
+        if size >= most {
+            Err("the workbook unpacks to too much; save it as CSV")?;
+        }
+    }
+    Ok(size as usize)
+}
+
+/// The one that was asked for, or the only one with cells, or the one with the usual name. The first might be half of it.
+fn choose(workbook: &mut Workbook, asked: Option<&str>, usual: &str) -> Result<String, Fault> {
+    let mut sheets = workbook.sheet_names();
+    sheets.retain(|sheet| {
+        workbook.worksheet_cells_reader(sheet).is_ok_and(|mut cells| !matches!(cells.next_cell(), Ok(None)))
+    });
+    let named = |name: &str| sheets.iter().find(|sheet| sheet.eq_ignore_ascii_case(name));
+    let unasked = || sheets.first().filter(|_| sheets.len() == 1).or_else(|| named(usual));
+    let names: Vec<_> = sheets.iter().take(20).map(|sheet| quote(sheet)).collect();
+    Ok(asked.map_or_else(unasked, named).cloned().ok_or_else(|| match sheets[..] {
+        [] => "its sheets are empty".into(),
+        _ => format!("choose a sheet, as FILE:SHEET, from {}", names.join(", ")),
+    })?)
+}
+
+fn fill(workbook: &mut Workbook, sheet: &str, table: &mut Table, budget: &Budget) -> Result<(), Fault> {
+    let (mut cells, mut number, mut row) = (workbook.worksheet_cells_reader(sheet)?, 0, Vec::new());
+    while let Some(cell) = cells.next_cell_with_formula()? {
+        let value = value(cell.value, cell.formula.is_some());
+        let (line, column) = (cell.pos.0 as usize + 1, cell.pos.1 as usize);
+        if value.text.is_empty() {
+            continue;
+        }
+        if line != number {
+            budget.spend(BYTES_PER_ROW)?;
+            table.add_row(std::mem::replace(&mut number, line), std::mem::take(&mut row));
+        }
+        budget.spend(BYTES_PER_CELL * (column + 1).saturating_sub(row.len()) + 6 * value.text.len())?;
+        row.resize(row.len().max(column + 1), Value::default());
+        row[column] = value;
+    }
+    table.add_row(number, row);
+    Ok(())
+}
+
+/// What is no number must not pass for one, or for a blank.
+fn value(data: DataRef, is_formula: bool) -> Value {
+    let is_number = matches!(data, DataRef::Int(_) | DataRef::Float(_));
+    let text = match data {
+        DataRef::Int(number) => number.to_string(),
+        // A spreadsheet has 15 digits. Any beyond them are left over from its sums.
+        DataRef::Float(number) => format!("{number:.14e}").parse().unwrap_or(number).to_string(),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text,
+        DataRef::SharedString(text) => text.into(),
+        DataRef::Bool(flag) => flag.to_string(),
+        DataRef::DateTime(date) => {
+            let (year, month, day, ..) = date.to_ymd_hms_milli();
+            format!("{year}-{month:02}-{day:02}")
+        }
+        DataRef::Error(error) => error.to_string(),
+        DataRef::Empty if is_formula => "(a formula that was never worked out)".into(),
+        DataRef::Empty => String::new(),
+    };
+    Value { text, is_number }
+}
