@@ -124,7 +124,7 @@ pub fn check(
     let instance = proof::Instance::parse_rounded(file, decimals)?;
     let mut input = BufReader::new(certificate);
     let certificate = proof::Certificate::open(&mut input).context("the certificate")?;
-    let rival = certificate.tree().unwrap_or_default().to_vec();
+    let rival = instance.plan_of(certificate.tree().unwrap_or_default());
     let proved = certificate.check(&instance, threads).context("the certificate")?;
     let not_optimal = "the certificate is sound, and shows that the answer is not the optimum";
     let Some(Stated { edges, cost, optimum }) = tree else {
@@ -140,21 +140,23 @@ pub fn check(
     ensure!(proved == Proved::Optimum(least), not_optimal);
     let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
     let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
-    let meets_it = instance.cost_of(&ends)? == least;
+    let meets_it = instance.cost_of_plan(&ends)? == least;
     if decimals.is_none() {
         ensure!(meets_it, "by the checker's reading of the file, the tree does not cost {cost}");
         return Ok(());
     }
     // The checker prices the cheapest of parallel edges, and the answer may name another.
-    let stated =
-        |[from, to]: [u32; 2]| solver.stated_cost_between(instance.number(from), instance.number(to));
+    let stated = |ends: [u32; 2]| {
+        let [from, to] = ends.map(|end| instance.number(end));
+        Some((from, to, solver.stated_cost_between(from, to)?))
+    };
     let most = |tree: &[[u32; 2]]| -> Result<Amount> {
         let costs = tree.iter().copied().map(stated).collect::<Option<Vec<_>>>();
-        Ok(costs.context("the checker and the solver read the file differently")?.iter().sum())
+        Ok(solver.total(&costs.context("the checker and the solver read the file differently")?))
     };
     let cost = with_tolls(cost)?;
     ensure!(
-        meets_it && cost <= most(&ends)? || cost <= most(&rival)?,
+        meets_it && cost <= most(&ends)? || instance.cost_of_plan(&rival)? == least && cost <= most(&rival)?,
         "the tree is not optimal for the rounded costs, and costs more than the certificate's, which is"
     );
     Ok(())

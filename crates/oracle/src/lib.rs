@@ -5,7 +5,10 @@
 mod brute_force;
 mod check;
 mod families;
+mod sites;
 mod text;
+
+pub use sites::Request;
 
 /// An instance whose vertices count from 0. Its files count them from 1.
 #[derive(Clone, Debug, PartialEq, Eq)]

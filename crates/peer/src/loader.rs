@@ -131,7 +131,7 @@ impl Loaded {
 }
 
 fn shown_cost(instance: &steiner::Instance, stated: &[(u32, u32, Amount)]) -> Amount {
-    stated.iter().map(|(.., cost)| cost).sum::<Amount>().less(instance.tolls().total())
+    instance.total(stated).less(instance.tolls().total())
 }
 
 fn shown_edges(instance: &steiner::Instance, stated: Vec<(u32, u32, Amount)>) -> Vec<api::Edge> {

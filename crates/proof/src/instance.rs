@@ -3,6 +3,7 @@
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::units::Ends;
+use crate::sites::{Plain, Sites, cost_among};
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 use std::collections::BTreeSet;
 
@@ -13,6 +14,7 @@ const MAX_PLACES: i64 = 400;
 const IGNORED_SECTIONS: &[&str] =
     &["comment", "comments", "coordinates", "tree", "treedecomposition", "drawing", "presolve", "solutions"];
 
+/// Its graph is a plain one, which stands for any roots, prizes and groups.
 #[derive(Default)]
 pub struct Instance {
     pub(crate) hash: [u8; 32],
@@ -20,6 +22,8 @@ pub struct Instance {
     /// Sorted, lower end first, without loops, and only the cheapest of parallel edges.
     pub(crate) edges: Vec<(Ends, Cost)>,
     pub(crate) terminals: Vec<Vertex>,
+    /// The file as it is written, unless it is plain, with the graph's offset and toll.
+    written: Option<(Sites, Cost, Cost)>,
     places: i64,
     /// The file's numbers, less one, of the vertices that were kept, unless all were.
     kept: Option<Vec<Vertex>>,
@@ -36,6 +40,10 @@ struct Listing<'a> {
     terminal_count: Option<usize>,
     edges: Vec<(Ends, Number<'a>)>,
     terminals: Vec<Vertex>,
+    roots: Vec<Vertex>,
+    prizes: Vec<(Vertex, Number<'a>)>,
+    group_count: Option<usize>,
+    groups: Vec<Vertex>,
 }
 
 impl Instance {
@@ -77,13 +85,31 @@ impl Instance {
         1 + self.kept.as_ref().map_or(vertex, |kept| kept[vertex as usize])
     }
 
-    /// Reads a cost that is written in the file's units.
+    /// Reads a plan's cost that is written in the file's units, as that of its tree.
     pub fn parse_cost(&self, text: &str) -> Checked<Cost> {
         let text = text.to_ascii_lowercase();
         let number = number(&text)?;
-        let cost = in_units(&number, self.places);
+        let cost = in_units(&number, self.places) + self.written.as_ref().map_or(0, |written| written.1);
         ensure!(-number.1 <= self.places && cost < MAX_COST, "a cost does not fit the file's units");
         Ok(cost)
+    }
+
+    /// What the tree costs that stands for these of the file's edges, if they are a plan.
+    pub fn cost_of_plan(&self, plan: &[Ends]) -> Checked<Cost> {
+        let Some((sites, offset, _)) = &self.written else { return self.cost_of(plan) };
+        let cost = sites.cost_of(plan)? + offset;
+        ensure!(cost < MAX_COST, "the plan costs too much");
+        Ok(cost)
+    }
+
+    /// The edges of a tree that are the file's own.
+    pub fn plan_of(&self, tree: &[Ends]) -> Vec<Ends> {
+        let Some((sites, _, toll)) = &self.written else { return tree.to_vec() };
+        let is_written = |ends: &Ends| {
+            let toll = Cost::from(ends.iter().any(|end| sites.groups.contains(end))) * toll;
+            cost_among(&sites.edges, *ends).is_some_and(|cost| cost_among(&self.edges, *ends) == Some(cost + toll))
+        };
+        tree.iter().copied().filter(is_written).collect()
     }
 
     /// The cost of edges that form one tree with all the terminals.
@@ -93,11 +119,9 @@ impl Instance {
         let mut total = 0;
         for &[a, b] in tree {
             let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
-            let found = self.edges.binary_search_by_key(&[a.min(b), a.max(b)], |&(ends, _)| ends);
-            let index = found.map_err(|_| rejection!("the file has no {}", name()))?;
+            total += cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?;
             ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
             members.push(a);
-            total += self.edges[index].1;
             ensure!(total < MAX_COST, "the tree costs too much");
         }
         ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
@@ -130,9 +154,13 @@ impl<'a> Listing<'a> {
             (Some("graph"), ["e", a, b, cost]) => self.edges.push(([vertex(a)?, vertex(b)?], number(cost)?)),
             (Some("terminals"), ["terminals", count]) => declare(&mut self.terminal_count, count)?,
             (Some("terminals"), ["t", terminal]) => self.terminals.push(vertex(terminal)?),
+            (Some("terminals"), ["tp", site, prize]) => self.prizes.push((vertex(site)?, number(prize)?)),
+            (Some("terminals"), ["rootp", root]) => self.roots.push(vertex(root)?),
+            (Some("groups"), ["groups", count]) => declare(&mut self.group_count, count)?,
+            (Some("groups"), ["g", site]) => self.groups.push(vertex(site)?),
             (Some(_), ["end", ..]) => self.section = None,
             (Some(name), [first, ..]) if IGNORED_SECTIONS.contains(&name) && *first != "section" => {}
-            _ => return Err(rejection!("this is not part of a plain Steiner tree problem")),
+            _ => return Err(rejection!("this is not part of a problem that the checker knows")),
         }
         Ok(())
     }
@@ -142,32 +170,67 @@ impl<'a> Listing<'a> {
         let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
         ensure!(self.section.is_none(), "a section does not end");
         ensure!(self.edge_count == Some(self.edges.len()), "the count of edges is wrong");
-        ensure!(self.terminal_count == Some(self.terminals.len()), "the count of terminals is wrong");
-        let mut named = self.edges.iter().flat_map(|(ends, _)| ends).chain(&self.terminals);
-        ensure!(named.all(|&vertex| (vertex as usize) < vertex_count), "a vertex is out of range");
-        let is_sparse = vertex_count > 2 * self.edges.len() + self.terminals.len() + SPARE_VERTICES;
+        let sites = self.terminals.len() + self.prizes.len();
+        let counts = [sites, sites + self.roots.len()];
+        ensure!(self.terminal_count.is_some_and(|count| counts.contains(&count)), "the count of terminals is wrong");
+        ensure!(self.group_count.unwrap_or(0) == self.groups.len(), "the count of groups is wrong");
+        ensure!(self.named().all(|vertex| (*vertex as usize) < vertex_count), "a vertex is out of range");
+        let is_sparse = vertex_count > self.named().count() + SPARE_VERTICES;
         let kept = is_sparse.then(|| self.keep_named_vertices());
         let vertex_count = kept.as_ref().map_or(vertex_count, Vec::len);
 
-        let places = self.edges.iter().fold(0, |places, (_, (_, power))| places.max(-power));
+        let costs = self.edges.iter().map(|(_, cost)| cost).chain(self.prizes.iter().map(|(_, prize)| prize));
+        let places = costs.fold(0, |places, (_, power)| places.max(-power));
         ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
         let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
-        let scaled = |([a, b], cost): (Ends, Number)| ([a.min(b), a.max(b)], in_units(&cost, places));
-        let mut edges: Vec<_> = self.edges.into_iter().map(scaled).collect();
-        edges.retain(|([a, b], _)| a != b);
-        edges.sort_unstable();
-        edges.dedup_by_key(|&mut (ends, _)| ends);
-        Ok(Instance { hash, vertex_count, edges, terminals: self.terminals, places, kept })
+        let sites = self.into_sites(vertex_count, places)?;
+        if sites.are_plain() {
+            let (edges, terminals) = (sites.edges, sites.required.into_iter().collect());
+            return Ok(Instance { hash, vertex_count, edges, terminals, written: None, places, kept });
+        }
+        let Plain { vertex_count, edges, terminals, offset, toll } = sites.as_plain();
+        let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
+        Ok(Instance { hash, vertex_count, edges, terminals, written, places, kept })
+    }
+
+    fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {
+        let mut sites = Sites {
+            vertex_count,
+            edges: simplified(self.edges.into_iter().map(|(ends, cost)| (ends, in_units(&cost, places))).collect()),
+            required: self.terminals.iter().chain(&self.roots).copied().collect(),
+            roots: self.roots.into_iter().collect(),
+            prizes: self.prizes.iter().map(|(site, prize)| (*site, in_units(prize, places))).collect(),
+            groups: self.groups.into_iter().collect(),
+        };
+        ensure!(sites.prizes.len() == self.prizes.len(), "a site has two prizes");
+        ensure!(sites.roots.is_disjoint(&sites.groups), "a root is a group");
+        let is_group = |end: &Vertex| sites.groups.contains(end);
+        ensure!(!sites.edges.iter().any(|(ends, _)| ends.iter().all(is_group)), "an edge joins two groups");
+        sites.prizes.retain(|site, _| !sites.required.contains(site));
+        Ok(sites)
+    }
+
+    fn named(&mut self) -> impl Iterator<Item = &mut Vertex> {
+        let ends = self.edges.iter_mut().flat_map(|(ends, _)| ends);
+        let prized = self.prizes.iter_mut().map(|(site, _)| site);
+        ends.chain(&mut self.terminals).chain(&mut self.roots).chain(prized).chain(&mut self.groups)
     }
 
     fn keep_named_vertices(&mut self) -> Vec<Vertex> {
-        let named = self.edges.iter().flat_map(|(ends, _)| ends).chain(&self.terminals);
-        let kept = Vec::from_iter(named.copied().chain([0]).collect::<BTreeSet<_>>());
-        for vertex in self.edges.iter_mut().flat_map(|(ends, _)| ends).chain(&mut self.terminals) {
+        let kept = Vec::from_iter(self.named().map(|vertex| *vertex).chain([0]).collect::<BTreeSet<_>>());
+        for vertex in self.named() {
             *vertex = kept.partition_point(|other| other < vertex) as Vertex;
         }
         kept
     }
+}
+
+fn simplified(mut edges: Vec<(Ends, Cost)>) -> Vec<(Ends, Cost)> {
+    edges.retain(|([a, b], _)| a != b);
+    edges.iter_mut().for_each(|(ends, _)| ends.sort_unstable());
+    edges.sort_unstable();
+    edges.dedup_by_key(|&mut (ends, _)| ends);
+    edges
 }
 
 fn declare(slot: &mut Option<usize>, word: &str) -> Checked {

@@ -9,6 +9,7 @@ const LAYERS: &[&str] = &[
     "graph",
     "fingerprint",
     "outline",
+    "sites",
     "instance",
     "receipts",
     "format",

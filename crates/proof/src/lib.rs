@@ -25,6 +25,7 @@ mod rejection;
 pub mod search;
 mod sets;
 mod units;
+mod sites;
 
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};

@@ -2,8 +2,9 @@
 
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::{Derivation, Reading};
-use crate::format::{self, Amount, Costs, Numbering, ParseError, Scale, Tolls};
-use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
+use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Sites, Tolls};
+use crate::graph::{EdgeId, Graph, Vertex};
+use crate::heuristic::Tree;
 use crate::{Assurance, Settings, Start, Technique, bitmap, plan, reduce};
 use search::{Challenger, Cost, Failure, Presolver, Solution, Unrounded};
 use std::sync::Arc;
@@ -19,6 +20,8 @@ pub type StatedEdge = (u32, u32, Amount);
 pub struct Instance {
     name: Option<String>,
     graph: Arc<Graph>,
+    sites: Sites,
+    model: Model,
     numbering: Numbering,
     costs: Costs,
     tolls: Tolls,
@@ -54,6 +57,8 @@ pub enum WrongAnswer {
     Cycle { from: u32, to: u32 },
     #[error("vertex {0} is not connected to the rest of the tree")]
     Disconnected(u32),
+    #[error("vertex {0} is a group, so it has one edge if it is served, and never more")]
+    Group(u32),
     #[error("the edges cost {actual}, not {stated}")]
     WrongCost { stated: Amount, actual: Amount },
 }
@@ -66,24 +71,29 @@ impl Instance {
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         let (section, bytes) = format::start::split(bytes);
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
-        let format::File { name, graph, numbering, costs, coordinates } =
+        let format::File { name, graph, sites, model, numbering, costs, coordinates } =
             format::parse(bytes, settings.rounding)?;
         let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
         let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
-        let start = given.and_then(|given| Start::mend(&graph, &numbering, &costs, &given));
-        let tolls = Tolls::read(bytes, &graph, &numbering, costs.scale);
-        Ok(Self {
+        let tolls = sites.are_plain().then(|| Tolls::read(bytes, &graph, &numbering, costs.scale));
+        let instance = Self {
             name,
-            graph: Arc::new(graph),
+            graph,
+ sites,
+ model,
             numbering,
             costs,
-            tolls,
+            tolls: tolls.unwrap_or_default(),
             coordinates,
             settings,
-            start,
+            start: None,
             file,
             slice: None,
-        })
+        };
+        let price = |edges: &[EdgeId]| instance.total(&instance.in_numbers(edges, |edge| instance.stated_cost(edge)));
+        let Self { graph, model, numbering, costs, .. } = &instance;
+ let mend = |given: Vec<_>| Start::mend(graph, model, numbering, costs, &given, &price);
+        Ok(Self { start: given.and_then(mend), ..instance })
     }
 
     /// Has presolve make a draft after this much work, so that a test needs no large graph to see one.
@@ -108,7 +118,7 @@ impl Instance {
 
     /// The memory that a presolve takes even if it is stopped at once, this instance included.
     pub fn bytes_to_start(&self) -> u64 {
-        let (vertices, edges) = (self.graph.vertex_count() as u64, self.graph.edges().len() as u64);
+        let (vertices, edges) = (self.model.graph.vertex_count() as u64, self.model.graph.edges().len() as u64);
         let to_check = self.file.as_ref().map_or(0, |file| 2 * file.file_bytes() as u64 + 80 * edges);
         100 * vertices + 280 * edges + to_check
     }
@@ -123,9 +133,26 @@ impl Instance {
         self.numbering.number_of(vertex)
     }
 
-    /// Its edges are in the file's order.
+    /// Its edges are in the file's order. Its terminals are the roots and the sites that must be served.
     pub fn graph(&self) -> &Graph {
         &self.graph
+    }
+
+    pub fn sites(&self) -> &Sites {
+        &self.sites
+    }
+
+    /// The sites that a plan with these edges leaves out, with their prizes. All are in the file's own numbers.
+    pub fn forgone<T>(&self, edges: &[(u32, u32, T)]) -> Vec<(u32, &Amount)> {
+        let ends = edges.iter().flat_map(|edge| [edge.0, edge.1]).filter_map(|end| self.numbering.vertex_of(end));
+        let prizes = self.sites.forgone(&self.graph, ends);
+        prizes.into_iter().map(|prize| (self.number_of(prize.site), &prize.stated)).collect()
+    }
+
+    /// What is minimised: the edges, and the prizes that they forgo.
+    pub fn total(&self, edges: &[StatedEdge]) -> Amount {
+        let prizes = self.forgone(edges).into_iter().map(|(_, prize)| prize);
+        edges.iter().map(|(.., cost)| cost).chain(prizes).sum()
     }
 
     /// The first two coordinates of a vertex, which is in the file's own numbers.
@@ -145,9 +172,14 @@ impl Instance {
     }
 
     fn list<T>(&self, solution: &[u8], cost: impl Fn(EdgeId) -> T) -> Option<Vec<(u32, u32, T)>> {
-        let mut edges = bitmap::tree_of(&self.graph, solution)?.edges;
+        let mut edges = self.tree_of(solution)?.edges;
+        edges.retain(|&edge| (edge as usize) < self.graph.edges().len());
         edges.sort_unstable();
         Some(self.in_numbers(&edges, cost))
+    }
+
+    fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
+        bitmap::tree_of(&self.model.graph, solution).filter(|tree| self.model.admits(tree.cost))
     }
 
     fn in_numbers<T>(&self, edges: &[EdgeId], cost: impl Fn(EdgeId) -> T) -> Vec<(u32, u32, T)> {
@@ -197,25 +229,33 @@ impl Instance {
         self.scale().parse(text)
     }
 
-    /// Checks that the edges are the file's, form one tree that holds every terminal, and add up to `cost`.
+    /// Checks that the edges are the file's, form one tree that holds every terminal, or several that each hold a root,
+    /// and add up to `cost` with the prizes that they forgo.
     /// All costs are as they are shown, without [tolls](Tolls).
     pub fn check(&self, edges: &[StatedEdge], cost: &Amount) -> Result<(), WrongAnswer> {
         let mut sets = DisjointSets::new(self.graph.vertex_count());
         let (mut members, mut stated) = (self.graph.terminals().to_vec(), Vec::new());
+        let mut degrees = vec![0u32; self.graph.vertex_count()];
         for &(from, to, ref cost) in edges {
-            stated.push(cost.plus(self.tolls.between(from, to)));
-            let Some(ends) = stated.last().and_then(|stated| self.find_edge(from, to, stated)) else {
+            stated.push((from, to, cost.plus(self.tolls.between(from, to))));
+            let Some(ends) = stated.last().and_then(|(.., stated)| self.find_edge(from, to, stated)) else {
                 return Err(WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() });
             };
             if !sets.join(ends) {
                 return Err(WrongAnswer::Cycle { from, to });
             }
             members.push(ends[0]);
+            ends.iter().for_each(|&end| degrees[end as usize] += 1);
         }
+        let is_amiss = |&&group: &&Vertex| !(u32::from(self.graph.is_terminal(group))..=1).contains(&degrees[group as usize]);
+        if let Some(&group) = self.sites.groups.iter().find(is_amiss) {
+            return Err(WrongAnswer::Group(self.number_of(group)));
+        }
+        self.sites.roots.windows(2).for_each(|pair| _ = sets.join([pair[0], pair[1]]));
         if let Some(stray) = first_stray(&mut sets, members.into_iter()) {
             return Err(WrongAnswer::Disconnected(self.number_of(stray)));
         }
-        match stated.iter().sum::<Amount>().less(self.tolls.total()) {
+        match self.total(&stated).less(self.tolls.total()) {
             actual if actual == *cost => Ok(()),
             actual => Err(WrongAnswer::WrongCost { stated: cost.clone(), actual }),
         }
@@ -223,13 +263,13 @@ impl Instance {
 
     /// Whether any tree joins the terminals.
     pub fn is_feasible(&self) -> bool {
-        self.graph.is_feasible()
+        self.model.graph.is_feasible()
     }
 
     fn source(&self) -> Source {
         let start = self.start.as_ref().and_then(|start| start.solution.clone());
         let file = self.file.clone();
-        Source { graph: self.graph.clone(), settings: self.settings, start, slice: self.slice, file }
+        Source { graph: self.model.graph.clone(), settings: self.settings, start, slice: self.slice, file }
     }
 
     /// Its ends in the graph.
@@ -253,17 +293,16 @@ fn first_stray(sets: &mut DisjointSets, mut vertices: impl Iterator<Item = Verte
 
 impl search::Instance for Instance {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
-        bitmap::tree_of(&self.graph, solution).map(|tree| tree.cost).filter(|&cost| cost < TOO_DEAR)
+        self.tree_of(solution).map(|tree| tree.cost)
     }
 
     fn offset(&self) -> Cost {
-        self.tolls.in_units(self.scale())
+        self.model.offset + self.tolls.in_units(self.scale())
     }
 
     fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
         self.rounded_to()?;
-        let edges = self.stated_edges_of(solution)?;
-        edges.iter().map(|(.., cost)| cost).sum::<Amount>().counted_in(self.costs.finest)
+        self.total(&self.stated_edges_of(solution)?).counted_in(self.costs.finest)
     }
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
@@ -277,7 +316,7 @@ impl search::Instance for Instance {
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
-        Ok(Arc::new(plan::Plan::open(self.graph.clone(), self.file.clone(), plan, &self.settings)?))
+        Ok(Arc::new(plan::Plan::open(self.model.clone(), self.file.clone(), plan, &self.settings)?))
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {

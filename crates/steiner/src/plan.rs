@@ -2,6 +2,7 @@
 
 use crate::branch::{Engine, Part};
 use crate::evidence::{Auditor, Evidence, Reading};
+use crate::format::Model;
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{self, Tree};
 use crate::tuning::MOST_PARTS;
@@ -155,7 +156,7 @@ fn are_edges_of(graph: &Graph, edges: &[EdgeId]) -> bool {
 }
 
 pub(crate) struct Plan {
-    graph: Arc<Graph>,
+    model: Model,
     fixed_cost: Cost,
     fixed: Vec<EdgeId>,
     parts: Vec<(Arc<Part>, Vec<Vec<EdgeId>>)>,
@@ -167,12 +168,12 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn open(
-        graph: Arc<Graph>,
+        model: Model,
         file: Option<Arc<Reading>>,
         bytes: &[u8],
         settings: &Settings,
     ) -> Result<Self, Failure> {
-        let Blueprint { fixed_cost, fixed, parts, evidence } = Blueprint::decode(&graph, bytes, *settings)?;
+        let Blueprint { fixed_cost, fixed, parts, evidence } = Blueprint::decode(&model.graph, bytes, *settings)?;
         let mut pieces = Vec::new();
         let open = |mut part: PartBlueprint| {
             if is_planted(Flaw::DamagedPlan) {
@@ -195,7 +196,7 @@ impl Plan {
         evidence.iter().try_for_each(|(evidence, file)| evidence.check(file, &graphs))?;
         let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();
         Ok(Self {
-            graph,
+            model,
             fixed_cost,
             fixed,
             parts,
@@ -207,8 +208,8 @@ impl Plan {
     }
 
     fn tree_of(&self, solution: &[u8]) -> Vec<Ends> {
-        let tree = bitmap::tree_of(&self.graph, solution).unwrap_or_default().edges;
-        tree.iter().map(|&edge| self.graph.edges()[edge as usize].ends).collect()
+        let tree = bitmap::tree_of(&self.model.graph, solution).unwrap_or_default().edges;
+        tree.iter().map(|&edge| self.model.graph.edges()[edge as usize].ends).collect()
     }
 }
 
@@ -232,16 +233,16 @@ impl search::Plan for Plan {
             cost = capped_sum([cost, tree.cost]);
             edges.extend(tree.edges.into_iter().flat_map(|edge| &origins[edge as usize]));
         }
-        // The parts' first trees may be too dear to be counted. The tree that the file was accepted for is not.
-        let quick = (cost == TOO_DEAR).then(|| heuristic::quick_tree(&self.graph)).flatten();
-        bitmap::pack(&bitmap::reached(&self.graph, &quick.map_or(edges, |tree| tree.edges)))
+        // The parts' first trees may be too dear to be a solution. The tree that the file was accepted for is not.
+        let quick = (!self.model.admits(cost)).then(|| self.model.fallback()).flatten();
+        bitmap::pack(&bitmap::reached(&self.model.graph, &quick.map_or(edges, |tree| tree.edges)))
     }
 
     fn project(&self, whole: &[u8]) -> Vec<Option<Solution>> {
-        let Some(tree) = bitmap::tree_of(&self.graph, whole) else { return Vec::new() };
-        let inside = tree.vertices(&self.graph);
+        let Some(tree) = bitmap::tree_of(&self.model.graph, whole) else { return Vec::new() };
+        let inside = tree.vertices(&self.model.graph);
         let nearest = |(part, origins): &(Arc<Part>, Vec<Vec<EdgeId>>)| {
-            let tree = project(&self.graph, &inside, part.graph(), origins.iter())?;
+            let tree = project(&self.model.graph, &inside, part.graph(), origins.iter())?;
             let bytes = bitmap::pack(&tree.vertices(part.graph()));
             Some(Solution { cost: part.cost_of(&bytes)?, bytes })
         };

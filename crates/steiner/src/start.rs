@@ -1,8 +1,8 @@
 //! A tree that the user starts from. It may have been made for another version of the file, so only its ends count.
 
 use crate::bitmap;
-use crate::format::{Amount, Costs, Numbering};
-use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
+use crate::format::{Amount, Costs, Model, Numbering};
+use crate::graph::{EdgeId, Graph, Neighbour, Vertex};
 use crate::heuristic::{Tree, shortest_paths};
 use rustc_hash::FxHashMap;
 use search::Solution;
@@ -23,19 +23,22 @@ pub struct Start {
 }
 
 impl Start {
-    /// `None` if no tree joins the terminals.
+    /// `price` gives what a plan costs in the file's own numbers. `None` if no tree joins the terminals.
     pub(crate) fn mend(
-        graph: &Graph,
+        file: &Graph,
+        model: &Model,
         numbering: &Numbering,
         costs: &Costs,
         given: &[[u64; 2]],
+        price: &dyn Fn(&[EdgeId]) -> Amount,
     ) -> Option<Self> {
-        let stated = |edge: EdgeId| costs.stated(graph, edge);
+        let (graph, own) = (&*model.graph, file.edges().len() as EdgeId);
+        let stated = |edge: EdgeId| costs.stated(file, edge);
         let vertex = |number: u64| numbering.vertex_of(number.try_into().ok()?);
         let pair = |&[from, to]: &[u64; 2]| Some(in_order([vertex(from)?, vertex(to)?]));
         let mut cheapest: FxHashMap<_, Option<EdgeId>> =
             given.iter().filter_map(pair).map(|ends| (ends, None)).collect();
-        for (edge, ends) in (0..).zip(graph.edges().iter().map(|edge| in_order(edge.ends))) {
+        for (edge, ends) in (0..).zip(file.edges().iter().map(|edge| in_order(edge.ends))) {
             if let Some(known) =
                 cheapest.get_mut(&ends).filter(|known| known.is_none_or(|known| stated(edge) < stated(known)))
             {
@@ -46,28 +49,35 @@ impl Start {
         kept.sort_unstable();
         let is_kept = |edge: &EdgeId| kept.binary_search(edge).is_ok();
 
-        let mended = match graph.terminals().first() {
-            Some(&root) => {
-                shortest_paths::construct(
-                    graph,
-                    root,
-                    |_, next| if is_kept(&next.edge) { 0 } else { next.cost },
-                )?
-            }
+        let mut chosen = vec![false; graph.vertex_count()];
+        let ends = kept.iter().flat_map(|&edge| file.edges()[edge as usize].ends);
+        ends.chain(graph.terminals().iter().copied()).for_each(|vertex| chosen[vertex as usize] = true);
+        let usable: Vec<_> = kept.iter().copied().chain(own..graph.edges().len() as EdgeId).collect();
+        let as_given = Tree::spanning(&graph.with_edges(usable.iter().copied()), &chosen)
+            .map(|tree| Tree::new(graph, tree.edges.iter().map(|&edge| usable[edge as usize]).collect()));
+
+        // What is laid costs nothing more, but a toll is still to be paid.
+        let length = |next: &Neighbour| match is_kept(&next.edge) {
+            true => next.cost.saturating_sub(file.edges()[next.edge as usize].cost),
+            false => next.cost,
+        };
+        let mended = match model.root {
+            Some(root) => shortest_paths::construct(graph, root, |_, next| length(next))?,
             None => Tree::default(),
         };
-        let solution = Solution { cost: mended.cost, bytes: bitmap::pack(&mended.vertices(graph)) };
-        let as_given =
-            Tree::spanning(&graph.with_edges(kept.iter().copied()), &vec![true; graph.vertex_count()]);
-        let as_given = as_given.map(|tree| tree.edges.iter().map(|&edge| kept[edge as usize]).collect());
-        let priced = |edges: Vec<EdgeId>| {
-            (edges.iter().map(|&edge| stated(edge)).collect::<Vec<_>>().iter().sum::<Amount>(), edges)
+        let is_plan = |tree: &Tree| model.offset == 0 || model.admits(tree.cost);
+        let mut trees: Vec<_> = as_given.into_iter().chain([mended]).filter(is_plan).collect();
+        trees.extend(trees.is_empty().then(|| model.fallback()).flatten());
+        let solutions = trees.iter().filter_map(|tree| Tree::spanning(graph, &tree.vertices(graph)));
+        let best = solutions.filter(|tree| model.admits(tree.cost)).min_by_key(|tree| tree.cost);
+        let priced = |mut tree: Tree| {
+            tree.edges.retain(|&edge| edge < own);
+            (price(&tree.edges), tree.edges)
         };
-        let (cost, mut edges) =
-            as_given.into_iter().chain([mended.edges]).map(priced).min_by(|a, b| a.0.cmp(&b.0))?;
+        let (cost, mut edges) = trees.into_iter().map(priced).min_by(|a, b| a.0.cmp(&b.0))?;
         edges.sort_unstable();
         Some(Self {
-            solution: (solution.cost < TOO_DEAR).then_some(solution),
+            solution: best.map(|tree| Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) }),
             cost,
             missing: given
                 .iter()

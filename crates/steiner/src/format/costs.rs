@@ -3,11 +3,12 @@
 //! Rounding is always down, so a lower bound on the rounded costs holds for the file's own.
 
 use super::decimal::{Amount, Decimal, MAX_PLACES};
-use super::{Fault, ParseError, Scale};
+use super::{Fault, Model, ParseError, Prize, Scale, Sites};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
-use crate::heuristic::{Tree, quick_tree};
+use crate::heuristic::Tree;
 use search::Cost;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// What [`Rounding::Auto`] lets a tree cost: all the digits that a float holds. The next quick tree may be
 /// twice as dear, and must still fit.
@@ -58,65 +59,113 @@ pub(super) struct StatedEdge<'a> {
     pub cost: Decimal<'a>,
 }
 
+pub(super) struct StatedPrize<'a> {
+    pub line: usize,
+    pub site: Vertex,
+    pub prize: Decimal<'a>,
+}
+
 /// A graph whose costs are still the file's.
 pub(super) struct StatedGraph<'a> {
     pub vertices: usize,
     pub edges: Vec<StatedEdge<'a>>,
     pub terminals: Vec<Vertex>,
+    /// These three are sorted by vertex.
+    pub roots: Vec<Vertex>,
+    pub prizes: Vec<StatedPrize<'a>>,
+    pub groups: Vec<Vertex>,
+}
+
+/// The same, counted in some decimal place.
+pub(super) struct Counted {
+    pub graph: Arc<Graph>,
+    pub sites: Sites,
+    pub model: Model,
 }
 
 impl StatedGraph<'_> {
-    pub fn in_integers(&self, rounding: Option<Rounding>) -> Result<(Graph, Costs), ParseError> {
-        let finest = self.edges.iter().map(|edge| edge.cost.places()).max().unwrap_or(0);
+    /// Each time that a line names a vertex.
+    pub fn named(&mut self) -> impl Iterator<Item = &mut Vertex> {
+        let ends = self.edges.iter_mut().flat_map(|edge| &mut edge.ends);
+        let prized = self.prizes.iter_mut().map(|prize| &mut prize.site);
+        ends.chain(&mut self.terminals).chain(&mut self.roots).chain(prized).chain(&mut self.groups)
+    }
+
+    /// Each cost and prize, with its line.
+    fn numbers(&self) -> impl Iterator<Item = (usize, Decimal<'_>)> {
+        let prizes = self.prizes.iter().map(|prize| (prize.line, prize.prize));
+        self.edges.iter().map(|edge| (edge.line, edge.cost)).chain(prizes)
+    }
+
+    pub fn in_integers(&self, rounding: Option<Rounding>) -> Result<(Counted, Costs), ParseError> {
+        let finest = self.numbers().map(|(_, number)| number.places()).max().unwrap_or(0);
         let mut places = match rounding {
             Some(Rounding::Decimals(decimals)) => decimals.min(finest),
             Some(Rounding::Auto) | None => finest,
         };
-        let mut graph = self.counted_in(places);
-        let may_overflow = capped_sum(graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR;
-        if may_overflow && quick_tree(&graph).is_some_and(|tree| tree.cost == TOO_DEAR) {
-            drop(graph);
+        let mut counted = self.counted_in(places);
+        let may_overflow = capped_sum(counted.model.graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR;
+        if may_overflow && counted.model.fallback().is_some_and(|tree| tree.cost == TOO_DEAR) {
+            drop(counted);
             let fitting;
-            (fitting, graph) = self.coarser_than(places)?;
+            (fitting, counted) = self.coarser_than(places)?;
             if rounding != Some(Rounding::Auto) {
-                let culprit = self.edges.iter().find(|edge| edge.cost.places() >= places);
-                let line = culprit.map_or(1, |edge| edge.line);
+                let culprit = self.numbers().find(|(_, number)| number.places() >= places);
+                let line = culprit.map_or(1, |(line, _)| line);
                 return Err(ParseError { line, fault: Fault::TooFine { places, fitting } });
             }
             places = fitting;
         }
-        let changed = (0..).zip(&self.edges).zip(graph.edges());
+        let changed = (0..).zip(&self.edges).zip(counted.graph.edges());
         let changed =
             changed.filter(|((_, stated), edge)| stated.cost.places() > places || edge.cost == TOO_DEAR);
         let changed = changed.map(|((edge, stated), _)| (edge, stated.cost.amount())).collect();
-        Ok((graph, Costs { scale: Scale { places }, finest: Scale { places: finest }, changed }))
+        Ok((counted, Costs { scale: Scale { places }, finest: Scale { places: finest }, changed }))
     }
 
-    fn counted_in(&self, places: u32) -> Graph {
-        let edge = |&StatedEdge { ends, cost, .. }: &StatedEdge| Edge {
-            ends,
-            cost: cost.units(Scale { places }).map_or(TOO_DEAR, |cost| cost.min(TOO_DEAR)),
+    fn counted_in(&self, places: u32) -> Counted {
+        let edge = |&StatedEdge { ends, cost, .. }: &StatedEdge| Edge { ends, cost: units(cost, places) };
+        let terminals = [&self.terminals[..], &self.roots].concat();
+        let graph = Arc::new(Graph::new(self.vertices, self.edges.iter().map(edge).collect(), terminals));
+        let prize = |&StatedPrize { site, prize, .. }: &StatedPrize| Prize {
+            site,
+            cost: units(prize, places),
+            stated: prize.amount(),
         };
-        Graph::new(self.vertices, self.edges.iter().map(edge).collect(), self.terminals.clone())
+        let prizes = self.prizes.iter().filter(|prize| !graph.is_terminal(prize.site)).map(prize).collect();
+        let mut sites = Sites { roots: self.roots.clone(), prizes, groups: self.groups.clone() };
+        sites.roots.dedup();
+        sites.groups.dedup();
+        Counted { model: Model::new(&graph, &sites), graph, sites }
     }
 
     /// Starts from whole numbers, and adds as many places as the tree in hand leaves room for.
-    fn coarser_than(&self, too_fine: u32) -> Result<(u32, Graph), ParseError> {
+    fn coarser_than(&self, too_fine: u32) -> Result<(u32, Counted), ParseError> {
         let mut places = 0;
         loop {
-            let graph = self.counted_in(places);
-            let Tree { cost, edges } = quick_tree(&graph).unwrap_or_default();
+            let counted = self.counted_in(places);
+            let Tree { cost, edges } = counted.model.fallback().unwrap_or_default();
             if cost == TOO_DEAR {
-                let dearest = edges.into_iter().max_by_key(|&edge| graph.edges()[edge as usize].cost);
-                let line = dearest.map_or(1, |edge| self.edges[edge as usize].line);
-                return Err(ParseError { line, fault: Fault::Overflow });
+                let own = edges.iter().filter_map(|&edge| self.edges.get(edge as usize));
+                let dearest = |&(_, number): &(usize, Decimal)| units(number, places);
+                let culprit = match counted.sites.are_plain() {
+                    true => own.map(|edge| (edge.line, edge.cost)).max_by_key(dearest),
+                    false => self.numbers().max_by_key(dearest),
+                };
+                return Err(ParseError { line: culprit.map_or(1, |(line, _)| line), fault: Fault::Overflow });
             }
-            // Each edge has lost less than a unit.
-            let room = AUTO_LIMIT / (cost + edges.len() as Cost + 1);
+            // Each number has lost less than a unit, and a toll is a sum of up to twenty times all the numbers.
+            let tolls = (self.prizes.len() + self.groups.len()) as Cost + 2 * Cost::from(!counted.sites.are_plain());
+            let lost = edges.len() as Cost + 20 * tolls * self.numbers().count() as Cost;
+            let room = AUTO_LIMIT / (cost + lost + 1);
             match room.checked_ilog10().unwrap_or(0).min(too_fine.saturating_sub(places + 1)) {
-                0 => return Ok((places, graph)),
+                0 => return Ok((places, counted)),
                 more => places += more,
             }
         }
     }
+}
+
+fn units(number: Decimal, places: u32) -> Cost {
+    number.units(Scale { places }).map_or(TOO_DEAR, |cost| cost.min(TOO_DEAR))
 }

@@ -27,13 +27,23 @@ pub enum Fault {
     OutOfRange { vertex: u64, vertices: u64 },
     #[error("the cost is negative")]
     NegativeCost,
-    #[error("cost overflow: a tree costs 2^60 or more, and this is its dearest edge. Use a larger unit")]
+    #[error("the prize is negative")]
+    NegativePrize,
+    #[error("the root {vertex} is unknown: the vertices are 1 to {vertices}")]
+    UnknownRoot { vertex: u64, vertices: u64 },
+    #[error("this vertex's prize is given twice")]
+    TwoPrizes,
+    #[error("a root cannot be a group, since cable leaves it")]
+    RootIsGroup,
+    #[error("this edge joins two groups, and no cable passes through either")]
+    EdgeBetweenGroups,
+    #[error("cost overflow: a tree costs 2^60 or more, and this is its dearest cost. Use a larger unit")]
     Overflow,
     #[error(
         "cost overflow: counted in {places} decimal places, as this cost needs, a tree costs 2^60 or more. \
          `--round {fitting}` would fit, and so would `--round auto`"
     )]
     TooFine { places: u32, fitting: u32 },
-    #[error("unsupported variant: only plain undirected Steiner trees are solved, and this file has {0}")]
+    #[error("unsupported variant: only undirected Steiner trees are solved, with or without prizes, and this file has {0}")]
     Variant(&'static str),
 }

@@ -4,7 +4,9 @@ mod costs;
 mod decimal;
 mod fault;
 mod line;
+mod model;
 mod numbering;
+mod sites;
 pub mod start;
 mod stp;
 #[cfg(test)]
@@ -14,11 +16,14 @@ mod tolls;
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
 pub use fault::{Fault, ParseError};
+pub use model::Model;
 pub use numbering::Numbering;
+pub use sites::{Prize, Sites};
 pub use stp::parse;
 pub use tolls::{TOLL_PREFIX, Tolls};
 
 use crate::graph::{Graph, Vertex};
+use std::sync::Arc;
 
 pub const MAX_VERTICES: u64 = 5_000_000;
 pub const MAX_EDGES: u64 = 20_000_000;
@@ -27,7 +32,9 @@ pub const MAX_EDGES: u64 = 20_000_000;
 #[derive(Debug)]
 pub struct File {
     pub name: Option<String>,
-    pub graph: Graph,
+    pub graph: Arc<Graph>,
+    pub sites: Sites,
+    pub model: Model,
     pub numbering: Numbering,
     pub costs: Costs,
     /// Sorted by the file's vertex numbers, less one. Not every vertex need have any.

@@ -18,11 +18,10 @@ pub enum Numbering {
 impl Numbering {
     /// Renumbers the graph if need be.
     pub(super) fn of(graph: &mut StatedGraph) -> Self {
-        if graph.vertices <= 2 * graph.edges.len() + graph.terminals.len() + SPARE_VERTICES {
+        if graph.vertices <= graph.named().count() + SPARE_VERTICES {
             return Self::All(graph.vertices);
         }
-        let ends = graph.edges.iter_mut().flat_map(|edge| &mut edge.ends);
-        let uses: Vec<&mut Vertex> = ends.chain(&mut graph.terminals).collect();
+        let uses: Vec<&mut Vertex> = graph.named().collect();
         let mut named: Vec<Vertex> = uses.iter().map(|vertex| **vertex).chain([0]).collect();
         named.sort_unstable();
         named.dedup();

@@ -1,6 +1,7 @@
 //! The sections of a file. Memory follows what the file holds, never what it declares.
 
-use super::costs::{StatedEdge, StatedGraph};
+use super::costs::{Counted, StatedEdge, StatedGraph, StatedPrize};
+use super::decimal::Decimal;
 use super::line::{Line, unexpected};
 use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Rounding};
 use crate::graph::Vertex;
@@ -11,25 +12,26 @@ const MAX_NAME_LETTERS: usize = 200;
 /// Keywords and section names that only other Steiner variants use.
 const VARIANT_KEYWORDS: &[(&[&str], &str)] = &[
     (&["a", "aa", "arcs"], "directed arcs"),
-    (&["root", "rootp"], "a root"),
-    (&["tp", "tf", "tr", "prizes"], "prizes"),
+    (&["root"], "the root of a directed tree"),
+    (&["tf", "tr", "prizes"], "prizes in another form than TP lines"),
     (&["nw", "nodeweights"], "node weights"),
     (&["hoplimit", "hopconstraint", "hopconstraints"], "a hop limit"),
     (&["md", "maximumdegrees"], "degree limits"),
     (&["obstacles", "rr"], "obstacles"),
-    (&["groups", "tg", "g"], "groups of terminals"),
+    (&["tg"], "groups in another form than G lines"),
     (&["budget"], "a budget"),
 ];
 
 /// Words that mark another variant in a comment's `Problem` line.
 const VARIANT_PROBLEMS: &[&str] =
-    &["prize", "directed", "arborescence", "maximum", "node", "hop", "degree", "group", "budget", "forest"];
+    &["directed", "arborescence", "maximum", "node", "hop", "degree", "group", "budget", "forest"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Section {
     Comment,
     Graph,
     Terminals,
+    Groups,
     Coordinates,
     /// Says nothing about the optimum.
     Skipped,
@@ -50,6 +52,10 @@ struct Parser<'a> {
     terminal_count: Option<u64>,
     edges: Vec<StatedEdge<'a>>,
     terminals: Vec<Located<u64>>,
+    roots: Vec<Located<u64>>,
+    prizes: Vec<Located<(u64, Decimal<'a>)>>,
+    group_count: Option<u64>,
+    groups: Vec<Located<u64>>,
     coordinates: Vec<Located<(u64, [f64; 2])>>,
 }
 
@@ -108,6 +114,7 @@ impl<'a> Parser<'a> {
             Some(Section::Comment) => self.read_comment(keyword, line),
             Some(Section::Graph) => self.read_graph(keyword, line),
             Some(Section::Terminals) => self.read_terminal(keyword, line),
+            Some(Section::Groups) => self.read_group(keyword, line),
             Some(Section::Coordinates) => self.read_coordinates(keyword, line),
             Some(Section::Skipped) => Ok(()),
         }
@@ -121,6 +128,7 @@ impl<'a> Parser<'a> {
             b"comment" | b"comments" => Section::Comment,
             b"graph" => Section::Graph,
             b"terminals" => Section::Terminals,
+            b"groups" => Section::Groups,
             b"coordinates" => Section::Coordinates,
             b"tree" | b"treedecomposition" | b"drawing" | b"presolve" | b"solutions" => Section::Skipped,
             // A section that we do not know might change the problem.
@@ -140,7 +148,12 @@ impl<'a> Parser<'a> {
             Section::Terminals => {
                 self.has_terminals = true;
                 let declared = self.terminal_count.ok_or(Fault::Missing("the Terminals line"))?;
-                ("terminals", declared, self.terminals.len())
+                // Files differ on whether a root counts.
+                let sites = self.terminals.len() + self.prizes.len();
+                ("terminals", declared, if declared == sites as u64 { sites } else { sites + self.roots.len() })
+            }
+            Section::Groups => {
+                ("groups", self.group_count.ok_or(Fault::Missing("the Groups line"))?, self.groups.len())
             }
             _ => return Ok(()),
         };
@@ -185,14 +198,33 @@ impl<'a> Parser<'a> {
         line.end()
     }
 
-    fn read_terminal(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+    fn read_terminal(&mut self, keyword: &[u8], line: &mut Line<'a>) -> Result<(), Fault> {
         if is(keyword, "t") {
             self.terminals.push((self.line, line.integer("a vertex")?));
+            line.end()
+        } else if is(keyword, "tp") {
+            let site = line.integer("a vertex")?;
+            let as_prize = |fault| if fault == Fault::NegativeCost { Fault::NegativePrize } else { fault };
+            self.prizes.push((self.line, (site, line.cost().map_err(as_prize)?)));
+            line.end()
+        } else if is(keyword, "rootp") {
+            self.roots.push((self.line, line.integer("a vertex")?));
             line.end()
         } else if is(keyword, "terminals") {
             declare(&mut self.terminal_count, line, "terminals", MAX_VERTICES)
         } else {
-            Err(refuse(keyword, "Terminals, T or END"))
+            Err(refuse(keyword, "Terminals, T, TP, RootP or END"))
+        }
+    }
+
+    fn read_group(&mut self, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
+        if is(keyword, "g") {
+            self.groups.push((self.line, line.integer("a vertex")?));
+            line.end()
+        } else if is(keyword, "groups") {
+            declare(&mut self.group_count, line, "groups", MAX_VERTICES)
+        } else {
+            Err(refuse(keyword, "Groups, G or END"))
         }
     }
 
@@ -223,9 +255,44 @@ impl<'a> Parser<'a> {
         let places = self.coordinates.iter().map(|&(line, (vertex, at))| Ok((checked(line, vertex)?, at)));
         let mut coordinates = places.collect::<Result<Vec<_>, _>>()?;
         coordinates.sort_by_key(|&(vertex, _)| vertex);
-        let mut stated = StatedGraph { vertices: vertices as usize, edges: self.edges, terminals };
+        let groups = self.groups.iter().map(|&(line, vertex)| checked(line, vertex));
+        let mut groups = groups.collect::<Result<Vec<_>, _>>()?;
+        groups.sort_unstable();
+        let (roots, prizes) = (self.roots(vertices, &groups)?, self.prizes(vertices)?);
+        let joins_groups = |&&StatedEdge { ends, .. }: &&StatedEdge| {
+            ends[0] != ends[1] && ends.iter().all(|end| groups.binary_search(end).is_ok())
+        };
+        if let Some(edge) = self.edges.iter().find(joins_groups) {
+            return Err(ParseError { line: edge.line, fault: Fault::EdgeBetweenGroups });
+        }
+        let mut stated =
+            StatedGraph { vertices: vertices as usize, edges: self.edges, terminals, roots, prizes, groups };
         let numbering = Numbering::of(&mut stated);
-        let (graph, costs) = stated.in_integers(rounding)?;
-        Ok(File { name: self.name, graph, numbering, costs, coordinates })
+        let (Counted { graph, sites, model }, costs) = stated.in_integers(rounding)?;
+        Ok(File { name: self.name, graph, sites, model, numbering, costs, coordinates })
+    }
+
+    fn roots(&self, vertices: u64, groups: &[Vertex]) -> Result<Vec<Vertex>, ParseError> {
+        let root = |&(line, vertex): &Located<u64>| match in_range(vertex, vertices) {
+            Ok(root) if groups.binary_search(&root).is_err() => Ok(root),
+            Ok(_) => Err(ParseError { line, fault: Fault::RootIsGroup }),
+            Err(_) => Err(ParseError { line, fault: Fault::UnknownRoot { vertex, vertices } }),
+        };
+        let mut roots = self.roots.iter().map(root).collect::<Result<Vec<_>, _>>()?;
+        roots.sort_unstable();
+        Ok(roots)
+    }
+
+    fn prizes(&self, vertices: u64) -> Result<Vec<StatedPrize<'a>>, ParseError> {
+        let prize = |&(line, (vertex, prize)): &Located<_>| match in_range(vertex, vertices) {
+            Ok(site) => Ok(StatedPrize { line, site, prize }),
+            Err(fault) => Err(ParseError { line, fault }),
+        };
+        let mut prizes = self.prizes.iter().map(prize).collect::<Result<Vec<_>, _>>()?;
+        prizes.sort_by_key(|prize| prize.site);
+        match prizes.windows(2).find(|pair| pair[0].site == pair[1].site) {
+            Some(pair) => Err(ParseError { line: pair[1].line, fault: Fault::TwoPrizes }),
+            None => Ok(prizes),
+        }
     }
 }

@@ -5,6 +5,7 @@ mod chain;
 mod dear;
 mod mutation;
 mod passing;
+mod sites;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
@@ -45,11 +46,15 @@ impl Write for Memory {
 }
 
 fn certify(case: &Case, settings: Settings, threads: usize) -> Vec<u8> {
-    let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
+    certify_file(&case.stp(), settings, threads)
+}
+
+fn certify_file(file: &str, settings: Settings, threads: usize) -> Vec<u8> {
+    let instance = Instance::parse(file.as_bytes(), settings).unwrap();
     let fragments = Memory::default();
     let archive = Archive::new(fragments.clone(), u64::MAX);
     let certified = local::certify(&instance, &Options { threads, ..Options::default() }, &archive, |_| true);
-    let (_, preamble) = certified.unwrap_or_else(|failure| panic!("{failure}\n{settings:?}\n{}", case.stp()));
+    let (_, preamble) = certified.unwrap_or_else(|failure| panic!("{failure}\n{settings:?}\n{file}"));
     [preamble.unwrap(), fragments.0.lock().unwrap().clone()].concat()
 }
 

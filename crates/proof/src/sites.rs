@@ -1,0 +1,144 @@
+//! Roots, prizes and groups, and the plain graph whose optimum bounds theirs.
+//!
+//! Only one direction needs trust: every plan makes a tree of that graph, which costs `offset` more. So a bound on the
+//! trees is a bound on the plans, whatever the tolls are. A plan itself is priced without the graph.
+
+use crate::units::Ends;
+use crate::rejection::{ensure, rejection};
+use crate::sets::Sets;
+use crate::{Checked, Cost, MAX_COST, Vertex};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A file as it is written. Edges are sorted, lower end first, without loops, and only the cheapest of parallel ones.
+#[derive(Default)]
+pub(crate) struct Sites {
+    pub vertex_count: usize,
+    pub edges: Vec<(Ends, Cost)>,
+    /// The roots are among them.
+    pub required: BTreeSet<Vertex>,
+    pub roots: BTreeSet<Vertex>,
+    /// Of sites that are not required.
+    pub prizes: BTreeMap<Vertex, Cost>,
+    pub groups: BTreeSet<Vertex>,
+}
+
+/// Its edges may be in any order.
+pub(crate) struct Plain {
+    pub vertex_count: usize,
+    pub edges: Vec<(Ends, Cost)>,
+    pub terminals: Vec<Vertex>,
+    pub offset: Cost,
+    /// On each edge of a group.
+    pub toll: Cost,
+}
+
+/// The edges are sorted, lower end first.
+pub(crate) fn cost_among(edges: &[(Ends, Cost)], [a, b]: Ends) -> Option<Cost> {
+    edges.binary_search_by_key(&[a.min(b), a.max(b)], |&(ends, _)| ends).ok().map(|index| edges[index].1)
+}
+
+fn total(costs: impl IntoIterator<Item = Cost>) -> Cost {
+    costs.into_iter().fold(0, |sum, cost| MAX_COST.min(sum + cost))
+}
+
+impl Sites {
+    pub fn are_plain(&self) -> bool {
+        self.roots.len() < 2 && self.prizes.is_empty() && self.groups.is_empty()
+    }
+
+    /// The cost of the edges and of the prizes that they forgo, if they are a plan.
+    pub fn cost_of(&self, plan: &[Ends]) -> Checked<Cost> {
+        let (mut sets, mut served, mut costs) = (Sets::new(self.vertex_count), BTreeSet::new(), Vec::new());
+        for &[a, b] in plan {
+            let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
+            costs.push(cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?);
+            ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
+            for end in [a, b] {
+                ensure!(served.insert(end) || !self.groups.contains(&end), "{} is a group's second", name());
+            }
+        }
+        ensure!(self.required.intersection(&self.groups).all(|group| served.contains(group)), "a group has no edge");
+        self.links_between_roots().for_each(|([a, b], _)| _ = sets.join(a, b, 0));
+        let members = Vec::from_iter(served.union(&self.required).copied());
+        ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
+        if members.is_empty() {
+            let alone = self.prizes.iter().filter(|(site, _)| !self.groups.contains(site));
+            served.extend(alone.max_by_key(|&(_, prize)| prize).map(|(site, _)| site));
+        }
+        costs.extend(self.prizes.iter().filter(|(site, _)| !served.contains(site)).map(|(_, prize)| prize));
+        Ok(total(costs))
+    }
+
+    fn links_between_roots(&self) -> impl Iterator<Item = (Ends, Cost)> {
+        self.roots.iter().zip(self.roots.iter().skip(1)).map(|(&a, &b)| ([a, b], 0))
+    }
+
+    /// The steps are those of "Roots, prizes and groups" in `docs/certificate.md`.
+    pub fn as_plain(&self) -> Plain {
+        let (mut lines, mut drops) = (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());
+        for &([a, b], cost) in &self.edges {
+            match [(a, b), (b, a)].into_iter().find(|(end, _)| self.groups.contains(end)) {
+                Some((group, place)) => drops.entry(group).or_default().push((place, cost)),
+                None => lines.push(([a, b], cost)),
+            }
+        }
+        lines.sort_unstable_by_key(|&(_, cost)| cost);
+        let mut sets = Sets::new(self.vertex_count);
+        let forest = total(lines.iter().filter(|&&([a, b], _)| sets.join(a, b, 0)).map(|&(_, cost)| cost));
+        let all_ways = |site: Vertex| match self.groups.contains(&site) {
+            true => drops.get(&site).cloned().unwrap_or_default(),
+            false => vec![(site, 0)],
+        };
+        let islands = |&site: &Vertex| BTreeSet::from_iter(all_ways(site).iter().map(|way| sets.root(way.0)));
+        let homes = self.required.iter().map(islands).reduce(|homes, more| &homes & &more);
+        let is_home = |place: Vertex| homes.as_ref().is_none_or(|homes| homes.contains(&sets.root(place)));
+        let ways = |site: Vertex| Vec::from_iter(all_ways(site).into_iter().filter(|way| is_home(way.0)));
+        lines.retain(|&([end, _], _)| is_home(end));
+
+        let needed = Vec::from_iter(self.required.intersection(&self.groups).copied());
+        let root = self.roots.first().or(self.required.difference(&self.groups).next()).copied();
+        let needs_cable = !needed.is_empty() || self.required.len() > self.roots.len().max(1);
+        let cable = needed.iter().map(|&group| total(ways(group).iter().map(|way| way.1).max()));
+        let dear = total(self.prizes.values().copied().chain(cable).chain([1, Cost::from(needs_cable) * forest]));
+        let far = total([forest, dear]);
+        let toll = MAX_COST.min(far * if root.is_some() { 2 } else { 10 });
+        let prizes = || self.prizes.iter().filter(|(_, prize)| **prize > 0);
+
+        let terminals = self.required.iter().copied().collect();
+        let mut plain = Plain { vertex_count: self.vertex_count, edges: lines, terminals, offset: 0, toll };
+        needed.iter().for_each(|&group| plain.add_leaf(Some(group), toll, ways(group)));
+        let hub = root.unwrap_or_else(|| {
+            let sites = needed.first().map_or_else(|| prizes().map(|(&site, _)| site).collect(), |&one| vec![one]);
+            let mut places = BTreeSet::from_iter(sites.into_iter().flat_map(ways).map(|(place, _)| (place, 0)));
+            let (hub, nowhere) = (plain.add_vertex(), plain.add_vertex());
+            let lowest = BTreeMap::from_iter(places.iter().rev().map(|&(place, _)| (sets.root(place), place)));
+            plain.edges.extend(lowest.into_values().map(|place| ([place, nowhere], dear)));
+            if needed.is_empty() {
+                places.insert((nowhere, 0));
+                plain.add_leaf(None, toll, places.iter().copied());
+            }
+            plain.add_leaf(Some(hub), MAX_COST.min(4 * far), places);
+            hub
+        });
+        for (&site, &prize) in prizes() {
+            let own = self.groups.get(&site).copied();
+            plain.add_leaf(own, toll, ways(site).into_iter().chain([(hub, prize)]));
+        }
+        plain
+    }
+}
+
+impl Plain {
+    fn add_vertex(&mut self) -> Vertex {
+        self.vertex_count += 1;
+        self.vertex_count as Vertex - 1
+    }
+
+    /// It is a new vertex, unless one is given.
+    fn add_leaf(&mut self, leaf: Option<Vertex>, toll: Cost, ways: impl IntoIterator<Item = (Vertex, Cost)>) {
+        let leaf = leaf.unwrap_or_else(|| self.add_vertex());
+        self.terminals.push(leaf);
+        self.offset = total([self.offset, toll]);
+        self.edges.extend(ways.into_iter().map(|(place, cost)| ([place, leaf], total([toll, cost]))));
+    }
+}

@@ -1,0 +1,214 @@
+//! The one graph that is solved, whatever the file asks.
+//!
+//! A group is a terminal that must be a leaf, and a prize is one more edge of a leaf: to the root, at the prize. All of a
+//! leaf's edges carry a *toll* that is dearer than any way round it (Duin and Volgenant 1987). So no distance runs through
+//! a leaf, every technique is sound without knowing of them, and those that gain by knowing ask [`crate::leaves`].
+//!
+//! The checker builds the same graph, vertex for vertex, from the rules in `docs/certificate.md`.
+
+use super::Sites;
+use crate::disjoint_sets::DisjointSets;
+use crate::graph::{Edge, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::heuristic::{Tree, quick_tree};
+use search::Cost;
+use std::sync::Arc;
+
+#[derive(Clone, Debug)]
+pub struct Model {
+    /// The file's vertices and edges come first, in its order. An edge that no plan can use is a loop.
+    pub graph: Arc<Graph>,
+    /// The terminal that the prizes' edges lead to, or else any.
+    pub root: Option<Vertex>,
+    /// What every tree pays beyond the cost of its plan.
+    pub offset: Cost,
+    /// A tree that stands for a plan, as all do that cost no more. `None` if every tree does.
+    ceiling: Option<Tree>,
+}
+
+impl Model {
+    pub fn new(file: &Arc<Graph>, sites: &Sites) -> Self {
+        if sites.are_plain() {
+            return Self { graph: file.clone(), root: file.terminals().first().copied(), offset: 0, ceiling: None };
+        }
+        let mut builder = Builder::new(file, sites);
+        let hub = builder.add_hub();
+        builder.add_prizes(hub);
+        let Builder { vertices, edges, terminals, offset, mut simplest, .. } = builder;
+        let graph = Graph::new(vertices, edges, terminals);
+        simplest.resize(vertices, false);
+        graph.terminals().iter().for_each(|&terminal| simplest[terminal as usize] = true);
+        Self { ceiling: Tree::spanning(&graph, &simplest), graph: graph.into(), root: Some(hub), offset }
+    }
+
+    /// Whether a tree of this cost is a solution.
+    pub fn admits(&self, cost: Cost) -> bool {
+        cost < TOO_DEAR && self.ceiling.as_ref().is_none_or(|ceiling| cost <= ceiling.cost)
+    }
+
+    /// A solution, unless the costs overflow. `None` if there is no tree.
+    pub fn fallback(&self) -> Option<Tree> {
+        self.ceiling.clone().or_else(|| quick_tree(&self.graph))
+    }
+}
+
+struct Builder<'a> {
+    file: &'a Graph,
+    sites: &'a Sites,
+    /// For each vertex that a plan can hold, groups aside, a name for all that it can be joined to.
+    homes: Vec<Option<Vertex>>,
+    /// A terminal that is no group, and a root if there is any.
+    root: Option<Vertex>,
+    /// More than the simplest plan costs, and more than that and any way between two vertices together.
+    dear: Cost,
+    far: Cost,
+    /// The vertices of the simplest plan.
+    simplest: Vec<bool>,
+    vertices: usize,
+    edges: Vec<Edge>,
+    terminals: Vec<Vertex>,
+    offset: Cost,
+}
+
+impl<'a> Builder<'a> {
+    fn new(file: &'a Graph, sites: &'a Sites) -> Self {
+        let (groups, others): (Vec<_>, Vec<_>) = file.terminals().iter().partition(|&&at| sites.is_group(at));
+        let root = sites.roots.first().or(others.first()).copied();
+        let trunk = |edge: &&Edge| !edge.ends.iter().any(|&end| sites.is_group(end));
+        let between_roots = sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 });
+        let mut lines: Vec<Edge> = file.edges().iter().filter(trunk).copied().chain(between_roots.clone()).collect();
+        lines.sort_unstable_by_key(|edge| edge.cost);
+        let mut sets = DisjointSets::new(file.vertex_count());
+        let forest = capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost));
+        let homes = homes(file, sites, &mut sets);
+
+        let is_home = |vertex: Vertex| homes[vertex as usize].is_some();
+        let drop = |&group: &Vertex| {
+            let drops = file.neighbours(group).iter().filter(|next| is_home(next.vertex));
+            drops.map(|next| next.cost).max().unwrap_or(0)
+        };
+        let needs_cable = !groups.is_empty() || others.len() > sites.roots.len().max(1);
+        let cable = groups.iter().map(drop).chain(needs_cable.then_some(forest));
+        let dear = capped_sum(sites.prizes.iter().map(|prize| prize.cost).chain(cable).chain([1]));
+        let first_home = homes.iter().flatten().next().filter(|_| needs_cable);
+        let mut simplest: Vec<_> = homes.iter().map(|home| home.is_some() && home.as_ref() == first_home).collect();
+        if file.terminals().is_empty() {
+            sites.best_alone().into_iter().for_each(|site| simplest[site as usize] = true);
+        }
+        let mut builder = Self {
+            file,
+            sites,
+            root,
+            dear,
+            far: capped_sum([forest, dear]),
+            simplest,
+            vertices: file.vertex_count(),
+            edges: Vec::new(),
+            terminals: file.terminals().to_vec(),
+            offset: 0,
+            homes,
+        };
+        builder.offset = builder.toll().saturating_mul(groups.len() as Cost).min(TOO_DEAR);
+        builder.edges = file.edges().iter().map(|edge| builder.tolled(edge)).chain(between_roots).collect();
+        builder
+    }
+
+    fn toll(&self) -> Cost {
+        (self.far * if self.root.is_some() { 2 } else { 10 }).min(TOO_DEAR)
+    }
+
+    fn tolled(&self, &Edge { ends, cost }: &Edge) -> Edge {
+        let is_wanted = |end: &Vertex| {
+            let prize = self.sites.prizes.binary_search_by_key(end, |prize| prize.site);
+            self.file.is_terminal(*end) || prize.is_ok_and(|place| self.sites.prizes[place].cost > 0)
+        };
+        match ends.map(|end| self.homes[end as usize].is_some()) {
+            [true, true] => Edge { ends, cost },
+            [false, false] => Edge { ends: [ends[0]; 2], cost: 0 },
+            [_, is_second] if is_wanted(&ends[usize::from(!is_second)]) => {
+                Edge { ends, cost: capped_sum([cost, self.toll()]) }
+            }
+            _ => Edge { ends: [ends[0]; 2], cost: 0 },
+        }
+    }
+
+    fn add_vertex(&mut self) -> Vertex {
+        self.vertices += 1;
+        self.vertices as Vertex - 1
+    }
+
+    /// Makes `leaf` a terminal with these further edges, each of which carries the toll.
+    fn hang(&mut self, leaf: Vertex, toll: Cost, edges: impl IntoIterator<Item = (Vertex, Cost)>) {
+        self.terminals.push(leaf);
+        self.offset = capped_sum([self.offset, toll]);
+        let edge = |(other, cost)| Edge { ends: [leaf, other], cost: capped_sum([toll, cost]) };
+        self.edges.extend(edges.into_iter().map(edge));
+    }
+
+    /// Where a plan can serve the site from.
+    fn places(&self, site: Vertex) -> Vec<Vertex> {
+        let drops = self.file.neighbours(site).iter().map(|next| next.vertex);
+        let places = if self.sites.is_group(site) { drops.collect() } else { vec![site] };
+        places.into_iter().filter(|&place| self.homes[place as usize].is_some()).collect()
+    }
+
+    /// With no root, a hub hangs from the plan, at one of the places that every plan has one of. An *anchor* does the
+    /// same, so that the hub cannot hold the tree alone. That is a group which must be served, if there is one.
+    fn add_hub(&mut self) -> Vertex {
+        if let Some(root) = self.root {
+            return root;
+        }
+        let prizes = self.sites.prizes.iter().filter(|prize| prize.cost > 0).map(|prize| prize.site);
+        let mut places = match self.file.terminals().first() {
+            Some(&group) => self.places(group),
+            None => prizes.flat_map(|site| self.places(site)).collect(),
+        };
+        places.sort_unstable();
+        places.dedup();
+        // `nowhere` holds the empty plan, and makes a way round between places that no line joins.
+        let (hub, nowhere) = (self.add_vertex(), self.add_vertex());
+        let mut seen = vec![false; self.homes.len()];
+        for &place in &places {
+            if self.homes[place as usize].is_some_and(|home| !std::mem::replace(&mut seen[home as usize], true)) {
+                self.edges.push(Edge { ends: [nowhere, place], cost: self.dear });
+            }
+        }
+        if self.file.terminals().is_empty() {
+            let is_empty = !places.iter().any(|&place| self.simplest[place as usize]);
+            self.simplest.extend([true, is_empty]);
+            places.push(nowhere);
+            let anchor = self.add_vertex();
+            self.hang(anchor, self.toll(), places.iter().map(|&place| (place, 0)));
+        }
+        self.hang(hub, (4 * self.far).min(TOO_DEAR), places.iter().map(|&place| (place, 0)));
+        hub
+    }
+
+    /// A site that cable may pass through gets a leaf to stand for it.
+    fn add_prizes(&mut self, hub: Vertex) {
+        for prize in self.sites.prizes.iter().filter(|prize| prize.cost > 0) {
+            let (leaf, own) = match self.sites.is_group(prize.site) {
+                true => (prize.site, None),
+                false => (self.add_vertex(), self.places(prize.site).pop()),
+            };
+            self.hang(leaf, self.toll(), own.map(|site| (site, 0)).into_iter().chain([(hub, prize.cost)]));
+        }
+    }
+}
+
+/// Names the sets of vertices that can serve every terminal. Groups are in none.
+fn homes(file: &Graph, sites: &Sites, sets: &mut DisjointSets) -> Vec<Option<Vertex>> {
+    // How many terminals in a row each set can serve, from the first on.
+    let mut served = vec![0; file.vertex_count()];
+    for (before, &terminal) in file.terminals().iter().enumerate() {
+        let drops = file.neighbours(terminal).iter().filter(|_| sites.is_group(terminal));
+        for place in drops.map(|next| next.vertex).chain([terminal]) {
+            let count = &mut served[sets.find(place) as usize];
+            *count += usize::from(*count == before);
+        }
+    }
+    let home = |vertex| {
+        let set = sets.find(vertex);
+        (served[set as usize] == file.terminals().len() && !sites.is_group(vertex)).then_some(set)
+    };
+    (0..file.vertex_count() as Vertex).map(home).collect()
+}

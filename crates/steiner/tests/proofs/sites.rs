@@ -1,0 +1,83 @@
+//! Roots, prizes and groups, from the file to the plan and its certificate, against brute force.
+
+use super::{certify_file, random_settings};
+use gridwise_steiner::format::{Amount, start};
+use gridwise_steiner::{Instance, Settings};
+use oracle::Request;
+use proof::Proved;
+use search::local::{self, Options, Outcome};
+
+/// A plan as an answer shows it, in the request's units.
+type Plan = Vec<(u32, u32, u64)>;
+
+fn in_units(request: &Request, edges: &[(u32, u32, Amount)]) -> Plan {
+    let units = |cost: &Amount| request.case.parse_cost(&cost.to_string()).unwrap();
+    edges.iter().map(|(from, to, cost)| (*from, *to, units(cost))).collect()
+}
+
+fn solve(request: &Request, settings: Settings, threads: usize) -> Option<Plan> {
+    let instance = Instance::parse(request.stp().as_bytes(), settings).unwrap();
+    let options = Options { threads, ..Options::default() };
+    let Outcome::Optimal { best, .. } = local::solve(&instance, &options, |_| true).unwrap() else { return None };
+    let edges = instance.stated_edges_of(&best.bytes).unwrap();
+    let cost = instance.scale().amount(best.cost - search::Instance::offset(&instance));
+    assert_eq!(instance.check(&edges, &cost), Ok(()), "{}", request.stp());
+    Some(in_units(request, &edges))
+}
+
+#[test]
+fn every_request_is_solved_and_certified() {
+    let (mut empty, mut infeasible) = (0, 0);
+    for seed in 0..3000 {
+        let (request, threads) = (Request::small(seed), 1 + seed as usize % 2);
+        let (text, optimum) = (request.stp(), request.optimum());
+        let plan = solve(&request, Settings::default(), threads);
+        assert_eq!(plan.as_ref().map(|plan| request.check_plan(plan).unwrap()), optimum, "seed {seed}\n{text}");
+        empty += u32::from(plan.as_ref().is_some_and(Vec::is_empty));
+        infeasible += u32::from(plan.is_none());
+
+        let file = proof::Instance::parse(text.as_bytes()).unwrap();
+        let truth = optimum.map(|cost| file.parse_cost(&request.case.format_cost(cost)).unwrap());
+        let certificate = certify_file(&text, random_settings(seed), threads);
+        let proved = proof::check(&file, &mut &certificate[..], 1);
+        assert_eq!(proved, Ok(truth.map_or(Proved::Infeasible, Proved::Optimum)), "seed {seed}\n{text}");
+        let ends = plan.map(|plan| Vec::from_iter(plan.iter().map(|edge| [edge.0 - 1, edge.1 - 1])));
+        assert_eq!(ends.map(|ends| file.cost_of_plan(&ends).unwrap()), truth, "seed {seed}\n{text}");
+    }
+    assert!(empty > 100 && infeasible > 20, "{empty} {infeasible}");
+}
+
+/// Most sets of edges are no plan, and all three readers must see that.
+#[test]
+fn any_edges_are_judged_alike_and_can_be_started_from() {
+    let mut plans = 0;
+    for seed in 0..3000 {
+        let request = Request::small(seed);
+        let mut edges = request.case.edges.clone();
+        edges.iter_mut().for_each(|edge| *edge = (edge.0.min(edge.1) + 1, edge.0.max(edge.1) + 1, edge.2));
+        edges.sort_unstable();
+        edges.dedup_by_key(|edge| (edge.0, edge.1));
+        edges.retain(|edge| edge.0 != edge.1);
+        // Two edges close no cycle, which the oracle does not look for.
+        let plan: Plan = edges.into_iter().rev().skip(seed as usize % 5).take(seed as usize % 3).collect();
+        let cost = request.check_plan(&plan).ok();
+        plans += u32::from(cost.is_some());
+
+        let text = request.stp();
+        let file = proof::Instance::parse(text.as_bytes()).unwrap();
+        let ends = Vec::from_iter(plan.iter().map(|edge| [edge.0 - 1, edge.1 - 1]));
+        let truth = cost.map(|cost| file.parse_cost(&request.case.format_cost(cost)).unwrap());
+        assert_eq!(file.cost_of_plan(&ends).ok(), truth, "seed {seed}");
+
+        let given = start::write(plan.iter().map(|edge| [edge.0, edge.1]));
+        let instance = Instance::parse(&[given, text.into_bytes()].concat(), Settings::default()).unwrap();
+        let amount = |cost| Amount::parse(&request.case.format_cost(cost)).unwrap();
+        let stated = Vec::from_iter(plan.iter().map(|&(from, to, cost)| (from, to, amount(cost))));
+        assert_eq!(instance.check(&stated, &instance.total(&stated)).is_ok(), cost.is_some(), "seed {seed}");
+        let Some(mended) = instance.stated_edges_of_start() else { continue };
+        let mended = request.check_plan(&in_units(&request, &mended)).unwrap();
+        assert_eq!(instance.start().unwrap().cost, amount(mended), "seed {seed}");
+        assert!(cost.is_none_or(|cost| mended <= cost), "seed {seed}");
+    }
+    assert!((500..2500).contains(&plans), "{plans}");
+}
