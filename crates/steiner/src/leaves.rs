@@ -3,6 +3,9 @@
 //! If any two neighbours of a terminal are joined by a path that costs less than the dearer of their edges to it,
 //! a tree with both edges could trade that one for the path. Such a terminal only asks that the tree reach one of
 //! its neighbours, as a group does in the group Steiner problem (Reich and Widmayer 1989).
+//!
+//! The groups and prizes of a file have tolls so high that the ways through any one vertex show this for all of them.
+//! Only other terminals need searches of their own.
 
 use crate::effort::Effort;
 use crate::graph::{Graph, Neighbour, Vertex};
@@ -29,15 +32,39 @@ impl Leaves {
     /// Costs must be positive. If `stop` cuts it short, some leaves are missed.
     pub fn find(graph: &Graph, stop: &dyn Fn() -> bool) -> Self {
         let effort = &mut Effort::new(u64::MAX, stop).on_threads(workers_for(graph.vertex_count()));
-        let stretches = graph.terminals().chunks(effort.stretch(graph.terminals().len()));
+        let (tolled, others) = Self::through_one_centre(graph, effort);
+        let stretches = others.chunks(effort.stretch(others.len()));
         let found = effort.share(stretches, |terminals, effort| Self::among(graph, terminals, effort));
         let mut leaves = Self { work: effort.spent(), ..Self::none(graph) };
-        for leaf in found.into_iter().flatten() {
+        for leaf in tolled.into_iter().chain(found.into_iter().flatten()) {
             let costs = graph.neighbours(leaf.terminal).iter().map(|link| link.cost);
             leaves.tolls[leaf.terminal as usize] = costs.min().unwrap_or(0);
             leaves.witnesses.push(leaf);
         }
         leaves
+    }
+
+    /// The leaves that one search shows, and the other terminals.
+    fn through_one_centre(graph: &Graph, effort: &mut Effort) -> (Vec<Leaf>, Vec<Vertex>) {
+        let toll = |vertex: Vertex| graph.neighbours(vertex).iter().map(|link| link.cost).min();
+        let mut candidates = graph.terminals().to_vec();
+        candidates.retain(|&terminal| graph.neighbours(terminal).len() > 1);
+        let links = candidates.iter().max_by_key(|&&terminal| toll(terminal)).map(|&at| graph.neighbours(at));
+        // A hub is a toll away from all else, unless it is a root.
+        let Some(&Neighbour { vertex: centre, cost: farthest, .. }) = links.and_then(|links| links.iter().min_by_key(|link| toll(link.vertex))) else {
+            return (Vec::new(), candidates);
+        };
+        let mut search = Search::new(graph);
+        search.sweep(centre, farthest);
+        effort.spend(search.work + 4 * graph.edges().len() as u64);
+        let (leaves, others): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|&terminal| {
+            let (links, distance) = (graph.neighbours(terminal), |link: &Neighbour| search.distances[link.vertex as usize]);
+            let farthest = links.iter().map(distance).max().unwrap_or(0);
+            // Of any two edges, one is not the one that is left in doubt.
+            let doubts = links.iter().filter(|link| distance(link).saturating_add(farthest) >= link.cost);
+            doubts.count() <= 1
+        });
+        (leaves.into_iter().map(|terminal| Leaf { terminal, centres: vec![centre] }).collect(), others)
     }
 
     fn among(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Vec<Leaf> {
@@ -157,6 +184,19 @@ impl<'a> Search<'a> {
             }
         }
         left.is_empty()
+    }
+
+    /// Finds all distances below `limit`.
+    fn sweep(&mut self, source: Vertex, limit: Cost) {
+        self.relax(source, 0);
+        while let Some(Reverse((distance, vertex))) = self.queue.pop() {
+            if distance == self.distances[vertex as usize] {
+                self.work += 40 + 2 * self.graph.neighbours(vertex).len() as u64;
+                for next in self.graph.neighbours(vertex).iter().filter(|next| distance + next.cost < limit) {
+                    self.relax(next.vertex, distance + next.cost);
+                }
+            }
+        }
     }
 
     fn relax(&mut self, vertex: Vertex, distance: Cost) {

@@ -10,10 +10,8 @@ use rustc_hash::FxHashMap;
 
 impl Piece {
     pub(super) fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
-        for leaf in leaves {
-            leaves::check(&self.graph, leaf)?;
-            self.leaves.insert(leaf.terminal);
-        }
+        leaves::check(&self.graph, leaves)?;
+        self.leaves.extend(leaves.iter().map(|leaf| leaf.terminal));
         Ok(())
     }
 

@@ -300,10 +300,8 @@ impl Search {
 
     fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
         self.is_leaf.resize(self.problem.is_terminal.len(), false);
-        for leaf in leaves {
-            leaves::check(self.problem.graph(), leaf)?;
-            self.is_leaf[leaf.terminal as usize] = true;
-        }
+        leaves::check(self.problem.graph(), leaves)?;
+        leaves.iter().for_each(|leaf| self.is_leaf[leaf.terminal as usize] = true);
         Ok(())
     }
 

@@ -84,7 +84,11 @@ impl<'a> Builder<'a> {
         let is_home = |vertex: Vertex| homes[vertex as usize].is_some();
         let drop = |&group: &Vertex| {
             let drops = file.neighbours(group).iter().filter(|next| is_home(next.vertex));
-            drops.map(|next| next.cost).max().unwrap_or(0)
+            let mut drops: Vec<_> = drops.map(|next| (next.vertex, next.cost)).collect();
+            // Of parallel edges only the cheapest counts.
+            drops.sort_unstable();
+            drops.dedup_by_key(|&mut (place, _)| place);
+            drops.into_iter().map(|(_, cost)| cost).max().unwrap_or(0)
         };
         let needs_cable = !groups.is_empty() || others.len() > sites.roots.len().max(1);
         let cable = groups.iter().map(drop).chain(needs_cable.then_some(forest));
