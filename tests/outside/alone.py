@@ -30,7 +30,9 @@ def bad_files():
         "not-a-number": good.replace("E 1 2 1", "E 1 2 nan"),
         "overflow": Instance(3, [(1, 2, 2**63), (2, 3, 2**63)], [1, 3]).text(),
         "arcs": good.replace("Edges", "Arcs").replace("\nE ", "\nA "),
-        "prizes": good.replace("T 1", "TP 1 5").replace("T 3", "TP 3 5"),
+        "negative-prize": good.replace("T 1", "TP 1 -5"),
+        "unknown-root": good.replace("T 1", "RootP 9"),
+        "directed-root": good.replace("T 1", "Root 1"),
         "degrees": good.replace("EOF", "SECTION MaximumDegrees\nMD 1\nMD 1\nMD 1\nEND\nEOF"),
         "hops": good.replace("Edges 2", "Edges 2\nHopLimit 1"),
     }

@@ -20,16 +20,22 @@ impl Request {
     pub fn small(seed: u64) -> Self {
         let random = &mut Pcg64::seed_from_u64(seed);
         let mut case = Case::small(seed);
-        let (lines, dearest) = (case.vertices as u32, case.edges.iter().map(|edge| edge.2).max().unwrap_or(1));
+        let (lines, dearest) =
+            (case.vertices as u32, case.edges.iter().map(|edge| edge.2).max().unwrap_or(1));
         let groups: Vec<u32> = (lines..lines + *[0, 0, 1, 3, 6].choose(random).unwrap_or(&0)).collect();
         case.vertices += groups.len();
         let dearest_drop = if random.random() { dearest } else { 0 };
         for &group in &groups {
             for _ in 0..*[0, 1, 1, 2, 2, 2, 3, 3, 5].choose(random).unwrap_or(&0) {
-                case.edges.push((group, random.random_range(0..lines), random.random_range(0..=dearest_drop)));
+                case.edges.push((
+                    group,
+                    random.random_range(0..lines),
+                    random.random_range(0..=dearest_drop),
+                ));
             }
         }
-        let [rooted, required] = *[[0.0, 0.0], [0.0, 0.0], [0.0, 0.2], [0.2, 0.0], [0.1, 0.1]].choose(random).unwrap_or(&[0.0; 2]);
+        let [rooted, required] =
+            *[[0.0, 0.0], [0.0, 0.0], [0.0, 0.2], [0.2, 0.0], [0.1, 0.1]].choose(random).unwrap_or(&[0.0; 2]);
         let (prized, most) = (random.random_range(0.2..1.0), dearest * random.random_range(1..=6) / 2 + 1);
         let all = 0..case.vertices as u32;
         case.terminals = all.clone().filter(|_| random.random_bool(required)).collect();
@@ -39,14 +45,18 @@ impl Request {
     }
 
     pub fn stp(&self) -> String {
-        let prize = |&(site, prize): &(u32, u64)| format!("TP {} {}\n", site + 1, self.case.format_cost(prize));
+        let prize =
+            |&(site, prize): &(u32, u64)| format!("TP {} {}\n", site + 1, self.case.format_cost(prize));
         let roots = self.roots.iter().map(|root| format!("RootP {}\n", root + 1));
         let sites: Vec<_> = roots.chain(self.prizes.iter().map(prize)).collect();
         let groups: String = self.groups.iter().map(|group| format!("G {}\n", group + 1)).collect();
         let count = self.case.terminals.len();
         self.case
             .stp()
-            .replace(&format!("Terminals {count}\n"), &format!("Terminals {}\n{}", count + sites.len(), sites.concat()))
+            .replace(
+                &format!("Terminals {count}\n"),
+                &format!("Terminals {}\n{}", count + sites.len(), sites.concat()),
+            )
             .replace("EOF", &format!("SECTION Groups\nGroups {}\n{groups}END\nEOF", self.groups.len()))
     }
 
@@ -57,13 +67,16 @@ impl Request {
         lines.sort_by_key(|edge| edge.2);
         let others = Vec::from_iter((0..self.case.vertices as u32).filter(|at| !self.groups.contains(at)));
         let cost_with = |set: u32| {
-            let inside = Vec::from_iter((0..).zip(&others).filter(|(bit, _)| set >> bit & 1 == 1).map(|(_, &at)| at));
+            let inside =
+                Vec::from_iter((0..).zip(&others).filter(|(bit, _)| set >> bit & 1 == 1).map(|(_, &at)| at));
             let mut components = self.with_roots_joined();
             let usable = lines.iter().filter(|edge| inside.contains(&edge.0) && inside.contains(&edge.1));
-            let mut cost: u64 = usable.filter(|edge| components.join(edge.0, edge.1)).map(|edge| edge.2).sum();
+            let mut cost: u64 =
+                usable.filter(|edge| components.join(edge.0, edge.1)).map(|edge| edge.2).sum();
             for site in (0..self.case.vertices as u32).filter(|site| !inside.contains(site)) {
                 let ways = self.case.edges.iter().flat_map(|&(a, b, cost)| [(a, b, cost), (b, a, cost)]);
-                let drops = ways.filter(|way| way.0 == site && self.groups.contains(&site) && inside.contains(&way.1));
+                let drops = ways
+                    .filter(|way| way.0 == site && self.groups.contains(&site) && inside.contains(&way.1));
                 cost += drops.map(|way| way.2).chain(self.prize_of(site)).min()?;
             }
             components.connects(&inside).then_some(cost)

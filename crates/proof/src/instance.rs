@@ -2,8 +2,8 @@
 
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
-use crate::units::Ends;
 use crate::sites::{Plain, Sites, cost_among};
+use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 use std::collections::BTreeSet;
 
@@ -107,7 +107,8 @@ impl Instance {
         let Some((sites, _, toll)) = &self.written else { return tree.to_vec() };
         let is_written = |ends: &Ends| {
             let toll = Cost::from(ends.iter().any(|end| sites.groups.contains(end))) * toll;
-            cost_among(&sites.edges, *ends).is_some_and(|cost| cost_among(&self.edges, *ends) == Some(cost + toll))
+            cost_among(&sites.edges, *ends)
+                .is_some_and(|cost| cost_among(&self.edges, *ends) == Some(cost + toll))
         };
         tree.iter().copied().filter(is_written).collect()
     }
@@ -119,7 +120,8 @@ impl Instance {
         let mut total = 0;
         for &[a, b] in tree {
             let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
-            total += cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?;
+            total +=
+                cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?;
             ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
             members.push(a);
             ensure!(total < MAX_COST, "the tree costs too much");
@@ -172,7 +174,10 @@ impl<'a> Listing<'a> {
         ensure!(self.edge_count == Some(self.edges.len()), "the count of edges is wrong");
         let sites = self.terminals.len() + self.prizes.len();
         let counts = [sites, sites + self.roots.len()];
-        ensure!(self.terminal_count.is_some_and(|count| counts.contains(&count)), "the count of terminals is wrong");
+        ensure!(
+            self.terminal_count.is_some_and(|count| counts.contains(&count)),
+            "the count of terminals is wrong"
+        );
         ensure!(self.group_count.unwrap_or(0) == self.groups.len(), "the count of groups is wrong");
         ensure!(self.named().all(|vertex| (*vertex as usize) < vertex_count), "a vertex is out of range");
         let is_sparse = vertex_count > self.named().count() + SPARE_VERTICES;
@@ -196,7 +201,9 @@ impl<'a> Listing<'a> {
     fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {
         let mut sites = Sites {
             vertex_count,
-            edges: simplified(self.edges.into_iter().map(|(ends, cost)| (ends, in_units(&cost, places))).collect()),
+            edges: simplified(
+                self.edges.into_iter().map(|(ends, cost)| (ends, in_units(&cost, places))).collect(),
+            ),
             required: self.terminals.iter().chain(&self.roots).copied().collect(),
             roots: self.roots.into_iter().collect(),
             prizes: self.prizes.iter().map(|(site, prize)| (*site, in_units(prize, places))).collect(),

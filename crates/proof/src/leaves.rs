@@ -23,13 +23,19 @@ pub(crate) fn check(graph: &Graph, leaves: &[Leaf]) -> Checked {
             search.take_if(|search| search.centre != centre);
             let search = search.get_or_insert_with(|| Search::new(centre));
             let limit = open.iter().map(|&(_, cost)| cost).max().unwrap_or(0);
-            let distances: Vec<_> = open.iter().map(|&(vertex, _)| search.distance(graph, vertex, limit)).collect();
+            let distances: Vec<_> =
+                open.iter().map(|&(vertex, _)| search.distance(graph, vertex, limit)).collect();
             let farthest = distances.iter().copied().max().unwrap_or(0);
             let are_near = open.iter().zip(&distances).all(|(&(_, cost), &distance)| distance < cost);
             let is_closed = |&((vertex, cost), distance): &((Vertex, Cost), Cost)| {
                 distance.saturating_add(farthest) < cost || vertex == centre && are_near
             };
-            open = open.into_iter().zip(distances).filter(|pair| !is_closed(pair)).map(|(link, _)| link).collect();
+            open = open
+                .into_iter()
+                .zip(distances)
+                .filter(|pair| !is_closed(pair))
+                .map(|(link, _)| link)
+                .collect();
         }
         ensure!(open.len() <= 1, "terminal {} may have several edges", leaf.terminal);
     }
@@ -45,14 +51,20 @@ struct Search {
 
 impl Search {
     fn new(centre: Vertex) -> Self {
-        Self { centre, known: Costs::from_iter([(centre, 0)]), queue: BinaryHeap::from([Reverse((0, centre))]) }
+        Self {
+            centre,
+            known: Costs::from_iter([(centre, 0)]),
+            queue: BinaryHeap::from([Reverse((0, centre))]),
+        }
     }
 
     /// The length of some walk, which is the shortest if that is below `limit`.
     fn distance(&mut self, graph: &Graph, target: Vertex, limit: Cost) -> Cost {
         loop {
             let best = self.known.get(&target).copied().unwrap_or(Cost::MAX);
-            let Some(&Reverse((distance, vertex))) = self.queue.peek().filter(|next| next.0.0 < best.min(limit)) else {
+            let Some(&Reverse((distance, vertex))) =
+                self.queue.peek().filter(|next| next.0.0 < best.min(limit))
+            else {
                 return best;
             };
             self.queue.pop();

@@ -24,8 +24,8 @@ pub mod reduce;
 mod rejection;
 pub mod search;
 mod sets;
-mod units;
 mod sites;
+mod units;
 
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};

@@ -3,9 +3,9 @@
 //! Only one direction needs trust: every plan makes a tree of that graph, which costs `offset` more. So a bound on the
 //! trees is a bound on the plans, whatever the tolls are. A plan itself is priced without the graph.
 
-use crate::units::Ends;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
+use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,13 +51,18 @@ impl Sites {
         let (mut sets, mut served, mut costs) = (Sets::new(self.vertex_count), BTreeSet::new(), Vec::new());
         for &[a, b] in plan {
             let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
-            costs.push(cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?);
+            costs.push(
+                cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?,
+            );
             ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
             for end in [a, b] {
                 ensure!(served.insert(end) || !self.groups.contains(&end), "{} is a group's second", name());
             }
         }
-        ensure!(self.required.intersection(&self.groups).all(|group| served.contains(group)), "a group has no edge");
+        ensure!(
+            self.required.intersection(&self.groups).all(|group| served.contains(group)),
+            "a group has no edge"
+        );
         self.links_between_roots().for_each(|([a, b], _)| _ = sets.join(a, b, 0));
         let members = Vec::from_iter(served.union(&self.required).copied());
         ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
@@ -75,7 +80,8 @@ impl Sites {
 
     /// The steps are those of "Roots, prizes and groups" in `docs/certificate.md`.
     pub fn as_plain(&self) -> Plain {
-        let (mut lines, mut drops) = (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());
+        let (mut lines, mut drops) =
+            (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());
         for &([a, b], cost) in &self.edges {
             match [(a, b), (b, a)].into_iter().find(|(end, _)| self.groups.contains(end)) {
                 Some((group, place)) => drops.entry(group).or_default().push((place, cost)),
@@ -99,7 +105,8 @@ impl Sites {
         let root = self.roots.first().or(self.required.difference(&self.groups).next()).copied();
         let needs_cable = !needed.is_empty() || self.required.len() > self.roots.len().max(1);
         let cable = needed.iter().map(|&group| total(ways(group).iter().map(|way| way.1).max()));
-        let dear = total(self.prizes.values().copied().chain(cable).chain([1, Cost::from(needs_cable) * forest]));
+        let dear =
+            total(self.prizes.values().copied().chain(cable).chain([1, Cost::from(needs_cable) * forest]));
         let far = total([forest, dear]);
         let toll = MAX_COST.min(far * if root.is_some() { 2 } else { 10 });
         let prizes = || self.prizes.iter().filter(|(_, prize)| **prize > 0);
@@ -108,10 +115,13 @@ impl Sites {
         let mut plain = Plain { vertex_count: self.vertex_count, edges: lines, terminals, offset: 0, toll };
         needed.iter().for_each(|&group| plain.add_leaf(Some(group), toll, ways(group)));
         let hub = root.unwrap_or_else(|| {
-            let sites = needed.first().map_or_else(|| prizes().map(|(&site, _)| site).collect(), |&one| vec![one]);
-            let mut places = BTreeSet::from_iter(sites.into_iter().flat_map(ways).map(|(place, _)| (place, 0)));
+            let sites =
+                needed.first().map_or_else(|| prizes().map(|(&site, _)| site).collect(), |&one| vec![one]);
+            let mut places =
+                BTreeSet::from_iter(sites.into_iter().flat_map(ways).map(|(place, _)| (place, 0)));
             let (hub, nowhere) = (plain.add_vertex(), plain.add_vertex());
-            let lowest = BTreeMap::from_iter(places.iter().rev().map(|&(place, _)| (sets.root(place), place)));
+            let lowest =
+                BTreeMap::from_iter(places.iter().rev().map(|&(place, _)| (sets.root(place), place)));
             plain.edges.extend(lowest.into_values().map(|place| ([place, nowhere], dear)));
             if needed.is_empty() {
                 places.insert((nowhere, 0));

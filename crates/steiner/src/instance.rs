@@ -79,8 +79,8 @@ impl Instance {
         let instance = Self {
             name,
             graph,
- sites,
- model,
+            sites,
+            model,
             numbering,
             costs,
             tolls: tolls.unwrap_or_default(),
@@ -90,9 +90,10 @@ impl Instance {
             file,
             slice: None,
         };
-        let price = |edges: &[EdgeId]| instance.total(&instance.in_numbers(edges, |edge| instance.stated_cost(edge)));
+        let price =
+            |edges: &[EdgeId]| instance.total(&instance.in_numbers(edges, |edge| instance.stated_cost(edge)));
         let Self { graph, model, numbering, costs, .. } = &instance;
- let mend = |given: Vec<_>| Start::mend(graph, model, numbering, costs, &given, &price);
+        let mend = |given: Vec<_>| Start::mend(graph, model, numbering, costs, &given, &price);
         Ok(Self { start: given.and_then(mend), ..instance })
     }
 
@@ -118,7 +119,8 @@ impl Instance {
 
     /// The memory that a presolve takes even if it is stopped at once, this instance included.
     pub fn bytes_to_start(&self) -> u64 {
-        let (vertices, edges) = (self.model.graph.vertex_count() as u64, self.model.graph.edges().len() as u64);
+        let (vertices, edges) =
+            (self.model.graph.vertex_count() as u64, self.model.graph.edges().len() as u64);
         let to_check = self.file.as_ref().map_or(0, |file| 2 * file.file_bytes() as u64 + 80 * edges);
         100 * vertices + 280 * edges + to_check
     }
@@ -144,7 +146,8 @@ impl Instance {
 
     /// The sites that a plan with these edges leaves out, with their prizes. All are in the file's own numbers.
     pub fn forgone<T>(&self, edges: &[(u32, u32, T)]) -> Vec<(u32, &Amount)> {
-        let ends = edges.iter().flat_map(|edge| [edge.0, edge.1]).filter_map(|end| self.numbering.vertex_of(end));
+        let ends =
+            edges.iter().flat_map(|edge| [edge.0, edge.1]).filter_map(|end| self.numbering.vertex_of(end));
         let prizes = self.sites.forgone(&self.graph, ends);
         prizes.into_iter().map(|prize| (self.number_of(prize.site), &prize.stated)).collect()
     }
@@ -247,7 +250,9 @@ impl Instance {
             members.push(ends[0]);
             ends.iter().for_each(|&end| degrees[end as usize] += 1);
         }
-        let is_amiss = |&&group: &&Vertex| !(u32::from(self.graph.is_terminal(group))..=1).contains(&degrees[group as usize]);
+        let is_amiss = |&&group: &&Vertex| {
+            !(u32::from(self.graph.is_terminal(group))..=1).contains(&degrees[group as usize])
+        };
         if let Some(&group) = self.sites.groups.iter().find(is_amiss) {
             return Err(WrongAnswer::Group(self.number_of(group)));
         }

@@ -51,14 +51,17 @@ impl Leaves {
         candidates.retain(|&terminal| graph.neighbours(terminal).len() > 1);
         let links = candidates.iter().max_by_key(|&&terminal| toll(terminal)).map(|&at| graph.neighbours(at));
         // A hub is a toll away from all else, unless it is a root.
-        let Some(&Neighbour { vertex: centre, cost: farthest, .. }) = links.and_then(|links| links.iter().min_by_key(|link| toll(link.vertex))) else {
+        let Some(&Neighbour { vertex: centre, cost: farthest, .. }) =
+            links.and_then(|links| links.iter().min_by_key(|link| toll(link.vertex)))
+        else {
             return (Vec::new(), candidates);
         };
         let mut search = Search::new(graph);
         search.sweep(centre, farthest);
         effort.spend(search.work + 4 * graph.edges().len() as u64);
         let (leaves, others): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|&terminal| {
-            let (links, distance) = (graph.neighbours(terminal), |link: &Neighbour| search.distances[link.vertex as usize]);
+            let (links, distance) =
+                (graph.neighbours(terminal), |link: &Neighbour| search.distances[link.vertex as usize]);
             let farthest = links.iter().map(distance).max().unwrap_or(0);
             // Of any two edges, one is not the one that is left in doubt.
             let doubts = links.iter().filter(|link| distance(link).saturating_add(farthest) >= link.cost);

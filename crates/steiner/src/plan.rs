@@ -173,7 +173,8 @@ impl Plan {
         bytes: &[u8],
         settings: &Settings,
     ) -> Result<Self, Failure> {
-        let Blueprint { fixed_cost, fixed, parts, evidence } = Blueprint::decode(&model.graph, bytes, *settings)?;
+        let Blueprint { fixed_cost, fixed, parts, evidence } =
+            Blueprint::decode(&model.graph, bytes, *settings)?;
         let mut pieces = Vec::new();
         let open = |mut part: PartBlueprint| {
             if is_planted(Flaw::DamagedPlan) {

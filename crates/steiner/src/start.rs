@@ -77,7 +77,8 @@ impl Start {
         let (cost, mut edges) = trees.into_iter().map(priced).min_by(|a, b| a.0.cmp(&b.0))?;
         edges.sort_unstable();
         Some(Self {
-            solution: best.map(|tree| Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) }),
+            solution: best
+                .map(|tree| Solution { cost: tree.cost, bytes: bitmap::pack(&tree.vertices(graph)) }),
             cost,
             missing: given
                 .iter()

@@ -37,6 +37,26 @@ fn hypercube_costing(dimension: u32, cost: fn(u32, u32) -> u64) -> String {
 }
 
 #[test]
+fn prizes_groups_and_roots_are_certified_with_and_without_rounding() {
+    let desk = Desk::new();
+    for seed in 0..30 {
+        let mut request = oracle::Request::small(seed);
+        request.case.decimals = 1;
+        desk.write("job.stp", request.stp());
+        for flags in ["--round 0", ""] {
+            let solved = desk.run(&format!("solve job.stp --json --certificate proof {flags}")).exits(0);
+            let cost = request.case.parse_cost(&solved.answer()["cost"].to_string());
+            assert!(
+                cost == request.optimum() || !flags.is_empty() && cost > request.optimum(),
+                "seed {seed}"
+            );
+            desk.write("answer.json", solved.stdout);
+            desk.run(CHECK).exits(0);
+        }
+    }
+}
+
+#[test]
 fn a_certificate_proves_its_answer_and_no_other() {
     let desk = Desk::new();
     for case in (0..30).map(Case::any) {

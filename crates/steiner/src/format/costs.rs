@@ -155,7 +155,8 @@ impl StatedGraph<'_> {
                 return Err(ParseError { line: culprit.map_or(1, |(line, _)| line), fault: Fault::Overflow });
             }
             // Each number has lost less than a unit, and a toll is a sum of up to twenty times all the numbers.
-            let tolls = (self.prizes.len() + self.groups.len()) as Cost + 2 * Cost::from(!counted.sites.are_plain());
+            let tolls =
+                (self.prizes.len() + self.groups.len()) as Cost + 2 * Cost::from(!counted.sites.are_plain());
             let lost = edges.len() as Cost + 20 * tolls * self.numbers().count() as Cost;
             let room = AUTO_LIMIT / (cost + lost + 1);
             match room.checked_ilog10().unwrap_or(0).min(too_fine.saturating_sub(places + 1)) {

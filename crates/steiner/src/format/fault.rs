@@ -44,6 +44,8 @@ pub enum Fault {
          `--round {fitting}` would fit, and so would `--round auto`"
     )]
     TooFine { places: u32, fitting: u32 },
-    #[error("unsupported variant: only undirected Steiner trees are solved, with or without prizes, and this file has {0}")]
+    #[error(
+        "unsupported variant: only undirected Steiner trees are solved, with or without prizes, and this file has {0}"
+    )]
     Variant(&'static str),
 }

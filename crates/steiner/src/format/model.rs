@@ -28,7 +28,12 @@ pub struct Model {
 impl Model {
     pub fn new(file: &Arc<Graph>, sites: &Sites) -> Self {
         if sites.are_plain() {
-            return Self { graph: file.clone(), root: file.terminals().first().copied(), offset: 0, ceiling: None };
+            return Self {
+                graph: file.clone(),
+                root: file.terminals().first().copied(),
+                offset: 0,
+                ceiling: None,
+            };
         }
         let mut builder = Builder::new(file, sites);
         let hub = builder.add_hub();
@@ -75,7 +80,8 @@ impl<'a> Builder<'a> {
         let root = sites.roots.first().or(others.first()).copied();
         let trunk = |edge: &&Edge| !edge.ends.iter().any(|&end| sites.is_group(end));
         let between_roots = sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 });
-        let mut lines: Vec<Edge> = file.edges().iter().filter(trunk).copied().chain(between_roots.clone()).collect();
+        let mut lines: Vec<Edge> =
+            file.edges().iter().filter(trunk).copied().chain(between_roots.clone()).collect();
         lines.sort_unstable_by_key(|edge| edge.cost);
         let mut sets = DisjointSets::new(file.vertex_count());
         let forest = capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost));
@@ -94,7 +100,8 @@ impl<'a> Builder<'a> {
         let cable = groups.iter().map(drop).chain(needs_cable.then_some(forest));
         let dear = capped_sum(sites.prizes.iter().map(|prize| prize.cost).chain(cable).chain([1]));
         let first_home = homes.iter().flatten().next().filter(|_| needs_cable);
-        let mut simplest: Vec<_> = homes.iter().map(|home| home.is_some() && home.as_ref() == first_home).collect();
+        let mut simplest: Vec<_> =
+            homes.iter().map(|home| home.is_some() && home.as_ref() == first_home).collect();
         if file.terminals().is_empty() {
             sites.best_alone().into_iter().for_each(|site| simplest[site as usize] = true);
         }
@@ -172,7 +179,9 @@ impl<'a> Builder<'a> {
         let (hub, nowhere) = (self.add_vertex(), self.add_vertex());
         let mut seen = vec![false; self.homes.len()];
         for &place in &places {
-            if self.homes[place as usize].is_some_and(|home| !std::mem::replace(&mut seen[home as usize], true)) {
+            if self.homes[place as usize]
+                .is_some_and(|home| !std::mem::replace(&mut seen[home as usize], true))
+            {
                 self.edges.push(Edge { ends: [nowhere, place], cost: self.dear });
             }
         }

@@ -150,7 +150,11 @@ impl<'a> Parser<'a> {
                 let declared = self.terminal_count.ok_or(Fault::Missing("the Terminals line"))?;
                 // Files differ on whether a root counts.
                 let sites = self.terminals.len() + self.prizes.len();
-                ("terminals", declared, if declared == sites as u64 { sites } else { sites + self.roots.len() })
+                (
+                    "terminals",
+                    declared,
+                    if declared == sites as u64 { sites } else { sites + self.roots.len() },
+                )
             }
             Section::Groups => {
                 ("groups", self.group_count.ok_or(Fault::Missing("the Groups line"))?, self.groups.len())

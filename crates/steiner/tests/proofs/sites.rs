@@ -18,7 +18,9 @@ fn in_units(request: &Request, edges: &[(u32, u32, Amount)]) -> Plan {
 fn solve(request: &Request, settings: Settings, threads: usize) -> Option<Plan> {
     let instance = Instance::parse(request.stp().as_bytes(), settings).unwrap();
     let options = Options { threads, ..Options::default() };
-    let Outcome::Optimal { best, .. } = local::solve(&instance, &options, |_| true).unwrap() else { return None };
+    let Outcome::Optimal { best, .. } = local::solve(&instance, &options, |_| true).unwrap() else {
+        return None;
+    };
     let edges = instance.stated_edges_of(&best.bytes).unwrap();
     let cost = instance.scale().amount(best.cost - search::Instance::offset(&instance));
     assert_eq!(instance.check(&edges, &cost), Ok(()), "{}", request.stp());
@@ -32,7 +34,11 @@ fn every_request_is_solved_and_certified() {
         let (request, threads) = (Request::small(seed), 1 + seed as usize % 2);
         let (text, optimum) = (request.stp(), request.optimum());
         let plan = solve(&request, Settings::default(), threads);
-        assert_eq!(plan.as_ref().map(|plan| request.check_plan(plan).unwrap()), optimum, "seed {seed}\n{text}");
+        assert_eq!(
+            plan.as_ref().map(|plan| request.check_plan(plan).unwrap()),
+            optimum,
+            "seed {seed}\n{text}"
+        );
         empty += u32::from(plan.as_ref().is_some_and(Vec::is_empty));
         infeasible += u32::from(plan.is_none());
 
