@@ -141,14 +141,14 @@ pub fn check(
     let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
     let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
     let meets_it = instance.cost_of_plan(&ends)? == least;
-    if decimals.is_none() {
+    let Some(decimals) = decimals else {
         ensure!(meets_it, "by the checker's reading of the file, the tree does not cost {cost}");
         return Ok(());
-    }
+    };
     // The checker prices the cheapest of parallel edges, and the answer may name another.
     let stated = |ends: [u32; 2]| {
         let [from, to] = ends.map(|end| instance.number(end));
-        Some((from, to, solver.stated_cost_between(from, to)?))
+        Some((from, to, solver.stated_cost_between(from, to, decimals)?))
     };
     let most = |tree: &[[u32; 2]]| -> Result<Amount> {
         let costs = tree.iter().copied().map(stated).collect::<Option<Vec<_>>>();

@@ -197,12 +197,13 @@ impl Instance {
         self.costs.stated(&self.graph, edge)
     }
 
-    /// The most that the file can state for an edge between the two that is cheapest after rounding.
-    pub fn stated_cost_between(&self, from: u32, to: u32) -> Option<Amount> {
+    /// The most that the file can state for an edge between the two that is cheapest after rounding to so many decimals.
+    pub fn stated_cost_between(&self, from: u32, to: u32, places: u32) -> Option<Amount> {
         let [from, to] = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
         let edges = self.graph.neighbours(from).iter().filter(|next| next.vertex == to);
-        let least = edges.clone().map(|next| next.cost).min()?;
-        edges.filter(|next| next.cost == least).map(|next| self.stated_cost(next.edge)).max()
+        let costs = edges.map(|next| self.stated_cost(next.edge));
+        let rounded = |cost: &Amount| Scale { places }.parse_rounded(&cost.to_string()).unwrap_or(Cost::MAX);
+        costs.max_by_key(|cost| (std::cmp::Reverse(rounded(cost)), cost.clone()))
     }
 
     pub fn tolls(&self) -> &Tolls {
