@@ -70,6 +70,7 @@ Read these five first:
 | [proving-programs](proving-programs.md) | The checker runs dynamic programs again, and one kind of argument serves sides, regions and restarts |
 | [rejected-steps](rejected-steps.md) | A step that the checker rejects is done again without its technique |
 | [receipts](receipts.md) | Checksums that add up check a fleet's plans, merges and coverage |
+| [checked-bounds](checked-bounds.md) | A bound is shown only once the checker has passed it, and the solver borrows nothing from the checker |
 | [small-certificates](small-certificates.md) | A record must be long enough for the memory and time that it asks for |
 | [certificate-size](certificate-size.md) | Differences, and no more bits than a bound needs |
 | [collecting-proofs](collecting-proofs.md) | Fragments stay out of the protocol, and the fleet searches the gaps again |

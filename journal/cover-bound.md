@@ -58,7 +58,7 @@ Cuts with many cheap arcs made a node of one tiers kernel five times dearer and 
 ## Counting non-terminals
 
 A tree's non-terminals can be ordered so that each overlaps an earlier one, which bounds their number
-(`proof/src/search/count.rs`). On hypercubes the LP uses fewer than that. The bound is one more row, with its own multiplier at each
+(`bound/cover/count.rs`). On hypercubes the LP uses fewer than that. The bound is one more row, with its own multiplier at each
 node, and is dropped where the LP is far above it. Dropping it wherever it was slack lost it for subtrees that needed it.
 
 | | Without | With |

@@ -24,7 +24,7 @@ searching for ever.
 and on i640-215 from 190 to 324 and 360. The job took 14.9 to 15.6 s before and 14.9 to 16.2 s after. It was not measured on hundreds of peers, whose synthetic trees have no receipts.
 Checks of 32 bits keep it that small, and guard only against accidents. [The docs](../docs/certificate.md#what-verify-checks-and-what-it-trusts) list what is still trusted.
 
-A search within `--gap` finishes nodes by stored bounds, which have no receipts. Its ledgers therefore check nothing, and it is `optimal` only if the root's receipt is good all the same.
+A search within `--gap` finishes nodes by stored bounds, which have no receipts. Its ledgers therefore refuse only a false receipt, and not a missing one. It is `optimal` only if the root's receipt is good all the same.
 
 ## Planted holes
 

@@ -6,6 +6,7 @@ use crate::sites::{Plain, Sites, cost_among};
 use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 const MAX_VERTICES: usize = 5_000_000;
 /// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
@@ -27,6 +28,7 @@ pub struct Instance {
     places: i64,
     /// The file's numbers, less one, of the vertices that were kept, unless all were.
     kept: Option<Vec<Vertex>>,
+    fingerprint: OnceLock<Fingerprint>,
 }
 
 /// The digits, perhaps with a point that means nothing, and the power of ten that they are multiplied by.
@@ -131,10 +133,8 @@ impl Instance {
     }
 
     pub(crate) fn fingerprint(&self) -> Fingerprint {
-        Fingerprint::of(
-            self.edges.iter().copied(),
-            BTreeSet::from_iter(self.terminals.iter().copied()).into_iter(),
-        )
+        let terminals = || BTreeSet::from_iter(self.terminals.iter().copied()).into_iter();
+        *self.fingerprint.get_or_init(|| Fingerprint::of(self.edges.iter().copied(), terminals()))
     }
 
     pub fn is_feasible(&self) -> bool {
@@ -188,14 +188,23 @@ impl<'a> Listing<'a> {
         let places = costs.fold(0, |places, (_, power)| places.max(-power));
         ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
         let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
-        let sites = self.into_sites(vertex_count, places)?;
+        let (sites, fingerprint) = (self.into_sites(vertex_count, places)?, OnceLock::new());
         if sites.are_plain() {
             let (edges, terminals) = (sites.edges, sites.required.into_iter().collect());
-            return Ok(Instance { hash, vertex_count, edges, terminals, written: None, places, kept });
+            return Ok(Instance {
+                hash,
+                vertex_count,
+                edges,
+                terminals,
+                written: None,
+                places,
+                kept,
+                fingerprint,
+            });
         }
         let Plain { vertex_count, edges, terminals, offset, toll } = sites.as_plain();
         let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
-        Ok(Instance { hash, vertex_count, edges, terminals, written, places, kept })
+        Ok(Instance { hash, vertex_count, edges, terminals, written, places, kept, fingerprint })
     }
 
     fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {

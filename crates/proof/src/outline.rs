@@ -14,6 +14,8 @@ pub struct Summary {
     pub fixed: Cost,
     /// The least of its caps, each plus what was fixed before it.
     pub cap: Cost,
+    /// Whatever the rest comes to, the optimum was at least this. No certificate needs one.
+    pub floor: Cost,
 }
 
 /// A piece that is left out counts as free.
@@ -26,6 +28,7 @@ impl Outline {
         let mut below: BTreeMap<PieceId, Cost> = targets.iter().copied().collect();
         for (piece, summary) in self.0.iter().rev() {
             let bound = summary.cap.min(summary.fixed.saturating_add(below.remove(piece).unwrap_or(0)));
+            let bound = bound.max(summary.floor);
             let Some(parent) = summary.parent else { return bound };
             let sum = below.entry(parent).or_default();
             *sum = sum.saturating_add(bound);

@@ -5,7 +5,7 @@
 
 use crate::rejection::ensure;
 use crate::units::Ends;
-use crate::{Checked, Cost, Fingerprint, Instance, Summary};
+use crate::{Checked, Cost, Fingerprint, Instance};
 use receipt::{Receipt, hash};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -21,11 +21,7 @@ pub struct PieceReceipt {
 }
 
 impl PieceReceipt {
-    pub(crate) fn issue(
-        whole: Fingerprint,
-        Summary { cap, fixed, .. }: Summary,
-        rest: Vec<Fingerprint>,
-    ) -> Self {
+    pub(crate) fn issue(whole: Fingerprint, cap: Cost, fixed: Cost, rest: Vec<Fingerprint>) -> Self {
         let unchecked = Self { whole, cap, fixed, rest, check: 0 };
         Self { check: unchecked.checksum(), ..unchecked }
     }
@@ -65,20 +61,32 @@ impl Receipts {
         Ok(())
     }
 
-    pub(crate) fn lower_bound(&self, graph: Fingerprint) -> Cost {
-        let mut known = FxHashMap::<Fingerprint, Cost>::default();
-        let raise = |known: &mut FxHashMap<_, Cost>, graph, bound: Cost| {
-            let own = known.entry(graph).or_default();
-            *own = bound.max(*own);
-        };
-        for &(graph, receipt) in &self.roots {
-            raise(&mut known, graph, receipt.bound_at(graph.root()));
-        }
-        for piece in self.pieces.iter().filter(|piece| piece.check == piece.checksum()) {
-            let rest = piece.rest.iter().filter_map(|graph| known.get(graph).copied());
-            let bound = rest.fold(piece.fixed, Cost::saturating_add).min(piece.cap);
-            raise(&mut known, piece.whole, bound);
-        }
-        known.get(&graph).copied().unwrap_or(0)
+    /// What the pieces show of the file's optimum, given bounds that the checker has passed on some other graphs.
+    pub fn bound_on_file(pieces: &[PieceReceipt], file: &Instance, given: &[(Fingerprint, Cost)]) -> Cost {
+        add_up(given.iter().copied(), pieces, file.fingerprint())
     }
+
+    pub(crate) fn lower_bound(&self, graph: Fingerprint) -> Cost {
+        let roots = self.roots.iter().map(|&(graph, receipt)| (graph, receipt.bound_at(graph.root())));
+        add_up(roots, &self.pieces, graph)
+    }
+}
+
+fn add_up(
+    given: impl Iterator<Item = (Fingerprint, Cost)>,
+    pieces: &[PieceReceipt],
+    graph: Fingerprint,
+) -> Cost {
+    let mut known = FxHashMap::<Fingerprint, Cost>::default();
+    let raise = |known: &mut FxHashMap<_, Cost>, graph, bound: Cost| {
+        let own = known.entry(graph).or_default();
+        *own = bound.max(*own);
+    };
+    given.for_each(|(graph, bound)| raise(&mut known, graph, bound));
+    for piece in pieces.iter().filter(|piece| piece.check == piece.checksum()) {
+        let rest = piece.rest.iter().filter_map(|graph| known.get(graph).copied());
+        let bound = rest.fold(piece.fixed, Cost::saturating_add).min(piece.cap);
+        raise(&mut known, piece.whole, bound);
+    }
+    known.get(&graph).copied().unwrap_or(0)
 }

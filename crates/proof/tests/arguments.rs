@@ -373,7 +373,7 @@ fn inner_steps_are_checked_as_outer_ones_are() {
     let checked = |cost| {
         let mut piece = Piece::first(path(cost));
         _ = piece.apply(close(2 * cost));
-        Method::Checked(gridwise_proof::Receipts { roots: Vec::new(), pieces: vec![piece.receipt()] })
+        Method::Checked(gridwise_proof::Receipts { roots: Vec::new(), pieces: piece.receipts() })
     };
     assert!(is_exact(&path(2), 4, checked(2)) && !is_exact(&path(2), 4, checked(3)));
     assert!(postcard::to_stdvec(&checked(2)).is_err());

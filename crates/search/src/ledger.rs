@@ -1,7 +1,7 @@
 //! The truth about one part: its best solution, and what is finished given that solution.
 
 use crate::flaws::{Flaw, is_planted};
-use crate::{Code, Cost, Failure, Instance, Plan, Problem, Solution, Tolerance, Trie};
+use crate::{Code, Cost, Failure, Instance, Plan, Problem, Receipt, Solution, Tolerance, Trie};
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -67,8 +67,14 @@ impl Ledger {
         self.trie.is_finished() && is_vouched && (self.is_exact() || is_planted(Flaw::GapProves))
     }
 
+    /// What the search has shown of the part's optimum.
+    pub fn searched_bound(&self) -> Cost {
+        self.trie.lower_bound().min(self.cutoff())
+    }
+
+    /// With the part's first bound, so it serves only to aim work.
     pub fn lower_bound(&self) -> Cost {
-        self.trie.lower_bound().min(self.cutoff()).max(self.problem.first_bound()).min(self.best.cost)
+        self.searched_bound().max(self.problem.first_bound()).min(self.best.cost)
     }
 
     /// A trie that any search may take up along with the best solution, whatever its tolerance.
@@ -108,19 +114,21 @@ impl Ledger {
         if cutoff < self.cutoff() && !is_planted(Flaw::CodesOutliveBound) {
             return Err(NeedsSolution);
         }
+        let Some(root) = self.problem.root() else { return Ok(self.trie.merge(trie)) };
         // Within a gap, stored bounds finish nodes too. They have no receipts, and so never give a proof.
-        let Some(root) = self.problem.root().filter(|_| self.tolerance.is_none()) else {
-            return Ok(self.trie.merge(trie));
+        let (cutoff, needs_one) = (self.cutoff(), self.tolerance.is_none());
+        let is_good = |receipt: Receipt, place| {
+            receipt.bound_at(place) >= cutoff || !needs_one && receipt == Receipt::default()
         };
         // Before, so that a false claim displaces no work. And after, since the merge is not trusted either.
-        let (mut trie, cutoff) = (Cow::Borrowed(trie), self.best.cost);
-        for code in trie.unvouched(&trie, root, cutoff) {
+        let mut trie = Cow::Borrowed(trie);
+        for code in trie.unvouched(&trie, root, &is_good) {
             trie.to_mut().reopen(self.refused.insert(code));
         }
         if !self.trie.merge(&trie) {
             return Ok(false);
         }
-        for code in self.trie.unvouched(&trie, root, cutoff) {
+        for code in self.trie.unvouched(&trie, root, &is_good) {
             self.trie.reopen(self.refused.insert(code));
         }
         Ok(true)
@@ -144,14 +152,14 @@ pub struct Standing {
 }
 
 impl Standing {
-    pub fn of<'a>(fixed_cost: Cost, ledgers: impl IntoIterator<Item = &'a Ledger>) -> Self {
-        let mut sum = Self { upper_bound: fixed_cost, lower_bound: fixed_cost, nodes: 0 };
+    pub fn of<'a>(plan: &dyn Plan, ledgers: impl IntoIterator<Item = &'a Ledger>) -> Self {
+        let (mut upper_bound, mut nodes, mut searched) = (plan.fixed_cost(), 0u64, Vec::new());
         for ledger in ledgers {
-            sum.upper_bound = sum.upper_bound.saturating_add(ledger.best.cost);
-            sum.lower_bound = sum.lower_bound.saturating_add(ledger.lower_bound());
-            sum.nodes = sum.nodes.saturating_add(ledger.trie.nodes());
+            upper_bound = upper_bound.saturating_add(ledger.best.cost);
+            nodes = nodes.saturating_add(ledger.trie.nodes());
+            searched.push(ledger.searched_bound());
         }
-        sum
+        Self { upper_bound, lower_bound: plan.lower_bound(&searched).min(upper_bound), nodes }
     }
 }
 

@@ -32,6 +32,7 @@ pub use mix::mix;
 pub use presolver::{Presolved, Presolver, Seat, Slice};
 pub use problem::{
     Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Problem, Solution, Unheeded, Unrounded,
+    sum_of_bounds,
 };
 pub use receipt::{Place, Receipt};
 pub use tolerance::Tolerance;

@@ -117,6 +117,12 @@ pub trait Plan: Send + Sync {
 
     fn fixed_cost(&self) -> Cost;
 
+    /// A bound on the instance's optimum, from one that the search has shown on each part's. It is shown to users, and
+    /// stops a job at a gap, so a plan whose search is checked adds nothing that is not (rule 13).
+    fn lower_bound(&self, searched: &[Cost]) -> Cost {
+        sum_of_bounds(self.fixed_cost(), self.parts(), searched)
+    }
+
     /// Makes a whole solution from one solution for each part. It costs no more than they and the fixed cost.
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8>;
 
@@ -141,6 +147,12 @@ pub trait Plan: Send + Sync {
     }
 }
 
+/// What [`Plan::lower_bound`] is, unless it is checked.
+pub fn sum_of_bounds(fixed_cost: Cost, parts: &[Arc<dyn Problem>], searched: &[Cost]) -> Cost {
+    let bounds = parts.iter().zip(searched).map(|(part, &bound)| bound.max(part.first_bound()));
+    bounds.fold(fixed_cost, Cost::saturating_add)
+}
+
 fn no_proofs() -> Failure {
     Failure("this kind of problem has no certificates".into())
 }
@@ -153,7 +165,7 @@ pub trait Problem: Send + Sync {
     /// Any solution, at once. Usually the best that presolve saw.
     fn first_solution(&self) -> Solution;
 
-    /// A bound on the optimum that is known before any search. It is shown, and finishes nothing.
+    /// A bound on the optimum that is known before any search. Nobody has checked it, and it finishes nothing.
     fn first_bound(&self) -> Cost {
         0
     }

@@ -1,12 +1,14 @@
 //! Holds a trie's finished nodes against their [receipts](receipt).
 
-use crate::{Code, Cost, Decision, Trie};
-use receipt::Place;
+use crate::{Code, Decision, Trie};
+use receipt::{Place, Receipt};
+
+type Judge<'a> = &'a dyn Fn(Receipt, Place) -> bool;
 
 impl Trie {
-    /// The finished nodes along the paths of `shape` that have no receipt for `cutoff`.
-    pub(crate) fn unvouched(&self, shape: &Self, root: Place, cutoff: Cost) -> Vec<Code> {
-        let mut vetting = Vetting { cutoff, code: Code::new(), unvouched: Vec::new() };
+    /// The finished nodes along the paths of `shape` whose receipts are not good for their places.
+    pub(crate) fn unvouched(&self, shape: &Self, root: Place, is_good: Judge) -> Vec<Code> {
+        let mut vetting = Vetting { is_good, code: Code::new(), unvouched: Vec::new() };
         vetting.visit(self, shape, root);
         vetting.unvouched
     }
@@ -22,16 +24,16 @@ impl Trie {
     }
 }
 
-struct Vetting {
-    cutoff: Cost,
+struct Vetting<'a> {
+    is_good: Judge<'a>,
     code: Code,
     unvouched: Vec<Code>,
 }
 
-impl Vetting {
+impl Vetting<'_> {
     fn visit(&mut self, node: &Trie, shape: &Trie, place: Place) {
         match (node, shape) {
-            (Trie::Finished { receipt, .. }, _) if receipt.bound_at(place) < self.cutoff => {
+            (Trie::Finished { receipt, .. }, _) if !(self.is_good)(*receipt, place) => {
                 self.unvouched.push(self.code.clone());
             }
             (Trie::Open { splits, .. }, Trie::Open { splits: paths, .. }) => {

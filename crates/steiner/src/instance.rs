@@ -39,7 +39,7 @@ pub(crate) struct Source {
     pub settings: Settings,
     pub start: Option<Solution>,
     pub slice: Option<u64>,
-    file: Option<Arc<Reading>>,
+    pub file: Option<Arc<Reading>>,
 }
 
 impl Source {

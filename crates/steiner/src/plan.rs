@@ -40,7 +40,7 @@ pub(crate) struct PartBlueprint {
     pub piece: Option<PieceId>,
     /// The bound to begin with, if the bounds have raced on it.
     pub engine: Option<Engine>,
-    /// On its optimum.
+    /// On its optimum, by the solver's word. What the checker has passed is in the evidence.
     pub bound: Cost,
     /// Whether presolve has left it to the search.
     pub is_ripe: bool,
@@ -225,6 +225,14 @@ impl search::Plan for Plan {
 
     fn fixed_cost(&self) -> Cost {
         self.fixed_cost
+    }
+
+    fn lower_bound(&self, searched: &[Cost]) -> Cost {
+        let Some((evidence, file)) = &self.evidence else {
+            return search::sum_of_bounds(self.fixed_cost, &self.problems, searched);
+        };
+        let parts: Vec<_> = self.pieces.iter().map(|piece| piece.1).zip(searched.iter().copied()).collect();
+        evidence.lower_bound(file, &parts)
     }
 
     fn assemble(&self, solutions: &[&[u8]]) -> Vec<u8> {

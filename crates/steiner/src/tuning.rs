@@ -528,6 +528,11 @@ pub(crate) const MOST_HELD_NUMBERS: usize = 1 << 26;
 pub(crate) const MOST_NOTED_WORK: u64 = 1 << 33;
 /// About what a step of presolve holds beside its witness.
 pub(crate) const NUMBERS_PER_STEP: usize = 8;
+/// About the work of checking a bound: for each edge, and for each number in its notes.
+pub(crate) const CHECK_WORK_PER_EDGE: u64 = 400;
+pub(crate) const CHECK_WORK_PER_NUMBER: u64 = 20;
+/// A bound that is only to be shown is checked after so many times that work, so that showing costs a few percent.
+pub(crate) const WORK_PER_CHECKED_BOUND: f64 = 32.0;
 /// Notes are condensed once they hold this many numbers. Tests have small graphs, and must get there too.
 pub(crate) const NUMBERS_BEFORE_CONDENSING: usize = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 23 };
 /// Steps are compressed once they have about this many numbers.

@@ -1,7 +1,7 @@
 //! Bugs planted in the engine of real peers. Under `--verify` none gives a wrong answer.
 
-use crate::certificates::{BY_LONG_SEARCH, UNEVEN_OPTIMUM, uneven_hypercube};
-use crate::harness::{Desk, Fleet, eventually};
+use crate::certificates::{BY_LONG_SEARCH, UNEVEN_OPTIMUM, hypercube, uneven_hypercube};
+use crate::harness::{Desk, Fleet, Ran, eventually};
 
 const REFUSAL: &str = "without the checker's receipt";
 
@@ -38,6 +38,22 @@ fn a_fleet_proves_the_optimum_though_one_peer_has_a_bug_and_another_is_killed() 
     }
 }
 
+/// Its bounds come within a fiftieth of the optimum, and no search closes it in a test's time.
+#[test]
+fn a_bound_of_presolve_that_is_too_high_is_not_shown_and_stops_no_job() {
+    let desk = Desk::new();
+    desk.write("job.stp", hypercube(9));
+    let bound_at_gap = |flags: &str| {
+        let without = "--without heuristics,counting,cover-bound";
+        let mut command =
+            desk.command(&format!("solve job.stp --json --no-save --threads 1 {without} {flags}"));
+        let ran = Ran::from(command.env("GRIDWISE_TEST_FLAW", "InflatedPresolveBound").output().unwrap());
+        ran.exits(3).answer()["lower_bound"].as_u64().unwrap()
+    };
+    assert!(bound_at_gap("--gap 0.12 --no-verify") > 292, "the flaw does no harm");
+    assert!((270..=292).contains(&bound_at_gap("--gap 0.12")));
+}
+
 #[test]
 fn one_machine_fails_rather_than_answer_with_such_a_bug() {
     let desk = Desk::new();
@@ -47,8 +63,7 @@ fn one_machine_fails_rather_than_answer_with_such_a_bug() {
     {
         let mut command =
             desk.command(&format!("solve job.stp {BY_LONG_SEARCH} --verify --threads 4 --json"));
-        let ran =
-            crate::harness::Ran::from(command.env("GRIDWISE_TEST_FLAW", flaw).output().unwrap()).exits(1);
+        let ran = Ran::from(command.env("GRIDWISE_TEST_FLAW", flaw).output().unwrap()).exits(1);
         assert!(ran.answer()["failure"].as_str().unwrap().contains(complaint), "{}", ran.stdout);
     }
 }

@@ -95,7 +95,7 @@ impl Collector<'_> {
         let id = Digest::of(&bytes);
         let fetch = |mut holdings: Vec<Holding>, patience| {
             holdings.retain(|holding| holding.name.plan == id && holding.name.is_log());
-            self.fetch(&holdings, patience, &*plan, &ledgers)
+            self.fetch(&holdings, patience, &ledgers)
         };
         let fetched = fetch(holdings, self.order.took)?;
         tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "collected the proof");
@@ -104,7 +104,7 @@ impl Collector<'_> {
             && let gaps = Gaps::of(&bytes, self.archive, &{ lock(&ledgers).clone() })
             && let (started, Some(helper)) = (Instant::now(), fleet.search(&gaps))
         {
-            let fetched = self.await_helper(helper, &*plan, &ledgers).and_then(|()| {
+            let fetched = self.await_helper(helper, &ledgers).and_then(|()| {
                 if self.wants_more(&ledgers) { fetch(self.list(&[helper]), started.elapsed()) } else { Ok(0) }
             });
             fleet.dismiss(helper);
@@ -127,7 +127,6 @@ impl Collector<'_> {
         &self,
         holdings: &[Holding],
         patience: Duration,
-        plan: &dyn Plan,
         ledgers: &Mutex<Vec<Ledger>>,
     ) -> Result<u64, Failure> {
         self.tally.listed.fetch_add(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
@@ -145,7 +144,7 @@ impl Collector<'_> {
                 thread.spawn_scoped(scope, move || file(site, patience.max(FIRST_ROUND))).ok()
             };
             let sites: Vec<_> = far.chunk_by(|a, b| a.peer.site == b.peer.site).filter_map(spawn).collect();
-            self.search_while(plan, ledgers, &|| !sites.iter().all(|site| site.is_finished()))?;
+            self.search_while(ledgers, &|| !sites.iter().all(|site| site.is_finished()))?;
             Ok(sites.into_iter().filter_map(|site| site.join().ok()).sum::<u64>())
         })?;
         self.tally.has_fetched_all.store(true, Ordering::Relaxed);
@@ -153,12 +152,7 @@ impl Collector<'_> {
     }
 
     /// This peer searches too meanwhile, so a fleet that is cut off or busy holds nothing up.
-    fn await_helper(
-        &self,
-        helper: JobId,
-        plan: &dyn Plan,
-        ledgers: &Mutex<Vec<Ledger>>,
-    ) -> Result<(), Failure> {
+    fn await_helper(&self, helper: JobId, ledgers: &Mutex<Vec<Ledger>>) -> Result<(), Failure> {
         let is_over = AtomicBool::new(false);
         std::thread::scope(|scope| {
             let asking = scope.spawn(|| {
@@ -166,7 +160,7 @@ impl Collector<'_> {
                     std::thread::sleep(ASK_EVERY);
                 }
             });
-            let searched = self.search_while(plan, ledgers, &|| !asking.is_finished());
+            let searched = self.search_while(ledgers, &|| !asking.is_finished());
             is_over.store(true, Ordering::Relaxed);
             searched
         })
@@ -180,7 +174,6 @@ impl Collector<'_> {
     /// ever longer intervals, to leave out what has arrived.
     fn search_while(
         &self,
-        plan: &dyn Plan,
         ledgers: &Mutex<Vec<Ledger>>,
         is_fetching: &(dyn Fn() -> bool + Sync),
     ) -> Result<(), Failure> {
@@ -195,7 +188,7 @@ impl Collector<'_> {
                     }
                     stop.store(true, Ordering::Relaxed);
                 });
-                local::search_gaps(plan, &known, self.archive, self.threads, &stop)
+                local::search_gaps(&known, self.archive, self.threads, &stop)
             })?;
             for (ledger, found) in lock(ledgers).iter_mut().zip(found) {
                 ledger.offer(found.best());

@@ -51,6 +51,8 @@ enum Claim {
 }
 
 struct Bounding {
+    /// The piece, and its summary when it was this problem.
+    before: (Fingerprint, Summary),
     problem: Problem,
     cap: Cost,
     moves: Vec<Move>,
@@ -78,7 +80,7 @@ impl Piece {
             leaves: FxHashSet::default(),
             supposition: Supposition::default(),
             shift: 0,
-            summary: Summary { parent, fixed: 0, cap: Cost::MAX },
+            summary: Summary { parent, fixed: 0, cap: Cost::MAX, floor: 0 },
         }
     }
 
@@ -94,11 +96,36 @@ impl Piece {
         self.summary
     }
 
+    /// Of the graph that it was made with.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.whole
+    }
+
     /// Its summary, for another machine. It is good only once the steps' lemmas have been checked.
-    pub fn receipt(&self) -> PieceReceipt {
+    pub fn receipts(&self) -> Vec<PieceReceipt> {
+        let Summary { fixed, cap, floor, .. } = self.summary;
         let edges = self.graph.edges().map(|(ends, cost)| (ends, cost >> self.shift));
         let left = (self.graph.terminal_count() > 1).then(|| Fingerprint::of(edges, self.graph.terminals()));
-        PieceReceipt::issue(self.whole, self.summary, self.detached.iter().copied().chain(left).collect())
+        let rest = self.detached.iter().copied().chain(left).collect();
+        let floor =
+            (floor > fixed.min(cap)).then(|| PieceReceipt::issue(self.whole, floor, floor, Vec::new()));
+        floor.into_iter().chain([PieceReceipt::issue(self.whole, cap, fixed, rest)]).collect()
+    }
+
+    /// Checks a lemma of its own at once, and keeps the bound that it shows on the way.
+    pub fn check_lemma(&mut self, lemma: Lemma) -> Checked {
+        let Claim::Bound(bounding) = lemma.0 else { return lemma.check() };
+        ensure!(bounding.before.0 == self.whole, "the lemma is another piece's");
+        self.summary.floor = self.summary.floor.max(bounding.check()?);
+        Ok(())
+    }
+
+    /// Keeps the bound that the moves show of what is left, up to `target`. Nothing else changes, so it is no step.
+    pub fn raise_floor(&mut self, target: Cost, moves: &[Move]) -> Checked {
+        let mut search = Search::new(Arc::new(self.problem()), target, follow);
+        search.play(moves)?;
+        self.summary.floor = self.summary.floor.max(floor_of(self.summary, &search));
+        Ok(())
     }
 
     /// The longest stretch on the surveyed way between two terminals.
@@ -173,18 +200,25 @@ impl Piece {
                 return Ok(Sequel::Detached(Box::new(detached)));
             }
             Step::Prune { cap, moves, edges, terminals } => {
-                let problem = self.limit_to(cap);
+                let (problem, before) = (self.limit_to(cap), (self.whole, self.summary));
                 for &edge in &edges {
                     self.graph.remove(edge).map_err(|why| why.at("pruning"))?;
                 }
                 terminals.iter().for_each(|&vertex| self.graph.set_terminal(vertex, true));
                 let conclusion = Some((edges, terminals));
-                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding { problem, cap, moves, conclusion }))));
+                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding {
+                    before,
+                    problem,
+                    cap,
+                    moves,
+                    conclusion,
+                }))));
             }
             Step::Close { cap, moves } => {
-                let problem = self.limit_to(cap);
+                let (problem, before) = (self.limit_to(cap), (self.whole, self.summary));
                 (self.graph, self.summary.fixed) = (Graph::default(), Cost::MAX);
                 return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding {
+                    before,
                     problem,
                     cap,
                     moves,
@@ -324,14 +358,20 @@ fn noise_on([a, b]: Ends, noise: &Noise) -> Cost {
 impl Lemma {
     pub fn check(self) -> Checked {
         match self.0 {
-            Claim::Bound(bounding) => bounding.check(),
+            Claim::Bound(bounding) => bounding.check().map(drop),
             Claim::Sides(sides) => sides.iter().try_for_each(|side| side.check(follow)),
         }
     }
 }
 
+/// The search is of what was left of a piece that had this summary.
+fn floor_of(Summary { fixed, cap, .. }: Summary, search: &Search) -> Cost {
+    cap.min(fixed.saturating_add(search.root_bound()))
+}
+
 impl Bounding {
-    fn check(self) -> Checked {
+    /// Returns the floor that it shows.
+    fn check(self) -> Checked<Cost> {
         let mut search = Search::new(Arc::new(self.problem), self.cap, follow);
         search.play(&self.moves)?;
         ensure!(search.depth() == 0, "an assumption is not retracted");
@@ -339,7 +379,8 @@ impl Bounding {
             _ if search.is_refuted() => Ok(()),
             Some((edges, terminals)) => search.confirm(&edges, &terminals),
             None => Err(rejection!("the bound is {}, short of {}", search.bound(), self.cap)),
-        }
+        }?;
+        Ok(floor_of(self.before.1, &search))
     }
 }
 

@@ -170,6 +170,11 @@ impl Search {
         self.current.bound.min(self.target)
     }
 
+    /// On the problem's optimum.
+    pub(crate) fn root_bound(&self) -> Cost {
+        self.above.first().unwrap_or(&self.current).bound.min(self.target)
+    }
+
     pub fn is_refuted(&self) -> bool {
         self.current.bound >= self.target
     }

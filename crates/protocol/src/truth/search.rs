@@ -114,7 +114,7 @@ impl Search {
     }
 
     pub fn standing(&self) -> Standing {
-        let own = Standing::of(self.plan.fixed_cost(), self.ledgers());
+        let own = Standing::of(&*self.plan, self.ledgers());
         Standing { nodes: own.nodes.max(self.totals.nodes), ..own }
     }
 

@@ -106,7 +106,7 @@ impl Run<'_> {
         if let Some(archive) = self.archive {
             archive.restore(checkpoint.proof_start, checkpoint.proof_bytes, covered);
         }
-        let pool = Pool::new(plan.fixed_cost(), ledgers, self.archive);
+        let pool = Pool::new(ledgers, self.archive);
         Ok(Self {
             searching: Mutex::new(Some(Arc::new(Searching { plan, bytes: Some(bytes), pool }))),
             ..self

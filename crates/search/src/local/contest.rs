@@ -35,7 +35,7 @@ impl<'a, 'run> Contest<'a, 'run> {
 
     fn rival(&self, taken: Duration) -> Rival {
         let (effort, pool) = (self.began.elapsed() * self.threads as u32, &self.searching.pool);
-        Rival::new(effort.saturating_sub(taken), pool.standing().nodes, pool.forecast())
+        Rival::new(effort.saturating_sub(taken), pool.nodes(), pool.forecast())
     }
 }
 

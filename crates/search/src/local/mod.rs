@@ -166,7 +166,7 @@ impl<'a> Run<'a> {
     /// Drops the search of any other plan, but not its solution or its bound.
     fn adopt(&self, bytes: Vec<u8>, is_whole: bool) -> Result<Arc<Searching<'a>>, Failure> {
         let plan = self.instance.open(&bytes)?;
-        let pool = Pool::new(plan.fixed_cost(), self.new_ledgers(&*plan), self.archive);
+        let pool = Pool::new(self.new_ledgers(&*plan), self.archive);
         self.searching().inspect(|old| self.take_up(old));
         (&mut &*self).raise_bound(self.progress().lower_bound);
         lock(&self.early).draft = (!is_whole).then(|| bytes.clone());
@@ -180,14 +180,14 @@ impl<'a> Run<'a> {
 
     /// Gives the search the best whole solution, if that is cheaper than its own.
     fn hand_down(&self, Searching { plan, pool, .. }: &Searching) {
-        if let Some(best) = self.best().filter(|best| best.cost < pool.standing().upper_bound) {
+        if let Some(best) = self.best().filter(|best| best.cost < pool.standing(&**plan).upper_bound) {
             pool.offer(plan.project(&best.bytes));
         }
     }
 
     /// The other way round.
     fn take_up(&self, Searching { plan, pool, .. }: &Searching) {
-        if pool.standing().upper_bound < self.cutoff()
+        if pool.standing(&**plan).upper_bound < self.cutoff()
             && let Ok(best) = crate::ledger::assemble(self.instance, &**plan, &pool.ledgers())
         {
             (&mut &*self).offer(best);
@@ -250,7 +250,7 @@ impl<'a> Run<'a> {
 
     pub fn progress(&self) -> Progress {
         let searching = self.searching();
-        let standing = searching.as_ref().map(|searching| searching.pool.standing());
+        let standing = searching.as_ref().map(|searching| searching.pool.standing(&*searching.plan));
         let early = lock(&self.early);
         let costs =
             [early.best.as_ref().map(|best| best.cost), standing.map(|standing| standing.upper_bound)];

@@ -2,7 +2,9 @@
 
 use super::{lock, spawn};
 use crate::outlook::{Allowance, Forecast, Outlook, SHARE};
-use crate::{Archive, Code, Context, Cost, Cursor, Failure, Ledger, Solution, Standing, Step, Trie, Walk};
+use crate::{
+    Archive, Code, Context, Cost, Cursor, Failure, Ledger, Plan, Solution, Standing, Step, Trie, Walk,
+};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex};
@@ -18,7 +20,6 @@ const IDLE_POLL: Duration = Duration::from_millis(20);
 
 pub struct Pool<'a> {
     archive: Option<&'a Archive>,
-    fixed_cost: Cost,
     parts: Vec<SharedPart>,
     queue: Mutex<VecDeque<Task>>,
     /// The queue's length, for walks to read without the lock.
@@ -71,7 +72,7 @@ impl Drop for StopOthers<'_> {
 
 impl<'a> Pool<'a> {
     /// It will search what the ledgers leave open.
-    pub fn new(fixed_cost: Cost, mut ledgers: Vec<Ledger>, archive: Option<&'a Archive>) -> Self {
+    pub fn new(mut ledgers: Vec<Ledger>, archive: Option<&'a Archive>) -> Self {
         // What they have refused so far is open, and will simply be searched.
         ledgers.iter_mut().for_each(|ledger| drop(ledger.take_refusal()));
         let open = |(part, ledger): (usize, &Ledger)| {
@@ -86,7 +87,6 @@ impl<'a> Pool<'a> {
         let count = queue.len();
         Self {
             archive,
-            fixed_cost,
             parts: ledgers.into_iter().map(part).collect(),
             queue: Mutex::new(queue),
             queued: count.into(),
@@ -102,8 +102,12 @@ impl<'a> Pool<'a> {
         self.parts.iter().map(|part| lock(&part.ledger).clone()).collect()
     }
 
-    pub fn standing(&self) -> Standing {
-        Standing::of(self.fixed_cost, &self.ledgers())
+    pub fn standing(&self, plan: &dyn Plan) -> Standing {
+        Standing::of(plan, &self.ledgers())
+    }
+
+    pub fn nodes(&self) -> u64 {
+        self.parts.iter().map(|part| lock(&part.ledger).trie().nodes()).fold(0, u64::saturating_add)
     }
 
     /// One for each part.

@@ -78,7 +78,7 @@ fn fill_gaps_until(
             return Err(Failure("the search gives no proof".into()));
         }
         stop.store(false, Relaxed);
-        ledgers = search_gaps(plan, &ledgers, archive, threads, stop)?;
+        ledgers = search_gaps(&ledgers, archive, threads, stop)?;
         if is_whole {
             let optima: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
             return plan.preamble(&optima, &crate::assemble(instance, plan, &ledgers)?.bytes).map(Some);
@@ -90,7 +90,6 @@ fn fill_gaps_until(
 
 /// One round of [`fill_gaps`], which `stop` can cut short, and sets when it ends.
 pub fn search_gaps(
-    plan: &dyn Plan,
     ledgers: &[Ledger],
     archive: &Archive,
     threads: usize,
@@ -102,7 +101,7 @@ pub fn search_gaps(
         let _ = ledger.merge(&archive.covered(part), old.best().cost);
         ledger
     };
-    let pool = Pool::new(plan.fixed_cost(), ledgers.iter().enumerate().map(reopen).collect(), Some(archive));
+    let pool = Pool::new(ledgers.iter().enumerate().map(reopen).collect(), Some(archive));
     let search = || pool.search(threads.max(1), 0, None, stop);
     thread::scope(|scope| spawn(scope, search)?.join().unwrap_or_else(|_| Err(panicked())))?;
     Ok(pool.ledgers())

@@ -83,6 +83,15 @@ impl Searcher for CutCursor {
         (0..self.part.graph().edges().len()).map(|edge| self.search.digraph().edge_alive(edge)).collect()
     }
 
+    fn note_root_bound(&self, notes: &Notes, stop: &dyn Fn() -> bool) {
+        self.search.note_top_bound(
+            self.part.graph(),
+            self.part.first.cost,
+            notes,
+            &mut Effort::new(u64::MAX, stop),
+        );
+    }
+
     fn work(&self) -> u64 {
         self.work
     }

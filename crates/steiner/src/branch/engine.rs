@@ -52,6 +52,9 @@ pub(crate) trait Searcher: Send {
     /// For each edge, whether a tree of the node that was just split may use it and beat the cutoff.
     fn useful_edges(&self) -> Vec<bool>;
 
+    /// Adds to a copy of the root's notes whatever they lack to show its bound. The last jump was to the root.
+    fn note_root_bound(&self, _notes: &Notes, _stop: &dyn Fn() -> bool) {}
+
     /// All work so far, in the units of [`crate::effort::Effort`].
     fn work(&self) -> u64;
 }

@@ -196,6 +196,13 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         useful
     }
 
+    fn note_root_bound(&self, notes: &Notes, _: &dyn Fn() -> bool) {
+        // A root that has been split has noted its last dual.
+        if self.checkpoints.is_empty() {
+            notes.push(|| self.relaxed.relaxation.witness(&self.relaxed.node));
+        }
+    }
+
     fn work(&self) -> u64 {
         R::UNIT * (self.relaxed.relaxation.work() + self.heuristics.work) + self.other_work
     }

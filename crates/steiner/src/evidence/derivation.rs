@@ -7,7 +7,7 @@ use crate::share::lock;
 use crate::{Assurance, Technique};
 use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
 use proof::reduce::Piece;
-use proof::{Fingerprint, PieceReceipt, Receipts, Rejection, frame};
+use proof::{Fingerprint, Outline, PieceReceipt, Receipts, Rejection, frame};
 use search::{Cost, Failure, Receipt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -32,7 +32,10 @@ pub(crate) struct Derivation {
     /// The steps, if they are about some other graph than the file's, and go into an argument.
     inner: Option<Mutex<Vec<Run>>>,
     last_piece: AtomicU32,
-    receipts: Mutex<BTreeMap<PieceId, PieceReceipt>>,
+    receipts: Mutex<BTreeMap<PieceId, Vec<PieceReceipt>>>,
+    /// The graph of its first piece, and what has been shown of each piece so far.
+    whole: OnceLock<Fingerprint>,
+    outline: Mutex<Outline>,
     reductions: Mutex<Vec<u8>>,
     rejection: OnceLock<(Failure, Technique)>,
     /// Reductions by distances that the solver wanted to make, and those of them that had no witness.
@@ -65,6 +68,8 @@ impl Derivation {
             inner,
             last_piece: 0.into(),
             receipts: Mutex::default(),
+            whole: OnceLock::new(),
+            outline: Mutex::default(),
             reductions: Mutex::default(),
             rejection: OnceLock::new(),
             attempts: 0.into(),
@@ -115,7 +120,7 @@ impl Derivation {
     }
 
     fn receipts(&self) -> Vec<PieceReceipt> {
-        lock(&self.receipts).values().rev().cloned().collect()
+        lock(&self.receipts).values().rev().flatten().cloned().collect()
     }
 
     /// Whether its steps will be checked once they are part of another's.
@@ -149,15 +154,54 @@ impl Derivation {
         }
     }
 
-    pub(super) fn file_receipt(&self, piece: PieceId, receipt: PieceReceipt) {
-        lock(&self.receipts).insert(piece, receipt);
+    pub(super) fn file_receipts(&self, piece: &Piece) {
+        lock(&self.receipts).insert(piece.id(), piece.receipts());
     }
+
+    /// The piece's lemmas must have been checked. A piece's summary must be posted before those of its children.
+    pub(super) fn post(&self, piece: &Piece) {
+        if self.shows_bounds() {
+            self.whole.get_or_init(|| piece.fingerprint());
+            lock(&self.outline).0.insert(piece.id(), piece.summary());
+        }
+    }
+
+    /// Nobody sees those of an inner solver.
+    pub(super) fn shows_bounds(&self) -> bool {
+        self.inner.is_none()
+    }
+
+    /// Its graph, and the bound on that which the checker has passed so far.
+    fn bound(&self) -> Option<(Fingerprint, Cost)> {
+        // A rejected step is noted before its piece is posted.
+        let bound = lock(&self.outline).lower_bound(&[]);
+        self.whole.get().filter(|_| self.rejection.get().is_none()).map(|&whole| (whole, bound))
+    }
+}
+
+/// What the checker has passed of the file's optimum, in a `draft` and in the derivations that go on from it.
+pub(crate) fn checked_bound(
+    file: &Reading,
+    draft: Option<&Evidence>,
+    derivations: &[Arc<Derivation>],
+) -> Cost {
+    let given: Vec<_> = derivations.iter().filter_map(|derivation| derivation.bound()).collect();
+    bound_on_file(draft.map_or(&[], |draft| &draft.pieces), file, &given)
+}
+
+fn bound_on_file(pieces: &[PieceReceipt], file: &Reading, given: &[(Fingerprint, Cost)]) -> Cost {
+    file.instance().map_or(0, |file| Receipts::bound_on_file(pieces, &file, given))
 }
 
 impl Evidence {
     /// Checks that it leads from this file to these parts.
     pub fn check(&self, file: &Reading, parts: &[Fingerprint]) -> Result<(), Failure> {
         Receipts::check_plan(&self.pieces, &*file.instance()?, parts).map_err(failure)
+    }
+
+    /// On the file's optimum, given bounds that the checker has passed on the parts.
+    pub fn lower_bound(&self, file: &Reading, parts: &[(Fingerprint, Cost)]) -> Cost {
+        bound_on_file(&self.pieces, file, parts)
     }
 
     /// Has the checker say that the tree is optimal, given a receipt for each part's root.

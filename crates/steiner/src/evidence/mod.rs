@@ -22,7 +22,7 @@ mod trail;
 mod walks;
 
 pub(crate) use audit::{Audit, Auditor};
-pub(crate) use derivation::{Derivation, Evidence};
+pub(crate) use derivation::{Derivation, Evidence, checked_bound};
 pub(crate) use layers::Raises;
 pub use notes::Notes;
 pub(crate) use reading::Reading;

@@ -133,6 +133,7 @@ impl Trail {
             if piece.graph().terminal_count() > 1 {
                 // The step that makes a piece must be filed before the piece's own.
                 log.flush();
+                log.derivation.post(&log.piece);
                 trail = Self::new(piece, log.derivation.clone());
             }
             Ok(())
@@ -160,6 +161,27 @@ impl Trail {
         self.try_step(|| Step::Close { cap, moves: notes.take() })?;
         self.0 = None;
         Ok(())
+    }
+
+    /// What the checker has passed of the optimum of what is left. `None` if no bound of this piece is shown.
+    pub fn checked_bound(&self) -> Option<Cost> {
+        let summary = self.0.as_ref().filter(|log| log.derivation.shows_bounds())?.piece.summary();
+        Some(summary.floor.saturating_sub(summary.fixed))
+    }
+
+    /// Has the checker pass what the notes show of that optimum, up to `cutoff`. If it does not, only the bound is lost.
+    pub fn check_bound(&mut self, cutoff: Cost, notes: &Notes) {
+        let Some(log) = self.0.as_mut().filter(|log| log.derivation.shows_bounds()) else { return };
+        if let Err(why) = log.piece.raise_floor(cutoff, &notes.take()) {
+            debug_assert!(false, "{why}");
+            tracing::warn!("a bound is not shown, since the checker rejected it: {why}");
+        }
+        tracing::trace!(bound = self.checked_bound(), cutoff, "checked");
+    }
+
+    /// Makes what has been checked so far count in [`super::checked_bound`].
+    pub fn post(&self) {
+        self.0.iter().for_each(|log| log.derivation.post(&log.piece));
     }
 
     /// The piece's number, if `graph` is what is left of it.
@@ -204,7 +226,7 @@ impl Log {
             Sequel::Nothing => None,
             Sequel::Detached(piece) => Some(*piece),
             Sequel::Lemma(_) if self.derivation.is_checked_later() => None,
-            Sequel::Lemma(lemma) => lemma.check().map(|()| None)?,
+            Sequel::Lemma(lemma) => self.piece.check_lemma(lemma).map(|()| None)?,
         };
         if let Some(step) = copy {
             self.numbers += numbers_of_step(&step);
@@ -233,7 +255,8 @@ impl Log {
 
     fn file(&mut self) {
         self.flush();
-        self.derivation.file_receipt(self.piece.id(), self.piece.receipt());
+        self.derivation.file_receipts(&self.piece);
+        self.derivation.post(&self.piece);
     }
 
     fn flush(&mut self) {

@@ -17,6 +17,7 @@ use crate::tuning::{
     LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, LP_SMALL_CREEP, LP_SMALL_SHORTFALL,
     MOST_CREEP, ROW_MOST_IDLE_ROUNDS, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
 };
+use proof::format::Dual;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
@@ -184,6 +185,18 @@ impl CutLp {
         Some(dual)
     }
 
+    /// For a copy of the notes that [`CutLp::evaluate`] has had.
+    pub fn note_dual(&self, graph: &Graph, dearest: Cost, notes: &Notes, effort: &mut Effort) {
+        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
+        notes.dual(|| self.witness(graph, &dual, &mut self.inequalities.clone(), effort));
+    }
+
+    fn witness(&self, graph: &Graph, dual: &ExactDual, told: &mut Inequalities, effort: &mut Effort) -> Dual {
+        let mut witness = witness(graph, &self.digraph, &self.rows, dual, effort);
+        told.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
+        witness
+    }
+
     /// With the arcs that it rules out, unless it rules out all.
     fn exact_dual(
         &self,
@@ -199,11 +212,7 @@ impl CutLp {
         let fewest = LP_FEWEST_RULED_OUT * self.digraph.edge_count() as f64;
         dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
-            notes.dual(|| {
-                let mut witness = witness(graph, &self.digraph, &self.rows, &dual, effort);
-                told.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
-                witness
-            });
+            notes.dual(|| self.witness(graph, &dual, told, effort));
         }
         (dual, dear)
     }

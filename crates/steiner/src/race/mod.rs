@@ -8,9 +8,11 @@ mod held;
 mod pace;
 mod prospect;
 mod search;
+mod showing;
 mod weighting;
 
 pub(crate) use entrant::Size;
+pub(crate) use showing::Witness;
 
 use crate::bound::dual_ascent::dual_ascent;
 use crate::branch::{Engine, Part};
@@ -28,6 +30,7 @@ use entrant::Entrant;
 use held::Held;
 use pace::Pace;
 use prospect::Prospect;
+use showing::Showing;
 use std::sync::Arc;
 use weighting::Weighting;
 
@@ -47,6 +50,11 @@ pub(crate) trait Method: Send {
     }
 
     fn pruning(&self) -> Option<&Pruning> {
+        None
+    }
+
+    /// For its bound on the whole graph, if the checker can be shown one.
+    fn witness(&self) -> Option<Witness<'_>> {
         None
     }
 
@@ -122,6 +130,7 @@ pub(crate) struct Race {
     lanes: Vec<Lane>,
     paces: [Pace; Entrant::ALL.len()],
     weighting: Weighting,
+    showing: Showing,
     form: Form,
     wants_notes: bool,
     has_ascended: bool,
@@ -173,6 +182,7 @@ impl Race {
             lanes: lanes.collect(),
             paces: Default::default(),
             weighting: Weighting::new(),
+            showing: Showing::default(),
             part,
             form,
             wants_notes: notes.are_wanted(),
@@ -320,6 +330,25 @@ impl Race {
             }
         };
         (work - before, outcome)
+    }
+
+    /// After a step of so much `work`: notes that show more than the `checked` bound, if it is time to have some checked.
+    pub fn witness(
+        &mut self,
+        checked: Cost,
+        work: u64,
+        outcome: &Outcome,
+        stop: &dyn Fn() -> bool,
+    ) -> Option<Notes> {
+        if matches!(outcome, Outcome::Proved(..)) || stop() {
+            return None;
+        }
+        let mut showing = self.showing;
+        showing.earn(if matches!(outcome, Outcome::Share) { u64::MAX } else { work });
+        let witnesses = self.methods().filter_map(|method| method.witness());
+        let notes = showing.choose(self.graph(), checked, self.gap(), witnesses, stop);
+        self.showing = showing;
+        notes
     }
 
     fn choose(&self) -> Choice {

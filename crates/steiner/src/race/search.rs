@@ -3,13 +3,14 @@
 //! At the root it can only be judged by how its bound compares with the others'. Below the root, the share of the
 //! tree that is finished gives an estimate of the rest.
 
-use super::{Gap, Method, Prospect, Pruning, Turn};
+use super::{Gap, Method, Prospect, Pruning, Turn, Witness};
 use crate::Assurance;
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Part, Searcher};
 use crate::evidence::Notes;
 use crate::tuning::{
-    ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR, UNFINISHED_ROOT_FACTOR,
+    CHECK_WORK_PER_NUMBER, ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR,
+    UNFINISHED_ROOT_FACTOR,
 };
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
@@ -133,6 +134,16 @@ impl Method for Search {
 
     fn root_work(&self) -> u64 {
         self.pruning.as_ref().map_or(self.work(), |pruning| pruning.work)
+    }
+
+    fn witness(&self) -> Option<Witness<'_>> {
+        let root = self.pruning.as_ref().map_or(&self.notes, |pruning| &pruning.notes);
+        let notes = Box::new(move |stop: &dyn Fn() -> bool| {
+            let notes = root.copy();
+            self.searcher.note_root_bound(&notes, stop);
+            notes
+        });
+        Some(Witness { bound: self.bound, work: CHECK_WORK_PER_NUMBER * root.size_from(0).1 as u64, notes })
     }
 
     fn pruning(&self) -> Option<&Pruning> {

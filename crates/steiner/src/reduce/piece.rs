@@ -13,6 +13,7 @@ use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashSet;
+use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure};
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ pub(super) struct Piece {
     pub work: u64,
     pub network: Network,
     pub best: Option<Arc<BestTree>>,
-    /// On the fixed cost plus the network's optimum.
+    /// On the fixed cost plus the network's optimum. It steers the solver, and nobody has checked it.
     bound: Cost,
     pub random: Pcg64Mcg,
     pub course: Course,
@@ -95,7 +96,8 @@ impl Piece {
 
     /// `bound` is on the network's optimum.
     pub fn raise_bound(&mut self, bound: Cost) {
-        self.bound = self.bound.max(self.network.fixed_cost + bound);
+        let error = if is_planted(Flaw::InflatedPresolveBound) { bound / 20 } else { 0 };
+        self.bound = self.bound.max(self.network.fixed_cost + bound + error);
     }
 
     /// Only trees of the network that cost less are wanted, when it has this one.

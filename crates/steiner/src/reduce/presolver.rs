@@ -7,7 +7,7 @@ use super::network::Network;
 use super::piece::Piece;
 use super::progress::Progress;
 use super::{Run, schedule};
-use crate::evidence::{Derivation, Evidence, blame};
+use crate::evidence::{Derivation, Evidence, blame, checked_bound};
 use crate::graph::{EdgeId, Graph};
 use crate::instance::Source;
 use crate::plan::{Blueprint, PartBlueprint};
@@ -81,7 +81,11 @@ impl Presolver {
         sharing: Sharing,
         context: &mut dyn Context,
     ) -> Result<bool, Failure> {
-        let (progress, news) = Progress::new(self.graph(), self.history.clone(), &self.fixed);
+        let derivations: Vec<_> = lots.iter().filter_map(|lot| lot.derivation.clone()).collect();
+        let (draft, sequels) = (self.evidence.as_ref(), &derivations);
+        let checked = self.source.file.as_ref().map(|file| move || checked_bound(file, draft, sequels));
+        let checked = checked.as_ref().map(|checked| checked as _);
+        let (progress, news) = Progress::new(self.graph(), self.history.clone(), &self.fixed, checked);
         let mut active = Vec::new();
         for (index, lot) in lots.iter_mut().enumerate() {
             for mut piece in lot.pieces.drain(..) {
@@ -89,7 +93,6 @@ impl Presolver {
                 active.extend(progress.enter(piece));
             }
         }
-        let derivations: Vec<_> = lots.iter().filter_map(|lot| lot.derivation.clone()).collect();
         let (due, before, slice) =
             (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(LEAST_DRAFT_WORK));
         let crew = Crew {

@@ -17,11 +17,15 @@ pub(super) enum News {
     Bound(Cost),
 }
 
+pub(super) type CheckedBound<'a> = &'a (dyn Fn() -> Cost + Sync);
+
 pub(super) struct Progress<'a> {
     graph: &'a Graph,
     history: Arc<History>,
     /// What the draft had fixed.
     fixed: &'a [EdgeId],
+    /// Under verification it gives the bound, and the pieces' own are not believed (rule 13).
+    checked: Option<CheckedBound<'a>>,
     news: Sender<News>,
     tally: Mutex<Tally>,
 }
@@ -40,10 +44,18 @@ struct Tally {
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(graph: &'a Graph, history: Arc<History>, fixed: &'a [EdgeId]) -> (Self, Receiver<News>) {
+    pub fn new(
+        graph: &'a Graph,
+        history: Arc<History>,
+        fixed: &'a [EdgeId],
+        checked: Option<CheckedBound<'a>>,
+    ) -> (Self, Receiver<News>) {
         let (news, listener) = channel();
         let bound = capped_sum(fixed.iter().map(|&edge| graph.edges()[edge as usize].cost));
-        (Self { graph, history, fixed, news, tally: Tally { bound, ..Tally::default() }.into() }, listener)
+        (
+            Self { graph, history, fixed, checked, news, tally: Tally { bound, ..Tally::default() }.into() },
+            listener,
+        )
     }
 
     /// Returns the piece, unless it is finished.
@@ -77,7 +89,7 @@ impl<'a> Progress<'a> {
             if let Some(tree) = trees.and_then(|trees| self.whole_tree(&trees)) {
                 self.offer(&tree);
             }
-            self.tell(News::Bound(bound));
+            self.tell(News::Bound(self.checked.map_or(bound, |checked| checked())));
         }
     }
 
@@ -117,6 +129,7 @@ impl Tally {
     }
 
     fn enter(&mut self, mut piece: Piece, rests: bool) -> Option<Piece> {
+        piece.network.trail.post();
         self.names_given += 1;
         piece.name = self.names_given;
         self.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound(), piece.open_edges()));

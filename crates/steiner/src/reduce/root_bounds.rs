@@ -52,6 +52,10 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
         piece.bar(Technique::RootBounds, failure, run.settings);
         return None;
     }
+    // Pruning has had the bound checked, if there was anything to prune.
+    if edges.is_empty() && piece.network.trail.checked_bound() < Some(bound) {
+        piece.network.trail.check_bound(cutoff, &notes.copy());
+    }
     let best = duals.iter().max_by_key(|dual| dual.bound);
     best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))
 }

@@ -153,6 +153,11 @@ fn take_turn(piece: &mut Piece, run: Run) {
         piece.adopt(race.graph(), &race.tree());
     }
     piece.raise_bound(gap.bound);
+    if let Some(checked) = piece.network.trail.checked_bound()
+        && let Some(notes) = race.witness(checked, work, &outcome, &|| run.stopped())
+    {
+        piece.network.trail.check_bound(gap.cutoff, &notes);
+    }
     piece.course.promise = race.promise();
     match outcome {
         Outcome::Undecided => piece.race = Some(race),

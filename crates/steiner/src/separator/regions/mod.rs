@@ -13,14 +13,14 @@ use super::region::Region;
 use super::table::Table;
 use crate::branch::Part;
 use crate::effort::Effort;
-use crate::evidence::argument;
+use crate::evidence::{Notes, argument};
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::partition::Partition;
-use crate::race::{Gap, Method, Turn};
+use crate::race::{Gap, Method, Turn, Witness};
 use crate::reduce::Solver;
 use crate::tuning::{
     MOST_HELD_NUMBERS, MOST_NOTED_WORK, SEPARATOR_FIRST_GUESS, SEPARATOR_FIRST_TRIES, SEPARATOR_LEAST_GAIN,
-    SEPARATOR_LOOKING_SHARE, SEPARATOR_MOST_GROWTH, SEPARATOR_MOST_TRIES,
+    SEPARATOR_LOOKING_SHARE, SEPARATOR_MOST_GROWTH, SEPARATOR_MOST_TRIES, WORK_PER_CHECKED_BOUND,
 };
 use crate::{Assurance, bitmap, share};
 use leaf::Leaf;
@@ -109,6 +109,14 @@ impl Regions {
         self.part.settings().assurance == Assurance::Certify
             && (self.searches.iter().map(|search| search.solver.work()).sum::<u64>() > MOST_NOTED_WORK
                 || self.leaves.values().map(|leaf| leaf.table.numbers()).sum::<usize>() > MOST_HELD_NUMBERS)
+    }
+
+    fn notes(&self, bound: Cost, assurance: Assurance) -> Notes {
+        let method = || proof::format::Method::Tables {
+            regions: self.leaves.values().map(|leaf| leaf.table.witness()).collect(),
+            order: self.joins.order(),
+        };
+        argument::program(self.part.graph(), bound, assurance, method)
     }
 
     fn in_hand(&self, id: RegionId) -> Vec<Partition> {
@@ -234,11 +242,18 @@ impl Method for Regions {
         if self.bound < context.cutoff() {
             return if self.outgrows_a_certificate() { Turn::GaveUp } else { Turn::Paused };
         }
-        let method = || proof::format::Method::Tables {
-            regions: self.leaves.values().map(|leaf| leaf.table.witness()).collect(),
-            order: self.joins.order(),
-        };
-        Turn::Proved(argument::program(part.graph(), context.cutoff(), part.settings().assurance, method))
+        Turn::Proved(self.notes(context.cutoff(), part.settings().assurance))
+    }
+
+    /// Every case is checked again each time, so it is charged in proportion to all its work.
+    fn witness(&self) -> Option<Witness<'_>> {
+        let notes =
+            Box::new(|_: &dyn Fn() -> bool| self.notes(self.bound.min(self.cutoff), Assurance::Verify));
+        Some(Witness {
+            bound: self.bound.min(self.cutoff),
+            work: self.work / WORK_PER_CHECKED_BOUND as u64,
+            notes,
+        })
     }
 
     fn work(&self) -> u64 {

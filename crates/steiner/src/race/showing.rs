@@ -1,0 +1,69 @@
+//! When a race's bound goes to the checker. Until then no user sees it (rule 13).
+//!
+//! A check must have been earned by many times as much work. The more of the gap it would close, the less it waits.
+
+use super::Gap;
+use crate::bound::dual_ascent::noted_dual_ascent;
+use crate::evidence::Notes;
+use crate::graph::Graph;
+use crate::tuning::{CHECK_WORK_PER_EDGE, WORK_PER_CHECKED_BOUND};
+use search::Cost;
+
+pub(crate) struct Witness<'a> {
+    pub bound: Cost,
+    /// About what it takes to make and check the notes, beyond a pass over the graph.
+    pub work: u64,
+    pub notes: Notary<'a>,
+}
+
+/// It is told when to stop.
+type Notary<'a> = Box<dyn FnOnce(&dyn Fn() -> bool) -> Notes + 'a>;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Showing {
+    /// The race's work since the last check.
+    earned: u64,
+    /// The last bound that was claimed. The checker may have found a little less, which is no reason to ask again.
+    claimed: Cost,
+    has_ascended: bool,
+}
+
+impl Showing {
+    pub fn earn(&mut self, work: u64) {
+        self.earned = self.earned.saturating_add(work);
+    }
+
+    pub fn choose<'a>(
+        &mut self,
+        graph: &Graph,
+        checked: Cost,
+        gap: Gap,
+        witnesses: impl Iterator<Item = Witness<'a>>,
+        stop: &dyn Fn() -> bool,
+    ) -> Option<Notes> {
+        let known = checked.max(self.claimed);
+        let is_due = |bound: Cost, work: u64| {
+            let left =
+                gap.cutoff.saturating_sub(bound) as f64 / gap.cutoff.saturating_sub(known).max(1) as f64;
+            let work = work + CHECK_WORK_PER_EDGE * graph.edges().len() as u64;
+            bound > known && self.earned as f64 >= work as f64 * (1.0 + WORK_PER_CHECKED_BOUND * left)
+        };
+        let due = witnesses.filter(|witness| is_due(witness.bound, witness.work));
+        // The dynamic programs keep no witness for their first bound, which is no better than an ascent's.
+        let notes = match due.max_by_key(|witness| witness.bound) {
+            Some(witness) => {
+                self.claimed = witness.bound;
+                (witness.notes)(stop)
+            }
+            None if !self.has_ascended && 2 * known < gap.bound && is_due(gap.cutoff / 2 + 1, 0) => {
+                self.has_ascended = true;
+                let notes = Notes::new(true);
+                noted_dual_ascent(graph, graph.terminals()[0], stop, &notes);
+                notes
+            }
+            None => return None,
+        };
+        self.earned = 0;
+        Some(notes).filter(|_| !stop())
+    }
+}
