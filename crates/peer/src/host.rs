@@ -38,6 +38,7 @@ pub enum Question {
 pub struct Health {
     pub stats: Stats,
     pub readiness: Result<(), NotReady>,
+    pub is_idle: bool,
     pub connections: u64,
     pub handshakes_refused: u64,
     pub messages_dropped: u64,
@@ -169,6 +170,7 @@ impl Host {
                 let counters = &self.network.counters;
                 let _ = caller.send(Health {
                     stats: self.peer.stats(self.now()),
+                    is_idle: self.peer.is_idle(),
                     readiness: self.peer.readiness(),
                     connections: counters.connections.load(Ordering::Relaxed),
                     handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),

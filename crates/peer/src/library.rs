@@ -53,7 +53,7 @@ impl Library {
             return Ok(Loaded::Steiner(instance));
         }
         let bytes = bytes_to_read(packed)?;
-        let _room = self.memory.take(bytes)?;
+        let _room = self.room(bytes)?;
         let loaded = Loaded::parse(&Upload::unpack(packed)?, key.1).map_err(bad_input)?;
         if let Loaded::Steiner(instance) = &loaded {
             self.add(Parsed { key, bytes, instance: Arc::downgrade(instance), kept: Some(instance.clone()) });
@@ -63,8 +63,16 @@ impl Library {
 
     /// The file as text, with room for so many times its size.
     pub fn unpack(&self, packed: &[u8], times: u64) -> Result<(Vec<u8>, Room), api::Error> {
-        let room = self.memory.take(Upload::measure(packed)?.bytes * times)?;
+        let room = self.room(Upload::measure(packed)?.bytes * times)?;
         Ok((Upload::unpack(packed)?, room))
+    }
+
+    /// Files that nothing uses give way.
+    fn room(&self, bytes: u64) -> Result<Room, api::Error> {
+        self.memory.take(bytes).or_else(|_| {
+            lock(&self.parsed).iter_mut().for_each(|parsed| parsed.kept = None);
+            self.memory.take(bytes)
+        })
     }
 
     fn add(&self, newest: Parsed) {

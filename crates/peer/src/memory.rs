@@ -14,6 +14,8 @@ use tokio::sync::mpsc;
 
 pub const MIB: u64 = 1 << 20;
 pub const LEAST_BUDGET: u64 = 64 * MIB;
+/// Ends the refusal of a size that the budget allows.
+pub const NOT_NOW: &str = "which this peer cannot spare now";
 /// About the fastest that one thread can touch new memory.
 const BYTES_PER_SECOND: f64 = 2e9;
 const SHORTEST_LOOK: Duration = Duration::from_millis(2);
@@ -25,6 +27,7 @@ pub struct Memory {
     limit: u64,
     /// All the [`Room`] that is out. What has been used of it is counted twice, which errs on the safe side.
     promised: AtomicU64,
+    rooms: AtomicU64,
 }
 
 /// Memory that one piece of work may use until this is dropped.
@@ -61,7 +64,7 @@ pub fn mebibytes(bytes: u64) -> Mib {
 impl Memory {
     pub fn new(budget: u64) -> Arc<Self> {
         keep_little_freed_memory(budget);
-        Arc::new(Self { limit: budget / 4 * 3, promised: AtomicU64::new(0) })
+        Arc::new(Self { limit: budget / 4 * 3, promised: AtomicU64::new(0), rooms: AtomicU64::new(0) })
     }
 
     pub fn limit(&self) -> u64 {
@@ -72,6 +75,11 @@ impl Memory {
         self.promised.load(Ordering::Relaxed)
     }
 
+    /// Whether at most one [`Room`] is out, even an empty one.
+    pub fn has_one_user(&self) -> bool {
+        self.rooms.load(Ordering::Relaxed) <= 1
+    }
+
     /// What is left beside an idle peer, which takes less than half of the least budget.
     pub fn for_jobs(&self) -> Mib {
         mebibytes(self.limit.saturating_sub(LEAST_BUDGET / 2)).max(1)
@@ -79,6 +87,7 @@ impl Memory {
 
     /// Refuses as unavailable, since another peer or a later try may have the room.
     pub fn take(self: &Arc<Self>, bytes: u64) -> Result<Room, api::Error> {
+        self.rooms.fetch_add(1, Ordering::Relaxed);
         let mut room = Room { memory: self.clone(), bytes: 0 };
         room.grow_to(bytes).map(|()| room)
     }
@@ -114,6 +123,11 @@ impl Memory {
 }
 
 impl Room {
+    /// What it was for is in use by now, and so is measured.
+    pub fn empty(&mut self) {
+        self.memory.promised.fetch_sub(std::mem::take(&mut self.bytes), Ordering::Relaxed);
+    }
+
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), api::Error> {
         let (Memory { promised, .. }, more) = (&*self.memory, bytes.saturating_sub(self.bytes));
         if more == 0 {
@@ -128,14 +142,15 @@ impl Room {
         Err(ErrorKind::Unavailable.because(if wanted > all {
             format!("this takes {wanted} MiB of memory, and --memory leaves this peer {all} MiB for jobs")
         } else {
-            format!("this takes {wanted} MiB of memory, which this peer cannot spare now")
+            format!("this takes {wanted} MiB of memory, {NOT_NOW}")
         }))
     }
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.memory.promised.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.empty();
+        self.memory.rooms.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -152,6 +152,11 @@ impl Peer {
         stats
     }
 
+    /// Whether no job takes any of its memory.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.running().next().is_none() && self.jobs.cache.bytes() == 0 && self.out.stats.busy == 0
+    }
+
     /// How each running job stood at the last event or tick.
     pub fn samples(&self, except: &[JobId]) -> Vec<(JobId, JobSample)> {
         let wanted = self.jobs.running().filter(|job| !except.contains(&job.id));
@@ -261,7 +266,7 @@ impl Peer {
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);
         self.readiness.advance(on_beat, jobs, overlay, out);
-        spread.files.advance(overlay, out);
+        spread.files.advance(jobs.cache.is_full(out), overlay, out);
         // 3. Work, now that it is known which jobs have ended and which plans stand.
         schedule.advance(on_beat, jobs, overlay, out);
         // 4. Gossip, so that it carries the claims that step 3 has made. A peer that leaves says so after its last.

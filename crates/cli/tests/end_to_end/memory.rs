@@ -159,3 +159,55 @@ fn strangers_with_unfinished_heads_leave_room_for_a_job() {
     assert_eq!(crate::http::insist(&fleet, 0, "POST /v1/jobs", star(3).as_bytes()).0, 200);
     assert!(peak_mib(&fleet, 0) <= 64, "{} MiB", peak_mib(&fleet, 0));
 }
+
+/// An easy job whose file packs to three quarters of so many MiB.
+fn padded(mebibytes: usize, seed: u64) -> String {
+    let mut letters =
+        rand_pcg::Pcg64Mcg::seed_from_u64(seed).sample_iter(rand::distr::Alphanumeric).map(char::from);
+    let mut remark = || format!("Remark \"{}\"\n", letters.by_ref().take(1014).collect::<String>());
+    format!("SECTION Comment\n{}END\n{}", (0..mebibytes << 10).map(|_| remark()).collect::<String>(), star(3))
+}
+
+#[test]
+fn a_refill_keeps_both_peers_within_their_memory() {
+    let mut fleet = fleet_of([1000; 3]);
+    for seed in 0..50 {
+        fleet.desk.write("job.stp", padded(4, seed));
+        fleet.ask("submit job.stp --wait").exits(0);
+    }
+    let restart = |fleet: &mut Fleet, peer| {
+        let join = fleet.every(Fleet::address);
+        fleet.spawn(peer, &format!("{} --join {join} --memory {SMALL}M", fleet.peer_command(peer)));
+        eventually("it is ready", || fleet.http(peer, "GET /readyz", b"").0 == 200);
+    };
+    for peer in 0..2 {
+        fleet.kill(peer);
+        restart(&mut fleet, peer);
+    }
+    fleet.wipe(2);
+    restart(&mut fleet, 2);
+    assert_small(&fleet, 0..3);
+}
+
+/// Sizes on both sides of the limit, where the upload itself and earlier files take the room that is missing.
+#[test]
+fn an_idle_fleet_takes_a_file_or_refuses_it_for_good() {
+    let fleet = fleet_of([200; 3]);
+    let outcomes = [45, 42, 40, 38, 30].map(|mebibytes| {
+        let file = padded(mebibytes, 0);
+        let upload = zstd::bulk::compress(file.as_bytes(), 1).unwrap();
+        let headers = format!(
+            "Authorization: Bearer {}\r\nContent-Encoding: zstd\r\nContent-Length: {}",
+            fleet.token(),
+            upload.len()
+        );
+        let mut status = 0;
+        eventually("it is not told to try again", || {
+            status = reply(request(&fleet.api(0), "POST /v1/jobs", &headers, &upload)).0;
+            status != 503
+        });
+        status
+    });
+    assert!(outcomes.is_sorted_by_key(|&status| status == 200) && outcomes.ends_with(&[200]), "{outcomes:?}");
+    assert_eq!(outcomes[0], 413);
+}

@@ -3,11 +3,11 @@
 use super::audit::Entry;
 use super::gate::require_owner;
 use super::ticket::Dated;
-use super::{JobPath, Outcome, Parameters, Shared, State, answer, bad_input, ticket};
+use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_input, ticket};
 use crate::access::User;
 use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded};
-use crate::memory::{MIB, Room, mebibytes};
+use crate::memory::{MIB, NOT_NOW, Room, mebibytes};
 use api::{
     Answer, Assurance, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters,
     Upload, job_name,
@@ -54,9 +54,11 @@ pub async fn submit(
     settings.without.sort();
     settings.without.dedup();
 
-    let (body, _room) = receive(&state, body).await?;
+    let (body, mut room) = receive(&state, body).await?;
     let pack = move || Ok(if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() });
-    let (mut draft, _) = Draft::check(&state, options, settings, state.offload(pack).await?).await?;
+    let file = state.offload(pack).await?;
+    room.empty();
+    let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
     let Dated { ticket, milliseconds } = ticket::or_fresh(&state, ticket).await?;
     draft.settings.submitted = Some(milliseconds);
     let (options, file) = draft.finish(&ticket, &entry);
@@ -83,8 +85,7 @@ impl Draft {
     ) -> Outcome<(Self, Loaded)> {
         let library = state.library.clone();
         let allow_synthetic = state.allow_synthetic;
-        let peers = state.members().await?.0.into_iter().map(|member| member.memory);
-        let largest = peers.fold(state.memory.for_jobs(), u32::max);
+        let (largest, was_alone) = (largest_peer(state).await?, is_alone(state).await?);
         let check = move || {
             if file.len() > protocol::MAX_BLOB_BYTES {
                 return Err(Upload::too_large());
@@ -118,7 +119,10 @@ impl Draft {
             }
             Ok((Self { options, settings, blob: BlobId::of(&file), file }, loaded))
         };
-        state.offload(check).await
+        match state.offload(check).await {
+            Err(Refusal(error)) if was_alone => Err(for_good_if_alone(state, error).await?.into()),
+            outcome => outcome,
+        }
     }
 
     /// From here on the job may come to exist, so the audit log is told.
@@ -204,6 +208,30 @@ pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> 
             return Err(Upload::too_large().into());
         }
         // The bytes are held already. The room is for their copy.
-        room.grow_to((bytes.len() as u64).next_multiple_of(MIB / 4))?;
+        if let Err(error) = room.grow_to((bytes.len() as u64).next_multiple_of(MIB / 4)) {
+            return Err(for_good_if_alone(state, error).await?.into());
+        }
     }
+}
+
+/// In MiB for jobs.
+async fn largest_peer(state: &State) -> Outcome<u32> {
+    let peers = state.members().await?.0.into_iter().map(|member| member.memory);
+    Ok(peers.fold(state.memory.for_jobs(), u32::max))
+}
+
+/// Whether the peer's memory holds nothing but this request.
+async fn is_alone(state: &State) -> Outcome<bool> {
+    Ok(state.health().await?.is_idle && state.memory.has_one_user())
+}
+
+/// What the largest peer has no room for even then, no later try will find room for.
+async fn for_good_if_alone(state: &State, error: api::Error) -> Outcome<api::Error> {
+    let all = state.memory.for_jobs();
+    if !(error.message.ends_with(NOT_NOW) && is_alone(state).await? && largest_peer(state).await? == all) {
+        return Ok(error);
+    }
+    Ok(ErrorKind::TooLarge.because(format!(
+        "the file is too large to take in: --memory leaves the largest peer {all} MiB for jobs, and it is idle"
+    )))
 }

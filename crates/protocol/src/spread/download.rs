@@ -120,7 +120,7 @@ impl Downloads {
         (BlobId::of(&whole) == blob).then_some(whole)
     }
 
-    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, is_cache_full: bool, overlay: &Overlay, out: &mut Outbox) {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
         let mut in_flight = BTreeMap::<Site, usize>::new();
@@ -131,6 +131,7 @@ impl Downloads {
         }
         // Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
+        queue.retain(|(_, download)| !(is_cache_full && download.can_wait && download.next == 0));
         queue.sort_by_key(|(_, download)| (download.can_wait, download.due));
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, overlay, out) else { continue };
@@ -237,7 +238,7 @@ mod tests {
         }
         while !downloads.active.is_empty() {
             out.begin_tick();
-            downloads.advance(&Overlay::default(), &mut out);
+            downloads.advance(false, &Overlay::default(), &mut out);
             let mut wake = out.next_tick();
             for effect in out.take_effects() {
                 if let Effect::Send { to, message, .. } = effect
@@ -263,7 +264,7 @@ mod tests {
             downloads.set_can_wait(job, blob, true);
         }
         for _ in 0..1000 {
-            downloads.advance(&Overlay::default(), &mut out);
+            downloads.advance(false, &Overlay::default(), &mut out);
             assert!(downloads.active.len() <= MOST_ACTIVE_DOWNLOADS);
             let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
             let (&(job, _), _) = asked.unwrap();

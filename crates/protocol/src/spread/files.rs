@@ -85,7 +85,7 @@ impl Files {
         }
     }
 
-    pub fn advance(&mut self, overlay: &Overlay, out: &mut Outbox) {
-        self.downloads.advance(overlay, out);
+    pub fn advance(&mut self, is_cache_full: bool, overlay: &Overlay, out: &mut Outbox) {
+        self.downloads.advance(is_cache_full, overlay, out);
     }
 }

@@ -145,6 +145,17 @@ impl File {
         (self.instance, self.instance_needed_until) = (None, Time::ZERO);
     }
 
+    /// `None` if the disk lacks it, or something is waiting for it.
+    pub(super) fn lingers_until(&self) -> Option<Time> {
+        let is_awaited = self.loading || self.unverified.is_some() || !self.requests.is_empty();
+        (self.on_disk == OnDisk::Yes && !is_awaited).then_some(self.bytes_needed_until)
+    }
+
+    pub(super) fn let_go(&mut self) {
+        self.drop_instance();
+        (self.bytes, self.bytes_needed_until) = (None, Time::ZERO);
+    }
+
     pub fn need_bytes(&mut self, out: &Outbox) {
         self.bytes_needed_until = out.now() + out.timing.linger();
     }

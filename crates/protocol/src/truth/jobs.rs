@@ -1,5 +1,6 @@
 //! The jobs that a peer knows.
 
+use super::cache::Cache;
 use super::lineage::{Inheritances, release_if_useless};
 use super::{Admission, Job, SavePoint};
 use crate::base::outbox::Outbox;
@@ -18,6 +19,7 @@ pub struct Jobs {
     /// Those that an event has touched since they were last advanced.
     touched: BTreeSet<JobId>,
     inheritances: Inheritances,
+    pub cache: Cache,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
 }
@@ -126,6 +128,7 @@ impl Jobs {
             if turn(job, out) {
                 self.awake.insert(id);
             }
+            self.cache.weigh(job);
             self.failures.extend(job.take_failures());
             self.forgotten.extend(job.verdict().mark().is_forgotten().then_some(id));
             if !job.is_running() {
@@ -138,6 +141,7 @@ impl Jobs {
                 self.running.remove(&id);
             }
         }
+        self.cache.shrink(&mut self.all, out);
     }
 
     /// Returns the job's successor if that got anything.

@@ -3,6 +3,7 @@
 //! All of it only grows, and merges in any order. Nothing here sends a message.
 
 mod acknowledged;
+mod cache;
 mod disk;
 mod file;
 mod fit;
