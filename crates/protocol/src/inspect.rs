@@ -46,7 +46,7 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         Some(Body::Summaries(_) | Body::Comparison(_) | Body::Differences(_)) => "catalog",
         Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
-        Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_)) => "ledgers",
+        Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_) | Body::Results(..)) => "ledgers",
         Some(Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_)) => "register",
         Some(Body::Change(_)) => "keepers",
         Some(_) => "stealing",

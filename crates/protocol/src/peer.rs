@@ -376,6 +376,9 @@ impl Peer {
         match body {
             Body::WantChunk { blob, index, .. } => files.serve_chunk(from, job, blob, index, out),
             Body::Chunk { blob, index, bytes, .. } => files.on_chunk(job, blob, index, bytes.into_vec(), out),
+            Body::Results(_, round, results) => {
+                results.into_iter().for_each(|result| job.plans.add_result(round, result, false))
+            }
             Body::WantSolution(id) => send_solution(from, id, job, out),
             Body::Kept(_, ledgers) => stopped.on_ledgers(from, ledgers, job, files, out),
             Body::WantKept(_) => stopped.on_asked(from, job, out),

@@ -57,6 +57,9 @@ struct Tree {
     lean: u64,
     solution_bytes: u64,
     plan_bytes: u64,
+    tiles: u64,
+    rounds: u64,
+    tile_us: u64,
     /// Pads the file so that it cannot be compressed below this size.
     ballast_bytes: u32,
 }
@@ -116,13 +119,13 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
 /// A tree that prunes is searched once without its pace, to count one core's nodes.
 fn paced_seconds(file: &str) -> Option<f64> {
     let tree = Synthetic::parse(file.as_bytes()).ok().filter(|tree| tree.pace_us > 0)?;
-    let unpaced = || local::solve(&Synthetic { pace_us: 0, ..tree }, &Default::default(), |_| true);
+    let unpaced = || local::solve(&Synthetic { pace_us: 0, tiles: 0, ..tree }, &Default::default(), |_| true);
     let nodes = match tree.is_pruned().then(unpaced) {
         None => tree.nodes,
         Some(Ok(Outcome::Optimal { nodes, .. })) => nodes,
         Some(_) => return None,
     };
-    Some(nodes as f64 * tree.pace_us as f64 / 1e6)
+    Some((nodes as f64 * tree.pace_us as f64 + (tree.tiles * tree.rounds.max(1) * tree.tile_us) as f64) / 1e6)
 }
 
 fn with_decimals(file: &str, random: &mut Pcg64) -> String {
@@ -167,6 +170,9 @@ impl Tree {
             lean,
             solution_bytes,
             plan_bytes,
+            tiles: self.tiles,
+            rounds: self.rounds,
+            tile_us: self.tile_us,
         };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;

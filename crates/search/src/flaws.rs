@@ -31,6 +31,12 @@ pub enum Flaw {
     GossipCrossesPlans,
     /// Rule 5: a draft, which has no parts to search, counts as a finished search.
     DraftsFinish,
+    /// Rule 3: a tile's result counts for whichever round is under way when it arrives.
+    ResultsCrossRounds,
+    /// Rule 3: a tile that two peers have run is merged twice.
+    ResultsMergeTwice,
+    /// Rule 5: a presolve that is paused within a round takes the tiles that others hold for done.
+    RoundsEndEarly,
     /// Rule 4: a decision of one task leaks into the next.
     LeakyCursor,
     /// Rule 5: a subtree that was given away counts as finished.

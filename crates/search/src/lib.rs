@@ -16,7 +16,9 @@ mod mix;
 pub mod outlook;
 mod presolver;
 mod problem;
+mod round;
 pub mod synthetic;
+mod tiles;
 mod tolerance;
 mod trie;
 mod trie_codec;
@@ -35,6 +37,8 @@ pub use problem::{
     sum_of_bounds,
 };
 pub use receipt::{Place, Receipt};
+pub use round::{Round, Tiler};
+pub use tiles::Tiles;
 pub use tolerance::Tolerance;
 pub use trie::{Split, Trie};
 pub use walk::{Step, Walk};

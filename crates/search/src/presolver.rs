@@ -3,7 +3,8 @@
 //! Now and then it ends a slice with a **draft**: a valid plan that is not yet worth searching. Whoever made it goes
 //! on with all that it had in memory. Anyone else can start from the draft.
 
-use crate::{Context, Failure};
+use crate::{Context, Failure, Round};
+use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub enum Presolved {
@@ -16,6 +17,9 @@ pub enum Slice {
     Paused,
     /// It has done so much that it should not be lost. The bytes are never those of a plan that is done.
     Draft(Vec<u8>),
+    /// It goes on once the result of each tile has been [merged](Presolver::merge). Only if it is then interrupted can
+    /// any be missing.
+    Round(Arc<dyn Round>),
     /// If it was interrupted the plan is only a draft, and the presolver must not be run again.
     Done(Presolved),
 }
@@ -37,27 +41,16 @@ pub trait Presolver: Send {
     fn follow(&mut self, _draft: &[u8]) -> Result<(), Failure> {
         Ok(())
     }
+
+    /// The result of one tile of the round that it has handed out. Each comes once, in any order.
+    fn merge(&mut self, _tile: u32, _result: &[u8]) -> Result<(), Failure> {
+        Ok(())
+    }
 }
 
 /// For a problem whose presolve takes no time.
 impl Presolver for Presolved {
     fn run(&mut self, _: Seat, _: usize, _: &mut dyn Context) -> Result<Slice, Failure> {
         Ok(Slice::Done(self.clone()))
-    }
-}
-
-/// Runs it to the end, and shows each draft to `keep`.
-pub(crate) fn finish(
-    presolver: &mut dyn Presolver,
-    threads: usize,
-    context: &mut dyn Context,
-    mut keep: impl FnMut(Vec<u8>),
-) -> Result<Presolved, Failure> {
-    loop {
-        match presolver.run(Seat::FIRST, threads, context)? {
-            Slice::Paused => {}
-            Slice::Draft(draft) => keep(draft),
-            Slice::Done(presolved) => return Ok(presolved),
-        }
     }
 }

@@ -3,7 +3,7 @@
 //! An [`Instance`] is presolved into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
-use crate::{Challenger, Decision, Fragment, Place, Presolved, Presolver, Receipt, presolver};
+use crate::{Challenger, Decision, Fragment, Place, Presolved, Presolver, Receipt, Round, local};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -93,7 +93,12 @@ pub trait Instance: Send + Sync {
 
     /// The whole of presolve at once. If interrupted, it still returns a valid plan.
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        presolver::finish(&mut *self.presolver(seed), threads, context, drop)
+        local::presolve(&mut *self.presolver(seed), threads, context, &Default::default())
+    }
+
+    /// The round whose [draft](Round::draft) this is, from this process or another.
+    fn round(&self, _draft: &[u8]) -> Result<Arc<dyn Round>, Failure> {
+        Err(Failure("this kind of problem has no tiles".into()))
     }
 
     /// What goes on beside the search of this plan, if anything. It does no work until it is run.
@@ -172,6 +177,11 @@ pub trait Problem: Send + Sync {
 
     /// If it has one, its cursors give [receipts](Cursor::receipt), and its ledgers take no finished node without.
     fn root(&self) -> Option<Place> {
+        None
+    }
+
+    /// The variable on which a node splits, if that is known without expanding it.
+    fn fixed_split(&self, _code: &[Decision]) -> Option<u32> {
         None
     }
 

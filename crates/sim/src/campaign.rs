@@ -116,6 +116,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             .with_sick_peers(Dice::new(!seed))
             .with_turnover(Dice::new(mix(seed)))
             .with_rounding(Dice::new(mix(!seed)))
+            .with_tiles(Dice::new(!mix(mix(seed))))
             .with_long_presolves(Dice::new(mix(mix(seed))))
             .with_mixed_versions(Dice::new(!mix(seed)))
             .with_eager_outlook(Dice::new(!mix(!seed)));

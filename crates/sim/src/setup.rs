@@ -58,6 +58,23 @@ impl Setup {
         self
     }
 
+    /// In one run in three a synthetic tree's presolve is a few rounds of tiles, which last long enough to meet the faults.
+    pub fn with_tiles(mut self, mut dice: Dice) -> Self {
+        let most = self.calm_at.div_duration_f64(self.physics.node_time) as usize / self.subjects.len();
+        let is_on = dice.percent(33);
+        for (index, errand) in self.errands.iter().enumerate().filter(|_| is_on) {
+            let (rounds, subject) =
+                (dice.within(1..=4), self.subjects[errand.resumes.unwrap_or(index)].clone());
+            let tiles = dice.within(1..=(most / rounds).clamp(1, 300));
+            self.subjects[index] = if errand.resumes.is_some() {
+                subject
+            } else {
+                subject.with_tiles(tiles as u64, rounds as u64)
+            };
+        }
+        self
+    }
+
     /// In one run in three presolve comes in slices, and lasts long enough to be raced and to meet the faults.
     pub fn with_long_presolves(mut self, mut dice: Dice) -> Self {
         let most = (self.calm_at / 4).div_duration_f64(self.physics.node_time) as usize / self.subjects.len();

@@ -17,6 +17,7 @@ pub mod outbox;
 pub mod outcome;
 pub mod priority;
 pub mod record;
+pub mod round;
 mod router;
 pub mod snapshot;
 pub mod spec;

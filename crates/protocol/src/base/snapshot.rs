@@ -4,6 +4,8 @@
 //! trie stays with a solution as good as its author's, which is verified before the trie is used (rule 2).
 
 use crate::base::message::PlanOffer;
+use crate::base::round::TileResult;
+use crate::base::version::{ROUNDS, Since};
 use search::{Cost, Ledger, Solution, Trie, mix};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -13,12 +15,14 @@ use std::sync::Arc;
 pub struct Snapshot {
     pub plan: PlanOffer,
     parts: Vec<(Arc<Solution>, ByteBuf)>,
+    /// In place of a round's ledger, since a tile is not done without its result. Each peer keeps its own.
+    pub results: Since<ROUNDS, Vec<TileResult>>,
 }
 
 impl Snapshot {
     pub fn of<'a>(plan: PlanOffer, ledgers: impl Iterator<Item = &'a Ledger>) -> Self {
         let parts = ledgers.map(|ledger| (ledger.best().clone(), ledger.to_store().to_bytes().into()));
-        Self { plan, parts: parts.collect() }
+        Self { plan, parts: parts.collect(), results: Since(None) }
     }
 
     /// Each part's finished codes, with the solution that they rest on.
@@ -35,6 +39,9 @@ impl Snapshot {
             return;
         }
         self.plan = self.plan.max(other.plan);
+        if other.results.0.as_ref().map(Vec::len) > self.results.0.as_ref().map(Vec::len) {
+            self.results = other.results;
+        }
         for (index, (best, trie)) in (0..).zip(other.parts) {
             let cutoff = best.cost;
             if let Some((mine, _)) = self.parts.get_mut(index as usize).filter(|(mine, _)| cutoff < mine.cost)
@@ -101,6 +108,7 @@ mod tests {
         Snapshot {
             plan: PlanOffer { work, id: BlobId::of(plan) },
             parts: vec![(best, trie.to_bytes().into())],
+            results: Since(None),
         }
     }
 

@@ -1,12 +1,14 @@
 //! What a peer and its search threads say to each other.
 
 use crate::base::activity::Activity;
+use crate::base::round::TileResult;
 use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
 use search::outlook::{Allowance, Findings, Outlook};
 use search::{
-    Challenger, Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Rival, Seat,
-    Solution, Tolerance, Trie,
+    Challenger, Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Rival, Round,
+    Seat, Solution, Tiler, Tolerance, Trie,
 };
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,7 +28,9 @@ impl Task {
             Work::Search { plan: (plan, _), part, code, .. } => {
                 Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
             }
-            Work::Presolve { .. } | Work::Challenge { .. } | Work::Improve { .. } => Activity::Search,
+            Work::Presolve { .. } | Work::Tile { .. } | Work::Challenge { .. } | Work::Improve { .. } => {
+                Activity::Search
+            }
         };
         Assignment { job: self.job, activity, nodes: self.nodes }
     }
@@ -48,6 +52,11 @@ pub(crate) enum Work {
         seat: Seat,
         threads: usize,
         draft: Option<(BlobId, Bytes)>,
+    },
+    Tile {
+        instance: Arc<dyn Instance>,
+        round: (BlobId, Arc<dyn Round>),
+        tile: u32,
     },
     /// The `challenger` is `None` once it has been handed back.
     Challenge {
@@ -73,6 +82,22 @@ pub struct Warm {
     pub(crate) presolver: Box<dyn Presolver>,
     /// The last that it followed.
     pub(crate) draft: Option<BlobId>,
+    pub(crate) seed: u64,
+    /// The last that it handed out.
+    pub(crate) round: Option<BlobId>,
+    pub(crate) collecting: Option<Collecting>,
+}
+
+/// The tiles whose results a presolve is waiting for, and the means to run them itself.
+pub(crate) struct Collecting {
+    pub missing: BTreeSet<u32>,
+    pub tiler: Box<dyn Tiler>,
+}
+
+impl Warm {
+    pub(crate) fn new(instance: &dyn Instance, seed: u64) -> Self {
+        Self { presolver: instance.presolver(seed), draft: None, seed, round: None, collecting: None }
+    }
 }
 
 pub enum Order {
@@ -84,6 +109,8 @@ pub enum Order {
     LookAhead(Errand),
     /// The fleet goes by this one now.
     Draft(BlobId, Bytes),
+    /// Of that draft's round.
+    Results(BlobId, Vec<TileResult>),
     /// How the search that is challenged stands now.
     Rival(Rival),
     /// Stop after the current node, or step of presolve.
@@ -112,6 +139,9 @@ pub enum Report {
     /// The end of an errand for this job and plan.
     LookedAhead(JobId, Digest, Findings),
     Draft(BlobId, Bytes),
+    /// A draft whose tiles others may run.
+    Round(BlobId, Bytes, Arc<dyn Round>),
+    Result(BlobId, TileResult),
     /// The worker is in a long computation, and not wedged.
     Alive,
     /// The task is over, and this is its last report. A host whose worker panics reports a failure.
@@ -124,7 +154,12 @@ impl Report {
         match self {
             Self::Progress(progress) | Self::Ended(Ok(Ending::Searched(progress))) => progress.nodes > 0,
             other => {
-                matches!(other, Self::Draft(..) | Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible)))
+                matches!(
+                    other,
+                    Self::Draft(..)
+                        | Self::Result(..)
+                        | Self::Ended(Ok(Ending::Planned(..) | Ending::Infeasible))
+                )
             }
         }
     }

@@ -156,6 +156,8 @@ in_beats! {
     reserve_wait = 3 / 10;
     /// A peer races a presolve once it has been idle for this long, since a racer takes a moment to pause.
     race_wait = 1 / 5;
+    /// No peer parses a file for a round that is younger than this, since the holder's own threads may soon be done.
+    round_wait = 1 / 4;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
@@ -236,6 +238,10 @@ pub const SWEEP: usize = 32;
 
 /// Every peer holds each in memory. Forgotten jobs do not count.
 pub const MOST_JOBS: usize = 100_000;
+/// Of a round that is shared. Its ledger and its results' numbers are held in memory.
+pub const MOST_TILES: u32 = 1 << 20;
+/// A checkpoint holds this many bytes of tiles' results. It is written whole every few beats.
+pub const MOST_SAVED_RESULTS: usize = 8 << 20;
 /// Putting a file's chunks together takes this many times their size.
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
 
@@ -338,6 +344,10 @@ pub const THIEVES_PER_HOLDER: f64 = 8.0;
 pub const MOST_SLICES: f64 = 64.0;
 /// Idle peers that race one job's presolve. The best of many more would hardly be faster.
 pub const RACERS: usize = 9;
+/// A round's holder gives its tiles away in subtrees this deep, a 128th each, so that those who come late find some too.
+pub const GIFT_OF_TILES_DEPTH: usize = 7;
+/// A round draws one helper for so many tiles. Each must parse the file, and with more the last would find nothing left.
+pub const TILES_PER_HELPER: u32 = 2;
 /// Heuristic rounds for each thread and plan, while there is no node to search.
 pub const HEURISTIC_ROUNDS: usize = 2;
 /// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.

@@ -17,6 +17,8 @@ pub const PREVIOUS_VERSION: Version = 9;
 pub const PROPOSALS: Version = 10;
 /// The first whose verdicts have a lower bound.
 pub const SHOWN_BOUNDS: Version = 10;
+/// The first that knows a round of tiles from another draft.
+pub const ROUNDS: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

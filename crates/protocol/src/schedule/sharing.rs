@@ -5,7 +5,7 @@
 //! that job anyway.
 
 use super::Pool;
-use super::thief::{ask, claimant};
+use super::thief::{ask, claimant, readiness};
 use super::victim::give;
 use crate::PeerId;
 use crate::base::outbox::Outbox;
@@ -48,7 +48,7 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
         && out.rng.random_bool((movers / mine).min(1.0))
         && let Some(victim) = other_holder(job, overlay, out)
     {
-        ask(victim, vec![(job.id, job.plan())], Duration::ZERO, false, out);
+        ask(victim, readiness(job).collect(), Duration::ZERO, false, out);
     }
 }
 

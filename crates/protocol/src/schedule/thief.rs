@@ -16,7 +16,7 @@ use crate::base::tuning::{
 };
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
-use crate::{Digest, JobId, Note, PeerId, Time};
+use crate::{BlobId, Digest, JobId, Note, PeerId, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use search::MAX_DEPTH;
@@ -42,6 +42,8 @@ struct Idle {
     next_try_abroad: Time,
     lifelines: Vec<PeerId>,
     registered: Time,
+    /// The last round whose holder it has asked.
+    round: Option<BlobId>,
 }
 
 impl Thief {
@@ -60,7 +62,7 @@ impl Thief {
         if pool.is_leaving() {
             return;
         }
-        let Some(job) = jobs.wake(gift.job).filter(|job| job.is_running() && job.plan() == gift.plan) else {
+        let Some(job) = jobs.wake(gift.job).filter(|job| job.is_running() && is_for(&gift, job)) else {
             if gift.plan.is_some() && self.early_gifts.len() < MOST_EARLY_GIFTS {
                 self.early_gifts.push((from, gift, out.now() + out.timing.lease()));
             }
@@ -68,7 +70,8 @@ impl Thief {
         };
         let (across_sites, subtrees) = (out.is_abroad(from), gift.subtrees.len());
         for (subtree, generation) in gift.subtrees {
-            if subtree.code.len() <= MAX_DEPTH && (subtree.part.is_some() || subtree.code.is_empty()) {
+            let is_sound = subtree.part.map_or(subtree.code.is_empty(), |_| gift.plan.is_some());
+            if subtree.code.len() <= MAX_DEPTH && is_sound {
                 pool.queue.push(job, subtree, generation, out);
             }
         }
@@ -82,7 +85,7 @@ impl Thief {
 
     pub fn take_early_gifts(&mut self, pool: &mut Pool, jobs: &mut Jobs, out: &mut Outbox) {
         self.early_gifts.retain(|(.., until)| out.now() < *until);
-        let has_its_plan = |gift: &Gift| jobs.get(gift.job).is_some_and(|job| job.plan() == gift.plan);
+        let has_its_plan = |gift: &Gift| jobs.get(gift.job).is_some_and(|job| is_for(gift, job));
         let due: Vec<_> = self.early_gifts.extract_if(.., |(_, gift, _)| has_its_plan(gift)).collect();
         due.into_iter().for_each(|(from, gift, _)| self.on_gift(from, gift, pool, jobs, out));
     }
@@ -143,6 +146,7 @@ impl Thief {
                 (out.now(), idle.next_try_abroad.min(out.now() + out.timing.moment()));
         }
         idle.ready = ready;
+        idle.ask_for_tiles(jobs, overlay, out);
         if out.is_due(idle.next_try) {
             idle.try_at_home(overlay, out);
         }
@@ -164,6 +168,20 @@ impl Idle {
             next_try_abroad: out.now() + out.timing.moment(),
             lifelines: Vec::new(),
             registered: Time::ZERO,
+            round: None,
+        }
+    }
+
+    /// Few peers help with any one round, so its holder is asked first.
+    fn ask_for_tiles(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let helped = jobs.running().filter(|job| job.hints.runs_tiles);
+        let mut rounds = helped.filter_map(|job| job.open_round().zip(job.hints.presolver(out)));
+        if let Some(((round, _), holder)) = rounds.next().filter(|&((round, _), _)| self.round != Some(round))
+            && let Some(victim) = overlay.roster.peer_of(holder).filter(|&peer| peer != out.me())
+        {
+            ask(victim, self.ready.clone(), Duration::ZERO, false, out);
+            (self.round, self.asked, self.next_try) =
+                (Some(round), Some(victim), out.timer(out.timing.steal()));
         }
     }
 
@@ -200,7 +218,17 @@ impl Idle {
 }
 
 fn ready_jobs(jobs: &Jobs) -> Vec<(JobId, Option<Digest>)> {
-    jobs.running().filter(|job| job.is_worth_asking_about()).map(|job| (job.id, job.plan())).collect()
+    jobs.running().filter(|job| job.is_worth_asking_about()).flat_map(readiness).collect()
+}
+
+/// What a thief says of one job.
+pub(super) fn readiness(job: &Job) -> impl Iterator<Item = (JobId, Option<Digest>)> + use<> {
+    [(job.id, job.plan())].into_iter().chain(job.open_round().map(|(round, _)| (job.id, Some(round.digest))))
+}
+
+/// Whether it is of the job's present plan or round, or is its presolve.
+pub(super) fn is_for(gift: &Gift, job: &Job) -> bool {
+    gift.plan == job.plan() || gift.plan == job.stage()
 }
 
 fn is_among(count: usize, overlay: &Overlay, out: &mut Outbox) -> bool {

@@ -4,7 +4,7 @@ use super::Pool;
 use super::queue::End;
 use crate::base::message::{Body, Gift, Steal};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{CLOCK_OFFSET, LARGEST_GIFT, MOST_WAITING_THIEVES, SMALL_GIFT};
+use crate::base::tuning::{CLOCK_OFFSET, MOST_WAITING_THIEVES, SMALL_GIFT};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
@@ -26,6 +26,9 @@ fn is_wanted(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
 }
 
 fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
+    if let Some(job) = jobs.get(job).filter(|job| pool.queue.has_tiles(job)) {
+        return steal.ready.contains(&(job.id, job.stage()));
+    }
     // A presolve that moved on while its file was being parsed would have every idle peer parse it in turn.
     let is_being_parsed =
         |job: &Job| job.is_ready() && job.file.instance().is_none() && !job.file.lacks_memory();
@@ -85,8 +88,9 @@ impl Victim {
             } else if !queued.is_empty() {
                 // Every other job, so that a batch submitted to one peer spreads by halves.
                 for &job in queued.iter().step_by(2) {
-                    let count = pool.queue.len_of(job).div_ceil(2).min(LARGEST_GIFT);
-                    let given = jobs.wake(job).is_some_and(|job| give(*thief, job, count, pool, out));
+                    let given = jobs
+                        .wake(job)
+                        .is_some_and(|job| give(*thief, job, pool.queue.half_of(job), pool, out));
                     served.extend(given.then_some(*thief));
                 }
             } else if shares_due > 0 {
@@ -129,14 +133,18 @@ impl Victim {
 
 /// The gift stays under this peer's last claim until that runs out, and is not finished by being given (rule 5).
 pub(super) fn give(thief: PeerId, job: &mut Job, count: usize, pool: &mut Pool, out: &mut Outbox) -> bool {
-    let popped: Vec<_> =
-        std::iter::from_fn(|| pool.queue.pop(job, End::Shallowest, out)).take(count).collect();
+    // A presolve goes by itself, since it needs no round to have arrived.
+    let has_tiles = pool.queue.has_tiles(job);
+    let next =
+        || (pool.queue.has_tiles(job) == has_tiles).then(|| pool.queue.pop(job, End::Shallowest, out))?;
+    let popped: Vec<_> = std::iter::from_fn(next).take(count).collect();
     pool.note_gift(job, &popped, out);
     let subtrees: Vec<_> =
         popped.into_iter().map(|(subtree, generation)| (subtree, generation.saturating_add(1))).collect();
     let any = !subtrees.is_empty();
+    let plan = job.stage().filter(|_| subtrees.iter().any(|(subtree, _)| subtree.part.is_some()));
     if any {
-        out.send(thief, Body::Gift(Gift { job: job.id, plan: job.plan(), subtrees }));
+        out.send(thief, Body::Gift(Gift { job: job.id, plan, subtrees }));
     }
     any
 }

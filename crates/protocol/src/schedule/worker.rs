@@ -1,13 +1,15 @@
 //! The search thread's side of the protocol. Like the peer it does no I/O, so the simulator runs it too.
 
 use super::hindsight::Hindsight;
-use crate::base::task::{Errand, Warm, Work};
+use crate::base::round::{self, TileResult};
+use crate::base::task::{Collecting, Errand, Warm, Work};
 use crate::{
     BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
 };
+use search::flaws::{Flaw, is_planted};
 use search::{
-    Challenge, Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Rival, Seat, Slice, Solution,
-    Step, Tolerance, Walk,
+    Challenge, Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Rival, Round, Seat, Slice,
+    Solution, Step, Tiler, Tolerance, Walk,
 };
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use std::time::Duration;
 pub struct Worker {
     task: Option<Running>,
     cursor: Option<(Arc<dyn Problem>, Box<dyn Cursor>)>,
+    tiler: Option<(Arc<dyn Round>, Box<dyn Tiler>)>,
     /// Whether the cursor's last task took under a beat, which is a sign that the fleet is short of work.
     had_short_task: bool,
     /// Of the cursor's nodes.
@@ -42,6 +45,9 @@ struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
     tolerance: Tolerance,
     draft: RefCell<Option<(BlobId, Bytes)>>,
+    results: RefCell<Vec<(BlobId, TileResult)>>,
+    /// The one that a presolve is running itself. It gives up if the result comes first.
+    tile: Cell<Option<u32>>,
     rival: Cell<Option<Rival>>,
     share: Cell<Option<Duration>>,
     /// With when it began, if it has.
@@ -60,7 +66,7 @@ impl Worker {
         self.task = Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0 });
     }
 
-    /// Expands one node, or runs one slice of presolve. Returns false once the task has ended.
+    /// Expands one node, or runs one tile or slice of presolve. Returns false once the task has ended.
     pub fn step(&mut self, line: &dyn Line) -> bool {
         let Some(task) = &mut self.task else { return false };
         let ending = match &mut task.work {
@@ -68,16 +74,34 @@ impl Worker {
                 let inbox = &task.inbox;
                 let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
                 let draft = inbox.draft.take().or(draft.take());
-                let slice = warm.as_mut().map(|warm| presolve(warm, draft, *seat, *threads, &mut window));
+                let slice = warm
+                    .as_mut()
+                    .map(|warm| presolve(&**instance, warm, draft, *seat, *threads, &mut window));
                 match slice.unwrap_or(Ok(None)) {
                     Ok(None) if inbox.aborted.get() => Ok(Ending::Nothing),
                     Ok(None) if inbox.yielding.get() => {
+                        warm.iter_mut()
+                            .filter(|_| is_planted(Flaw::RoundsEndEarly))
+                            .for_each(|warm| warm.collecting = None);
                         Ok(warm.take().map_or(Ending::Nothing, Ending::Paused))
                     }
                     Ok(None) => return true,
                     Ok(Some(presolved)) => open(task.job, &**instance, presolved, line),
                     Err(failure) => Err(failure),
                 }
+            }
+            Work::Tile { instance, round: (id, round), tile } => {
+                let mut window =
+                    Window { line, inbox: &task.inbox, cost_of: &|bytes| instance.cost_of(bytes) };
+                let kept = self.tiler.take().filter(|(last, _)| Arc::ptr_eq(last, round));
+                let (_, tiler) =
+                    self.tiler.insert(kept.unwrap_or_else(|| (round.clone(), round.clone().tiler())));
+                tiler.run(*tile, &mut window).map(|result| {
+                    result
+                        .into_iter()
+                        .for_each(|result| line.report(Report::Result(*id, (*tile, result.into()))));
+                    Ending::Nothing
+                })
             }
             Work::Challenge { instance, challenger, rival } => {
                 let inbox = &task.inbox;
@@ -138,7 +162,9 @@ impl Worker {
                 }
             }
         };
-        self.cursor.take_if(|_| ending.is_err());
+        if ending.is_err() {
+            (self.cursor, self.tiler) = (None, None);
+        }
         line.report(Report::Ended(ending));
         self.task = None;
         false
@@ -183,29 +209,75 @@ impl Running {
     }
 }
 
-/// Runs one slice. `None` unless presolve has come to its end.
+/// Runs one slice, or one tile. `None` unless presolve has come to its end.
 fn presolve(
+    instance: &dyn Instance,
     warm: &mut Warm,
     draft: Option<(BlobId, Bytes)>,
     seat: Seat,
     threads: usize,
     window: &mut Window,
 ) -> Result<Option<Presolved>, Failure> {
-    let follow = |warm: &mut Warm, (id, bytes): (BlobId, Bytes)| match warm.draft.replace(id) {
-        Some(last) if last == id => Ok(()),
-        _ => warm.presolver.follow(&bytes),
-    };
-    draft.into_iter().try_for_each(|draft| follow(warm, draft))?;
+    draft.into_iter().try_for_each(|draft| follow(instance, warm, draft))?;
+    if collect(warm, window)? {
+        return Ok(None);
+    }
     match warm.presolver.run(seat, threads, window)? {
         Slice::Draft(bytes) if bytes.len() <= MAX_BLOB_BYTES => {
             let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
             window.line.report(Report::Draft(id, bytes.clone()));
-            follow(warm, (id, bytes)).map(|()| None)
+            follow(instance, warm, (id, bytes)).map(|()| None)
+        }
+        Slice::Round(round) => {
+            let ((id, bytes), missing) = (round::pack(&*round), (0..round.tiles()).collect());
+            if bytes.len() <= MAX_BLOB_BYTES {
+                window.line.report(Report::Round(id, bytes, round.clone()));
+            }
+            (warm.round, warm.collecting) = (Some(id), Some(Collecting { missing, tiler: round.tiler() }));
+            Ok(None)
         }
         Slice::Done(Presolved::Plan(_)) if window.inbox.aborted.get() => Ok(None),
         Slice::Done(presolved) => Ok(Some(presolved)),
         Slice::Draft(_) | Slice::Paused => Ok(None),
     }
+}
+
+fn follow(instance: &dyn Instance, warm: &mut Warm, (id, bytes): (BlobId, Bytes)) -> Result<(), Failure> {
+    if warm.draft.replace(id) == Some(id) || warm.round == Some(id) {
+        return Ok(());
+    }
+    // No presolver need leave a round half way.
+    if warm.collecting.is_some() {
+        *warm = Warm { draft: Some(id), ..Warm::new(instance, warm.seed) };
+    }
+    warm.presolver.follow(round::unpack(&bytes).1)
+}
+
+/// Merges the results that have come, and runs the first tile that has none, whoever holds it. So a round never waits
+/// for a slow peer or a lost message. Returns false once there is nothing left to do for it.
+fn collect(warm: &mut Warm, window: &mut Window) -> Result<bool, Failure> {
+    let (Some(Collecting { missing, tiler }), Some(id)) = (&mut warm.collecting, warm.round) else {
+        return Ok(false);
+    };
+    for (round, (tile, result)) in window.inbox.results.take() {
+        if round == id && (missing.remove(&tile) || is_planted(Flaw::ResultsMergeTwice)) {
+            warm.presolver.merge(tile, &result)?;
+        }
+    }
+    let Some(&tile) = missing.first() else {
+        warm.collecting = None;
+        return Ok(false);
+    };
+    window.inbox.tile.set(Some(tile));
+    let result = tiler.run(tile, window);
+    window.inbox.tile.set(None);
+    if let Some(result) = result? {
+        missing.remove(&tile);
+        warm.presolver.merge(tile, &result)?;
+        window.line.report(Report::Result(id, (tile, result.into())));
+    }
+    window.inbox.collect(window.line);
+    Ok(true)
 }
 
 fn open(
@@ -239,6 +311,9 @@ impl Inbox {
                 Order::Share(min_age) => self.share.set(Some(min_age)),
                 Order::LookAhead(errand) => self.errand.set(Some((errand, None))),
                 Order::Draft(id, bytes) => *self.draft.borrow_mut() = Some((id, bytes)),
+                Order::Results(round, results) => {
+                    self.results.borrow_mut().extend(results.into_iter().map(|result| (round, result)))
+                }
                 Order::Rival(rival) => self.rival.set(Some(rival)),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
@@ -314,7 +389,8 @@ impl Context for Window<'_> {
             self.line.report(Report::Alive);
         }
         self.inbox.collect(self.line);
-        self.inbox.aborted.get()
+        let has_come = |tile| self.inbox.results.borrow().iter().any(|(_, (other, _))| *other == tile);
+        self.inbox.aborted.get() || self.inbox.tile.get().is_some_and(has_come)
     }
 
     fn wants_pause(&self) -> bool {

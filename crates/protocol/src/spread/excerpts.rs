@@ -17,10 +17,10 @@ pub fn totals(job: &Job, out: &Outbox) -> Totals {
     Totals { lower_bound, nodes, share_done: share_done as f32, holders: job.holders(out) as u32 }
 }
 
-/// Each part of the plan, with its ledger and its claims.
+/// Each part of the plan or the round, with its ledger and its claims.
 pub fn parts(job: &Job) -> impl Iterator<Item = (u32, &Ledger, &Claims)> {
-    let ledgers = (0..).zip(job.search().into_iter().flat_map(Search::ledgers));
-    ledgers.zip(job.hints.all_claims()).map(|((part, ledger), claims)| (part, ledger, claims))
+    let ledgers = (0..).zip(job.plans.shared().into_iter().flat_map(Search::ledgers));
+    ledgers.filter_map(|(part, ledger)| Some((part, ledger, job.hints.claims(Some(part))?)))
 }
 
 /// Each part's root, and a sample of the claims.

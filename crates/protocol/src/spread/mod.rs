@@ -17,6 +17,7 @@ mod download;
 mod excerpts;
 mod files;
 mod gossip;
+mod results;
 mod solutions;
 mod stopped;
 
@@ -101,6 +102,7 @@ impl Spread {
             search.forget_holders();
         }
         send_second_copies(job, overlay, out);
+        results::send_results(job, overlay, out);
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);
         is_waiting | self.catalog.fetch_verdict(job, out)

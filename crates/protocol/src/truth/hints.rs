@@ -1,17 +1,18 @@
 //! What the layers above note about a job. It is kept with the job because it lasts as long as the job or its plan,
 //! and no verdict, ledger or record rests on any of it.
 
-use crate::base::claims::Claims;
+use crate::base::claims::{Claims, Holder};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
-use crate::{PeerId, Time};
+use crate::{BlobId, PeerId, Time};
 use search::outlook::Forecast;
 use std::collections::BTreeMap;
 
 pub struct Hints {
-    /// For each part of the plan, or for `None`, the presolve, while there is no plan.
+    /// For each part of the plan, or for `None`, the presolve, while there is no plan. A round's tiles are part 0.
     claims: BTreeMap<Option<u32>, Claims>,
+    round: Option<BlobId>,
     watched_since: Time,
     forecast: Option<Forecast>,
     is_plan_new: bool,
@@ -28,6 +29,10 @@ pub struct Hints {
     /// Whether other jobs are running too.
     pub has_rivals: bool,
     pub restrictions: Restrictions,
+    /// This peer has tiles of the job's round, or will ask for some.
+    pub runs_tiles: bool,
+    /// The peer that was last sent the round's results, in which of its lives, and how many.
+    pub results_sent: Option<(PeerId, u32, usize)>,
     /// It is said to have ended and nobody is waiting for it, so its file would only make one more copy.
     pub is_history: bool,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
@@ -49,6 +54,7 @@ impl Hints {
     pub(super) fn new(out: &Outbox) -> Self {
         Self {
             claims: [(None, Claims::default())].into(),
+            round: None,
             watched_since: out.now(),
             forecast: None,
             is_plan_new: false,
@@ -60,6 +66,8 @@ impl Hints {
             leaves_at_work: BTreeMap::new(),
             has_rivals: false,
             restrictions: Restrictions::default(),
+            runs_tiles: false,
+            results_sent: None,
             is_history: false,
             ended_at: None,
         }
@@ -71,6 +79,20 @@ impl Hints {
         self.second_copies.clear();
         (self.is_plan_new, self.forecast) = (true, None);
         self.hurry();
+    }
+
+    /// While there is no plan. The presolve's own claim outlasts its rounds.
+    pub(super) fn follow_round(&mut self, round: Option<BlobId>, out: &Outbox) {
+        if std::mem::replace(&mut self.round, round) != round {
+            self.claims.remove(&Some(0));
+            self.claims.extend(round.map(|_| (Some(0), Claims::default())));
+            (self.watched_since, self.results_sent) = (out.now(), None);
+        }
+    }
+
+    /// Who holds the presolve.
+    pub fn presolver(&self, out: &Outbox) -> Option<Holder> {
+        self.claims(None)?.live(out).next().map(|(_, lease)| lease.holder)
     }
 
     pub(super) fn on_end(&mut self) {
@@ -102,7 +124,7 @@ impl Hints {
         self.claims.values_mut().for_each(|claims| claims.drop_expired_before(moment));
     }
 
-    /// When this peer first could have seen claims on the present plan, or on the presolve.
+    /// When this peer first could have seen claims on the present plan or round, or on the presolve.
     pub fn watched_since(&self) -> Time {
         self.watched_since
     }

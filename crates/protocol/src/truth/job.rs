@@ -20,7 +20,7 @@ use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Note, Spec, Time};
 use search::flaws::{Flaw, is_planted};
-use search::{Cost, Failure, Instance, Ledger, Plan, Solution, Standing, Trie};
+use search::{Cost, Failure, Instance, Ledger, Plan, Round, Solution, Standing, Trie};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,10 +90,10 @@ impl Job {
         self.search().or(self.plans.latest().filter(|_| self.file.is_held()))
     }
 
-    /// The plan's parts, or `None` for the presolve while there is no plan.
+    /// The plan's parts. While there is no plan, `None` for the presolve, and the tiles' part if it is in a round.
     pub fn parts(&self) -> impl Iterator<Item = Option<u32>> + use<> {
-        let count = self.search().map(Search::part_count);
-        (0..count.unwrap_or(0)).map(Some).chain(count.is_none().then_some(None))
+        let count = self.plans.shared().map_or(0, Search::part_count);
+        (0..count).map(Some).chain(self.search().is_none().then_some(None))
     }
 
     /// How many peers are working on the job.
@@ -144,6 +144,16 @@ impl Job {
         self.search().map(|search| search.offer().id.digest)
     }
 
+    /// Names the plan or the round that its parts belong to.
+    pub fn stage(&self) -> Option<Digest> {
+        self.plans.shared().map(|shared| shared.offer().id.digest)
+    }
+
+    /// Its round, if this peer can run the tiles.
+    pub fn open_round(&self) -> Option<(BlobId, &Arc<dyn Round>)> {
+        self.plans.round().and_then(|(id, results)| Some((id, results.opened.as_ref()?)))
+    }
+
     /// The job's share of the fleet, against other jobs'.
     pub fn weight(&self) -> f64 {
         2f64.powi(self.priority().into())
@@ -171,10 +181,9 @@ impl Job {
 
     /// Presolve has a trie too, so that it can be claimed and rescued like any subtree. It is a bare root.
     pub fn trie(&self, part: Option<u32>) -> Option<&Trie> {
-        match (self.search(), part) {
-            (None, None) => Some(Trie::blank()),
-            (Some(search), Some(part)) => search.trie(part),
-            _ => None,
+        match part {
+            None => self.search().is_none().then(Trie::blank),
+            Some(part) => self.plans.shared()?.trie(part),
         }
     }
 
@@ -220,6 +229,18 @@ impl Job {
         self.hints.on_plan(search.part_count(), out);
         self.plans.adopt(search);
         true
+    }
+
+    /// One that this peer's own worker has made, from all that it knew of.
+    pub fn add_draft(&mut self, id: BlobId, bytes: Bytes, out: &Outbox) {
+        self.plans.add_draft(id, bytes);
+        self.follow_round(out);
+    }
+
+    fn follow_round(&mut self, out: &Outbox) {
+        if self.is_running() && self.search().is_none() {
+            self.hints.follow_round(self.plans.round().map(|(id, _)| id), out);
+        }
     }
 
     /// Adds what this peer's own worker proved. Its solutions came first, so the ledger holds one as good.
@@ -431,7 +452,9 @@ impl Job {
         if let Some(verdict) = self.file.take_unverified() {
             self.merge(&verdict, out);
         }
-        self.plans.advance(self.id, self.file.instance().filter(|_| is_admitted && may_load), &self.fit, out);
+        let instance = self.file.instance().filter(|_| is_admitted && may_load);
+        self.plans.advance(self.id, instance, self.hints.runs_tiles, &self.fit, out);
+        self.follow_round(out);
         let contents = Contents {
             job: self.id,
             settled: self.is_settled(),
@@ -535,6 +558,10 @@ impl Job {
             Ok(Output::Plan(id, bytes, plan)) => {
                 self.plans.on_opened(Some(id));
                 self.adopt(id, bytes, plan, out);
+            }
+            Ok(Output::Round(id, round)) => {
+                self.plans.on_opened(None);
+                self.plans.on_round_opened(id, round);
             }
             Err(failure) => {
                 self.file.on_load_failed();

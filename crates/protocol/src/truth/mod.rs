@@ -13,6 +13,7 @@ mod jobs;
 mod kept;
 mod lineage;
 mod plans;
+mod results;
 mod search;
 mod view;
 
@@ -22,4 +23,5 @@ pub use fit::Admission;
 pub use hints::Restrictions;
 pub use job::Job;
 pub use jobs::Jobs;
+pub use results::Results;
 pub use view::{job_sample, job_view};

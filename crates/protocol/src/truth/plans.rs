@@ -4,15 +4,16 @@
 //! a challenger has found far better. Rival chains may grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
 //! get hold of, so all converge on the plan with the most work behind it.
 
-use super::Search;
 use super::fit::Fit;
+use super::{Results, Search};
 use crate::base::load::Input;
 use crate::base::message::PlanOffer;
 use crate::base::outbox::Outbox;
+use crate::base::round::TileResult;
 use crate::base::snapshot::Snapshot;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Load, MAX_BLOB_BYTES, Time};
-use search::Instance;
 use search::flaws::{Flaw, is_planted};
+use search::{Instance, Round};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -40,6 +41,36 @@ impl Plans {
         self.latest.as_mut().filter(|latest| !latest.offer().is_draft())
     }
 
+    /// The search or the round, whose work is shared out alike.
+    pub fn shared(&self) -> Option<&Search> {
+        self.search().or(self.latest().filter(|latest| latest.results().is_some()))
+    }
+
+    pub fn shared_mut(&mut self) -> Option<&mut Search> {
+        self.latest.as_mut().filter(|latest| !latest.offer().is_draft() || latest.results().is_some())
+    }
+
+    pub fn round(&self) -> Option<(BlobId, &Results)> {
+        self.latest().and_then(|latest| Some((latest.offer().id, latest.results()?)))
+    }
+
+    /// The results of two rounds never merge (rule 3).
+    pub fn add_result(&mut self, round: BlobId, result: TileResult, is_own: bool) {
+        let is_its_round =
+            |latest: &&mut Search| latest.offer().id == round || is_planted(Flaw::ResultsCrossRounds);
+        if let Some(latest) = self.latest.as_mut().filter(is_its_round) {
+            latest.add_result(result, is_own);
+        }
+    }
+
+    pub fn on_round_opened(&mut self, id: BlobId, round: Arc<dyn Round>) {
+        if let Some(results) =
+            self.latest.as_mut().filter(|it| it.offer().id == id).and_then(Search::results_mut)
+        {
+            results.opened = Some(round);
+        }
+    }
+
     pub fn draft(&self) -> Option<(BlobId, Bytes)> {
         let draft = self.latest().filter(|latest| latest.offer().is_draft())?;
         Some((draft.offer().id, draft.plan_bytes().clone()))
@@ -55,8 +86,7 @@ impl Plans {
         self.wanted.map_or(self.is_awaited(), |(wanted, _)| !wanted.is_draft())
     }
 
-    /// One that this peer's own worker has made, from all that it knew of.
-    pub fn add_draft(&mut self, id: BlobId, bytes: Bytes) {
+    pub(super) fn add_draft(&mut self, id: BlobId, bytes: Bytes) {
         let offer = PlanOffer::draft(id, self.held());
         if self.held() < Some(offer) && !self.has_ended {
             self.adopt(Search::of_draft(offer, bytes));
@@ -132,7 +162,7 @@ impl Plans {
         self.add_checkpoint(ledgers);
     }
 
-    /// `None` if it failed to open.
+    /// With the plan that has opened, if one has.
     pub(super) fn on_opened(&mut self, id: Option<BlobId>) {
         self.opening = false;
         self.bytes.take_if(|(held, _)| Some(*held) == id);
@@ -168,6 +198,7 @@ impl Plans {
         &mut self,
         job: JobId,
         instance: Option<&Arc<dyn Instance>>,
+        runs_tiles: bool,
         fit: &Fit,
         out: &mut Outbox,
     ) {
@@ -186,6 +217,17 @@ impl Plans {
                 input: Input::Plan { id, bytes, instance: instance.clone() },
             }));
         }
+        let is_closed = self.round().is_some_and(|(_, results)| results.opened.is_none());
+        if let (Some(instance), Some((id, bytes)), false) = (instance, self.draft(), self.opening)
+            && is_closed
+            && runs_tiles
+        {
+            self.opening = true;
+            out.emit(Effect::Load(Load {
+                job,
+                input: Input::Round { id, bytes, instance: instance.clone() },
+            }));
+        }
     }
 
     fn held(&self) -> Option<PlanOffer> {
@@ -193,7 +235,7 @@ impl Plans {
     }
 
     fn is_in_hand(&self) -> bool {
-        self.bytes.is_some() || self.opening
+        self.bytes.is_some()
     }
 
     fn want(&mut self, offer: PlanOffer, fit: &Fit, out: &Outbox) -> bool {

@@ -1,9 +1,12 @@
-//! The search of one plan: a ledger for each part.
+//! The search of one plan: a ledger for each part. A draft has none, unless it is a round, whose tiles have one.
 
+use super::Results;
 use crate::Bytes;
 use crate::base::message::{PlanOffer, Reach, Totals};
 use crate::base::outbox::Outbox;
+use crate::base::round::{self, TileResult};
 use crate::base::snapshot::Snapshot;
+use crate::base::version::Since;
 use search::{Code, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Problem, Solution, Standing, Trie};
 use std::sync::Arc;
 
@@ -12,6 +15,7 @@ pub struct Search {
     bytes: Bytes,
     plan: Arc<dyn Plan>,
     parts: Vec<PartLedger>,
+    results: Option<Results>,
     /// Whether a part's best has improved since the whole solution was last assembled.
     improved: bool,
     /// Whether anything has changed since the last checkpoint.
@@ -64,6 +68,7 @@ impl Search {
             bytes,
             plan,
             parts,
+            results: None,
             improved: true,
             unsaved: true,
             is_new: true,
@@ -73,7 +78,28 @@ impl Search {
     }
 
     pub(super) fn of_draft(offer: PlanOffer, bytes: Bytes) -> Self {
-        Self::new(offer, bytes, Arc::new(Unopened), Vec::new())
+        let (tiles, _) = round::unpack(&bytes);
+        let ledger = tiles.map(|tiles| Ledger::new(Arc::new(tiles)));
+        let draft = Self::new(offer, bytes, Arc::new(Unopened), ledger.into_iter().collect());
+        Self { results: tiles.map(Results::new), is_new: false, ..draft }
+    }
+
+    /// `None` unless it is a round.
+    pub fn results(&self) -> Option<&Results> {
+        self.results.as_ref()
+    }
+
+    pub(super) fn results_mut(&mut self) -> Option<&mut Results> {
+        self.results.as_mut()
+    }
+
+    pub(super) fn add_result(&mut self, result: TileResult, is_own: bool) {
+        let Some(results) = &mut self.results else { return };
+        let code = results.tiles.code_of(result.0);
+        if results.add(result) {
+            _ = self.merge(0, &Trie::at(&code, Trie::finished(1)), 0, is_own);
+            self.unsaved = true;
+        }
     }
 
     pub fn offer(&self) -> PlanOffer {
@@ -234,10 +260,13 @@ impl Search {
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {
-        Snapshot::of(self.offer_now(), self.ledgers())
+        let mut snapshot = Snapshot::of(self.offer_now(), self.ledgers().filter(|_| self.results.is_none()));
+        snapshot.results = Since(self.results().map(Results::to_save));
+        snapshot
     }
 
-    pub(super) fn restore(&mut self, snapshot: Snapshot) {
+    pub(super) fn restore(&mut self, mut snapshot: Snapshot) {
+        snapshot.results.0.take().into_iter().flatten().for_each(|result| self.add_result(result, true));
         for (index, (best, trie)) in (0..).zip(snapshot.into_parts()) {
             self.improve(index, &best);
             if let Some(part) = self.parts.get_mut(index as usize) {

@@ -1,6 +1,7 @@
 //! All that another process needs to carry on with a [`Run`]. Where it is kept is the caller's business.
 
 use super::pool::Pool;
+use super::presolving::Saved;
 use super::{Early, Run, Searching, lock};
 use crate::{Context, Cost, Failure, Ledger, Solution, Trie};
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,7 @@ use std::sync::{Arc, Mutex};
 pub struct Checkpoint {
     best: Option<Solution>,
     lower_bound: Cost,
-    #[serde(with = "serde_bytes")]
-    draft: Option<Vec<u8>>,
+    presolved: Saved,
     /// Ledgers never travel without their plan (rule 3). Until presolve is done there are neither.
     #[serde(with = "serde_bytes")]
     plan: Option<Vec<u8>>,
@@ -48,12 +48,13 @@ impl Run<'_> {
     /// May be called at any moment, and holds up no search.
     pub fn checkpoint(&self) -> Checkpoint {
         let lower_bound = self.progress().lower_bound;
-        let Early { best, draft, .. } = lock(&self.early).clone();
+        let Early { best, .. } = lock(&self.early).clone();
+        let presolved = lock(&self.presolved).clone();
         let best = best.map(Arc::unwrap_or_clone);
         let mut checkpoint = Checkpoint {
             best,
             lower_bound,
-            draft,
+            presolved: presolved.into_saved(),
             plan: None,
             parts: Vec::new(),
             proof_bytes: 0,
@@ -87,7 +88,7 @@ impl Run<'_> {
             (&self).offer(best);
         }
         (&self).raise_bound(checkpoint.lower_bound);
-        lock(&self.early).draft = checkpoint.draft;
+        *lock(&self.presolved) = checkpoint.presolved.into();
         let Some(bytes) = checkpoint.plan else { return Ok(self) };
         let plan = self.instance.open(&bytes)?;
         if plan.parts().len() != checkpoint.parts.len() {

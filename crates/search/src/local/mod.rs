@@ -3,15 +3,18 @@
 mod checkpoint;
 mod contest;
 mod pool;
+mod presolving;
 mod proving;
 
 pub use checkpoint::Checkpoint;
+pub(crate) use presolving::presolve;
 pub use proving::{certify, fill_gaps, search_gaps};
 
 use crate::outlook::Forecast;
-use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution, presolver};
+use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
 use contest::Contest;
 use pool::Pool;
+use presolving::Latest;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -73,6 +76,8 @@ pub struct Run<'a> {
     /// Ends the current pool's threads. A pool sets it too, when it is done.
     stop: AtomicBool,
     early: Mutex<Early>,
+    /// Until there is a plan to search.
+    presolved: Mutex<Latest>,
     archive: Option<&'a Archive>,
     gap_ppm: u32,
     searching: Mutex<Option<Arc<Searching<'a>>>>,
@@ -90,8 +95,6 @@ struct Searching<'a> {
 struct Early {
     best: Option<Arc<Solution>>,
     bound: Cost,
-    /// The latest, until there is a plan to search.
-    draft: Option<Vec<u8>>,
 }
 
 impl<'a> Run<'a> {
@@ -102,6 +105,7 @@ impl<'a> Run<'a> {
             halted: AtomicBool::new(false),
             stop: AtomicBool::new(false),
             early: Mutex::default(),
+            presolved: Mutex::default(),
             archive,
             gap_ppm: 0,
             searching: Mutex::default(),
@@ -151,12 +155,7 @@ impl<'a> Run<'a> {
     }
 
     fn presolve(&self, threads: usize, seed: u64) -> Result<Presolved, Failure> {
-        let mut presolver = self.instance.presolver(seed);
-        let saved = lock(&self.early).draft.clone();
-        saved.into_iter().try_for_each(|draft| presolver.follow(&draft))?;
-        presolver::finish(&mut *presolver, threads, &mut &*self, |draft| {
-            lock(&self.early).draft = Some(draft)
-        })
+        presolve(&mut *self.instance.presolver(seed), threads, &mut &*self, &self.presolved)
     }
 
     fn searching(&self) -> Option<Arc<Searching<'a>>> {
@@ -169,7 +168,11 @@ impl<'a> Run<'a> {
         let pool = Pool::new(self.new_ledgers(&*plan), self.archive);
         self.searching().inspect(|old| self.take_up(old));
         (&mut &*self).raise_bound(self.progress().lower_bound);
-        lock(&self.early).draft = (!is_whole).then(|| bytes.clone());
+        match &mut *lock(&self.presolved) {
+            latest if is_whole => *latest = Latest::default(),
+            latest if !latest.is_within_round() => *latest = Latest::of_draft(bytes.clone()),
+            _ => {}
+        }
         let new = Arc::new(Searching { plan, bytes: is_whole.then_some(bytes), pool });
         self.hand_down(&new);
         let mut searching = lock(&self.searching);

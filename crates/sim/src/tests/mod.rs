@@ -15,6 +15,7 @@ mod resuming;
 mod sick;
 mod stage;
 mod starting;
+mod tiles;
 mod transcripts;
 
 use crate::world::Physics;

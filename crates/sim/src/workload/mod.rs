@@ -164,6 +164,9 @@ impl Subject {
 
     /// Has presolve take so many steps, with a draft after each `slice` of them. The real solver makes its own drafts.
     pub fn slow_presolve(&mut self, steps: u32, slice: u32) {
+        if self.tiles() > 0 {
+            return;
+        }
         let is_real = matches!(self.kind, Kind::Steiner(..));
         self.presolve = if is_real {
             Course::Stepwise { stride: slices::count_steps(&*self.instance).div_ceil(steps) }
@@ -180,7 +183,18 @@ impl Subject {
 
     /// Each takes as long as a node.
     pub fn presolve_steps(&self) -> u64 {
-        if let Course::Delayed { steps, .. } = self.presolve { steps.into() } else { 0 }
+        if let Course::Delayed { steps, .. } = self.presolve { steps.into() } else { self.tiles() }
+    }
+
+    /// Only a synthetic tree can be given any.
+    pub fn with_tiles(self, tiles: u64, rounds: u64) -> Self {
+        let Kind::Synthetic { tree, grain } = self.kind else { return self };
+        Self::synthetic(Synthetic { tiles, rounds, ..tree }, grain, self.file.len())
+    }
+
+    /// In all its rounds.
+    fn tiles(&self) -> u64 {
+        if let Kind::Synthetic { tree, .. } = self.kind { tree.tiles * tree.rounds } else { 0 }
     }
 
     /// Lets workers skip through a synthetic tree's subtrees of up to so many nodes.

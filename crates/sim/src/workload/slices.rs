@@ -73,6 +73,10 @@ impl Presolver for Sliced {
         self.done = self.done.max(self.drafted);
         Ok(())
     }
+
+    fn merge(&mut self, tile: u32, result: &[u8]) -> Result<(), Failure> {
+        self.inner.merge(tile, result)
+    }
 }
 
 /// How many of its own steps the solver's presolve takes alone.

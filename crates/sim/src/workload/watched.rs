@@ -128,6 +128,10 @@ impl Instance for WatchedInstance {
         Box::new(Sliced::new(self.inner.presolver(seed), self.course, seed))
     }
 
+    fn round(&self, draft: &[u8]) -> Result<Arc<dyn search::Round>, Failure> {
+        self.inner.round(draft)
+    }
+
     /// Only where presolve is slow, so that most runs search one plan to its end.
     fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
         let is_challenged = !matches!(self.course, Course::AtOnce) && self.synthetic.is_none();

@@ -85,6 +85,7 @@ fn race(instance: &Instance, fleet: &mut Fleet, random: &mut Pcg64Mcg) -> (Vec<u
         }
         match presolvers[seat].run(Seat(seat as u32), 1, fleet).unwrap() {
             Slice::Paused => {}
+            Slice::Round(_) => panic!("the blocks are too small for tiles"),
             Slice::Draft(draft) => drafts.push(draft),
             Slice::Done(Presolved::Plan(plan)) => return (plan, drafts.len()),
             Slice::Done(Presolved::Infeasible) => panic!("the blocks are connected"),

@@ -14,6 +14,7 @@ pub use ledgers::*;
 pub use membership::*;
 pub use work::*;
 
+use crate::base::round::TileResult;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Verdict;
 use crate::{BlobId, Identity, JobId, Lane, PeerId};
@@ -93,6 +94,8 @@ pub enum Body {
     SetAside(Proposal),
     /// From a keeper that sees it so too.
     Agreed(Proposal, Identity),
+    /// Of this draft's round, for whoever presolves.
+    Results(JobId, BlobId, Vec<TileResult>),
 }
 
 impl Body {
@@ -103,7 +106,7 @@ impl Body {
                 Some(*job)
             }
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
-            Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
+            Self::Kept(job, _) | Self::WantKept(job) | Self::Results(job, ..) => Some(*job),
             Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
             _ => None,
         }
@@ -127,7 +130,10 @@ impl Body {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Forward(parcel) => parcel.lane,
-            Self::Chunk { .. } | Self::Kept(..) | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
+            Self::Chunk { .. }
+            | Self::Kept(..)
+            | Self::Results(..)
+            | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
             Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,

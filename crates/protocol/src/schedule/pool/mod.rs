@@ -106,7 +106,7 @@ impl Pool {
 
     /// Each subtree is with the generation of this peer's own claim.
     pub fn note_gift(&mut self, job: &Job, subtrees: &[(Subtree, u32)], out: &Outbox) {
-        let gift = Gift { job: job.id, plan: job.plan(), subtrees: subtrees.to_vec() };
+        let gift = Gift { job: job.id, plan: job.stage(), subtrees: subtrees.to_vec() };
         self.given.extend((!subtrees.is_empty()).then(|| (gift, out.now())));
     }
 
@@ -155,12 +155,12 @@ impl Pool {
     pub fn renew_claims(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.given.retain(|&(_, sent)| out.since(sent) < out.timing.gift_on_its_way());
         for (gift, _) in &self.given {
-            let Some(job) = jobs.wake(gift.job).filter(|job| job.plan() == gift.plan) else { continue };
+            let Some(job) = jobs.wake(gift.job).filter(|job| job.stage() == gift.plan) else { continue };
             gift.subtrees.iter().for_each(|(subtree, generation)| job.hints.claim(subtree, *generation, out));
         }
         for slot in self.workers.iter_mut() {
             let Some((subtree, generation)) = slot.task.claim() else { continue };
-            let Some(job) = jobs.wake(slot.job).filter(|job| job.plan() == slot.plan && !slot.is_dismissed())
+            let Some(job) = jobs.wake(slot.job).filter(|job| slot.is_current(job) && !slot.is_dismissed())
             else {
                 continue;
             };
@@ -177,16 +177,19 @@ impl Pool {
 
     /// Stops workers whose work is finished, superseded or in other hands.
     pub fn review(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
-        let is_current = |job, plan| jobs.get(job).is_some_and(|job| job.is_running() && job.plan() == plan);
-        self.queue.retain_jobs(is_current);
-        self.reserve.retain_jobs(is_current);
+        self.queue.drop_all_stale(jobs);
+        self.reserve.drop_all_stale(jobs);
         for slot in self.workers.iter_mut().filter(|slot| !(slot.is_dismissed() && slot.is_aborted())) {
             let Some(job) = jobs.get(slot.job) else { continue };
-            if !is_current(slot.job, slot.plan) {
+            if !job.is_running() || !slot.is_current(job) {
                 slot.stop(Order::Abort, State::Dismissed, out);
             } else if slot.is_active() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
                 // A presolve that was taken for dead may go on as a racer.
-                let order = if job.plans.draft().is_some() { Order::Yield } else { Order::Abort };
+                let order = if job.plans.draft().is_some() && slot.task.holds_a_presolver() {
+                    Order::Yield
+                } else {
+                    Order::Abort
+                };
                 slot.stop(order, State::Stopping, out);
                 out.note(Note::Yielded { job: job.id.to_string() });
             }

@@ -9,7 +9,7 @@ use crate::base::claims::Holder;
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::task::{Warm, Work};
-use crate::base::tuning::RACERS;
+use crate::base::tuning::{RACERS, TILES_PER_HELPER};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order, PeerId, Time};
@@ -57,7 +57,7 @@ impl Presolves {
         let instance = job.file.instance()?.clone();
         let (warm, patience) = match self.paused.remove(&job.id) {
             Some(Paused { warm, kept_until }) => (warm, Some(kept_until.saturating_sub(out.now()))),
-            None => (Warm { presolver: instance.presolver(out.rng.random()), draft: None }, None),
+            None => (Warm::new(&*instance, out.rng.random()), None),
         };
         let task = match seat {
             Seat::FIRST => Task::Presolve { generation, told: Told::all_of(job), patience },
@@ -79,14 +79,17 @@ impl Presolves {
             || is_pausing(job, workers, out)
     }
 
-    /// Tells presolves of newer drafts and cheaper trees. Racers pause if the peer `has_work`.
+    /// Tells presolves of newer drafts and cheaper trees. Racers pause if the peer `has_work`, or there are tiles to run.
     pub fn review(&mut self, has_work: bool, workers: &mut Workers, jobs: &Jobs, out: &mut Outbox) {
         self.retain(|job| jobs.get(job).is_some_and(|job| job.is_running() && job.search().is_none()));
         for slot in workers.iter_mut().filter(|slot| slot.is_active()) {
-            if has_work && matches!(slot.task, Task::Race { .. }) {
+            let (Some(job), presolves) = (jobs.get(slot.job), slot.task.holds_a_presolver()) else {
+                continue;
+            };
+            if matches!(slot.task, Task::Race { .. }) && (has_work || job.plans.round().is_some()) {
                 slot.stop(Order::Yield, State::Dismissed, out);
-            } else if let Some((job, told)) = jobs.get(slot.job).zip(slot.task.told()) {
-                told.bring_up_to_date(job).into_iter().for_each(|order| slot.order(order, out));
+            } else if let Some(told) = slot.task.told() {
+                told.bring_up_to_date(job, presolves).into_iter().for_each(|order| slot.order(order, out));
             }
         }
     }
@@ -101,6 +104,20 @@ impl Presolves {
         let seats = open.filter_map(|job| Some((job.id, seat(job.id, overlay, out)?)));
         seats.max_by_key(|&(job, Seat(seat))| (self.is_paused(job), mix(draw(job) ^ u64::from(seat))))
     }
+}
+
+/// The one of the `open` rounds that this peer helps with. It stays with a file that it has parsed, and otherwise
+/// the peers spread evenly over the jobs.
+pub fn choose_round(open: &[&Job], overlay: &Overlay, out: &mut Outbox) -> Option<JobId> {
+    let fleet = (overlay.usable(out.me().site).len() * usize::from(out.config().sites)).max(1) as u64;
+    let seated = open.iter().filter_map(|job| {
+        let (draw, is_parsed) = (mix(job.id.short() ^ out.me().rank()), job.file.instance().is_some());
+        let has_seat = mix(draw) % fleet < u64::from(job.plans.round()?.1.tiles.0 / TILES_PER_HELPER);
+        let is_due =
+            has_seat && (is_parsed || out.is_due(job.hints.watched_since() + out.timing.round_wait()));
+        is_due.then_some(((job.hints.runs_tiles, is_parsed, draw), job.id))
+    });
+    seated.max().map(|(_, job)| job)
 }
 
 /// Whether a worker that does not count as the job's is about to hand back its presolve.
@@ -121,8 +138,7 @@ pub fn compare_trees(workers: &Workers, jobs: &Jobs, overlay: &Overlay, out: &mu
 }
 
 pub fn tell_holder(job: &Job, overlay: &Overlay, out: &mut Outbox) {
-    let holder =
-        job.hints.claims(None).and_then(|claims| claims.live(out).next()).map(|(_, lease)| lease.holder);
+    let holder = job.hints.presolver(out);
     if let Some(peer) =
         holder.filter(|&holder| holder != Holder::me(out)).and_then(|it| overlay.roster.peer_of(it))
     {

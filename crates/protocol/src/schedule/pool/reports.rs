@@ -9,13 +9,14 @@ use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::task::Needless;
 use crate::base::verdict::EndKind;
+use crate::base::version::ROUNDS;
 use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
-use crate::{Digest, Ending, Note, Order, PeerId, Progress, Report, WorkerId};
+use crate::{BlobId, Bytes, Digest, Ending, Note, Order, PeerId, Progress, Report, WorkerId};
 use search::flaws::{Flaw, is_planted};
 use search::outlook::Findings;
-use search::{Code, Solution, Trie};
+use search::{Code, Round, Solution, Trie};
 use std::sync::Arc;
 
 impl Pool {
@@ -67,7 +68,7 @@ impl Pool {
         let Some(mut slot) = self.workers.take(worker) else { return };
         slot.heard = out.now();
         let ended = matches!(report, Report::Ended(_));
-        let is_stale = |job: &Job| job.plan() != slot.plan && !is_planted(Flaw::ReportsOutlivePlan);
+        let is_stale = |job: &Job| !slot.is_current(job) && !is_planted(Flaw::ReportsOutlivePlan);
         if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && !is_stale(job)) {
             self.apply(&mut slot, report, job, overlay, out);
         } else if let Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) = &report
@@ -93,8 +94,15 @@ impl Pool {
                 }
             }
             (Report::Draft(id, bytes), _) => {
-                slot.task.told().into_iter().for_each(|told| told.draft = Some(id));
-                job.plans.add_draft(id, bytes);
+                if !slot.task.is_spare() || job.plans.round().is_none() {
+                    slot.task.told().into_iter().for_each(|told| told.knows(id));
+                    job.add_draft(id, bytes, out);
+                }
+            }
+            (Report::Round(id, bytes, round), _) => self.share_round(slot, (id, bytes, round), job, out),
+            (Report::Result(round, result), _) => {
+                job.plans.add_result(round, result, true);
+                job.hints.hurry();
             }
             (Report::Found(solution), Some(part)) => {
                 self.spread_solution(None, part, &solution, job, overlay, out)
@@ -133,9 +141,8 @@ impl Pool {
                 if let (Ending::Paused(warm), false) = (ending, slot.is_aborted()) {
                     self.presolves.pause(slot, warm, out);
                 }
-                if slot.state() == State::Stopping && slot.task.holds_a_presolver() {
-                    let generation = slot.task.claim().map_or(0, |(_, generation)| generation);
-                    self.queue.push(job, Subtree::default(), generation, out);
+                if slot.state() == State::Stopping {
+                    self.queue_again(slot, job, out);
                 }
             }
             (Report::Ended(Err(failure)), _) => {
@@ -157,6 +164,26 @@ impl Pool {
                 _,
             ) => {}
         }
+    }
+
+    /// A racer runs its tiles alone, and so does any presolve while a peer is alive that knows no rounds.
+    fn share_round(
+        &mut self,
+        slot: &mut Slot,
+        (id, bytes, round): (BlobId, Bytes, Arc<dyn Round>),
+        job: &mut Job,
+        out: &mut Outbox,
+    ) {
+        let Task::Presolve { told, .. } = &mut slot.task else { return };
+        if job.stage() != Some(id.digest) && out.version() >= ROUNDS {
+            told.knows(id);
+            job.add_draft(id, bytes, out);
+            if job.stage() == Some(id.digest) {
+                self.queue.push(job, Subtree { part: Some(0), code: Code::new() }, 0, out);
+                job.hints.hurry();
+            }
+        }
+        job.plans.on_round_opened(id, round);
     }
 
     /// What a worker that has ended leaves undone.

@@ -5,8 +5,8 @@
 
 use super::Pool;
 use super::memory::admit_jobs;
-use super::presolves::is_pausing;
-use super::task::{Searching, Task};
+use super::presolves::{choose_round, is_pausing};
+use super::task::{Searching, Task, Told};
 use super::workers::{Slot, State};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
@@ -17,7 +17,7 @@ use crate::schedule::queue::End;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order, Time, Timing};
 use rand::Rng;
-use search::Seat;
+use search::{Code, Seat};
 use std::time::Duration;
 
 /// What lies between a queued job and a worker, where some job must run alone.
@@ -138,7 +138,9 @@ impl Pool {
     fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
         let mut ready: Vec<&Job> =
             self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
-        ready.retain(|job| job.file.instance().is_some());
+        ready.retain(|job| {
+            job.file.instance().is_some() && (job.open_round().is_some() || !self.queue.has_tiles(job))
+        });
         let wait = |job: &Job| (job.hints.last_served, job.submitted());
         ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
         ready.into_iter().map(|job| job.id).collect()
@@ -177,7 +179,9 @@ impl Pool {
         match slot.task {
             Task::Challenge { .. } => slot.stop(Order::Yield, State::Dismissed, out),
             Task::Race { .. } | Task::Improve { .. } => slot.stop(Order::Abort, State::Dismissed, out),
-            Task::Presolve { .. } | Task::Search(_) => slot.stop(Order::Yield, State::Stopping, out),
+            Task::Presolve { .. } | Task::Search(_) | Task::Tile { .. } => {
+                slot.stop(Order::Yield, State::Stopping, out)
+            }
         }
         has_thread
     }
@@ -191,6 +195,7 @@ impl Pool {
                 (Task::Search(Searching { part, code, generation, own_nodes: 0, asked: None }), work)
             }),
             (Some(_), _) => None,
+            (None, Subtree { part: Some(_), code }) => tile(job, code, generation),
             (None, _) => {
                 self.presolves.resume(job, Seat::FIRST, generation, self.threads_for_presolve(out), out)
             }
@@ -235,6 +240,7 @@ impl Pool {
         out: &mut Outbox,
     ) {
         jobs.for_each_running(|job| self.improve(job, out));
+        self.help_with_a_round(jobs, overlay, out);
         let racing = self.race(idle_since, jobs, overlay, out);
         // All that has decided which jobs are worth their memory.
         admit_jobs(|job| self.has_use_for(job, racing == Some(job.id)), jobs, out);
@@ -258,6 +264,25 @@ impl Pool {
         }
     }
 
+    /// A peer that presolves is on another job's critical path, and opens only the rounds whose tiles it holds.
+    fn help_with_a_round(&self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let presolves = self.workers.count(|slot| matches!(slot.task, Task::Presolve { .. }));
+        let open = jobs.running().filter(|job| {
+            job.plans.round().is_some()
+                && presolves < out.threads()
+                && job.trie(Some(0)).is_some_and(|tiles| !tiles.is_finished())
+                && job.is_worth_asking_about()
+                && self.has_memory_for(job, jobs, out)
+        });
+        let chosen = choose_round(&open.collect::<Vec<_>>(), overlay, out);
+        jobs.for_each_running(|job| {
+            let runs_tiles = chosen == Some(job.id) || self.queue.has_tiles(job);
+            if !std::mem::replace(&mut job.hints.runs_tiles, runs_tiles) && runs_tiles {
+                out.timer(Duration::from_micros(1));
+            }
+        });
+    }
+
     /// Returns the job that it races now, or will once the file is parsed.
     fn race(
         &mut self,
@@ -271,6 +296,7 @@ impl Pool {
         }
         let open = jobs.running().filter(|job| {
             job.plans.draft().is_some()
+                && job.plans.round().is_none()
                 && job.is_up_to_date()
                 && self.workers.may_start_spare(job)
                 && self.has_memory_for(job, jobs, out)
@@ -286,7 +312,10 @@ impl Pool {
 
     /// Whether there is work on it here, or its ledgers pass through here (rule 2).
     fn has_use_for(&self, job: &Job, is_raced: bool) -> bool {
-        let has_work = is_raced || self.presolves.is_paused(job.id) || self.queue.len_of(job.id) > 0;
+        let has_work = is_raced
+            || job.hints.runs_tiles
+            || self.presolves.is_paused(job.id)
+            || self.queue.len_of(job.id) > 0;
         job.search().is_some()
             || (job.fit.suits_peers_like_this() && job.plans.awaits_search())
             || (job.fit.suits_this_peer() && has_work)
@@ -304,4 +333,11 @@ impl Pool {
         }
         self.has_memory_for(job, jobs, out)
     }
+}
+
+fn tile(job: &Job, code: Code, generation: u32) -> Option<(Task, Work)> {
+    let ((id, round), instance) = (job.open_round()?, job.file.instance()?.clone());
+    let tile = job.plans.round()?.1.tiles.under(&code)?.start;
+    let work = Work::Tile { instance, round: (id, round.clone()), tile };
+    Some((Task::Tile { round: id, code, generation, told: Told::all_of(job) }, work))
 }

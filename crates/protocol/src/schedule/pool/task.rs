@@ -14,6 +14,13 @@ pub enum Task {
         patience: Patience,
     },
     Search(Searching),
+    /// One leaf of a round's tree.
+    Tile {
+        round: BlobId,
+        code: Code,
+        generation: u32,
+        told: Told,
+    },
     /// Presolves beside the peer that holds the claim.
     Race {
         told: Told,
@@ -32,9 +39,10 @@ pub enum Task {
 /// How long a presolve could be kept waiting when it went on. `None` in its first turn.
 pub type Patience = Option<Duration>;
 
-/// The last draft and the cheapest whole solution that a worker has been told of.
+/// What a worker has been told of: the last draft, so many of its results, and the cheapest whole solution.
 pub struct Told {
-    pub draft: Option<BlobId>,
+    draft: Option<BlobId>,
+    results: usize,
     pub cost: Cost,
 }
 
@@ -51,14 +59,27 @@ pub struct Searching {
 
 impl Told {
     pub fn all_of(job: &Job) -> Self {
-        Self { draft: job.plans.draft().map(|(id, _)| id), cost: job.verdict().mark().cost }
+        Self { draft: job.plans.draft().map(|(id, _)| id), results: 0, cost: job.verdict().mark().cost }
     }
 
-    pub fn bring_up_to_date(&mut self, job: &Job) -> Vec<Order> {
+    pub fn knows(&mut self, draft: BlobId) {
+        if self.draft.replace(draft) != Some(draft) {
+            self.results = 0;
+        }
+    }
+
+    /// Only a worker that `presolves` needs more than solutions.
+    pub fn bring_up_to_date(&mut self, job: &Job, presolves: bool) -> Vec<Order> {
         let mut orders = Vec::new();
-        if let Some((id, bytes)) = job.plans.draft().filter(|&(id, _)| self.draft != Some(id)) {
-            self.draft = Some(id);
+        if let Some((id, bytes)) = job.plans.draft().filter(|&(id, _)| presolves && self.draft != Some(id)) {
+            self.knows(id);
             orders.push(Order::Draft(id, bytes));
+        }
+        if let Some((round, results)) = job.plans.round().filter(|_| presolves)
+            && let news @ [_, ..] = results.after(self.results)
+        {
+            self.results += news.len();
+            orders.push(Order::Results(round, news.to_vec()));
         }
         if let Some(best) = job.verdict().best.as_ref().filter(|best| best.cost < self.cost) {
             self.cost = best.cost;
@@ -75,6 +96,9 @@ impl Task {
             Self::Presolve { generation, .. } => Some((Subtree::default(), *generation)),
             Self::Search(Searching { part, code, generation, .. }) => {
                 Some((Subtree { part: Some(*part), code: code.clone() }, *generation))
+            }
+            Self::Tile { code, generation, .. } => {
+                Some((Subtree { part: Some(0), code: code.clone() }, *generation))
             }
             Self::Race { .. } | Self::Challenge { .. } | Self::Improve { .. } => None,
         }
@@ -101,13 +125,16 @@ impl Task {
     pub fn part(&self) -> Option<u32> {
         match *self {
             Self::Search(Searching { part, .. }) | Self::Improve { part } => Some(part),
-            Self::Presolve { .. } | Self::Race { .. } | Self::Challenge { .. } => None,
+            Self::Presolve { .. } | Self::Tile { .. } | Self::Race { .. } | Self::Challenge { .. } => None,
         }
     }
 
     pub fn told(&mut self) -> Option<&mut Told> {
         match self {
-            Self::Presolve { told, .. } | Self::Race { told, .. } | Self::Challenge { told } => Some(told),
+            Self::Presolve { told, .. }
+            | Self::Tile { told, .. }
+            | Self::Race { told, .. }
+            | Self::Challenge { told } => Some(told),
             Self::Search(_) | Self::Improve { .. } => None,
         }
     }

@@ -55,6 +55,12 @@ impl Slot {
         self.is_aborted
     }
 
+    /// Whether the job is still at the plan, or the round, that the worker began in.
+    pub fn is_current(&self, job: &Job) -> bool {
+        let is_its_round = |round| job.plans.round().is_some_and(|(id, _)| id == round);
+        job.plan() == self.plan && !matches!(self.task, Task::Tile { round, .. } if !is_its_round(round))
+    }
+
     /// On something that is claimed.
     pub fn is_working(&self) -> bool {
         self.is_active() && !self.task.is_spare()

@@ -2,13 +2,16 @@
 //!
 //! Its file is one line, such as `SYNTHETIC nodes=1000001 seed=7 pace_us=3000`.
 
+mod tiles;
+
 use crate::{
     Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem,
-    Solution, mix,
+    Round, Solution, mix,
 };
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
+use tiles::{SyntheticRound, Tiled};
 
 const MAGIC: &str = "SYNTHETIC";
 const MOST_BOUNDED_LEAVES: u64 = 1000;
@@ -36,6 +39,10 @@ pub struct Synthetic {
     pub solution_bytes: u64,
     /// The plan is padded likewise.
     pub plan_bytes: u64,
+    /// With any, presolve is so many rounds of so many tiles, which sleep for so many microseconds on average.
+    pub tiles: u64,
+    pub rounds: u64,
+    pub tile_us: u64,
 }
 
 impl Synthetic {
@@ -52,6 +59,9 @@ impl Synthetic {
             lean: 0,
             solution_bytes: 8,
             plan_bytes: 0,
+            tiles: 0,
+            rounds: 1,
+            tile_us: 0,
         }
     }
 
@@ -77,6 +87,9 @@ impl Synthetic {
                 "lean" => (&mut tree.lean, 16),
                 "solution_bytes" => (&mut tree.solution_bytes, 1 << 20),
                 "plan_bytes" => (&mut tree.plan_bytes, 64 << 20),
+                "tiles" => (&mut tree.tiles, 4096),
+                "rounds" => (&mut tree.rounds, 1000),
+                "tile_us" => (&mut tree.tile_us, 1_000_000),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
             };
             let value = value.parse().ok().filter(|&value| value <= most);
@@ -90,6 +103,10 @@ impl Synthetic {
         let mut bytes = cost.to_le_bytes().to_vec();
         bytes.extend(noise(self.seed ^ cost, self.solution_bytes.saturating_sub(8)));
         Solution { cost, bytes }
+    }
+
+    fn plan(&self) -> Vec<u8> {
+        noise(self.seed, self.plan_bytes).collect()
     }
 
     fn price(&self, bytes: &[u8]) -> Option<Cost> {
@@ -144,10 +161,14 @@ impl Synthetic {
 
 impl fmt::Display for Synthetic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, seed, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes } =
-            self;
+        let Self {
+            nodes, seed, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes, ..
+        } = self;
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
-        // Version 8 knows neither.
+        // Release 0.2 knows no tiles.
+        if self.tiles > 0 {
+            write!(f, "tiles={} rounds={} tile_us={} ", self.tiles, self.rounds, self.tile_us)?;
+        }
         if prunes + lean > 0 {
             write!(f, "prunes={prunes} lean={lean} ")?;
         }
@@ -195,8 +216,16 @@ impl Instance for Synthetic {
         self.price(solution)
     }
 
-    fn presolver(&self, _seed: u64) -> Box<dyn Presolver> {
-        Box::new(Presolved::Plan(noise(self.seed, self.plan_bytes).collect()))
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        if self.tiles > 0 {
+            Box::new(Tiled::new(*self, seed))
+        } else {
+            Box::new(Presolved::Plan(self.plan()))
+        }
+    }
+
+    fn round(&self, draft: &[u8]) -> Result<Arc<dyn Round>, Failure> {
+        Ok(Arc::new(SyntheticRound::open(*self, draft)?))
     }
 
     fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
