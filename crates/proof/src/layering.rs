@@ -4,6 +4,7 @@
 const LAYERS: &[&str] = &[
     "units",
     "rejection",
+    "stop",
     "sets",
     "meter",
     "graph",

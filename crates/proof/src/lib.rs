@@ -25,6 +25,7 @@ mod rejection;
 pub mod search;
 mod sets;
 mod sites;
+mod stop;
 mod units;
 
 pub use argument::measure;
@@ -36,4 +37,5 @@ pub use nesting::{check_argument, start_search};
 pub use outline::{Outline, Summary};
 pub use receipts::{PieceReceipt, Receipts};
 pub use rejection::{Checked, Rejection};
+pub use stop::{NEVER, Stop};
 pub use units::{Cost, MAX_COST, Vertex};

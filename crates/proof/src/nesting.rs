@@ -6,7 +6,7 @@
 use crate::format::Argument;
 use crate::reduce::follow;
 use crate::search::{Problem, Search};
-use crate::{Checked, Cost, Graph, argument};
+use crate::{Checked, Cost, Graph, NEVER, argument};
 use std::sync::Arc;
 
 /// At the root, with nothing shown yet.
@@ -15,5 +15,5 @@ pub fn start_search(problem: Arc<Problem>, target: Cost) -> Search {
 }
 
 pub fn check_argument(argument: &Argument, graph: Graph) -> Checked {
-    argument::check(argument, graph, follow)
+    argument::check(argument, graph, follow, NEVER)
 }

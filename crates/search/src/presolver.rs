@@ -13,7 +13,7 @@ pub enum Presolved {
 }
 
 pub enum Slice {
-    /// The context asked for a pause.
+    /// The context asked for a pause. If it was interrupted too, the presolver must not be run again.
     Paused,
     /// It has done so much that it should not be lost. The bytes are never those of a plan that is done.
     Draft(Vec<u8>),

@@ -93,7 +93,8 @@ pub trait Instance: Send + Sync {
 
     /// The whole of presolve at once. If interrupted, it still returns a valid plan.
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        local::presolve(&mut *self.presolver(seed), threads, context, &Default::default())
+        local::presolve(&mut *self.presolver(seed), threads, context, &Default::default())?
+            .ok_or_else(|| Failure("presolve was stopped before it had a plan".into()))
     }
 
     /// The round whose [draft](Round::draft) this is, from this process or another.

@@ -50,6 +50,11 @@ impl<'a> Effort<'a> {
         !self.stopped && self.spent < self.limit
     }
 
+    /// Whether [`Effort::spend`] has seen an interruption.
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.stopped
+    }
+
     pub fn interrupted(&self) -> bool {
         (self.interrupted)()
     }

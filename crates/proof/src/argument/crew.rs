@@ -37,7 +37,7 @@ pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// A meter, and the bytes that all threads hold. One may release what another has yet to report.
-pub(super) struct Account<'m>(Mutex<(&'m mut Meter, isize)>);
+pub(super) struct Account<'m>(Mutex<(Meter<'m>, isize)>);
 
 /// What one thread has yet to report.
 pub(super) struct Tally<'a, 'm> {
@@ -47,8 +47,12 @@ pub(super) struct Tally<'a, 'm> {
 }
 
 impl<'m> Account<'m> {
-    pub fn new(meter: &'m mut Meter) -> Self {
+    pub fn new(meter: Meter<'m>) -> Self {
         Self(Mutex::new((meter, 0)))
+    }
+
+    pub fn meter(&self) -> Meter<'m> {
+        lock(&self.0).0
     }
 
     pub fn tally(&self) -> Tally<'_, 'm> {

@@ -15,31 +15,31 @@ pub(crate) use side::OpenSide;
 use crate::format::{Argument, Method, Run};
 use crate::meter::Meter;
 use crate::rejection::ensure;
-use crate::{Checked, Cost, Fingerprint, Graph, MAX_COST};
+use crate::{Checked, Cost, Fingerprint, Graph, MAX_COST, Stop};
 
 /// The bound that a presolve of the graph shows. It is handed in, since presolve is made of arguments in turn.
-pub(crate) type Follow = fn(Graph, &[Run]) -> Checked<Cost>;
+pub(crate) type Follow = fn(Graph, &[Run], Stop) -> Checked<Cost>;
 
-pub(crate) fn check(argument: &Argument, graph: Graph, follow: Follow) -> Checked {
+pub(crate) fn check(argument: &Argument, graph: Graph, follow: Follow, stop: Stop) -> Checked {
     ensure!(argument.bound <= MAX_COST, "the bound is too high");
     let (shown, regions) = match &argument.method {
-        Method::Steps(records) => (follow(graph, records)?, Vec::new()),
+        Method::Steps(records) => (follow(graph, records, stop)?, Vec::new()),
         Method::Checked(receipts) => {
             (receipts.lower_bound(Fingerprint::of(graph.edges(), graph.terminals())), Vec::new())
         }
         // The count of work depends on the order of the sets, so a stated one is held against one thread's.
         _ => {
             let threads = if argument.work == u64::MAX { crew::threads() } else { 1 };
-            run_program(argument, &graph, threads, &mut Meter::new(argument.work))?
+            run_program(argument, &graph, threads, &mut Meter::new(argument.work, stop))?
         }
     };
     ensure!(shown >= argument.bound, "the argument shows {shown}, short of {}", argument.bound);
-    regions.iter().try_for_each(|region| region.check_cases(follow))
+    regions.iter().try_for_each(|region| region.check_cases(follow, stop))
 }
 
-/// The least `work` with which the argument can pass.
-pub fn measure(argument: &Argument, graph: &Graph) -> u64 {
-    let meter = &mut Meter::new(u64::MAX);
+/// The least `work` with which the argument can pass. It is too little if the count is stopped.
+pub fn measure(argument: &Argument, graph: &Graph, stop: Stop) -> u64 {
+    let meter = &mut Meter::new(u64::MAX, stop);
     _ = run_program(argument, graph, 1, meter);
     meter.spent()
 }

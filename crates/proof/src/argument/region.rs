@@ -6,7 +6,7 @@ use crate::format::{self, Argument, Ends, Merging};
 use crate::graph::Graph;
 use crate::rejection::ensure;
 use crate::sets::Sets;
-use crate::{Checked, Cost, MAX_COST, Vertex};
+use crate::{Checked, Cost, MAX_COST, Stop, Vertex};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
@@ -96,7 +96,7 @@ impl Region {
     }
 
     /// A case's graph is the region's, with each block merged into its first place, which becomes a terminal.
-    pub fn check_cases(&self, follow: Follow) -> Checked {
+    pub fn check_cases(&self, follow: Follow, stop: Stop) -> Checked {
         self.cases.iter().enumerate().try_for_each(|(index, (case, argument))| {
             let name = |vertex: Vertex| match vertex as usize {
                 place if place < self.width && case.block(place) != 0 => case.block(place).trailing_zeros(),
@@ -106,7 +106,7 @@ impl Region {
             let terminals =
                 self.graph.terminals().chain(ones(case.used().into()).map(|place| place as Vertex));
             let graph = Graph::simplified(self.vertices.len(), edges, terminals.map(name));
-            super::check(argument, graph, follow).map_err(|why| why.at(format_args!("case {index}")))
+            super::check(argument, graph, follow, stop).map_err(|why| why.at(format_args!("case {index}")))
         })
     }
 

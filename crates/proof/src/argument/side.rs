@@ -7,6 +7,7 @@ use super::region::{self, Region};
 use crate::format::{Ends, Side};
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
+use crate::stop::{Stop, go_on};
 use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -64,7 +65,8 @@ impl OpenSide {
 
     /// However the other edges of an optimal tree cross, its forest here costs no less than a kept one that completes
     /// them, or more than any forest that does so with the help of walks. The latter cannot be.
-    pub fn check(&self, follow: Follow) -> Checked {
+    pub fn check(&self, follow: Follow, stop: Stop) -> Checked {
+        go_on(stop)?;
         ensure!(self.region.crossing_count() <= MOST_CROSSINGS, "a side has too many crossings");
         let mut crossings = self.region.crossings();
         // A walk adds a link.
@@ -96,7 +98,7 @@ impl OpenSide {
                 return Err(rejection!("a forest that is not kept may cost {least}, and be needed"));
             }
         }
-        self.region.check_cases(follow)
+        self.region.check_cases(follow, stop)
     }
 }
 

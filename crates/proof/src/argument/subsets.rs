@@ -79,7 +79,7 @@ pub(super) fn bound(
     let sinks: Vec<Vertex> = graph.terminals().filter(|&terminal| terminal != root).collect();
     ensure!(graph.is_terminal(root) && (1..=64).contains(&sinks.len()), "the root or the sinks do not fit");
     let rest = Rest::new(graph, root, &sinks, depths, meter)?;
-    let account = Account::new(meter);
+    let account = Account::new(*meter);
     let worker = |rest| Worker { rest, costs: vec![MAX_COST; graph.vertex_count()], tally: account.tally() };
     let mut workers: Vec<_> = std::iter::repeat_n(rest, threads).map(worker).collect();
     let shelves = || (0..=SHELVES_PER_THREAD * (threads - 1)).map(|_| Mutex::default()).collect();
@@ -108,6 +108,7 @@ pub(super) fn bound(
         share(&mut workers, first..program.done.len(), |worker, index| program.unite(index, worker))?;
     }
     workers.iter_mut().try_for_each(|worker| worker.tally.settle())?;
+    *meter = account.meter();
     let whole = program.done.iter().filter(|set| set.sinks == program.all).flat_map(|set| &set.labels);
     Ok(whole.filter(|label| label.1 == root).map(|label| label.0).fold(target, Cost::min))
 }

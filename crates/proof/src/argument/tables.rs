@@ -39,8 +39,8 @@ struct Layout {
     may_end: bool,
 }
 
-struct Joiner<'a> {
-    meter: &'a mut Meter,
+struct Joiner<'a, 's> {
+    meter: &'a mut Meter<'s>,
     total: Cost,
     known: FxHashSet<Entries>,
     /// By the addresses of their inputs, which `known` keeps alive. Each has the cost that was taken out.
@@ -139,7 +139,7 @@ fn places_in(scope: &[u32], vertices: &[u32]) -> Vec<Option<u8>> {
     vertices.iter().map(|vertex| scope.binary_search(vertex).ok().map(|place| place as u8)).collect()
 }
 
-impl Joiner<'_> {
+impl Joiner<'_, '_> {
     fn join(&mut self, inputs: [Entries; 2], layout: Layout) -> Checked<Entries> {
         self.meter.spend(2000)?;
         if self.bytes > self.bytes_in_use + REMEMBERED_BYTES {

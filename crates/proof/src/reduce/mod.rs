@@ -11,6 +11,7 @@ use crate::argument::OpenSide;
 use crate::format::{Case, Cases, Ends, Move, Noise, PieceId, Run, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Detours, Problem, Search};
+use crate::stop::{NEVER, Stop, go_on};
 use crate::{Checked, Cost, Fingerprint, Graph, Instance, MAX_COST, Outline, PieceReceipt, Summary, Vertex};
 use cases::{Goal, Supposition};
 use rustc_hash::FxHashSet;
@@ -113,17 +114,17 @@ impl Piece {
     }
 
     /// Checks a lemma of its own at once, and keeps the bound that it shows on the way.
-    pub fn check_lemma(&mut self, lemma: Lemma) -> Checked {
-        let Claim::Bound(bounding) = lemma.0 else { return lemma.check() };
+    pub fn check_lemma(&mut self, lemma: Lemma, stop: Stop) -> Checked {
+        let Claim::Bound(bounding) = lemma.0 else { return lemma.check_unless(stop) };
         ensure!(bounding.before.0 == self.whole, "the lemma is another piece's");
-        self.summary.floor = self.summary.floor.max(bounding.check()?);
+        self.summary.floor = self.summary.floor.max(bounding.check(stop)?);
         Ok(())
     }
 
     /// Keeps the bound that the moves show of what is left, up to `target`. Nothing else changes, so it is no step.
-    pub fn raise_floor(&mut self, target: Cost, moves: &[Move]) -> Checked {
+    pub fn raise_floor(&mut self, target: Cost, moves: &[Move], stop: Stop) -> Checked {
         let mut search = Search::new(Arc::new(self.problem()), target, follow);
-        search.play(moves)?;
+        search.play_unless(moves, stop)?;
         self.summary.floor = self.summary.floor.max(floor_of(self.summary, &search));
         Ok(())
     }
@@ -357,9 +358,13 @@ fn noise_on([a, b]: Ends, noise: &Noise) -> Cost {
 
 impl Lemma {
     pub fn check(self) -> Checked {
+        self.check_unless(NEVER)
+    }
+
+    pub fn check_unless(self, stop: Stop) -> Checked {
         match self.0 {
-            Claim::Bound(bounding) => bounding.check().map(drop),
-            Claim::Sides(sides) => sides.iter().try_for_each(|side| side.check(follow)),
+            Claim::Bound(bounding) => bounding.check(stop).map(drop),
+            Claim::Sides(sides) => sides.iter().try_for_each(|side| side.check(follow, stop)),
         }
     }
 }
@@ -371,9 +376,9 @@ fn floor_of(Summary { fixed, cap, .. }: Summary, search: &Search) -> Cost {
 
 impl Bounding {
     /// Returns the floor that it shows.
-    fn check(self) -> Checked<Cost> {
+    fn check(self, stop: Stop) -> Checked<Cost> {
         let mut search = Search::new(Arc::new(self.problem), self.cap, follow);
-        search.play(&self.moves)?;
+        search.play_unless(&self.moves, stop)?;
         ensure!(search.depth() == 0, "an assumption is not retracted");
         match self.conclusion {
             _ if search.is_refuted() => Ok(()),
@@ -385,10 +390,11 @@ impl Bounding {
 }
 
 /// The graph is piece 0 of a presolve of its own, and what the steps leave counts as free.
-pub(crate) fn follow(graph: Graph, records: &[Run]) -> Checked<Cost> {
+pub(crate) fn follow(graph: Graph, records: &[Run], stop: Stop) -> Checked<Cost> {
     let mut pieces = BTreeMap::from([(0, Piece::first(graph))]);
     for Run { piece: id, steps } in records {
         for (index, step) in steps.iter().enumerate() {
+            go_on(stop)?;
             let place = |why: crate::Rejection| why.at(format_args!("inner piece {id}, step {index}"));
             let piece = pieces.get_mut(id).ok_or_else(|| rejection!("there is no inner piece {id}"))?;
             match piece.apply(step.clone()).map_err(place)? {
@@ -396,7 +402,7 @@ pub(crate) fn follow(graph: Graph, records: &[Run]) -> Checked<Cost> {
                 Sequel::Detached(new) => {
                     ensure!(pieces.insert(new.id(), *new).is_none(), "an inner piece's number is taken")
                 }
-                Sequel::Lemma(lemma) => lemma.check().map_err(place)?,
+                Sequel::Lemma(lemma) => lemma.check_unless(stop).map_err(place)?,
             }
         }
     }

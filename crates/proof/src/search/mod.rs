@@ -22,6 +22,7 @@ use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move, Played};
 use crate::graph::Graph;
 use crate::leaves;
 use crate::rejection::{ensure, rejection};
+use crate::stop::{NEVER, Stop, go_on};
 use crate::{Checked, Cost, Fingerprint, Rejection, Vertex};
 use inequalities::Proved;
 use known::Known;
@@ -191,6 +192,11 @@ impl Search {
     }
 
     pub fn make(&mut self, next: &Move) -> Checked {
+        self.make_unless(next, NEVER)
+    }
+
+    fn make_unless(&mut self, next: &Move, stop: Stop) -> Checked {
+        go_on(stop)?;
         match next {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
@@ -199,7 +205,7 @@ impl Search {
                 parents::apply(&search.problem, &mut search.known, offers, search.target)
             }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
-            Move::Solve(argument) => self.raise_bound(|search| search.solve(argument)),
+            Move::Solve(argument) => self.raise_bound(|search| search.solve(argument, stop)),
             Move::Checked(played) => self.resume(played),
             Move::Cover(cover) => self.state(cover),
             Move::Narrow => self.raise_bound(|search| {
@@ -214,7 +220,12 @@ impl Search {
     }
 
     pub fn play(&mut self, moves: &[Move]) -> Checked {
-        let make = |(index, next)| self.make(next).map_err(|why| why.at(format_args!("move {index}")));
+        self.play_unless(moves, NEVER)
+    }
+
+    pub(crate) fn play_unless(&mut self, moves: &[Move], stop: Stop) -> Checked {
+        let make =
+            |(index, next)| self.make_unless(next, stop).map_err(|why| why.at(format_args!("move {index}")));
         moves.iter().enumerate().try_for_each(make)
     }
 
@@ -343,7 +354,7 @@ impl Search {
     }
 
     /// The tree is one of the graph without the excluded vertices, in which the required ones are terminals.
-    fn solve(&self, argument: &Argument) -> Checked<Cost> {
+    fn solve(&self, argument: &Argument, stop: Stop) -> Checked<Cost> {
         let mut is_terminal = self.problem.is_terminal.clone();
         let mut is_excluded = vec![false; is_terminal.len()];
         for frame in self.above.iter().chain([&self.current]).skip(1) {
@@ -355,7 +366,7 @@ impl Search {
         let is_left = |(ends, _): &(Ends, Cost)| ends.iter().all(|&end| !is_excluded[end as usize]);
         let terminals = (0..).zip(&is_terminal).filter(|pair| *pair.1).map(|(vertex, _)| vertex);
         let edges = self.problem.edges.iter().copied().filter(is_left);
-        argument::check(argument, Graph::new(is_terminal.len(), edges, terminals), self.follow)?;
+        argument::check(argument, Graph::new(is_terminal.len(), edges, terminals), self.follow, stop)?;
         Ok(argument.bound)
     }
 

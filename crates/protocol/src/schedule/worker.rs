@@ -395,6 +395,6 @@ impl Context for Window<'_> {
 
     fn wants_pause(&self) -> bool {
         self.inbox.collect(self.line);
-        self.inbox.yielding.get() || self.inbox.draft.borrow().is_some()
+        self.inbox.yielding.get() || self.inbox.aborted.get() || self.inbox.draft.borrow().is_some()
     }
 }

@@ -154,7 +154,8 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn presolve(&self, threads: usize, seed: u64) -> Result<Presolved, Failure> {
+    /// `None` if it was stopped with a solution in hand. The last draft then stands, since a large plan takes seconds.
+    fn presolve(&self, threads: usize, seed: u64) -> Result<Option<Presolved>, Failure> {
         presolve(&mut *self.instance.presolver(seed), threads, &mut &*self, &self.presolved)
     }
 
@@ -221,8 +222,12 @@ impl<'a> Run<'a> {
         let first = match self.searching() {
             Some(restored) => restored,
             None => match self.presolve(options.threads.max(1), options.seed)? {
-                Presolved::Plan(bytes) => self.adopt(bytes, !self.interrupted())?,
-                Presolved::Infeasible => return Ok(Outcome::Infeasible),
+                Some(Presolved::Plan(bytes)) => self.adopt(bytes, !self.interrupted())?,
+                Some(Presolved::Infeasible) => return Ok(Outcome::Infeasible),
+                None => {
+                    let best = self.best_so_far().ok_or_else(|| Failure("presolve paused unasked".into()))?;
+                    return Ok(Outcome::Stopped { best, lower_bound: self.progress().lower_bound, nodes: 0 });
+                }
             },
         };
         let Searching { plan, pool, .. } = &*self.search(first, options)?;
@@ -290,6 +295,10 @@ impl Context for &Run<'_> {
 
     fn interrupted(&self) -> bool {
         self.halted.load(Ordering::Relaxed)
+    }
+
+    fn wants_pause(&self) -> bool {
+        self.interrupted() && self.best().is_some()
     }
 }
 

@@ -55,17 +55,18 @@ impl Latest {
     }
 }
 
-/// Goes on from what is `latest`, and keeps that up to date.
+/// Goes on from what is `latest`, and keeps that up to date. `None` if it pauses at an interruption.
 pub(crate) fn presolve(
     presolver: &mut dyn Presolver,
     threads: usize,
     context: &mut dyn Context,
     latest: &Mutex<Latest>,
-) -> Result<Presolved, Failure> {
+) -> Result<Option<Presolved>, Failure> {
     let saved = lock(latest).saved.draft.clone();
     saved.into_iter().try_for_each(|draft| presolver.follow(&draft))?;
     loop {
         match presolver.run(Seat::FIRST, threads, context)? {
+            Slice::Paused if context.interrupted() => return Ok(None),
             Slice::Paused => {}
             Slice::Draft(draft) => *lock(latest) = Latest::of_draft(draft),
             Slice::Round(round) => {
@@ -79,7 +80,7 @@ pub(crate) fn presolve(
                     Ok(())
                 })?;
             }
-            Slice::Done(presolved) => return Ok(presolved),
+            Slice::Done(presolved) => return Ok(Some(presolved)),
         }
     }
 }

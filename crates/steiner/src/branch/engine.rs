@@ -129,9 +129,9 @@ impl Engine {
     }
 
     /// Whether it suits the part, and a quick look leaves it a chance there.
-    pub fn may_win(self, part: &Part) -> bool {
+    pub fn may_win(self, part: &Part, stop: &dyn Fn() -> bool) -> bool {
         match self {
-            Self::Cover => cover::Model::is_close(&part.graph, &part.first_tree()),
+            Self::Cover => cover::Model::is_close(&part.graph, &part.first_tree(), stop),
             Self::Parents => parents::Model::is_close(&part.graph, &part.first_tree()),
             _ => self.suits(&part.graph),
         }

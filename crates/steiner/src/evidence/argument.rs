@@ -4,11 +4,13 @@ use super::{Derivation, Notes, Trail};
 use crate::Assurance;
 use crate::graph::Graph;
 use crate::tuning::STATED_WORK_MARGIN;
-use proof::Receipts;
 use proof::format::{Argument, Dual, Method, Move, Run, Step};
 use proof::reduce::Piece;
+use proof::{Receipts, Stop};
 use search::Cost;
 use std::sync::Arc;
+
+const UNMEASURED: u64 = u64::MAX;
 
 pub(super) fn simplified(graph: &Graph) -> proof::Graph {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
@@ -16,24 +18,23 @@ pub(super) fn simplified(graph: &Graph) -> proof::Graph {
 }
 
 /// The notes of a dynamic program that has shown that no tree is below `bound`. One that loses its race makes none.
-pub(crate) fn program(
-    graph: &Graph,
-    bound: Cost,
-    assurance: Assurance,
-    method: impl FnOnce() -> Method,
-) -> Notes {
+pub(crate) fn program(bound: Cost, assurance: Assurance, method: impl FnOnce() -> Method) -> Notes {
     let notes = Notes::new(assurance != Assurance::Plain);
-    notes.solve(|| {
-        let argument = Argument { bound, work: u64::MAX, method: method() };
-        match assurance {
-            Assurance::Certify => Argument {
-                work: STATED_WORK_MARGIN * proof::measure(&argument, &simplified(graph)),
-                ..argument
-            },
-            _ => argument,
-        }
-    });
+    notes.solve(|| Argument { bound, work: UNMEASURED, method: method() });
     notes
+}
+
+/// A certificate states the work of each program, and counting it takes as long as the check.
+pub(super) fn state_work(moves: &mut [Move], piece: &Piece, stop: Stop) {
+    for next in moves {
+        if let Move::Solve(argument) = next
+            && argument.work == UNMEASURED
+        {
+            let graph = piece.graph();
+            let graph = proof::Graph::simplified(graph.vertex_count(), graph.edges(), graph.terminals());
+            Arc::make_mut(argument).work = STATED_WORK_MARGIN * proof::measure(argument, &graph, stop);
+        }
+    }
 }
 
 /// For a bound of 0.

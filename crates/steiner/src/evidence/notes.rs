@@ -93,13 +93,13 @@ impl Notes {
 
     /// If they have grown long, has them checked now, and keeps only what they show about trees below `cutoff`.
     /// That is no use to a certificate. Moves that are rejected stay, to be rejected again if they are relied on.
-    pub fn condense(&self, graph: &Graph, cutoff: Cost) {
+    pub fn condense(&self, graph: &Graph, cutoff: Cost, stop: &dyn Fn() -> bool) {
         let is_long = |list: &MutexGuard<Vec<Move>>| {
             list.iter().map(numbers).sum::<usize>() > NUMBERS_BEFORE_CONDENSING
         };
         if let Some(mut list) = self.list().filter(is_long) {
             let mut search = proof::start_search(problem_of(graph).into(), cutoff);
-            if search.play(&list).is_ok() {
+            if list.iter().all(|next| !stop() && search.make(next).is_ok()) {
                 *list = vec![search.into_move()];
             }
         }
@@ -108,7 +108,7 @@ impl Notes {
     /// Notes that no arc leaves these, in a tree that grows from `root`.
     pub fn leaves(&self, root: Vertex, leaves: &[Leaf]) {
         if !leaves.is_empty() {
-            self.push(|| Move::Leaves(leaves.to_vec()));
+            by_search(leaves).for_each(|leaves| self.push(|| Move::Leaves(leaves.to_vec())));
             // Only a dual gives the checker a root, and the bound may never have one to note.
             self.cut_off(root);
         }
@@ -146,6 +146,11 @@ impl Notes {
     fn list(&self) -> Option<MutexGuard<'_, Vec<Move>>> {
         self.0.as_deref().map(lock)
     }
+}
+
+/// The leaves that share one of the checker's searches. It can be stopped between two such groups.
+pub(super) fn by_search(leaves: &[Leaf]) -> impl Iterator<Item = &[Leaf]> {
+    leaves.chunk_by(|one, other| one.centres == other.centres)
 }
 
 pub(super) fn literal(decision: Decision) -> Literal {

@@ -159,7 +159,7 @@ fn a_false_reduction_fails_presolve_and_is_named() {
     assert!(after(bypass).contains("bypassing 3"));
     // A bound's conclusion is checked before anything changes, so the trail goes on.
     let close = |trail: &mut Trail| {
-        assert!(trail.close(7, &trail.notes()).unwrap_err().0.contains("short of 7"));
+        assert!(trail.close(7, &trail.notes(), &|| false).unwrap_err().0.contains("short of 7"));
         trail.delete([0, 1]);
         assert!(trail.is_on());
     };
@@ -183,7 +183,7 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
     let edges = part.graph().edges().iter().zip(searcher.useful_edges());
     let useless: Vec<_> = edges.filter(|(_, is_useful)| !is_useful).map(|(edge, _)| edge.ends).collect();
     assert_eq!(useless, [[3, 4]]);
-    trail.prune([[3, 4]].into_iter(), 1000, &notes).unwrap();
+    trail.prune([[3, 4]].into_iter(), 1000, &notes, &|| false).unwrap();
     drop(trail);
     assert_eq!(derivation.conclude().err(), None);
 }

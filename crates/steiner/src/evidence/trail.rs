@@ -3,15 +3,17 @@
 //! The tests by distances bring their own cases. For the other local tests the trail is told only what changes, and
 //! finds the witness.
 
+use super::argument::state_work;
+use super::notes::by_search;
 use super::size::numbers_of_step;
 use super::walks::Walker;
 use super::{Derivation, Notes, crossing, failure, problem_of};
 use crate::Technique;
 use crate::graph::{Graph, Vertex};
 use crate::tuning::NUMBERS_PER_RECORD;
-use proof::Rejection;
-use proof::format::{Cases, Ends, Ground, PieceId, Side, Step, Walk};
+use proof::format::{Cases, Ends, Ground, Leaf, PieceId, Side, Step, Walk};
 use proof::reduce::{Piece, Sequel};
+use proof::{NEVER, Rejection, Stop};
 use search::{Cost, Failure};
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -99,12 +101,25 @@ impl Trail {
         self.with_log(|log| log.take(step()).map(drop));
     }
 
+    /// If it is stopped, some are left unmarked.
+    pub fn mark_leaves(&mut self, leaves: &[Leaf], stop: Stop) {
+        for leaves in by_search(leaves).take_while(|_| !stop()) {
+            self.take(|| Step::Leaves(leaves.to_vec()));
+        }
+    }
+
     /// Only the sides' kept forests stay. Each comes with the vertices of its boundary, and for each of those some
     /// terminals whose distances it relies on, with the greatest of those distances.
-    pub fn keep_forests(&mut self, sides: impl Iterator<Item = (Side, Vec<(Vertex, (Vec<Vertex>, Cost))>)>) {
-        self.with_log(|log| {
-            log.take(Step::Survey)?;
-            let sides = sides.map(|(mut side, reaches)| {
+    /// False if the check was stopped, and nothing has changed.
+    #[must_use]
+    pub fn keep_forests(
+        &mut self,
+        sides: impl Iterator<Item = (Side, Vec<(Vertex, (Vec<Vertex>, Cost))>)>,
+        stop: Stop,
+    ) -> bool {
+        self.take(|| Step::Survey);
+        let step = |log: &mut Log| {
+            let sides = sides.take_while(|_| !stop()).map(|(mut side, reaches)| {
                 for (place, (terminals, radius)) in reaches {
                     let ball = log.walker.ball(log.piece.graph(), place, None, radius, |_| true);
                     side.paths.extend(
@@ -113,9 +128,14 @@ impl Trail {
                 }
                 side
             });
-            let step = Step::Sides(sides.collect());
-            log.take(step).map(drop)
-        });
+            Step::Sides(sides.collect())
+        };
+        match self.try_step(step, stop) {
+            Err(_) if stop() => return false,
+            Err(failure) => self.give_up(failure),
+            Ok(()) => {}
+        }
+        true
     }
 
     /// The old numbers, in their new order.
@@ -147,18 +167,22 @@ impl Trail {
         edges: impl Iterator<Item = Ends>,
         cap: Cost,
         notes: &Notes,
+        stop: Stop,
     ) -> Result<(), Failure> {
-        self.try_step(|| Step::Prune {
-            cap,
-            moves: notes.take(),
-            edges: edges.collect(),
-            terminals: Vec::new(),
-        })
+        let terminals = Vec::new();
+        self.try_step(|_| Step::Prune { cap, moves: notes.take(), edges: edges.collect(), terminals }, stop)
     }
 
     /// The notes show that no tree costs less than `cap`, which ends the trail. If they do not, nothing has changed.
-    pub fn close(&mut self, cap: Cost, notes: &Notes) -> Result<(), Failure> {
-        self.try_step(|| Step::Close { cap, moves: notes.take() })?;
+    pub fn close(&mut self, cap: Cost, notes: &Notes, stop: Stop) -> Result<(), Failure> {
+        let step = |log: &mut Log| {
+            let mut moves = notes.take();
+            if log.derivation.keeps_steps {
+                state_work(&mut moves, &log.piece, stop);
+            }
+            Step::Close { cap, moves }
+        };
+        self.try_step(step, stop)?;
         self.0 = None;
         Ok(())
     }
@@ -170,9 +194,11 @@ impl Trail {
     }
 
     /// Has the checker pass what the notes show of that optimum, up to `cutoff`. If it does not, only the bound is lost.
-    pub fn check_bound(&mut self, cutoff: Cost, notes: &Notes) {
+    pub fn check_bound(&mut self, cutoff: Cost, notes: &Notes, stop: Stop) {
         let Some(log) = self.0.as_mut().filter(|log| log.derivation.shows_bounds()) else { return };
-        if let Err(why) = log.piece.raise_floor(cutoff, &notes.take()) {
+        if let Err(why) = log.piece.raise_floor(cutoff, &notes.take(), stop)
+            && !stop()
+        {
             debug_assert!(false, "{why}");
             tracing::warn!("a bound is not shown, since the checker rejected it: {why}");
         }
@@ -198,11 +224,15 @@ impl Trail {
         self.0.iter_mut().for_each(|log| log.file());
     }
 
-    /// A step that is rejected changes nothing.
-    fn try_step(&mut self, step: impl FnOnce() -> Step) -> Result<(), Failure> {
+    /// A step that is rejected changes nothing. Nor does one whose check is stopped, and it fails too.
+    fn try_step(&mut self, step: impl FnOnce(&mut Log) -> Step, stop: Stop) -> Result<(), Failure> {
         let Some(log) = &mut self.0 else { return Ok(()) };
+        let step = step(log);
+        if stop() {
+            return Err(Failure("the check was stopped".into()));
+        }
         let before = log.piece.clone();
-        log.take(step()).map(drop).map_err(|why| {
+        log.take_unless(step, stop).map(drop).map_err(|why| {
             log.piece = before;
             log.failure(why)
         })
@@ -221,12 +251,16 @@ impl Trail {
 impl Log {
     /// Checks the step, and returns the piece that it detached, if any.
     fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
+        self.take_unless(step, NEVER)
+    }
+
+    fn take_unless(&mut self, step: Step, stop: Stop) -> Result<Option<Piece>, Rejection> {
         let copy = self.derivation.keeps_steps.then(|| step.clone());
         let detached = match self.piece.apply(step)? {
             Sequel::Nothing => None,
             Sequel::Detached(piece) => Some(*piece),
             Sequel::Lemma(_) if self.derivation.is_checked_later() => None,
-            Sequel::Lemma(lemma) => self.piece.check_lemma(lemma).map(|()| None)?,
+            Sequel::Lemma(lemma) => self.piece.check_lemma(lemma, stop).map(|()| None)?,
         };
         if let Some(step) = copy {
             self.numbers += numbers_of_step(&step);

@@ -44,7 +44,7 @@ impl Method for AllSubsets {
         let Some(optimum) = solve(graph, &|| context.interrupted()) else { return Turn::GaveUp };
         self.part.offer(&optimum.vertices(graph), context);
         let method = || proof::format::Method::AllSubsets;
-        Turn::Proved(argument::program(graph, context.cutoff(), self.part.settings().assurance, method))
+        Turn::Proved(argument::program(context.cutoff(), self.part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

@@ -28,7 +28,9 @@ pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
         Ascent { digraph, unpaid, active, visited, visit: 0, frontier: vec![], cut: vec![], work: 0 };
     let mut queue: BinaryHeap<_> = digraph.sinks.iter().map(|&sink| Reverse((0, sink))).collect();
     let (mut rows, mut entries) = (vec![], 0);
-    while let Some(Reverse((_, sink))) = queue.pop() {
+    while let Some(Reverse((_, sink))) = queue.pop()
+        && effort.spend(std::mem::take(&mut ascent.work))
+    {
         let turn = queue.peek().map_or(usize::MAX, |Reverse((size, _))| size + size / 4);
         ascent.visit += 1;
         ascent.cut.clear();

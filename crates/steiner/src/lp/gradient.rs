@@ -65,6 +65,9 @@ impl Steps {
         effort: &mut Effort,
     ) {
         let (mut shards, owners) = self.shards(digraph, rows, values, thin, effort);
+        if effort.interrupted() {
+            return;
+        }
         let board = Board::new(&mut shards, values.len());
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();

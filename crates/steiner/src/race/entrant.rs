@@ -87,8 +87,8 @@ impl Entrant {
         }
     }
 
-    pub fn may_win(self, part: &Part) -> bool {
-        !matches!(self, Self::Search(engine) if !engine.may_win(part))
+    pub fn may_win(self, part: &Part, stop: &dyn Fn() -> bool) -> bool {
+        !matches!(self, Self::Search(engine) if !engine.may_win(part, stop))
     }
 
     /// `None` if it cannot work on this graph.

@@ -299,7 +299,7 @@ impl Race {
             _ => return (0, Outcome::Share),
         };
         let (entrant, forecast) = (Entrant::ALL[lane], self.forecast_of(lane));
-        if matches!(self.lanes[lane], Lane::Waiting { .. }) && !entrant.may_win(&self.part) {
+        if matches!(self.lanes[lane], Lane::Waiting { .. }) && !entrant.may_win(&self.part, stop) {
             self.lanes[lane] = Lane::Out { work: 0 };
         } else if matches!(entrant, Entrant::Search(_))
             && let work @ 1.. = self.improve_cutoff(entrant, stop) + self.ascend(stop)

@@ -102,7 +102,7 @@ impl Method for Search {
             Some((tree, _)) => tree.run(&mut *self.searcher, &self.notes, &mut Aside(context, drop), until),
         };
         if !is_finished && self.part.settings().assurance == Assurance::Verify {
-            self.notes.condense(self.part.graph(), context.cutoff());
+            self.notes.condense(self.part.graph(), context.cutoff(), &|| context.interrupted());
         }
         if is_finished { Turn::Proved(self.notes.clone()) } else { Turn::Paused }
     }

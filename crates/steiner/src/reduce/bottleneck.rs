@@ -13,6 +13,9 @@ use rayon::prelude::*;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
     let distances = TerminalDistances::new(network);
+    if run.stopped() {
+        return;
+    }
     let backbone = distances.backbone(network);
     // A tie counts only if the walk outlives the edge: it has just cheaper edges and those of the backbone.
     let is_needless = |&edge: &EdgeId| {
@@ -21,8 +24,8 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
         })
     };
     let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(BOTTLENECK_EDGES_PER_TASK);
-    let needless: Vec<_> = edges.filter(is_needless).collect();
-    if !needless.is_empty() {
+    let needless: Vec<_> = edges.filter(|edge| !run.stopped() && is_needless(edge)).collect();
+    if !needless.is_empty() && !run.stopped() {
         network.trail.take(|| Step::Survey);
     }
     for edge in needless.into_iter().take_while(|_| !run.stopped()) {

@@ -8,15 +8,13 @@ use super::network::Network;
 use crate::graph::{Neighbour, TOO_DEAR, Vertex};
 use crate::leaves::Leaves;
 use crate::tuning::DOMINANCE_WORK_PER_EDGE;
-use proof::format::Step;
 use search::Cost;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
     let edges = network.edge_count();
     let leaves = Leaves::find(&network.snapshot(), &|| run.stopped());
-    if leaves.count() > 0 {
-        network.trail.take(|| Step::Leaves(leaves.witnesses().to_vec()));
-    }
+    // No test below runs once it is stopped, so none relies on a leaf that the checker has not seen.
+    network.trail.mark_leaves(leaves.witnesses(), &|| run.stopped());
     let (mut order, inner): (Vec<_>, Vec<_>) =
         network.terminals().partition(|&terminal| leaves.has(terminal));
     order.sort_by_key(|&leaf| network.links(leaf).len());

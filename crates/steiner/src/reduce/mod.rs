@@ -27,6 +27,8 @@ mod short_links;
 mod sides;
 mod solver;
 mod split;
+#[cfg(test)]
+mod stopping;
 mod terminal_distances;
 
 pub(crate) use challenger::Challenger;
@@ -70,41 +72,5 @@ impl Run<'_> {
 
     fn work(&self) -> u64 {
         self.work.load(Ordering::Relaxed)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::evidence::Trail;
-    use crate::graph::{Edge, Graph};
-    use history::History;
-    use network::Network;
-    use std::sync::Arc;
-
-    /// With a witness for each change, one pass over a dense graph can take minutes.
-    #[test]
-    fn the_cheap_tests_change_nothing_once_stopped() {
-        let edges = [([0, 1], 1), ([1, 2], 1), ([0, 2], 5)].map(|(ends, cost)| Edge { ends, cost });
-        let graph = Graph::new(3, edges.into(), vec![0, 1, 2]);
-        let history = Arc::new(History::new(3));
-        for reduce in [degree::reduce, bottleneck::reduce, short_links::reduce] {
-            for is_stopped in [false, true] {
-                let (stop, first_tree) = (&AtomicBool::new(is_stopped), &OnceLock::new());
-                let mut network = Network::new(&graph, history.clone(), Trail::default());
-                reduce(
-                    &mut network,
-                    Run {
-                        settings: Settings::default(),
-                        sharing: Sharing::Offered,
-                        patience: f64::INFINITY,
-                        stop,
-                        work: &AtomicU64::new(0),
-                        first_tree,
-                    },
-                );
-                assert_eq!(network.edge_count() == 3, is_stopped);
-            }
-        }
     }
 }

@@ -1,15 +1,16 @@
 //! One independent piece of the instance, with its best tree and its bound.
 
+use super::Run;
 use super::history::Origin;
 use super::network::Network;
 use super::schedule::Course;
+use crate::Technique;
 use crate::branch::Engine;
 use crate::evidence::{Notes, Trail, blame};
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::plan::{PartBlueprint, project};
 use crate::race::Race;
-use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashSet;
@@ -165,9 +166,9 @@ impl Piece {
 
     /// Ends the piece with `tree`, a tree in the latest snapshot. The notes show that it is optimal, or that no tree
     /// is wanted.
-    pub fn settle(&mut self, tree: &Tree, notes: &Notes) -> Result<(), Failure> {
+    pub fn settle(&mut self, tree: &Tree, notes: &Notes, run: Run) -> Result<(), Failure> {
         let cutoff = self.cutoff(tree);
-        self.network.trail.close(cutoff, notes)?;
+        self.network.trail.close(cutoff, notes, &|| run.stopped())?;
         self.raise_bound(cutoff);
         self.network.keep_only(&tree.edges);
         self.snapshot();
@@ -175,9 +176,13 @@ impl Piece {
     }
 
     /// Goes on without a technique whose conclusion was rejected before it changed anything.
-    pub fn bar(&mut self, technique: Technique, failure: Failure, settings: Settings) {
+    pub fn bar(&mut self, technique: Technique, failure: Failure, run: Run) {
+        // The checker gives up too when it is stopped.
+        if run.stopped() {
+            return;
+        }
         (self.bound, self.engine, self.course.promise) = (0, None, None);
-        match blame(failure, [technique], &self.network.snapshot(), settings) {
+        match blame(failure, [technique], &self.network.snapshot(), run.settings) {
             Ok(culprit) => self.barred.push(culprit),
             Err(failure) => {
                 self.network.trail.follow(technique);

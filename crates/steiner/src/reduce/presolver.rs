@@ -173,7 +173,9 @@ impl Presolver {
         let (mut has_worked, mut is_interrupted) = (false, false);
         loop {
             let is_finished = lots.iter().flat_map(|lot| &lot.pieces).all(Piece::is_finished);
-            if has_worked && (is_interrupted || is_finished) {
+            if is_interrupted && !is_finished && context.wants_pause() {
+                return Ok(Slice::Paused);
+            } else if has_worked && (is_interrupted || is_finished) {
                 return Ok(Slice::Done(Presolved::Plan(self.blueprint(lots)?.with_few_parts().encode()?)));
             } else if !is_finished && self.has_news(lots, seat) {
                 let draft = self.blueprint(lots)?.encode()?;

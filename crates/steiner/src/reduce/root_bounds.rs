@@ -21,7 +21,9 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let duals: Vec<_> =
         roots.into_par_iter().filter_map(|&root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();
     run.count(duals.iter().map(|dual| dual.work + pass_work(&graph)).sum());
-    if run.settings.uses(Technique::Heuristics) {
+    if run.stopped() {
+        return None;
+    } else if run.settings.uses(Technique::Heuristics) {
         run.count((1 + duals.len() as u64) * local_search_work(&graph));
         let trees = duals.par_iter().filter_map(|dual| follow_dual(&graph, dual)).chain([tree.clone()]);
         let improved = trees.map(|tree| local_search(&graph, tree, &stop)).min_by_key(|tree| tree.cost);
@@ -31,8 +33,8 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
     piece.raise_bound(bound);
     if bound >= piece.cutoff(&tree) {
-        let verdict = piece.settle(&tree, &notes);
-        verdict.unwrap_or_else(|failure| piece.bar(Technique::RootBounds, failure, run.settings));
+        let verdict = piece.settle(&tree, &notes, run);
+        verdict.unwrap_or_else(|failure| piece.bar(Technique::RootBounds, failure, run));
         return None;
     }
     // What can only tie with the tree may go too, so long as the tree itself stays.
@@ -48,13 +50,13 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     }
     let edges: Vec<_> =
         (0..kept.len() as EdgeId).filter(|&edge| dear[edge as usize] && !kept[edge as usize]).collect();
-    if let Err(failure) = piece.network.prune(&edges, cutoff, &notes.copy()) {
-        piece.bar(Technique::RootBounds, failure, run.settings);
+    if let Err(failure) = piece.network.prune(&edges, cutoff, &notes.copy(), run) {
+        piece.bar(Technique::RootBounds, failure, run);
         return None;
     }
     // Pruning has had the bound checked, if there was anything to prune.
     if edges.is_empty() && piece.network.trail.checked_bound() < Some(bound) {
-        piece.network.trail.check_bound(cutoff, &notes.copy());
+        piece.network.trail.check_bound(cutoff, &notes.copy(), &stop);
     }
     let best = duals.iter().max_by_key(|dual| dual.bound);
     best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))

@@ -62,7 +62,7 @@ pub(super) fn advance(mut piece: Piece, run: Run) -> (u64, Vec<Piece>) {
     piece.is_handed_over |= !run.settings.uses(Technique::Presolve);
     let mut pieces = if piece.is_finished() || run.stopped() { vec![piece] } else { step(piece, run) };
     for piece in &mut pieces {
-        if piece.race.is_none() && (piece.is_finished() || piece.course.keeps_a_tree) {
+        if piece.race.is_none() && (piece.is_finished() || piece.course.keeps_a_tree && !run.stopped()) {
             piece.snapshot();
         }
     }
@@ -156,7 +156,7 @@ fn take_turn(piece: &mut Piece, run: Run) {
     if let Some(checked) = piece.network.trail.checked_bound()
         && let Some(notes) = race.witness(checked, work, &outcome, &|| run.stopped())
     {
-        piece.network.trail.check_bound(gap.cutoff, &notes);
+        piece.network.trail.check_bound(gap.cutoff, &notes, &|| run.stopped());
     }
     piece.course.promise = race.promise();
     match outcome {
@@ -164,8 +164,8 @@ fn take_turn(piece: &mut Piece, run: Run) {
         Outcome::Proved(notes, technique) => {
             #[cfg(test)]
             super::flaws::in_proof(&notes, technique, run);
-            let verdict = piece.settle(&race.tree(), &notes);
-            verdict.unwrap_or_else(|failure| piece.bar(technique, failure, run.settings));
+            let verdict = piece.settle(&race.tree(), &notes, run);
+            verdict.unwrap_or_else(|failure| piece.bar(technique, failure, run));
         }
         Outcome::Share => {
             (piece.race, piece.is_handed_over) = (Some(race), true);
@@ -204,8 +204,8 @@ fn end_race(piece: &mut Piece, run: Run) {
     tree.edges.iter().for_each(|&edge| useful[edge as usize] = true);
     let edges = piece.network.edge_count();
     let useless: Vec<_> = (0..).zip(useful).filter(|&(_, useful)| !useful).map(|(edge, _)| edge).collect();
-    if let Err(failure) = piece.network.prune(&useless, race.gap().cutoff, &pruning.notes) {
-        return piece.bar(pruning.technique, failure, run.settings);
+    if let Err(failure) = piece.network.prune(&useless, race.gap().cutoff, &pruning.notes, run) {
+        return piece.bar(pruning.technique, failure, run);
     }
     tidy(&mut piece.network, run);
     tracing::trace!(edges, left = piece.network.edge_count(), "pruned");

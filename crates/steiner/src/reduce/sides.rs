@@ -64,8 +64,9 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
             .flatten()
             .map(|(.., side)| (side.witness(), side.boundary().iter().map(reach).collect()));
         network.trail.follow(Technique::Sides);
-        network.trail.keep_forests(witnesses);
-        network.keep_forests(&needless, &needed);
+        if network.trail.keep_forests(witnesses, &|| run.stopped()) {
+            network.keep_forests(&needless, &needed);
+        }
     });
 }
 

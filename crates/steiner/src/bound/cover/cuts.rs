@@ -20,7 +20,13 @@ struct Border {
 
 impl Model {
     /// Looks for violated cuts between the vertices that have more than `least_share`. Says whether there was one.
-    pub fn separate(&mut self, graph: &Graph, shares: &[f32], least_share: f32) -> bool {
+    pub fn separate(
+        &mut self,
+        graph: &Graph,
+        shares: &[f32],
+        least_share: f32,
+        stop: &dyn Fn() -> bool,
+    ) -> bool {
         let before = self.rows.len();
         let size = |row: &Row| row.members.len() + row.choices.len() + row.arcs.len();
         if self.rows[self.first_cut..].iter().map(size).sum::<usize>()
@@ -28,7 +34,7 @@ impl Model {
         {
             let sets = self.loose_sets(graph, |vertex| shares[vertex as usize] > least_share);
             self.work += (40 + 20 * sets.len() as u64) * graph.edges().len() as u64;
-            sets.iter().for_each(|set| self.add_cut(graph, set, shares));
+            sets.iter().take_while(|_| !stop()).for_each(|set| self.add_cut(graph, set, shares, stop));
         }
         self.rows.len() > before
     }
@@ -39,15 +45,16 @@ impl Model {
         let mut border =
             Border { is_outside: vec![false; set.holds.len()], rim: Vec::new(), crossing: Vec::new() };
         border.is_outside[self.root as usize] = true;
-        let mut pending = vec![self.root];
+        let (mut pending, mut is_rim) = (vec![self.root], vec![false; set.holds.len()]);
         while let Some(tail) = pending.pop() {
             for &next in graph.neighbours(tail) {
                 if set.holds[next.vertex as usize] {
                     border.crossing.push((next.vertex, Neighbour { vertex: tail, ..next }));
-                } else if border.is_outside[next.vertex as usize] {
+                } else if border.is_outside[next.vertex as usize] || is_rim[next.vertex as usize] {
                     continue;
                 } else if !graph.is_terminal(next.vertex) && graph.neighbours(next.vertex).iter().any(is_tie)
                 {
+                    is_rim[next.vertex as usize] = true;
                     border.rim.push(next.vertex);
                 } else {
                     border.is_outside[next.vertex as usize] = true;
@@ -56,7 +63,6 @@ impl Model {
             }
         }
         border.rim.sort_unstable();
-        border.rim.dedup();
         // If a vertex has only dear ways in, from terminals, those arcs make a stronger row than it does.
         border.rim.retain(|&head| {
             let ways_in =
@@ -71,7 +77,7 @@ impl Model {
     }
 
     /// The cut holds all that the root does not reach around the set and its rim.
-    fn add_cut(&mut self, graph: &Graph, set: &Loose, shares: &[f32]) {
+    fn add_cut(&mut self, graph: &Graph, set: &Loose, shares: &[f32], stop: &dyn Fn() -> bool) {
         let Border { is_outside, rim, crossing } = self.border(graph, set);
         let share = |vertex: Vertex| shares[vertex as usize];
         let is_member = |vertex: &Vertex| !is_outside[*vertex as usize] && rim.binary_search(vertex).is_err();
@@ -102,8 +108,10 @@ impl Model {
         let is_known =
             self.rows[self.first_cut..].iter().any(|row| row.members == members && row.choices == rim);
         if !is_known && ways_in.iter().all(|(head, from)| self.spare(*head, from) as f32 >= least_price) {
-            let arcs = ways_in.into_iter().map(|(head, from)| self.column_of(graph, head, from)).collect();
-            self.rows.push(Row { members, choices: rim, arcs, penalty: HARD });
+            let column = |(head, from)| (!stop()).then(|| self.column_of(graph, head, from));
+            let arcs: Option<Vec<u32>> = ways_in.into_iter().map(column).collect();
+            self.rows.extend(arcs.map(|arcs| Row { members, choices: rim, arcs, penalty: HARD }));
+            self.stated = None;
         }
     }
 

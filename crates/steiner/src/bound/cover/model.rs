@@ -86,8 +86,8 @@ struct Set {
 
 impl Model {
     /// Whether it prices `tree` nearly in full. If not, a search would have to list the many trees that it underrates.
-    pub fn is_close(graph: &Graph, tree: &Tree) -> bool {
-        let model = Self::new(graph, 0, &Notes::default(), &|| false);
+    pub fn is_close(graph: &Graph, tree: &Tree, stop: &dyn Fn() -> bool) -> bool {
+        let model = Self::new(graph, 0, &Notes::default(), stop);
         let vertices = tree.vertices(graph);
         let used = graph.non_terminals().filter(|&vertex| vertices[vertex as usize]).count();
         let allowed = (COVER_UNSEEN + COVER_UNSEEN_EACH * used as f32) * model.typical_price;

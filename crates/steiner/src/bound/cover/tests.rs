@@ -68,7 +68,7 @@ fn model_with_cuts(graph: &Graph, guide: u32, random: &mut Random, seen: &mut Se
     for _ in 0..random.random_range(0..12) {
         let share = |vertex| if vertex < HUBS { *[0.0, 0.0, 0.2, 1.0].choose(random).unwrap() } else { 1.0 };
         let shares: Vec<f32> = (0..graph.vertex_count() as u32).map(share).collect();
-        model.separate(graph, &shares, 0.5);
+        model.separate(graph, &shares, 0.5, &|| false);
     }
     let (first, cuts) = model.rows.split_at(model.first_cut);
     let features = [

@@ -189,7 +189,8 @@ impl Node {
         if is_whole {
             self.offer(context);
         }
-        if (is_whole || depth == 0 || self.work() >= self.next_separation) && self.separate(is_whole) {
+        if (is_whole || depth == 0 || self.work() >= self.next_separation) && self.separate(is_whole, context)
+        {
             return Some(Progress::NewRows);
         } else if !is_whole {
             return None;
@@ -200,12 +201,12 @@ impl Node {
     }
 
     /// Gives the model cuts that the LP violates, and says whether there were any.
-    fn separate(&mut self, is_whole: bool) -> bool {
+    fn separate(&mut self, is_whole: bool, context: &dyn Context) -> bool {
         let (shares, before) = (self.shares(), self.work());
         let supports = if is_whole { &[0.5] } else { &COVER_CUT_SUPPORTS[..] };
-        let has_grown =
-            supports.iter().filter(|&&least| self.model.separate(&self.part.graph, &shares, least)).count()
-                > 0;
+        let stop = || context.interrupted();
+        let finds = |&&least: &&f32| self.model.separate(&self.part.graph, &shares, least, &stop);
+        let has_grown = supports.iter().take_while(|_| !stop()).filter(finds).count() > 0;
         self.next_separation = self.work()
             + (COVER_CUT_PATIENCE * (self.work() - before)).max(self.work() / COVER_CUT_WORK_GROWTH);
         if has_grown {
@@ -239,7 +240,7 @@ impl Node {
         if self.notes.are_wanted() {
             self.ascend(&|| false);
         }
-        self.separate(true);
+        self.separate(true, context);
         Progress::Closed
     }
 

@@ -132,7 +132,7 @@ impl Method for Subsets {
         table.whole_tree(graph).into_iter().for_each(|tree| self.part.offer(&tree.vertices(graph), context));
         let (root, depths) = (table.digraph.root, &table.remainder.depths);
         let method = || proof::format::Method::Subsets { root, depths: depths.clone() };
-        Turn::Proved(argument::program(graph, context.cutoff(), self.part.settings().assurance, method))
+        Turn::Proved(argument::program(context.cutoff(), self.part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

@@ -93,7 +93,7 @@ impl Method for Treewidth {
         let Some(optimum) = state.tree(graph) else { return Turn::GaveUp };
         self.part.offer(&optimum.vertices(graph), context);
         let method = || proof::format::Method::Tables { regions: Vec::new(), order: state.order.clone() };
-        Turn::Proved(argument::program(graph, context.cutoff(), self.part.settings().assurance, method))
+        Turn::Proved(argument::program(context.cutoff(), self.part.settings().assurance, method))
     }
 
     fn work(&self) -> u64 {

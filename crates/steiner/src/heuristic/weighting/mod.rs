@@ -79,7 +79,7 @@ impl Weighting {
     pub fn find(&mut self, graph: &Graph, cutoff: Cost, effort: &mut Effort) -> Option<Tree> {
         while effort.spend(WEIGHTING_STEP_WORK * (std::mem::take(&mut self.forest.steps) + 20)) {
             self.step += 1;
-            let mut found = self.drop_suspects(graph, cutoff);
+            let mut found = self.drop_suspects(graph, cutoff, effort);
             self.strays.survey(&mut self.forest);
             let cutoff = found.as_ref().map_or(cutoff, |tree| tree.cost);
             found = self
@@ -108,7 +108,7 @@ impl Weighting {
     }
 
     /// Returns the best tree below `cutoff` that it has passed.
-    fn drop_suspects(&mut self, graph: &Graph, mut cutoff: Cost) -> Option<Tree> {
+    fn drop_suspects(&mut self, graph: &Graph, mut cutoff: Cost, effort: &mut Effort) -> Option<Tree> {
         let (tenure, mut found) = (self.random.random_range(1..=WEIGHTING_TENURE), None);
         while self.rank_suspects(graph, tenure) {
             for index in 0..self.ranked.len() {
@@ -117,6 +117,11 @@ impl Weighting {
                     && let Some(tree) = self.tree(graph, cutoff)
                 {
                     (cutoff, found) = (tree.cost, Some(tree));
+                }
+                // Each removal may visit the whole forest.
+                effort.spend(WEIGHTING_STEP_WORK * std::mem::take(&mut self.forest.steps));
+                if effort.has_stopped() {
+                    return found;
                 }
                 let vertex = self.ranked[index].1;
                 if self.forest.remove(vertex) {

@@ -9,6 +9,7 @@ mod forests;
 mod snapshot;
 mod ties;
 
+use super::Run;
 use super::history::{History, Origin};
 use crate::evidence::{Notes, Trail};
 use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
@@ -107,10 +108,10 @@ impl Network {
     }
 
     /// The notes show that no tree below `cap` has any of these edges. If the checker disagrees, they stay.
-    pub fn prune(&mut self, edges: &[EdgeId], cap: Cost, notes: &Notes) -> Result<(), Failure> {
+    pub fn prune(&mut self, edges: &[EdgeId], cap: Cost, notes: &Notes, run: Run) -> Result<(), Failure> {
         if !edges.is_empty() {
             let ends = edges.iter().filter_map(|&edge| Some(self.wires[edge as usize].as_ref()?.ends));
-            self.trail.prune(ends, cap, notes)?;
+            self.trail.prune(ends, cap, notes, &|| run.stopped())?;
             let trail = std::mem::take(&mut self.trail);
             edges.iter().for_each(|&edge| self.delete_edge(edge));
             self.trail = trail;

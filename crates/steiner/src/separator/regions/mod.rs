@@ -116,7 +116,7 @@ impl Regions {
             regions: self.leaves.values().map(|leaf| leaf.table.witness()).collect(),
             order: self.joins.order(),
         };
-        argument::program(self.part.graph(), bound, assurance, method)
+        argument::program(bound, assurance, method)
     }
 
     fn in_hand(&self, id: RegionId) -> Vec<Partition> {
