@@ -2,8 +2,8 @@
 //!
 //! Peers of neighbouring releases search one plan together. CONTRIBUTING.md says how to change a format.
 
+use crate::blueprint::{Blueprint, FORMAT};
 use crate::branch::Engine;
-use crate::plan::{Blueprint, FORMAT};
 use crate::{Instance, Settings, Technique};
 use search::{Context, Cost, Cursor, Decision, Expansion, Instance as _, Presolved, Solution};
 use serde_reflection::{Tracer, TracerConfig};

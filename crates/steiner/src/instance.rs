@@ -1,12 +1,14 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
+use crate::blueprint::no_evidence;
 use crate::disjoint_sets::DisjointSets;
-use crate::evidence::{Derivation, Reading};
+use crate::evidence::Reading;
 use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Sites, Tolls};
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::{Assurance, Settings, Start, Technique, bitmap, plan, reduce};
-use search::{Challenger, Cost, Failure, Presolver, Solution, Unrounded};
+use crate::presolve::Source;
+use crate::{Assurance, Settings, Start, Technique, bitmap, plan, presolve};
+use search::{Challenger, Cost, Failure, Presolver, Unrounded};
 use std::sync::Arc;
 
 /// An edge in the file's own vertex numbers: from, to and cost.
@@ -31,21 +33,6 @@ pub struct Instance {
     /// Kept only for the checker, which reads it for itself.
     file: Option<Arc<Reading>>,
     slice: Option<u64>,
-}
-
-/// What presolve needs of an instance.
-pub(crate) struct Source {
-    pub graph: Arc<Graph>,
-    pub settings: Settings,
-    pub start: Option<Solution>,
-    pub slice: Option<u64>,
-    pub file: Option<Arc<Reading>>,
-}
-
-impl Source {
-    pub fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
-        self.file.as_ref().map(|file| Derivation::open(file, self.settings.assurance)).transpose()
-    }
 }
 
 /// Why a list of edges is not a tree of the stated cost.
@@ -312,12 +299,12 @@ impl search::Instance for Instance {
     }
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
-        Box::new(reduce::Presolver::new(self.source(), seed))
+        Box::new(presolve::Presolver::new(self.source(), seed))
     }
 
     fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
-        let new = || reduce::Challenger::new(reduce::Presolver::new(self.source(), seed), plan);
-        let is_on = self.settings.uses(Technique::Presolve) && self.settings.uses(Technique::Restarts);
+        let new = || presolve::Challenger::new(presolve::Presolver::new(self.source(), seed), plan);
+        let is_on = self.settings.uses(Technique::Presolve) && self.settings.uses(Technique::Challenger);
         is_on.then(|| Box::new(new()) as _)
     }
 
@@ -326,7 +313,7 @@ impl search::Instance for Instance {
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
-        let derivation = self.source().derivation()?.ok_or_else(plan::no_evidence)?;
+        let derivation = self.source().derivation()?.ok_or_else(no_evidence)?;
         derivation.conclude()?.preamble(None, Vec::new())
     }
 }

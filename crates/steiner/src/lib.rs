@@ -1,12 +1,12 @@
 //! The Steiner tree problem in graphs. This crate knows nothing of peers.
 //!
-//! Start at [`Instance`]. Its presolve is `reduce`, which hands small pieces to `exact`, and leaves a `plan` of
-//! parts for [`branch`] to search. [`bound`], [`lp`] and [`heuristic`] serve all three, and `evidence` watches them.
-//! Their constants are in `tuning`.
+//! Start at [`Instance`]. Its `presolve` gives each piece to `schedule`, which picks among the reductions and the
+//! methods of proof, and leaves a `plan` of parts for [`branch`] to search. `layering.rs` lists the modules in order.
 
 mod aside;
 mod bitmap;
 mod bits;
+mod blueprint;
 mod bottlenecks;
 pub mod bound;
 pub mod branch;
@@ -21,12 +21,18 @@ mod frontier;
 pub mod graph;
 pub mod heuristic;
 mod instance;
+#[cfg(test)]
+mod layering;
 pub mod leaves;
 pub mod lp;
+mod method;
+mod nested;
+mod part;
 mod partition;
 mod plan;
-mod race;
+mod presolve;
 mod reduce;
+mod schedule;
 mod separator;
 pub mod settings;
 mod share;
@@ -35,5 +41,6 @@ mod tuning;
 
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};
+pub use plan::bare_search;
 pub use settings::{Assurance, Settings, Technique};
 pub use start::Start;

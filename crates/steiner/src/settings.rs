@@ -91,14 +91,14 @@ techniques! {
     Counting = "counting",
     /// Local search steered by weights on the terminals, before the search and beside it.
     Weighting = "weighting",
-    /// Dives from the root's relaxation, beside the search.
-    Exploring = "exploring",
+    /// Rounding the flow and star bounds' solutions to trees.
+    Rounding = "rounding",
     /// The dual-ascent bound at the nodes of parts that no other bound suits.
     DualAscent = "dual-ascent",
     /// Dropping what a node's reduced costs rule out.
     ReducedCosts = "reduced-costs",
-    /// Presolving subtrees afresh, now and then.
-    Restarts = "restarts",
+    /// Going on with presolve and the other methods beside a long search, whose plan they may replace.
+    Challenger = "challenger",
 }
 
 /// How much evidence comes with an answer.
@@ -116,7 +116,7 @@ pub enum Assurance {
 /// The default has every technique on. Settings travel with a job, so that all peers search alike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// One bit for each technique.
+    /// One bit for each technique, by its place in the table. So a new one goes at the end, or in a free place.
     switched_off: u64,
     pub assurance: Assurance,
     pub rounding: Option<Rounding>,

@@ -40,7 +40,32 @@ pub(crate) const CHALLENGER_SHRINKING: f64 = 0.75;
 /// Each part costs every peer a ledger.
 pub(crate) const MOST_PARTS: usize = 256;
 
-// ---- presolve: which reduction runs next
+// ---- the scheduler: guesses, which decide only what is tried first
+
+/// For each reduction, its work for each edge and the share of the edges that it removes.
+pub(crate) const GUESS_CHEAP: (f64, f64) = (300.0, 0.5);
+pub(crate) const GUESS_DOMINANCE: (f64, f64) = (1_500.0, 0.05);
+pub(crate) const GUESS_LIGHT: (f64, f64) = (1_500.0, 0.1);
+pub(crate) const GUESS_SHALLOW: (f64, f64) = (5_000.0, 0.1);
+pub(crate) const GUESS_DEEP: (f64, f64) = (15_000.0, 0.1);
+pub(crate) const GUESS_SMALL_SIDES: (f64, f64) = (15_500.0, 0.1);
+/// For each edge, the work of the program over subsets: a constant, and so much for each cube of the terminals.
+pub(crate) const GUESS_SUBSETS: [f64; 2] = [2_000.0, 0.3];
+pub(crate) const GUESS_TREEWIDTH: f64 = 70_000.0;
+/// Each case costs a root of its own, so regions wait until the roots have failed.
+pub(crate) const GUESS_REGIONS: f64 = 300_000.0;
+/// For each edge, the work of a bound's root. The cover's is also for each vertex that a terminal has.
+pub(crate) const GUESS_COVER: f64 = 4_000.0;
+pub(crate) const GUESS_STARS: f64 = 10_000.0;
+pub(crate) const GUESS_CUTS: f64 = 60_000.0;
+/// Dual ascent's is far less, but it is the weakest, and so is tried last.
+pub(crate) const GUESS_ASCENT: f64 = 10_000_000.0;
+/// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
+pub(crate) const GUESS_FLOW: [f64; 3] = [1_000.0, 48.0, 16.0];
+/// The parents' root is quick, but their bound nears the flow's only with this many edges for each vertex.
+pub(crate) const GUESS_PARENTS_DENSITY: f64 = 10.0;
+
+// ---- the scheduler: reductions
 
 /// A pass may take this share of the waiting method's forecast before it has removed anything.
 pub(crate) const REDUCTION_GRACE: f64 = 0.5;
@@ -102,7 +127,7 @@ pub(crate) const EXTENSION_ITEMS_PER_ROUND: usize = 128;
 pub(crate) const EXTENSION_FAILURES_PER_SKIP: usize = 200;
 pub(crate) const EXTENSION_MOST_SKIPPED: usize = 15;
 
-// ---- the race between methods
+// ---- the scheduler: the race between methods
 
 /// A turn is this share of the forecast.
 pub(crate) const TURN_SHARE: f64 = 0.125;
@@ -185,7 +210,7 @@ pub(crate) const IMPLIED_BOUND_WORK: u64 = 120;
 /// A ball that shows no side rules out as centres the nearest of its vertices, one in this many.
 pub(crate) const SIDE_CENTRES_SKIPPED: usize = 16;
 
-// ---- the search: choosing its bound, and restarts
+// ---- the search: choosing its bound
 
 /// The leading bound's work grows this many times from one round of trials to the next.
 pub(crate) const TRIAL_GROWTH: u64 = 4;
@@ -197,12 +222,6 @@ pub(crate) const TRIAL_MARGIN: u64 = 2;
 pub(crate) const TRIAL_PACE: u64 = 8;
 /// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
 pub(crate) const TRIAL_FEWEST_NODES: u64 = 5;
-/// After a win, the next restart may take this many times the work.
-pub(crate) const RESTART_GROWTH: u64 = 4;
-/// A restart's notes are held until it ends, and each thread may have one. If they outgrow this, it has lost.
-pub(crate) const RESTART_MOST_NUMBERS: usize = MOST_HELD_NUMBERS / 4;
-/// They are counted after each stretch of this much work.
-pub(crate) const RESTART_STRETCH: u64 = 1 << 26;
 /// The estimate by levels is right only to a few powers of two, so it may not put the end nearer than this many
 /// times the nodes so far.
 pub(crate) const NEAREST_END_BY_LEVELS: f64 = 32.0;
@@ -473,20 +492,13 @@ pub(crate) const KEY_VERTICES_PER_POLL: usize = 256;
 
 // ---- finding trees: beside a search
 
-/// The first shares of rounding at the nodes and of exploring from the root, against the bound's work.
+/// The first share of rounding at the nodes, against the bound's work.
 pub(crate) const ROUNDING_SHARE: f64 = 0.15;
-pub(crate) const EXPLORING_SHARE: f64 = 0.25;
 /// Beyond this much work, the shares fall with its square root, down to this part of the first.
 pub(crate) const HEURISTIC_PATIENCE: f64 = 1e9;
 pub(crate) const HEURISTIC_LEAST_EAGERNESS: f64 = 0.15;
-/// Dives in one round of heuristics.
-pub(crate) const DIVES_PER_ROUND: usize = 16;
 /// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
 pub(crate) const PROMISING_TREE_MARGIN: u64 = 300;
-/// The good trees that are kept for recombining. A new one is compared with each.
-pub(crate) const ELITE_TREES: usize = 20;
-/// Two trees are alike if they differ in at most one in this many vertices.
-pub(crate) const ELITE_LIKENESS: usize = 7;
 /// The least value of an edge in the LP's support, and the least difference from the tree that counts.
 pub(crate) const SUPPORT_LEAST_VALUE: f64 = 0.1;
 /// The support is searched after this much other work for each terminal. Each failure doubles the pause.

@@ -2,8 +2,9 @@
 
 mod common;
 
+use gridwise_steiner::bare_search;
 use gridwise_steiner::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
-use gridwise_steiner::branch::Part;
+use gridwise_steiner::branch::SharedSearch;
 use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::heuristic::{self, Tree};
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
@@ -28,7 +29,7 @@ fn graph_of(case: &Case) -> Graph {
 
 /// One machine's view: it hears of no other's solutions.
 struct Machine {
-    part: Arc<Part>,
+    part: Arc<SharedSearch>,
     best: Arc<Solution>,
     highest_bound: Cost,
     /// It asks for a stop once it has been polled this often.
@@ -36,7 +37,7 @@ struct Machine {
 }
 
 impl Machine {
-    fn new(part: &Arc<Part>) -> Self {
+    fn new(part: &Arc<SharedSearch>) -> Self {
         Self {
             part: part.clone(),
             best: part.first_solution().into(),
@@ -96,7 +97,7 @@ fn search(
 
 /// The best cost that three machines find between them. None hears of the others' solutions.
 fn shared_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> Cost {
-    let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+    let part = Arc::new(bare_search(graph, settings));
     let machine = |_| (part.clone().cursor(), Machine::new(&part));
     let mut machines: Vec<_> = (0..3).map(machine).collect();
     let mut open = vec![Code::new()];
@@ -136,7 +137,7 @@ fn machines_that_share_a_search_find_the_optimum_with_any_techniques() {
 
 /// Walks the whole tree, and now and then leaves a subtree to a later walk. Returns the optimum and the nodes.
 fn walked_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> (Cost, u64) {
-    let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+    let part = Arc::new(bare_search(graph, settings));
     let (mut cursor, mut machine) = (part.clone().cursor(), Machine::new(&part));
     let (mut open, mut nodes) = (vec![Code::new()], 0);
     while let Some(code) = open.pop() {
@@ -194,7 +195,7 @@ fn every_optimum_survives_on_its_own_path() {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let (vertices, optima) = (graph.vertex_count() as u32, optima(&graph, optimum));
         let settings = each_bound()[random.random_range(1..6)].without([Technique::Heuristics]);
-        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let part = Arc::new(bare_search(graph, settings));
         let mut cursor = part.clone().cursor();
         for tree in optima.choose_multiple(&mut random, 4) {
             // Any code at all, which may well contradict itself, and a search that may be cut short.
@@ -263,7 +264,7 @@ fn the_bound_by_parents_agrees_with_the_flow_bound_on_dense_graphs_and_is_verifi
     let mut differences = 0;
     for seed in 0..60 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let (case, off) = (dense(&mut random), [Technique::Heuristics, Technique::Restarts]);
+        let (case, off) = (dense(&mut random), [Technique::Heuristics, Technique::Challenger]);
         verifies(&case, parents.without(off));
         let graph = graph_of(&case);
         let [first, second] =

@@ -2,8 +2,12 @@
 //! Pajor, Uchoa and Werneck (2018).
 
 use super::arc;
+use crate::effort::Effort;
 use crate::evidence::{Notes, Raises};
-use crate::graph::{Graph, TOO_DEAR, Vertex};
+use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
+use crate::heuristic::{Tree, shortest_paths};
+use crate::share::workers_for;
+use crate::tuning::ASCENT_ROOTS_TRIED;
 use crate::tuning::{ASCENT_EDGES_PER_POLL, ASCENT_MOST_TURNS_PER_POLL, ASCENT_SCANS_PER_ARC};
 use search::Cost;
 use std::cmp::Reverse;
@@ -34,6 +38,41 @@ pub fn noted_dual_ascent(
     notes: &Notes,
 ) -> Option<Dual> {
     ascend_from(arc_costs(graph), graph, root, stop, notes)
+}
+
+/// A shortest-path tree that prefers the arcs which `dual` has paid for.
+pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
+    let tolls = shortest_paths::tolls(graph);
+    shortest_paths::construct(graph, dual.root, |tail, next| {
+        (next.cost - tolls[next.vertex as usize])
+            .saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(16))
+    })
+}
+
+/// Notes that the node is closed because only required vertices have edges left. An ascent is exact then.
+pub(crate) fn note_spanning_tree(
+    notes: &Notes,
+    graph: &Graph,
+    is_alive: impl Fn(EdgeId) -> bool,
+    required: &[bool],
+    root: Vertex,
+) {
+    if notes.are_wanted() {
+        let edges = (0..).zip(graph.edges()).filter(|&(id, _)| is_alive(id)).map(|(_, &edge)| edge).collect();
+        let terminals =
+            (0..).zip(required).filter(|&(_, &wanted)| wanted).map(|(vertex, _)| vertex).collect();
+        noted_dual_ascent(&Graph::new(graph.vertex_count(), edges, terminals), root, &|| false, notes);
+    }
+}
+
+/// The best dual ascent from a few of these terminals.
+pub(crate) fn best_dual(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Dual {
+    let roots = terminals.iter().step_by(terminals.len().div_ceil(ASCENT_ROOTS_TRIED));
+    let ascend = |&root: &Vertex, effort: &mut Effort| {
+        dual_ascent(graph, root, &|| effort.interrupted()).inspect(|dual| _ = effort.spend(dual.work))
+    };
+    let duals = effort.on_at_most(workers_for(graph.vertex_count()), |effort| effort.share(roots, ascend));
+    duals.into_iter().flatten().max_by_key(|dual| dual.bound).expect("a part is connected")
 }
 
 fn arc_costs(graph: &Graph) -> Vec<Cost> {

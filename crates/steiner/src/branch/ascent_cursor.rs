@@ -1,12 +1,14 @@
 //! Depth-first branch and bound with dual ascent at every node (after Pajor, Uchoa and Werneck 2018).
 
-use super::{Part, Searcher};
+use super::Searcher;
 use crate::bound::arc;
+use crate::bound::dual_ascent::follow_dual;
 use crate::bound::dual_ascent::{Dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
 use crate::evidence::Notes;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::{self, Tree};
+use crate::part::Part;
 use crate::settings::Technique;
 use crate::tuning::{ASCENT_HEURISTICS_GAP, ASCENT_MOST_KEPT_EDGES};
 use rand::{Rng, SeedableRng};
@@ -62,7 +64,7 @@ impl AscentCursor {
                 return Expansion::Closed;
             }
             context.raise_bound(dual.bound.next_multiple_of(part.divisor));
-            let Some(tree) = heuristic::follow_dual(graph, &dual) else { return Expansion::Closed };
+            let Some(tree) = follow_dual(graph, &dual) else { return Expansion::Closed };
             self.work += self.offer(graph, &tree, context);
             let closing = part.closing_bound(context.cutoff());
             if dual.bound >= closing {
@@ -205,12 +207,13 @@ fn choose_vertex(graph: &Graph, smaller: &Graph, dual: &Dual, tree: &Tree) -> Op
 mod tests {
     use super::*;
     use crate::Settings;
+    use crate::schedule::new_solver;
     use search::Unheeded;
 
     #[test]
     fn a_deep_search_forgets_its_oldest_graphs_and_rebuilds_them() {
         let ring = (0..40).map(|from| Edge { ends: [from, (from + 1) % 40], cost: 1 }).collect();
-        let part = Part::new(Graph::new(40, ring, vec![0, 20]), Vec::new(), &Settings::default());
+        let part = Part::new(Graph::new(40, ring, vec![0, 20]), Vec::new(), Settings::default(), new_solver);
         let mut cursor =
             AscentCursor { most_kept_edges: 100, ..AscentCursor::new(part.into(), Notes::default()) };
         cursor.jump(&[Decision::new(1, true)]);

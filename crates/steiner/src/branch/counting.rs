@@ -3,9 +3,9 @@
 //! Where edges cost about the same, a relaxation gains most of an edge by using a fraction of a vertex too few. No
 //! decision on a vertex takes that away, since others stand in for it. One on the count does, for the whole subtree.
 
-use super::Part;
 use super::relaxed::Relaxed;
 use crate::bound::relaxation::Relaxation;
+use crate::part::Part;
 use crate::tuning::EDGE_COUNT_ROUNDS;
 use search::{Context, Decision};
 

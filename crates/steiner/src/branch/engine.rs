@@ -1,20 +1,22 @@
 //! The bounds that a search can use. All branch on vertices, so each subtree may have its own. Only the flow bound
 //! also branches on the number of edges, and the others search such a node as if it had any number.
 
-use super::Part;
 use super::ascent_cursor::AscentCursor;
 use super::cover::CoverCursor;
-use super::cut_cursor::CutCursor;
+use super::cuts::CutCursor;
 use super::parent_cursor::ParentCursor;
 use super::relaxed_cursor::RelaxedCursor;
-use crate::bitmap;
 use crate::bound::{cover, flow::Flow, parents, star::Stars};
 use crate::evidence::Notes;
 use crate::graph::Graph;
-use crate::race::Size;
-use crate::tuning::FLOW_MOST_POTENTIALS;
+use crate::part::Part;
+use crate::part::Size;
+use crate::tuning::{
+    FLOW_MOST_POTENTIALS, GUESS_ASCENT, GUESS_COVER, GUESS_CUTS, GUESS_FLOW, GUESS_PARENTS_DENSITY,
+    GUESS_STARS,
+};
 use crate::{Settings, Technique};
-use search::{Context, Decision, Expansion, Solution};
+use search::{Context, Decision, Expansion};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -63,26 +65,26 @@ impl Engine {
     pub const ALL: [Self; 6] =
         [Self::Parents, Self::Cover, Self::Stars, Self::Flow, Self::Cuts, Self::Ascent];
 
-    /// A guess at the work of its root. Dual ascent's is far less, but it is the weakest, and so is tried last.
+    /// A guess at the work of its root.
     pub fn guess(self, size: Size) -> f64 {
         let [vertices, edges, terminals] =
             [size.vertices, size.edges, size.terminals].map(|count| count as f64);
         match self {
-            Self::Cover => 4_000.0 * edges * vertices / terminals,
-            // Its root is quick on any graph, but its bound nears the flow's only on a dense one.
-            Self::Parents => Self::Flow.guess(size) * (10.0 * vertices / edges).powi(2),
-            Self::Stars => 10_000.0 * edges,
-            Self::Flow => 1_000.0 * (terminals + 48.0) * (vertices + edges / 16.0),
-            Self::Cuts => 60_000.0 * edges,
-            Self::Ascent => 10_000_000.0 * edges,
+            Self::Cover => GUESS_COVER * edges * vertices / terminals,
+            Self::Parents => Self::Flow.guess(size) * (GUESS_PARENTS_DENSITY * vertices / edges).powi(2),
+            Self::Stars => GUESS_STARS * edges,
+            Self::Flow => GUESS_FLOW[0] * (terminals + GUESS_FLOW[1]) * (vertices + edges / GUESS_FLOW[2]),
+            Self::Cuts => GUESS_CUTS * edges,
+            Self::Ascent => GUESS_ASCENT * edges,
         }
     }
 
     /// For a part on which the bounds have not raced.
-    pub fn fallback(graph: &Graph, first: &Solution, settings: Settings) -> Self {
+    pub fn fallback(part: &Part) -> Self {
+        let (graph, settings) = (&part.graph, part.settings);
         let suits = |engine: Self| {
             if engine == Self::Parents {
-                parents::Model::is_close(graph, &bitmap::tree_of(graph, &first.bytes).unwrap_or_default())
+                parents::Model::is_close(graph, &part.first_tree())
             } else {
                 engine.suits(graph)
             }
@@ -121,6 +123,10 @@ impl Engine {
             Self::Cover => Technique::CoverBound,
             Self::Parents => Technique::ParentBound,
         }
+    }
+
+    pub fn can_search(self, part: &Part) -> bool {
+        self.is_allowed(Size::of(&part.graph), part.settings) && self.suits(&part.graph)
     }
 
     /// Whether its bound holds on this graph.

@@ -1,9 +1,9 @@
 //! Runs the weighting search beside a proof, for as much work as its finds have earned.
 
-use super::Part;
 use crate::Technique;
 use crate::effort::Effort;
 use crate::heuristic::{self, weighting::Weighting};
+use crate::part::Part;
 use crate::tuning::{
     WEIGHTING_HEAD_START, WEIGHTING_PATIENCE, WEIGHTING_SHARES, WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK,
 };

@@ -3,13 +3,14 @@
 //! A node bounds both children of several vertices, and goes on with the survivor if one closes. Once none does, it
 //! branches on the vertex whose weaker child is strongest.
 
+use super::Searcher;
 use super::hints::Hints;
-use super::{Part, Searcher};
 use crate::bound::parents::{Lookahead, Model, Point};
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::graph::Vertex;
+use crate::part::Part;
 use crate::settings::Technique;
 use crate::tuning::{
     PARENTS_ASCENT_PATIENCE, PARENTS_CALM_GAIN, PARENTS_MOST_WARMING_RUNS, PARENTS_WHOLE_DISTANCE,

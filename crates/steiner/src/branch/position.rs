@@ -43,10 +43,6 @@ impl Position {
         self.count.work
     }
 
-    pub fn cutoff(&self) -> Cost {
-        self.cutoff
-    }
-
     pub fn count_node(&mut self, work: u64) {
         self.count = Count { work: self.count.work + work, nodes: self.count.nodes + 1 };
     }

@@ -1,36 +1,34 @@
 //! An audited search in which a rejected node is searched again without the bound that closed it (rule 13).
 
-use super::{Engine, Part};
-use crate::Technique;
+use super::SharedSearch;
 use crate::evidence::{Audit, blame};
+use crate::part::Part;
 use search::{Context, Cursor, Decision, Expansion, Failure, Fragment, Place, Receipt};
 use std::sync::Arc;
 
 pub(crate) struct Redoing {
     audit: Audit,
-    part: Arc<Part>,
+    part: Arc<SharedSearch>,
     /// The depth of the highest rejected node on the present path, and the part as it is searched from there on.
-    barred: Option<(usize, Arc<Part>)>,
+    barred: Option<(usize, Arc<SharedSearch>)>,
 }
 
 impl Redoing {
-    pub fn new(audit: Audit, part: Arc<Part>) -> Self {
+    pub fn new(audit: Audit, part: Arc<SharedSearch>) -> Self {
         Self { audit, part, barred: None }
     }
 
-    fn search_as(&mut self, part: Arc<Part>) {
+    fn search_as(&mut self, part: Arc<SharedSearch>) {
         self.audit.replace_solver(|notes| part.noting_cursor(notes));
     }
 
     fn bar(&mut self, failure: Failure) -> Result<(), Failure> {
-        let (depth, part) = self.barred.take().unwrap_or_else(|| (self.audit.depth(), self.part.clone()));
-        let suspects = [part.leader().technique(), Technique::Restarts];
-        let settings = part.settings.without([blame(failure, suspects, &part.graph, part.settings)?]);
-        let (graph, first) = (part.graph.clone(), part.first.clone());
-        let leader = Engine::fallback(&graph, &first, settings).into();
-        let part = Arc::new(Part { graph, first, settings, leader, auditor: None, ..*part });
-        self.barred = Some((depth, part.clone()));
-        self.search_as(part);
+        let (depth, last) = self.barred.take().unwrap_or_else(|| (self.audit.depth(), self.part.clone()));
+        let Part { graph, settings, .. } = &*last.part;
+        let settings = settings.without([blame(failure, [last.leader().technique()], graph, *settings)?]);
+        let next = Arc::new(SharedSearch::new(Part { settings, ..Part::clone(&last.part) }, None, 0, None));
+        self.barred = Some((depth, next.clone()));
+        self.search_as(next);
         Ok(())
     }
 }

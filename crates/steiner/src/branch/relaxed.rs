@@ -1,10 +1,10 @@
 //! A node together with its relaxation, and how to steer that to a verdict.
 
-use super::Part;
 use crate::bound::relaxation::{Reading, Relaxation};
 use crate::bound::subgraph::Subgraph;
 use crate::graph::Vertex;
 use crate::heuristic::shortest_paths;
+use crate::part::Part;
 use crate::tuning::{
     COLD_PENALTY, EDGE_COUNT_PENALTIES, HOT_PENALTY, PENALTY_COOLING, RELAXED_MOST_ROUNDS,
     RELAXED_MOST_WARMING_ROUNDS,

@@ -3,11 +3,12 @@
 use super::heuristic_budget::HeuristicBudget;
 use super::hints::Hints;
 use super::relaxed::{Outcome, Relaxed, Warming};
-use super::{Part, Searcher, counting};
+use super::{Searcher, counting};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
+use crate::part::Part;
 use crate::settings::{Assurance, Technique};
 use crate::tuning::{RELAXED_WHOLE_SCORE, SHARP_LEVELS};
 use search::{Context, Decision, Expansion};
@@ -28,7 +29,7 @@ pub struct RelaxedCursor<R: Relaxation> {
     /// What neither the relaxation nor the heuristics count.
     other_work: u64,
     hints: Hints<R::State>,
-    heuristics: HeuristicBudget<R>,
+    heuristics: HeuristicBudget,
 }
 
 impl<R: Relaxation> RelaxedCursor<R> {
@@ -161,7 +162,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
             self.note_dual();
             return Some(Expansion::Closed);
         }
-        if self.part.settings.uses(Technique::Heuristics) {
+        if [Technique::Heuristics, Technique::Rounding].into_iter().all(|one| self.part.settings.uses(one)) {
             self.heuristics.visit(&self.part, &self.relaxed.relaxation, context);
         }
         Some(if self.eliminate(context) {

@@ -3,15 +3,13 @@
 //! No estimate comes into it. A bound's gap at the root says little, since a few branches may close most of it.
 //! The trial proves nothing, so it needs no evidence.
 
-use super::{DepthFirst, Engine, Part, Searcher};
+use super::{DepthFirst, Engine, Searcher};
 use crate::aside::Aside;
 use crate::evidence::Notes;
-use crate::race::Size;
+use crate::part::Part;
+use crate::part::Size;
 use search::{Code, Context};
 use std::sync::Arc;
-
-/// With the searcher that won, which is warm.
-pub(super) type Winner = (Engine, Box<dyn Searcher>);
 
 pub(super) struct Trial {
     leader: Engine,
@@ -53,13 +51,13 @@ impl Trial {
         let size = Size::of(part.graph());
         let can_afford = |engine: &Engine| engine.guess(size) <= 2.0 * allowance as f64;
         let challengers =
-            Engine::ALL.into_iter().rev().filter(|&engine| engine != self.leader && part.allows(engine));
+            Engine::ALL.into_iter().rev().filter(|&engine| engine != self.leader && engine.can_search(part));
         self.waiting = challengers.filter(can_afford).collect();
         (self.code, self.allowance) = (code, allowance);
     }
 
     /// Works for about `budget`. Returns the work, and the new leader if there is one.
-    pub fn run(&mut self, part: &Arc<Part>, budget: u64, context: &mut dyn Context) -> (u64, Option<Winner>) {
+    pub fn run(&mut self, part: &Arc<Part>, budget: u64, context: &mut dyn Context) -> (u64, Option<Engine>) {
         let allowance = self.allowance;
         let next = || {
             let engine = self.waiting.pop()?;
@@ -90,7 +88,7 @@ impl Trial {
         if is_finished && is_in_time {
             self.leader = attempt.engine;
             self.waiting.clear();
-            return (work - before, Some((attempt.engine, attempt.searcher)));
+            return (work - before, Some(attempt.engine));
         }
         if is_in_time {
             self.attempt = Some(attempt);

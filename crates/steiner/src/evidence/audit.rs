@@ -105,26 +105,22 @@ impl Audit {
         self.make(Move::Assume(literal(decision)));
     }
 
-    fn leave(&mut self) -> Option<Decision> {
+    fn leave(&mut self) {
         self.make(Move::Retract);
         if let Some(draft) = &mut self.draft {
             draft.path.truncate(draft.starts.pop().unwrap_or(0));
         }
-        self.code.pop()
+        self.code.pop();
     }
 
-    /// Notes may climb to an ancestor and go on there. The way back is then taken again.
+    /// Notes that stop short, at a rejection, may leave an assumption behind.
     fn follow_notes(&mut self) {
-        let mut left = Vec::new();
         for next in self.notes.take() {
-            match next {
-                _ if self.rejection.is_some() => break,
-                Move::Retract if self.search.depth() == self.code.len() => left.extend(self.leave()),
-                next => self.make(next),
+            if self.rejection.is_none() {
+                self.make(next);
             }
         }
         (self.code.len()..self.search.depth()).for_each(|_| self.make(Move::Retract));
-        left.into_iter().rev().for_each(|decision| self.enter(decision));
     }
 
     fn judge(&mut self, claim: Expansion) -> Result<Expansion, Rejection> {

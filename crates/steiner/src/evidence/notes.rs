@@ -2,8 +2,7 @@
 
 use super::problem_of;
 use super::size::numbers;
-use crate::bound::dual_ascent::noted_dual_ascent;
-use crate::graph::{EdgeId, Graph, Vertex};
+use crate::graph::{Graph, Vertex};
 use crate::share::lock;
 use crate::tuning::NUMBERS_BEFORE_CONDENSING;
 use proof::format::{Argument, Dual, Layer, Leaf, Literal, Move, Offers};
@@ -38,32 +37,9 @@ impl Notes {
         self.dual(|| Dual { root, scale: 1, ..Dual::default() });
     }
 
-    /// Notes that the node is closed because only required vertices have edges left. An ascent is exact then.
-    pub fn spanning_tree(
-        &self,
-        graph: &Graph,
-        is_alive: impl Fn(EdgeId) -> bool,
-        required: &[bool],
-        root: Vertex,
-    ) {
-        if self.are_wanted() {
-            let edges =
-                (0..).zip(graph.edges()).filter(|&(id, _)| is_alive(id)).map(|(_, &edge)| edge).collect();
-            let terminals =
-                (0..).zip(required).filter(|&(_, &wanted)| wanted).map(|(vertex, _)| vertex).collect();
-            noted_dual_ascent(&Graph::new(graph.vertex_count(), edges, terminals), root, &|| false, self);
-        }
-    }
-
     /// Notes an argument about the graph that the current node's assumptions leave.
     pub fn solve(&self, make: impl FnOnce() -> Argument) {
         self.push(|| Move::Solve(Arc::new(make())));
-    }
-
-    /// Notes that the node so many levels up is closed, for the reasons that are taken from `others`.
-    pub fn close_ancestor(&self, levels: usize, others: &Self) {
-        (0..levels).for_each(|_| self.retract());
-        others.take().into_iter().for_each(|next| self.push(|| next));
     }
 
     /// Of the last dual that has this root.

@@ -1,7 +1,8 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
 use super::{Auditor, Derivation, Notes, Reading, Trail, problem_of, search_of};
-use crate::branch::{Engine, Part, Redoing};
+use crate::bare_search;
+use crate::branch::{Engine, Redoing};
 use crate::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
 use proof::format::{Cases, Step};
@@ -79,7 +80,7 @@ fn a_bound_that_is_too_high_by_one_never_finishes_a_search() {
     for case in (0..200).map(Case::tied) {
         let settings = Settings::default().with_assurance(Assurance::Verify);
         let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
-        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let part = Arc::new(bare_search(graph, settings));
         let mut cursor = Auditor::new(part.graph(), 0, &settings)
             .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
         let (mut walk, mut context) = (Walk::new(Vec::new()), Holding(case.optimum().unwrap() + 1));
@@ -99,10 +100,10 @@ fn a_count_of_non_terminals_that_is_too_high_by_one_proves_no_dearer_tree() {
         Case { vertices: 16, edges: edges.filter(|edge| edge.0 != edge.1).collect(), terminals, decimals: 0 };
     let settings = Settings::default().with_assurance(Assurance::Verify);
     let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
-    let (part, above) = (Arc::new(Part::new(graph, Vec::new(), &settings)), case.optimum().unwrap() + 1);
+    let (part, above) = (Arc::new(bare_search(graph, settings)), case.optimum().unwrap() + 1);
     plant(Some(Flaw::CountTooHigh));
     let notes = Notes::new(true);
-    let mut searcher = Engine::Cover.searcher(part.clone(), notes.clone());
+    let mut searcher = Engine::Cover.searcher(part.part.clone(), notes.clone());
     searcher.jump(&[]);
     assert_eq!(searcher.expand(&mut Holding(above), u64::MAX), Some(Expansion::Closed));
     let mut checker = search_of(part.graph(), above);
@@ -116,7 +117,7 @@ fn a_rejected_node_is_searched_again_by_another_bound() {
         let mut settings = Settings::default().with_assurance(Assurance::Certify);
         settings.flawed = Some(Technique::CutLp);
         let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
-        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
+        let part = Arc::new(bare_search(graph, settings));
         let audit = Auditor::new(part.graph(), 0, &settings)
             .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
         let mut cursor = Redoing::new(audit, part.clone());
@@ -175,9 +176,9 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
     let settings = Settings::default().with_assurance(Assurance::Verify);
     let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
     let derivation = Derivation::open(&Reading::new(case.stp().as_bytes(), None), Assurance::Verify).unwrap();
-    let (mut trail, part) = (derivation.first_trail(), Arc::new(Part::new(graph, Vec::new(), &settings)));
+    let (mut trail, part) = (derivation.first_trail(), Arc::new(bare_search(graph, settings)));
     let notes = trail.notes();
-    let mut searcher = Engine::Cuts.searcher(part.clone(), notes.clone());
+    let mut searcher = Engine::Cuts.searcher(part.part.clone(), notes.clone());
     searcher.jump(&[]);
     searcher.expand(&mut Holding(1000), 0);
     let edges = part.graph().edges().iter().zip(searcher.useful_edges());

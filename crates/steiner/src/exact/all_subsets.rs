@@ -2,11 +2,12 @@
 //!
 //! Where ties defeat all pruning and the terminals are very few, its tight loops beat anything cleverer.
 
-use crate::branch::Part;
 use crate::evidence::argument;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::race::{Gap, Method, Size, Turn};
+use crate::method::{Gap, Method, Turn};
+use crate::part::Part;
+use crate::part::Size;
 use crate::tuning::ALL_SUBSETS_MOST_ENTRIES;
 use search::{Context, Cost};
 use std::cmp::Reverse;

@@ -8,7 +8,6 @@ mod tree;
 mod voronoi;
 pub mod weighting;
 
-use crate::bound::{arc, dual_ascent::Dual};
 use crate::graph::{Graph, TOO_DEAR};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -81,15 +80,6 @@ pub(crate) fn follow_vertices(graph: &Graph, inside: &[bool]) -> Option<Tree> {
     shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
         let length = next.cost - tolls[next.vertex as usize];
         if inside[tail as usize] && inside[next.vertex as usize] { length / 16 } else { length }
-    })
-}
-
-/// A shortest-path tree that prefers the arcs which `dual` has paid for.
-pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
-    let tolls = shortest_paths::tolls(graph);
-    shortest_paths::construct(graph, dual.root, |tail, next| {
-        (next.cost - tolls[next.vertex as usize])
-            .saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(16))
     })
 }
 

@@ -12,7 +12,7 @@ use super::places::{PLACES, Places};
 use super::row::Row;
 use super::shard::{Board, Shard};
 use crate::effort::Effort;
-use crate::share::lockstep;
+use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, HEAVIEST_ROW_WEIGHT, HOPELESS_ARC_FACTOR,
     IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_SHARD_SIZE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,

@@ -3,9 +3,7 @@
 use super::Run;
 use super::network::Network;
 use crate::evidence::Notes;
-use crate::{Assurance, Instance, Settings, Technique};
-use oracle::Case;
-use search::local::{self, Options, Outcome};
+use crate::{Assurance, Technique};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// For each technique, how often its bug has struck.
@@ -24,29 +22,39 @@ pub(super) fn in_reduction(network: &mut Network, technique: Technique, run: Run
 }
 
 /// Loses the witnesses.
-pub(super) fn in_proof(notes: &Notes, technique: Technique, run: Run) {
+pub(crate) fn in_proof(notes: &Notes, technique: Technique, run: Run) {
     if strikes(technique, run) {
         notes.take();
     }
 }
 
-#[test]
-fn a_rejected_step_of_presolve_is_done_again_without_its_technique() {
-    use Technique::*;
-    let quicker = [AllSubsets, Subsets, Treewidth, ParentBound, CoverBound, StarBound, Distances, RootBounds];
-    for (flawed, off) in
-        [(Bottleneck, &[][..]), (ShortLinks, &[]), (FlowBound, &quicker), (Subsets, &[AllSubsets])]
-    {
-        for (seed, assurance) in (0..40).zip([Assurance::Verify, Assurance::Certify].into_iter().cycle()) {
-            let case = if seed % 4 < 2 { Case::tied(seed) } else { Case::sparse(seed) };
-            let mut settings = Settings::default().without(off.iter().copied()).with_assurance(assurance);
-            settings.flawed = Some(flawed);
-            let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
-            let options = Options { threads: 1 + seed as usize % 3, seed, time_limit: None };
-            let outcome = local::solve(&instance, &options, |_| true).unwrap();
-            let Outcome::Optimal { best, .. } = outcome else { panic!("seed {seed} was not proved") };
-            assert_eq!(Some(best.cost), case.optimum(), "seed {seed}, {flawed}");
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Instance, Settings};
+    use oracle::Case;
+    use search::local::{self, Options, Outcome};
+
+    #[test]
+    fn a_rejected_step_of_presolve_is_done_again_without_its_technique() {
+        use Technique::*;
+        let quicker =
+            [AllSubsets, Subsets, Treewidth, ParentBound, CoverBound, StarBound, Distances, RootBounds];
+        for (flawed, off) in
+            [(Bottleneck, &[][..]), (ShortLinks, &[]), (FlowBound, &quicker), (Subsets, &[AllSubsets])]
+        {
+            for (seed, assurance) in (0..40).zip([Assurance::Verify, Assurance::Certify].into_iter().cycle())
+            {
+                let case = if seed % 4 < 2 { Case::tied(seed) } else { Case::sparse(seed) };
+                let mut settings = Settings::default().without(off.iter().copied()).with_assurance(assurance);
+                settings.flawed = Some(flawed);
+                let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
+                let options = Options { threads: 1 + seed as usize % 3, seed, time_limit: None };
+                let outcome = local::solve(&instance, &options, |_| true).unwrap();
+                let Outcome::Optimal { best, .. } = outcome else { panic!("seed {seed} was not proved") };
+                assert_eq!(Some(best.cost), case.optimum(), "seed {seed}, {flawed}");
+            }
+            assert!(STRIKES[flawed as usize].load(Relaxed) > 0, "{flawed} never ran");
         }
-        assert!(STRIKES[flawed as usize].load(Relaxed) > 0, "{flawed} never ran");
     }
 }

@@ -1,61 +1,56 @@
-//! Presolve: shrinks an instance without changing its optimum, and splits it into independent parts.
+//! The reductions: they shrink a [`Piece`] without changing its optimum, and split it into independent ones.
 //!
-//! Each technique is one file and acts on a [`network::Network`]. The [`schedule`] decides which comes
-//! next for a [`piece::Piece`], a [`crew`] runs the pieces side by side, and the [`presolver`] makes drafts of them.
+//! Each technique is one file and acts on a [`Network`]. None decides when it runs.
 
 mod bottleneck;
-mod challenger;
-mod crew;
 mod degree;
 mod distances;
 mod dominance;
 mod extension;
-mod first_tree;
 #[cfg(test)]
-mod flaws;
+pub(crate) mod flaws;
 mod history;
-mod lot;
 mod network;
 mod piece;
-mod presolver;
 mod profit;
-mod progress;
 mod reduction;
 mod root_bounds;
-mod schedule;
 mod short_links;
 mod sides;
-mod solver;
 mod split;
-#[cfg(test)]
-mod stopping;
 mod terminal_distances;
+#[cfg(test)]
+mod tests;
 
-pub(crate) use challenger::Challenger;
-pub(crate) use presolver::Presolver;
-pub(crate) use solver::Solver;
+pub(crate) use history::History;
+pub(crate) use network::Network;
+pub(crate) use piece::{BestTree, Piece};
+pub(crate) use reduction::{Reduction, first_pass, tidy};
 
 use crate::Settings;
-use crate::race::Sharing;
+use crate::nested::NewSolver;
 use crate::tuning::REDUCTION_GRACE;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 /// What every technique is run with.
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
     pub settings: Settings,
-    sharing: Sharing,
-    stop: &'a AtomicBool,
+    pub solver: NewSolver,
+    pub stop: &'a AtomicBool,
     /// The forecast of the method that is waiting for this step to end.
-    patience: f64,
+    pub patience: f64,
+    /// If a race is going on, the work that it would lose by a change.
+    pub race_work: Option<u64>,
     /// Of the present step.
-    work: &'a AtomicU64,
-    /// Which of the instance's vertices the first tree has, once it is found.
-    first_tree: &'a OnceLock<Vec<bool>>,
+    pub work: &'a AtomicU64,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    pub fn new(settings: Settings, stop: &'a AtomicBool, work: &'a AtomicU64, solver: NewSolver) -> Self {
+        Self { settings, solver, stop, patience: f64::INFINITY, race_work: None, work }
+    }
+
     pub fn stopped(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
     }
@@ -70,7 +65,7 @@ impl Run<'_> {
         !self.stopped() && (work as f64) < self.patience * (REDUCTION_GRACE + share)
     }
 
-    fn work(&self) -> u64 {
+    pub fn work(&self) -> u64 {
         self.work.load(Ordering::Relaxed)
     }
 }

@@ -1,16 +1,13 @@
 //! One independent piece of the instance, with its best tree and its bound.
 
-use super::Run;
 use super::history::Origin;
 use super::network::Network;
-use super::schedule::Course;
+use super::{Run, split};
 use crate::Technique;
-use crate::branch::Engine;
+use crate::blueprint::project;
 use crate::evidence::{Notes, Trail, blame};
 use crate::graph::Graph;
 use crate::heuristic::Tree;
-use crate::plan::{PartBlueprint, project};
-use crate::race::Race;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashSet;
@@ -19,33 +16,21 @@ use search::{Cost, Failure};
 use std::sync::Arc;
 
 /// The best solution seen, fixed edges included. Later reductions may cut it out of the network.
-pub(super) struct BestTree {
+pub(crate) struct BestTree {
     pub cost: Cost,
     pub origins: Vec<Origin>,
 }
 
-pub(super) struct Piece {
-    /// Given by [`super::progress::Progress`].
-    pub name: u32,
-    /// The index of its [`super::lot::Lot`], and the work that has yet to be added to that one's.
-    pub lot: usize,
-    pub work: u64,
+pub(crate) struct Piece {
     pub network: Network,
     pub best: Option<Arc<BestTree>>,
     /// On the fixed cost plus the network's optimum. It steers the solver, and nobody has checked it.
     bound: Cost,
     pub random: Pcg64Mcg,
-    pub course: Course,
-    /// On the latest snapshot, for as long as the network stays as it was.
-    pub race: Option<Box<Race>>,
     /// The fingerprints of sides that have been solved, and would give nothing more.
     pub spent_sides: FxHashSet<u64>,
-    /// The bound that led the last race.
-    pub engine: Option<Engine>,
     /// The checker has rejected a step of each of these.
     pub barred: Vec<Technique>,
-    /// Presolve leaves the rest to the search.
-    pub is_handed_over: bool,
     /// Only a solution that costs less, fixed edges included, is wanted. If there is none, the piece's bound and
     /// its claim to be solved mean no more than that.
     pub ceiling: Cost,
@@ -56,19 +41,12 @@ pub(super) struct Piece {
 impl Piece {
     pub fn new(network: Network, seed: u64) -> Self {
         Self {
-            name: 0,
-            lot: 0,
-            work: 0,
             network,
             best: None,
             bound: 0,
             random: Pcg64Mcg::seed_from_u64(seed),
-            course: Course::start(),
-            race: None,
             spent_sides: FxHashSet::default(),
-            engine: None,
             barred: Vec::new(),
-            is_handed_over: false,
             ceiling: Cost::MAX,
             heard: Cost::MAX,
         }
@@ -76,19 +54,6 @@ impl Piece {
 
     pub fn is_solved(&self) -> bool {
         self.network.terminal_count() <= 1
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.is_solved() || self.is_handed_over
-    }
-
-    pub fn open_edges(&self) -> usize {
-        if self.is_finished() { 0 } else { self.network.edge_count() }
-    }
-
-    /// Whether it should keep its turn, so that the memory of several races does not add up.
-    pub fn is_heavy(&self) -> bool {
-        self.race.as_ref().is_some_and(|race| race.is_heavy())
     }
 
     pub fn lower_bound(&self) -> Cost {
@@ -137,16 +102,25 @@ impl Piece {
     }
 
     /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
-    pub fn hear_of(&mut self, cost: Cost, instance: &Graph, inside: &[bool]) {
-        if self.is_finished() || std::mem::replace(&mut self.heard, cost) == cost {
-            return;
+    /// Returns that, if it is better than its own.
+    pub fn hear_of(&mut self, cost: Cost, instance: &Graph, inside: &[bool]) -> Option<Tree> {
+        if std::mem::replace(&mut self.heard, cost) == cost {
+            return None;
         }
-        let Some((graph, own)) = self.snapshot() else { return };
+        let (graph, own) = self.snapshot()?;
         let origins = self.network.edges().map(|(_, wire)| self.network.history.expand([wire.origin]));
-        if let Some(tree) = project(instance, inside, &graph, origins).filter(|tree| tree.cost < own.cost) {
-            self.adopt(&graph, &tree);
-            self.race.iter_mut().for_each(|race| race.offer(&tree));
-        }
+        let tree = project(instance, inside, &graph, origins).filter(|tree| tree.cost < own.cost)?;
+        self.adopt(&graph, &tree);
+        Some(tree)
+    }
+
+    /// Takes out the blocks between its cut vertices. It goes on with its fixed edges, and whatever they have left.
+    pub fn split(&mut self) -> Vec<Self> {
+        self.network.trail.follow(Technique::Split);
+        let Some(blocks) = split::split(&mut self.network) else { return Vec::new() };
+        (self.bound, self.best) = (0, None);
+        let piece = |block| Self { barred: self.barred.clone(), ..Self::new(block, self.random.random()) };
+        blocks.into_iter().map(piece).collect()
     }
 
     /// Leaves what it has fixed to the draft that holds it.
@@ -154,14 +128,6 @@ impl Piece {
         self.bound = self.lower_bound() - self.network.fixed_cost;
         (self.network.fixed, self.network.fixed_cost, self.network.trail) = (Vec::new(), 0, trail);
         self.best = None;
-    }
-
-    /// The network is about to change. Keeps what the race has shown of its methods.
-    pub fn leave_race(&mut self) -> Option<Box<Race>> {
-        let race = self.race.take()?;
-        (self.course.form, self.engine) = (race.form(), race.leader());
-        self.course.promise = None;
-        Some(race)
     }
 
     /// Ends the piece with `tree`, a tree in the latest snapshot. The notes show that it is optimal, or that no tree
@@ -181,7 +147,7 @@ impl Piece {
         if run.stopped() {
             return;
         }
-        (self.bound, self.engine, self.course.promise) = (0, None, None);
+        self.bound = 0;
         match blame(failure, [technique], &self.network.snapshot(), run.settings) {
             Ok(culprit) => self.barred.push(culprit),
             Err(failure) => {
@@ -189,42 +155,5 @@ impl Piece {
                 self.network.trail.give_up(failure);
             }
         }
-    }
-
-    /// The piece itself goes on with its fixed edges, and whatever the blocks have left of its network.
-    pub fn divide(mut self, blocks: Vec<Network>) -> Vec<Piece> {
-        let mut pieces: Vec<_> = blocks
-            .into_iter()
-            .map(|block| Self {
-                course: self.course,
-                engine: self.engine,
-                barred: self.barred.clone(),
-                ..Self::new(block, self.random.random())
-            })
-            .collect();
-        (self.bound, self.best) = (0, None);
-        pieces.push(self);
-        pieces
-    }
-
-    /// What is left to search, if anything.
-    pub fn blueprint(&mut self) -> Option<PartBlueprint> {
-        let (graph, tree) = self.snapshot()?;
-        Some(PartBlueprint {
-            piece: self.network.trail.hand_over(&graph),
-            vertex_count: graph.vertex_count() as u32,
-            edges: graph.edges().to_vec(),
-            terminals: graph.terminals().to_vec(),
-            first_tree: tree.edges,
-            engine: self.engine,
-            is_ripe: self.is_handed_over,
-            course: self.course.encode(self.race.as_deref()),
-            bound: self.lower_bound() - self.network.fixed_cost,
-            origins: self
-                .network
-                .edges()
-                .map(|(_, wire)| self.network.history.expand([wire.origin]))
-                .collect(),
-        })
     }
 }

@@ -38,7 +38,7 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         let stopped = || run.stopped();
         let effort = &mut Effort::new((SIDE_ALLOWANCE * run.patience * share) as u64, &stopped);
         let distance = |a: Vertex, b: Vertex| distances.bottleneck(a, b, FAR, FAR);
-        let solved = side.solve(distance, &tree, run.settings, effort, run.stop);
+        let solved = side.solve(distance, &tree, (run.solver, run.settings), effort, run.stop);
         run.count(effort.spent());
         solved.map(|solved| (fingerprint, edges, solved))
     };
@@ -52,10 +52,9 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
     }
     let saving = run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
-    if piece.race.as_ref().is_some_and(|race| SIDE_EAGERNESS * saving <= race.stake() as f64) {
+    if run.race_work.is_some_and(|lost| SIDE_EAGERNESS * saving <= lost as f64) {
         return;
     }
-    piece.leave_race();
     piece.spent_sides.extend(solved.iter().flatten().map(|&(fingerprint, ..)| fingerprint));
     apply(&mut piece.network, run, Technique::Sides, |network, _| {
         let reach = |&vertex: &Vertex| (vertex, distances.reach(vertex));
@@ -73,13 +72,12 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::evidence::{Notes, Trail, argument::Inner};
+    use crate::evidence::{Trail, argument::Inner};
     use crate::graph::Graph;
-    use crate::race::{Form, Race};
     use crate::reduce::{history::History, network::Network, reduction::Reduction};
+    use crate::schedule::new_solver;
     use crate::separator::districts::districts;
     use crate::{Assurance, Settings};
-    use std::sync::OnceLock;
     use std::sync::atomic::{AtomicBool, AtomicU64};
 
     fn start(graph: &Graph, trail: Trail, seed: u64) -> Piece {
@@ -87,14 +85,8 @@ mod tests {
     }
 
     fn with_run(assurance: Assurance, act: impl FnOnce(Run)) {
-        act(Run {
-            settings: Settings::default().without([Technique::Degree]).with_assurance(assurance),
-            sharing: crate::race::Sharing::Refused,
-            patience: f64::INFINITY,
-            stop: &AtomicBool::new(false),
-            work: &AtomicU64::new(0),
-            first_tree: &OnceLock::new(),
-        });
+        let settings = Settings::default().without([Technique::Degree]).with_assurance(assurance);
+        act(Run::new(settings, &AtomicBool::new(false), &AtomicU64::new(0), new_solver));
     }
 
     /// The race's trees go by the numbers of the edges.
@@ -102,11 +94,10 @@ mod tests {
     fn a_race_that_goes_on_keeps_its_network() {
         let (_, graph) = districts(2, 4, 1..=3, 0);
         let mut piece = start(&graph, Trail::default(), 0);
-        let (graph, tree) = piece.snapshot().unwrap();
-        let race = Race::new(graph.clone(), tree, 0, Form::default(), Settings::default(), &Notes::default());
-        piece.race = Some(Box::new(race));
-        with_run(Assurance::Plain, |run| Reduction::SmallSides.run(&mut piece, run));
-        assert!(piece.race.is_some());
+        let (graph, _) = piece.snapshot().unwrap();
+        with_run(Assurance::Plain, |run| {
+            Reduction::SmallSides.run(&mut piece, Run { race_work: Some(0), ..run })
+        });
         assert_eq!(piece.network.snapshot().edges(), graph.edges());
     }
 

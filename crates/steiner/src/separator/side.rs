@@ -8,8 +8,8 @@ use super::table::Table;
 use crate::Settings;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::nested::NewSolver;
 use crate::partition::Partition;
-use crate::reduce::Solver;
 use crate::tuning::SIDE_CENTRES_SKIPPED;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -116,7 +116,7 @@ impl Side {
         self,
         distance: impl Fn(Vertex, Vertex) -> Cost,
         tree: &[bool],
-        settings: Settings,
+        (new_solver, settings): (NewSolver, Settings),
         effort: &mut Effort,
         stop: &AtomicBool,
     ) -> Option<SolvedSide> {
@@ -129,7 +129,7 @@ impl Side {
             };
             if let Some(case) = table.deciding_case(inside, outside, wanted, effort) {
                 let cutoff = table.upper(case);
-                let mut solver = Solver::proving(&table.region.case(case), cutoff, settings, cutoff);
+                let mut solver = new_solver(&table.region.case(case), cutoff, settings, cutoff);
                 solver.run_in_pool(effort.left(), stop);
                 effort.spend(solver.work());
                 (solver.is_finished() && !stop.load(Ordering::Relaxed)).then_some(())?;

@@ -9,8 +9,8 @@ use crate::effort::Effort;
 use crate::evidence::{argument, numbers_of_argument};
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
+use crate::nested::NestedSolver;
 use crate::partition::{Partition, members, places};
-use crate::reduce::Solver;
 use crate::tuning::{CASE_SAMPLES_TRIED, IMPLIED_BOUND_WORK};
 use proof::format::{Argument, Merging};
 use rustc_hash::FxHashMap;
@@ -184,7 +184,13 @@ impl Table {
     }
 
     /// Takes the result of a finished search for the optimum of a case below `cutoff`.
-    pub fn settle(&mut self, case: Partition, cutoff: Cost, mut solver: Solver, effort: &mut Effort) {
+    pub fn settle(
+        &mut self,
+        case: Partition,
+        cutoff: Cost,
+        mut solver: Box<dyn NestedSolver>,
+        effort: &mut Effort,
+    ) {
         let graph = self.region.case(case);
         let tree = Tree::spanning(&graph, &bitmap::reached(&graph, &solver.best_edges()))
             .filter(|tree| tree.cost < cutoff);

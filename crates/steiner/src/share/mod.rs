@@ -2,14 +2,9 @@
 
 mod background;
 mod backoff;
-mod helpers;
-mod lockstep;
-#[cfg(test)]
-mod tests;
 
 pub(crate) use background::Background;
 pub(crate) use backoff::Backoff;
-pub(crate) use lockstep::lockstep;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};

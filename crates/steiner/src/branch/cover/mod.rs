@@ -5,9 +5,10 @@
 
 mod node;
 
-use super::{Part, Searcher};
+use super::Searcher;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
+use crate::part::Part;
 use node::{Node, Progress};
 use search::{Code, Context, Decision, Expansion};
 use std::sync::Arc;

@@ -3,10 +3,10 @@
 use crate::bound::cover::{Lookahead, Model, Probe, Residual, least_non_terminals};
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
-use crate::branch::Part;
 use crate::branch::hints::Hints;
 use crate::evidence::Notes;
 use crate::graph::Vertex;
+use crate::part::Part;
 use crate::settings::Technique;
 use crate::tuning::{
     COVER_CUT_PATIENCE, COVER_CUT_SUPPORTS, COVER_CUT_WORK_GROWTH, COVER_SUBTREE_SHRINKAGE,

@@ -1,21 +1,21 @@
 //! The search of a part as the engine sees it. One bound leads, and a small share of the work goes to doubting that.
 //!
 //! Each time the work has grown fourfold, a [`Trial`] lets the other bounds search a subtree that the leader has
-//! searched, and a [`Restart`] gives an open one to presolve. Both run between the leader's nodes, so that the walk
-//! can still give work away.
+//! searched. That runs between the leader's nodes, so that the walk can still give work away.
 
 use super::position::{Position, Sample};
-use super::restart::Restart;
 use super::trial::Trial;
-use super::{Improver, Part, Searcher};
+use super::{Improver, Searcher, SharedSearch};
 use crate::Technique;
 use crate::aside::Improving;
 use crate::evidence::Notes;
+use crate::part::Part;
 use crate::tuning::{TRIAL_GROWTH, TRIAL_MARGIN, TRIAL_PACE, TRIAL_SAMPLE};
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
 pub(super) struct PartCursor {
+    shared: Arc<SharedSearch>,
     part: Arc<Part>,
     notes: Notes,
     leader: Box<dyn Searcher>,
@@ -26,16 +26,13 @@ pub(super) struct PartCursor {
     due: u64,
     trial: Trial,
     improver: Improver,
-    restart: Option<Restart>,
     /// The work that the round may do now. It is negative after a long step.
     credit: i64,
-    /// The depth of an ancestor in which a restart has shown that nothing beats the cutoff.
-    closed_at: Option<usize>,
 }
 
 impl PartCursor {
-    pub fn new(part: Arc<Part>, notes: Notes) -> Self {
-        let engine = part.leader();
+    pub fn new(shared: Arc<SharedSearch>, notes: Notes) -> Self {
+        let (part, engine) = (shared.part.clone(), shared.leader());
         Self {
             leader: engine.searcher(part.clone(), notes.clone()),
             jumped_at: None,
@@ -43,41 +40,25 @@ impl PartCursor {
             due: 0,
             trial: Trial::new(engine),
             improver: Improver::for_long_search(&part),
-            restart: None,
             credit: 0,
-            closed_at: None,
+            shared,
             part,
             notes,
         }
     }
 
     fn doubt(&mut self, context: &mut dyn Context) {
-        if !self.trial.is_running() && self.restart.is_none() {
+        if !self.trial.is_running() {
             self.credit = 0;
             self.start_round_if_due();
         }
-        if self.credit <= 0 {
-            return;
-        }
-        if self.trial.is_running() {
+        if self.credit > 0 {
             let (work, winner) = self.trial.run(&self.part, self.credit as u64, context);
             self.credit -= work as i64;
-            if let Some((engine, searcher)) = winner {
-                self.part.set_leader(engine);
+            if let Some(engine) = winner {
+                self.shared.set_leader(engine);
                 (self.leader, self.jumped_at) =
                     (engine.searcher(self.part.clone(), self.notes.clone()), None);
-                let climb = || Restart::by_winner(&self.part, (engine, searcher), &self.position);
-                self.restart = self.part.settings.uses(Technique::Restarts).then(climb);
-            }
-        } else if let Some(mut restart) = self.restart.take() {
-            let (work, is_closed) = restart.run(&self.part, self.credit as u64, context);
-            self.credit -= work as i64;
-            if is_closed {
-                self.closed_at = Some(restart.depth());
-                self.notes.close_ancestor(self.position.code().len() - restart.depth(), restart.notes());
-                self.restart = restart.higher(&self.part, &self.position);
-            } else if !restart.has_lost() {
-                self.restart = Some(restart);
             }
         }
     }
@@ -91,11 +72,6 @@ impl PartCursor {
         let finished = self.position.take_finished(self.due / TRIAL_SAMPLE);
         // A larger sample gets no more work, so it takes a wider margin to win.
         let allowance = |sample: &Sample| sample.work.min(work / TRIAL_SAMPLE) / TRIAL_MARGIN;
-        let uses = |technique| self.part.settings.uses(technique);
-        if uses(Technique::Restarts) && uses(Technique::Presolve) {
-            self.restart =
-                Restart::by_presolve(&self.part, &self.position, open.code.len(), allowance(&open));
-        }
         let sample = finished.unwrap_or(open);
         self.trial.start(&self.part, allowance(&sample), sample.code);
     }
@@ -105,16 +81,12 @@ impl Cursor for PartCursor {
     fn jump(&mut self, code: &[Decision]) {
         self.position.jump(code);
         self.improver.reseed(code);
-        (self.jumped_at, self.restart, self.closed_at) = (None, None, None);
+        self.jumped_at = None;
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
         self.position.notice_cutoff(context.cutoff());
         self.doubt(context);
-        if self.closed_at.is_some() {
-            self.jumped_at = None;
-            return Ok(Expansion::Closed);
-        }
         if self.jumped_at.is_none() {
             self.leader.jump(self.position.code());
             self.jumped_at = Some(self.position.code().len());
@@ -146,8 +118,6 @@ impl Cursor for PartCursor {
         self.position.ascend();
         let depth = self.position.code().len();
         self.jumped_at.take_if(|&mut jumped_at| jumped_at > depth);
-        self.closed_at.take_if(|&mut closed_at| closed_at > depth);
-        self.restart.take_if(|restart| restart.depth() > depth);
         if self.jumped_at.is_some() {
             self.leader.ascend();
         }

@@ -1,13 +1,12 @@
 use super::*;
 use crate::branch::Engine;
-use crate::evidence::{Auditor, search_of};
+use crate::evidence::Auditor;
 use crate::graph::{Edge, Graph};
-use crate::separator::districts::districts;
+use crate::schedule::new_solver;
 use crate::{Assurance, Settings, heuristic};
-use proof::format::{Move, Record};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_pcg::Pcg64Mcg;
-use search::{Cost, Problem, Solution, Step, Trie, Walk};
+use search::{Cost, Problem, Solution, Step, Walk};
 
 struct Best(Arc<Solution>);
 
@@ -39,97 +38,12 @@ fn a_bad_choice_of_bound_is_mended_below_the_root() {
     let edges = ends.filter(|ends| ends[0] != ends[1]).map(edge).collect();
     let graph = Graph::new(64, edges, (0..64u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
     let tree = heuristic::random_start(&graph, 0, &|| false).unwrap();
-    let part = Part::new(graph, tree.edges, &Settings::default().without([Technique::Restarts]));
-    let part = Arc::new(part.after_race(Some(Engine::Cuts), 0));
+    let part = Part::new(graph, tree.edges, Settings::default(), new_solver);
+    let part = Arc::new(SharedSearch::new(part, Some(Engine::Cuts), 0, None));
     let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
     let mut walk = Walk::new(Vec::new());
     while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {}
     assert_ne!(part.leader(), Engine::Cuts);
-}
-
-/// Now and then restarts some ancestor by some means, with all the work that it takes.
-struct Restless(PartCursor, Pcg64Mcg);
-
-impl Cursor for Restless {
-    fn jump(&mut self, code: &[Decision]) {
-        self.0.jump(code);
-    }
-
-    fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
-        let Self(PartCursor { part, position, restart, credit, closed_at: None, .. }, random) = self else {
-            return self.0.expand(context);
-        };
-        position.notice_cutoff(context.cutoff());
-        if position.code().len() > 1 && random.random() {
-            let (depth, notes) = (random.random_range(1..=position.code().len()), Notes::new(true));
-            let engine =
-                Engine::ALL.into_iter().filter(|&engine| part.allows(engine)).choose(random).unwrap();
-            let searcher = engine.searcher(part.clone(), notes.clone());
-            *restart = match random.random() {
-                true => Restart::by_presolve(part, position, depth, 1 << 30),
-                false => Some(Restart::by_search(searcher, notes, position, depth, 1 << 30)),
-            };
-            *credit = 1 << 30;
-        }
-        self.0.expand(context)
-    }
-
-    fn descend(&mut self, decision: Decision) {
-        self.0.descend(decision);
-    }
-
-    fn ascend(&mut self) {
-        self.0.ascend();
-    }
-}
-
-/// A fragment is cut at every node, and each must show by itself all that it claims.
-#[test]
-fn restarts_are_verified_and_certified() {
-    let mut solves = 0;
-    for seed in 0..300 {
-        let (_, graph) = districts(3, 7, 1..=3, seed);
-        let assurance = [Assurance::Verify, Assurance::Certify][seed as usize % 2];
-        let settings = Settings::default().without([Technique::Heuristics]).with_assurance(assurance);
-        let (problem, auditor) = (graph.clone(), Auditor::new(&graph, 0, &settings));
-        let part = Arc::new(Part::new(graph, Vec::new(), &settings));
-        let restless = |notes| Restless(PartCursor::new(part.clone(), notes), Pcg64Mcg::seed_from_u64(seed));
-        let mut cursor = auditor.watch(|notes| Box::new(restless(notes)));
-        let mut best = Best(part.first_solution().into());
-        // Few bounds would go deep in so small a graph, so each subtree three levels down is entered by hand.
-        let variables: Vec<_> = part.graph().non_terminals().take(3).collect();
-        for choice in 0..1 << variables.len() {
-            cursor.jump(&[]);
-            for (bit, &variable) in variables.iter().enumerate() {
-                cursor.descend(Decision::new(variable, choice >> bit & 1 == 1));
-            }
-            let mut depth = variables.len();
-            while depth > 0 && cursor.expand(&mut best).unwrap() == Expansion::Closed {
-                solves += cursor
-                    .take_fragment(true)
-                    .map_or(0, |fragment| replay(&problem, fragment, best.cutoff()));
-                cursor.ascend();
-                depth -= 1;
-            }
-        }
-    }
-    assert!(solves > 100, "{solves}");
-}
-
-/// Returns how many of its moves are arguments.
-fn replay(graph: &crate::graph::Graph, fragment: search::Fragment, target: Cost) -> usize {
-    let Ok(Record::Fragment { moves, .. }) = proof::frame::decode(&fragment.bytes[4..]) else { panic!() };
-    let (mut checker, mut shown) = (search_of(graph, target), Trie::blank().clone());
-    for next in &moves {
-        checker.make(next).unwrap();
-        for code in checker.refuted_codes() {
-            let code: Vec<_> =
-                code.iter().map(|literal| Decision::new(literal.vertex, literal.inside)).collect();
-            shown.merge(&Trie::at(&code, Trie::finished(1)));
-        }
-    }
-    assert!(fragment.finished.beyond(&shown).is_blank());
-    moves.iter().filter(|next| matches!(next, Move::Solve(_))).count()
 }
 
 /// Words of three letters that differ in one are joined, by an edge that costs more for each terminal that it has.
@@ -168,9 +82,8 @@ fn splits_on_the_number_of_edges_are_chosen_verified_and_followed_by_every_bound
         let engine = if case.vertices > 27 { Engine::Flow } else { Engine::ALL[seed as usize / 3 % 6] };
         let settings = Settings::default().without([Technique::Heuristics]).with_assurance(Assurance::Verify);
         let auditor = Auditor::new(&graph, 0, &settings);
-        let part = Arc::new(
-            Part::new(graph, Vec::new(), &settings).after_race(Some(engine), 0).audited_by(Some(auditor)),
-        );
+        let part = Part::new(graph, Vec::new(), settings, new_solver);
+        let part = Arc::new(SharedSearch::new(part, Some(engine), 0, Some(auditor)));
         let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
         cursor.jump(&[]);
         if let Expansion::Split(own) = cursor.expand(&mut best).unwrap() {

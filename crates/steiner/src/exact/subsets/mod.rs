@@ -10,14 +10,17 @@ mod remainder;
 mod table;
 mod worker;
 
-use super::{best_dual, most_central};
+use super::most_central;
 use crate::Technique;
-use crate::branch::Part;
+use crate::bound::dual_ascent::best_dual;
+use crate::bound::dual_ascent::follow_dual;
 use crate::effort::Effort;
 use crate::evidence::argument;
 use crate::heuristic;
 use crate::lp::digraph::Digraph;
-use crate::race::{Gap, Method, Size, Turn};
+use crate::method::{Gap, Method, Turn};
+use crate::part::Part;
+use crate::part::Size;
 use crate::share::{share_out, workers_for};
 use crate::tuning::{MOST_SUBSET_LABELS, SUBSETS_PER_THREAD};
 use catalogue::Ceiling;
@@ -72,8 +75,7 @@ impl Subsets {
         // Ten times more sets can survive with a root at the rim, whatever its bound.
         let root = most_central(graph, effort);
         let dual = best_dual(graph, &[root], effort);
-        let guided =
-            self.part.settings().uses(Technique::Heuristics).then(|| heuristic::follow_dual(graph, &dual));
+        let guided = self.part.settings().uses(Technique::Heuristics).then(|| follow_dual(graph, &dual));
         let tree = guided.flatten().map(|tree| heuristic::local_search(graph, tree, &stop));
         let digraph = Digraph::new(graph, dual.root);
         let remainder = Remainder::new(graph, &digraph, effort);

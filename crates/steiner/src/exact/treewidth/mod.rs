@@ -9,13 +9,13 @@
 mod order;
 mod table;
 
-use crate::branch::Part;
 use crate::effort::Effort;
 use crate::evidence::argument;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::method::{Gap, Method, Turn};
+use crate::part::Part;
 use crate::partition::{MOST_PLACES, Places, members, places};
-use crate::race::{Gap, Method, Turn};
 use crate::tuning::{TREEWIDTH_BELIEVED_FACTOR, TREEWIDTH_GROWTH, TREEWIDTH_MOST_BYTES};
 use rustc_hash::FxHashMap;
 use search::Context;

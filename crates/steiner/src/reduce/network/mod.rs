@@ -13,7 +13,7 @@ use super::Run;
 use super::history::{History, Origin};
 use crate::evidence::{Notes, Trail};
 use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
-use crate::race::Size;
+use crate::part::Size;
 use proof::format::{Cases, Step};
 use search::{Cost, Failure};
 use std::collections::VecDeque;

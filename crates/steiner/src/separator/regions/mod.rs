@@ -1,7 +1,7 @@
 //! Proves an optimum region by region, so that hard districts cost the sum of their searches and not the product.
 //!
 //! The regions' bounds are put together into the cheapest whole that they allow. Some case that could refute it
-//! is solved, by a [`Solver`] of its own, until that whole is a tree. A region whose cases prove hard is cut again.
+//! is solved, by a [`NestedSolver`] of its own, until that whole is a tree. A region whose cases prove hard is cut again.
 //!
 //! Of several optima it finds any one, so it may solve only a whole piece (rule 3).
 
@@ -11,13 +11,13 @@ use super::halves::{Extent, Halves, better};
 use super::joins::{Choice, Costs, Joins, RegionId};
 use super::region::Region;
 use super::table::Table;
-use crate::branch::Part;
 use crate::effort::Effort;
 use crate::evidence::{Notes, argument};
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
+use crate::method::{Gap, Method, Turn, Witness};
+use crate::nested::NestedSolver;
+use crate::part::Part;
 use crate::partition::Partition;
-use crate::race::{Gap, Method, Turn, Witness};
-use crate::reduce::Solver;
 use crate::tuning::{
     MOST_HELD_NUMBERS, MOST_NOTED_WORK, SEPARATOR_FIRST_GUESS, SEPARATOR_FIRST_TRIES, SEPARATOR_LEAST_GAIN,
     SEPARATOR_LOOKING_SHARE, SEPARATOR_MOST_GROWTH, SEPARATOR_MOST_TRIES, WORK_PER_CHECKED_BOUND,
@@ -53,7 +53,7 @@ struct Search {
     region: RegionId,
     case: Partition,
     cutoff: Cost,
-    solver: Solver,
+    solver: Box<dyn NestedSolver>,
 }
 
 impl Regions {
@@ -179,7 +179,7 @@ impl Regions {
         let rise = if leaf.searches == 0 { 1 } else { gap };
         if let Some(case) = leaf.table.deciding_case(inside, outside, least..least + rise, effort) {
             let (graph, cutoff) = (leaf.table.region.case(case), leaf.table.upper(case));
-            let solver = Solver::proving(&graph, cutoff, self.part.settings(), self.random.random());
+            let solver = (self.part.solver)(&graph, cutoff, self.part.settings(), self.random.random());
             leaf.searches += 1;
             self.searches.push(Search { region, case, cutoff, solver });
             // With no other thread to find work for, its result comes first.

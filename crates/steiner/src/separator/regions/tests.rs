@@ -2,10 +2,11 @@ use super::*;
 use crate::evidence::search_of;
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
+use crate::schedule::new_solver;
 use crate::separator::districts::districts;
 use crate::separator::halves::halves;
 use crate::{Assurance, Settings, Technique};
-use search::{Problem, Solution};
+use search::Solution;
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 
@@ -38,8 +39,9 @@ impl Context for Holder {
 
 fn start(graph: Graph, seed: u64) -> (Regions, Holder) {
     let assurance = [Assurance::Plain, Assurance::Verify, Assurance::Certify][seed as usize / 4 % 3];
-    let part = Arc::new(Part::new(graph, Vec::new(), &Settings::default().with_assurance(assurance)));
-    let holder = Holder { best: Arc::new(part.first_solution()), bound: 0 };
+    let part =
+        Arc::new(Part::new(graph, Vec::new(), Settings::default().with_assurance(assurance), new_solver));
+    let holder = Holder { best: Arc::new(part.first.clone()), bound: 0 };
     (Regions::new(part).unwrap(), holder)
 }
 
@@ -97,7 +99,7 @@ fn any_cuts_agree_with_brute_force() {
 
 fn plain_optimum(graph: &Graph) -> Cost {
     let settings = Settings::default().without([Technique::Regions, Technique::Sides]);
-    let mut plain = Solver::new(graph, TOO_DEAR, settings, 0);
+    let mut plain = new_solver(graph, TOO_DEAR, settings, 0);
     plain.run(u64::MAX, &|| false);
     Tree::spanning(graph, &bitmap::reached(graph, &plain.best_edges())).unwrap().cost
 }

@@ -1,8 +1,8 @@
 //! The best tree and bound of a race, which all its methods share.
 
-use super::Gap;
-use crate::branch::Part;
-use search::{Context, Cost, Problem, Solution};
+use crate::method::Gap;
+use crate::part::Part;
+use search::{Context, Cost, Solution};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -18,7 +18,7 @@ struct Window<'a> {
 
 impl Held {
     pub fn new(part: &Part, bound: Cost) -> Self {
-        let best = Arc::new(part.first_solution());
+        let best = Arc::new(part.first.clone());
         Self { gap: Gap { bound, cutoff: best.cost }, best }
     }
 

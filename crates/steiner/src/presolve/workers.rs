@@ -1,10 +1,11 @@
 //! Runs pieces side by side on a pool of threads, until they are finished or a pause is due.
 
-use super::piece::Piece;
+use super::first_tree;
 use super::progress::{News, Progress};
-use super::{Run, first_tree, schedule};
 use crate::graph::Graph;
-use crate::race::Sharing;
+use crate::schedule::Conditions;
+use crate::schedule::Scheduled;
+use crate::schedule::Sharing;
 use crate::share::{self, lock};
 use crate::tuning::POOL_POLL_INTERVAL;
 use crate::{Settings, Technique, bitmap};
@@ -42,7 +43,7 @@ impl Trees {
     }
 }
 
-pub(super) struct Crew<'a> {
+pub(super) struct Workers<'a> {
     pub graph: &'a Graph,
     pub settings: Settings,
     pub sharing: Sharing,
@@ -53,34 +54,32 @@ pub(super) struct Crew<'a> {
 }
 
 /// What the threads of one run share.
-struct Shift<'a> {
-    crew: &'a Crew<'a>,
-    run: Run<'a>,
+struct Batch<'a> {
+    workers: &'a Workers<'a>,
+    conditions: Conditions<'a>,
     progress: Progress<'a>,
     pause: &'a AtomicBool,
     work: AtomicU64,
 }
 
-impl Crew<'_> {
+impl Workers<'_> {
     /// It takes at least one step. Returns the `active` pieces, with those that `progress` held already,
     /// and whether they were interrupted. Only this thread may use the context, so it does none of the work.
     pub fn run(
         &self,
-        active: Vec<Piece>,
+        active: Vec<Scheduled>,
         (progress, news): (Progress, Receiver<News>),
         threads: usize,
         context: &mut dyn Context,
-    ) -> Result<(Vec<Piece>, bool), Failure> {
+    ) -> Result<(Vec<Scheduled>, bool), Failure> {
         let pool = share::pool(threads)
             .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
         let (stop, pause) =
             (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
-        let run = Run {
+        let conditions = Conditions {
             settings: self.settings,
             sharing: self.sharing,
-            patience: f64::INFINITY,
             stop,
-            work: &AtomicU64::new(0),
             first_tree: &self.trees.first,
         };
         let seeks_first_tree = self.trees.first.get().is_none() && self.settings.uses(Technique::Presolve);
@@ -92,18 +91,18 @@ impl Crew<'_> {
         let mut pieces = Vec::new();
         pool.in_place_scope(|scope| {
             scope.spawn(|_| {
-                let shift = Shift { crew: self, run, progress, pause, work: 0.into() };
+                let batch = Batch { workers: self, conditions, progress, pause, work: 0.into() };
                 rayon::scope_fifo(|scope| {
-                    for piece in active {
-                        let shift = &shift;
-                        scope.spawn_fifo(move |scope| shift.work_on(piece, scope));
+                    for scheduled in active {
+                        let batch = &batch;
+                        scope.spawn_fifo(move |scope| batch.work_on(scheduled, scope));
                     }
                     if seeks_first_tree {
-                        let find = || first_tree::find(self.graph, held, run, &shift.progress);
+                        let find = || first_tree::find(self.graph, held, conditions, &batch.progress);
                         self.trees.first.get_or_init(|| find().unwrap_or_default());
                     }
                 });
-                pieces = shift.progress.into_pieces();
+                pieces = batch.progress.into_pieces();
             });
             loop {
                 match news.recv_timeout(POOL_POLL_INTERVAL) {
@@ -120,33 +119,33 @@ impl Crew<'_> {
                 pause.fetch_or((self.has_failed)() || context.wants_pause(), Relaxed);
             }
         });
-        Ok((pieces, run.stopped()))
+        Ok((pieces, conditions.stopped()))
     }
 }
 
-impl<'a> Shift<'a> {
+impl<'a> Batch<'a> {
     /// Takes one step, and queues what is left. No piece waits for another, and on one thread they take turns.
-    fn work_on<'s>(&'s self, mut piece: Piece, scope: &rayon::ScopeFifo<'s>) {
-        let (name, lot) = (piece.name, piece.lot);
+    fn work_on<'s>(&'s self, mut scheduled: Scheduled, scope: &rayon::ScopeFifo<'s>) {
+        let (name, subproblem) = (scheduled.name, scheduled.subproblem);
         if self.pause.load(Relaxed) && self.work.load(Relaxed) > 0 {
-            return self.progress.rest(piece);
+            return self.progress.rest(scheduled);
         }
-        let foreign = lock(&self.crew.trees.foreign).clone();
-        if let Some((cost, inside)) = foreign.filter(|_| !self.run.stopped()) {
-            piece.hear_of(cost, self.crew.graph, &inside);
+        let foreign = lock(&self.workers.trees.foreign).clone();
+        if let Some((cost, inside)) = foreign.filter(|_| !self.conditions.stopped()) {
+            scheduled.hear_of(cost, self.workers.graph, &inside);
         }
-        let unbooked = std::mem::take(&mut piece.work);
-        let (work, mut pieces) = schedule::advance(piece, self.run);
-        pieces.iter_mut().for_each(|piece| piece.lot = lot);
-        pieces.iter_mut().take(1).for_each(|piece| piece.work = unbooked + work);
-        let (pieces, open_edges) = self.progress.update(name, work, pieces, self.run.stopped());
+        let unbooked = std::mem::take(&mut scheduled.work);
+        let (work, mut pieces) = scheduled.advance(self.conditions);
+        pieces.iter_mut().for_each(|scheduled| scheduled.subproblem = subproblem);
+        pieces.iter_mut().take(1).for_each(|scheduled| scheduled.work = unbooked + work);
+        let (pieces, open_edges) = self.progress.update(name, work, pieces, self.conditions.stopped());
         let work = self.work.fetch_add(work, Relaxed) + work;
-        self.pause.fetch_or((self.crew.is_enough)(work, open_edges), Relaxed);
-        for piece in pieces {
-            if piece.is_heavy() {
-                self.work_on(piece, scope);
+        self.pause.fetch_or((self.workers.is_enough)(work, open_edges), Relaxed);
+        for scheduled in pieces {
+            if scheduled.is_heavy() {
+                self.work_on(scheduled, scope);
             } else {
-                scope.spawn_fifo(move |scope| self.work_on(piece, scope));
+                scope.spawn_fifo(move |scope| self.work_on(scheduled, scope));
             }
         }
     }

@@ -1,10 +1,11 @@
 //! Adds up the pieces' trees and bounds into the whole instance's, and collects the pieces that are at rest.
 
-use super::history::History;
-use super::piece::{BestTree, Piece};
 use crate::bitmap;
 use crate::graph::{EdgeId, Graph, TOO_DEAR, capped_sum};
 use crate::heuristic::Tree;
+use crate::reduce::BestTree;
+use crate::reduce::History;
+use crate::schedule::Scheduled;
 use crate::share::lock;
 use crate::tuning::WORK_BETWEEN_WHOLE_SOLUTIONS;
 use search::{Cost, Solution};
@@ -40,7 +41,7 @@ struct Tally {
     offered: Option<Cost>,
     /// Since the trees were last added up.
     work: u64,
-    resting: Vec<Piece>,
+    resting: Vec<Scheduled>,
 }
 
 impl<'a> Progress<'a> {
@@ -59,20 +60,27 @@ impl<'a> Progress<'a> {
     }
 
     /// Returns the piece, unless it is finished.
-    pub fn enter(&self, piece: Piece) -> Option<Piece> {
-        lock(&self.tally).enter(piece, false)
+    pub fn enter(&self, scheduled: Scheduled) -> Option<Scheduled> {
+        lock(&self.tally).enter(scheduled, false)
     }
 
-    pub fn rest(&self, piece: Piece) {
-        lock(&self.tally).resting.push(piece);
+    pub fn rest(&self, scheduled: Scheduled) {
+        lock(&self.tally).resting.push(scheduled);
     }
 
     /// A step of so much `work` has turned the named piece into `pieces`. Returns those that should go on, and the
     /// open edges of all.
-    pub fn update(&self, name: u32, work: u64, pieces: Vec<Piece>, is_stopped: bool) -> (Vec<Piece>, usize) {
+    pub fn update(
+        &self,
+        name: u32,
+        work: u64,
+        pieces: Vec<Scheduled>,
+        is_stopped: bool,
+    ) -> (Vec<Scheduled>, usize) {
         let mut tally = lock(&self.tally);
         tally.forget(name);
-        let unfinished = pieces.into_iter().filter_map(|piece| tally.enter(piece, is_stopped)).collect();
+        let unfinished =
+            pieces.into_iter().filter_map(|scheduled| tally.enter(scheduled, is_stopped)).collect();
         let open_edges = tally.open_edges;
         self.add_up(tally, work);
         (unfinished, open_edges)
@@ -110,7 +118,7 @@ impl<'a> Progress<'a> {
         lock(&self.tally).all_finished()
     }
 
-    pub fn into_pieces(self) -> Vec<Piece> {
+    pub fn into_pieces(self) -> Vec<Scheduled> {
         self.tally.into_inner().unwrap_or_else(PoisonError::into_inner).resting
     }
 
@@ -128,17 +136,20 @@ impl Tally {
         }
     }
 
-    fn enter(&mut self, mut piece: Piece, rests: bool) -> Option<Piece> {
-        piece.network.trail.post();
+    fn enter(&mut self, mut scheduled: Scheduled, rests: bool) -> Option<Scheduled> {
+        scheduled.piece.network.trail.post();
         self.names_given += 1;
-        piece.name = self.names_given;
-        self.standings.insert(piece.name, (piece.best.clone(), piece.lower_bound(), piece.open_edges()));
-        self.bound += piece.lower_bound();
-        self.open_edges += piece.open_edges();
-        if !rests && !piece.is_finished() {
-            return Some(piece);
+        scheduled.name = self.names_given;
+        self.standings.insert(
+            scheduled.name,
+            (scheduled.piece.best.clone(), scheduled.piece.lower_bound(), scheduled.open_edges()),
+        );
+        self.bound += scheduled.piece.lower_bound();
+        self.open_edges += scheduled.open_edges();
+        if !rests && !scheduled.is_finished() {
+            return Some(scheduled);
         }
-        self.resting.push(piece);
+        self.resting.push(scheduled);
         None
     }
 

@@ -7,7 +7,7 @@
 use crate::branch::Engine;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Prospect {
+pub(crate) struct Estimate {
     pub engine: Engine,
     /// Between its bound at the root, so far, and the cutoff.
     pub gap: f64,
@@ -27,22 +27,22 @@ pub(crate) struct Prospect {
 }
 
 /// `None` if a bound that is not racing, with a gap of `least_gap` and nodes of `least_work`, would beat them all.
-pub(super) fn best(prospects: &[Prospect], least_gap: f64, least_work: f64) -> Option<Engine> {
+pub(super) fn best(estimates: &[Estimate], least_gap: f64, least_work: f64) -> Option<Engine> {
     // An ended dive is a measure, and the strongest bound's is the nearest. One that goes on is only a floor.
     let measured =
-        prospects.iter().filter(|prospect| prospect.has_dived).min_by(|a, b| a.gap.total_cmp(&b.gap));
+        estimates.iter().filter(|estimate| estimate.has_dived).min_by(|a, b| a.gap.total_cmp(&b.gap));
     let growth =
-        measured.map_or_else(|| prospects.iter().map(Prospect::growth).fold(0.0, f64::max), Prospect::growth);
+        measured.map_or_else(|| estimates.iter().map(Estimate::growth).fold(0.0, f64::max), Estimate::growth);
     let log_work = |gap: f64, node_work: f64| if growth > 0.0 { node_work.ln() + growth * gap } else { gap };
-    let of = |prospect: &Prospect| log_work(prospect.gap, prospect.node_work);
-    let best = prospects.iter().min_by(|a, b| of(a).total_cmp(&of(b)))?;
+    let of = |estimate: &Estimate| log_work(estimate.gap, estimate.node_work);
+    let best = estimates.iter().min_by(|a, b| of(a).total_cmp(&of(b)))?;
     // At its root a bound may still rise.
     let is_outdone =
-        prospects.iter().all(|other| other.gap > least_gap) && log_work(least_gap, least_work) < of(best);
+        estimates.iter().all(|other| other.gap > least_gap) && log_work(least_gap, least_work) < of(best);
     (best.nodes == 0 || !is_outdone).then_some(best.engine)
 }
 
-impl Prospect {
+impl Estimate {
     /// Of the logarithm of its tree, for each unit of its gap. A dive that has not ended is taken to be half way.
     fn growth(&self) -> f64 {
         self.tree_size.ln() / self.gap * if self.has_dived { 1.0 } else { 2.0 }

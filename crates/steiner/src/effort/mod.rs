@@ -1,5 +1,12 @@
 //! Budgets counted in work, not in time, so that the solver's choices do not depend on the machine's load.
 
+mod helpers;
+mod lockstep;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use lockstep::lockstep;
+
 use crate::tuning::WORK_PER_POLL;
 
 /// A unit of work is about one entry of an array touched: a nanosecond or two.

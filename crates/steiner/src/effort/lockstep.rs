@@ -3,8 +3,8 @@
 //! Waking a thread would take longer than a step, so they spin. But a barrier that needs every thread would hang if
 //! the pool had other work. So each state has a thread of its own only if one comes, and anyone may take its step.
 
-use super::{Backoff, lock};
-use crate::effort::Effort;
+use super::Effort;
+use crate::share::{Backoff, lock};
 use crate::tuning::LOCKSTEP_ROUNDS_PER_POLL;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};

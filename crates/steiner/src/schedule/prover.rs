@@ -1,37 +1,20 @@
-//! The methods that can race, and a guess at the work of each before it has been measured.
+//! The methods that can prove an optimum, and a guess at the work of each before it has been measured.
 //!
 //! A guess only decides who starts first.
 
-use super::Method;
+use super::race::State;
 use super::search::Search;
-use crate::branch::{Engine, Part};
+use crate::branch::Engine;
 use crate::evidence::Notes;
 use crate::exact::{AllSubsets, Subsets, Treewidth};
-use crate::graph::Graph;
+use crate::part::{Part, Size};
 use crate::separator::Regions;
-use crate::tuning::SEARCH_WAIT_PER_EDGE;
+use crate::tuning::{GUESS_REGIONS, GUESS_SUBSETS, GUESS_TREEWIDTH, SEARCH_WAIT_PER_EDGE};
 use crate::{Settings, Technique};
 use std::sync::Arc;
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Size {
-    pub vertices: usize,
-    pub edges: usize,
-    pub terminals: usize,
-}
-
-impl Size {
-    pub fn of(graph: &Graph) -> Self {
-        Self {
-            vertices: graph.vertex_count(),
-            edges: graph.edges().len(),
-            terminals: graph.terminals().len(),
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Entrant {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Prover {
     AllSubsets,
     Subsets,
     Treewidth,
@@ -39,7 +22,7 @@ pub(super) enum Entrant {
     Search(Engine),
 }
 
-impl Entrant {
+impl Prover {
     pub const ALL: [Self; 10] = [
         Self::AllSubsets,
         Self::Subsets,
@@ -63,13 +46,12 @@ impl Entrant {
             // Dense graphs have too many near ties for its pruning.
             Self::Subsets => (
                 settings.uses(Technique::Subsets) && Subsets::fits(size),
-                (2_000.0 + 0.3 * terminals.powi(3))
+                (GUESS_SUBSETS[0] + GUESS_SUBSETS[1] * terminals.powi(3))
                     * edges
                     * (edges / size.vertices as f64 / 2.0).max(1.0).powi(2),
             ),
-            Self::Treewidth => (settings.uses(Technique::Treewidth), 70_000.0 * edges),
-            // Each case costs a root of its own, so it waits until the roots have failed.
-            Self::Regions => (settings.uses(Technique::Regions), 300_000.0 * edges),
+            Self::Treewidth => (settings.uses(Technique::Treewidth), GUESS_TREEWIDTH * edges),
+            Self::Regions => (settings.uses(Technique::Regions), GUESS_REGIONS * edges),
             Self::Search(engine) => {
                 (engine.is_allowed(size, settings), engine.guess(size) + SEARCH_WAIT_PER_EDGE * edges)
             }
@@ -91,15 +73,21 @@ impl Entrant {
         !matches!(self, Self::Search(engine) if !engine.may_win(part, stop))
     }
 
-    /// `None` if it cannot work on this graph.
-    pub fn start(self, part: &Arc<Part>, notes: Notes) -> Option<Box<dyn Method>> {
+    pub fn start(self, part: &Arc<Part>, notes: Notes) -> State {
         let part = part.clone();
-        Some(match self {
-            Self::AllSubsets => Box::new(AllSubsets::new(part)),
-            Self::Subsets => Box::new(Subsets::new(part)),
-            Self::Treewidth => Box::new(Treewidth::new(part)),
-            Self::Regions => Box::new(Regions::new(part)?),
-            Self::Search(engine) => Box::new(Search::new(engine, part, notes)),
-        })
+        match self {
+            Self::AllSubsets => State::Program(Box::new(AllSubsets::new(part))),
+            Self::Subsets => State::Program(Box::new(Subsets::new(part))),
+            Self::Treewidth => State::Program(Box::new(Treewidth::new(part))),
+            Self::Regions => {
+                Regions::new(part).map_or(State::Out { work: 0 }, |own| State::Program(Box::new(own)))
+            }
+            Self::Search(engine) => State::Search(Box::new(Search::new(engine, part, notes))),
+        }
+    }
+
+    /// Its place in [`Prover::ALL`].
+    pub fn index(self) -> usize {
+        Self::ALL.iter().position(|&other| other == self).expect("all are listed")
     }
 }

@@ -2,22 +2,12 @@
 //!
 //! A check must have been earned by many times as much work. The more of the gap it would close, the less it waits.
 
-use super::Gap;
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::evidence::Notes;
 use crate::graph::Graph;
+use crate::method::{Gap, Witness};
 use crate::tuning::{CHECK_WORK_PER_EDGE, WORK_PER_CHECKED_BOUND};
 use search::Cost;
-
-pub(crate) struct Witness<'a> {
-    pub bound: Cost,
-    /// About what it takes to make and check the notes, beyond a pass over the graph.
-    pub work: u64,
-    pub notes: Notary<'a>,
-}
-
-/// It is told when to stop.
-type Notary<'a> = Box<dyn FnOnce(&dyn Fn() -> bool) -> Notes + 'a>;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Showing {

@@ -3,11 +3,13 @@
 //! At the root it can only be judged by how its bound compares with the others'. Below the root, the share of the
 //! tree that is finished gives an estimate of the rest.
 
-use super::{Gap, Method, Prospect, Pruning, Turn, Witness};
+use super::leader::Estimate;
 use crate::Assurance;
 use crate::aside::Aside;
-use crate::branch::{DepthFirst, Engine, Part, Searcher};
+use crate::branch::{DepthFirst, Engine, Searcher};
 use crate::evidence::Notes;
+use crate::method::{Gap, Method, Pruning, Turn, Witness};
+use crate::part::Part;
 use crate::tuning::{
     CHECK_WORK_PER_NUMBER, ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR,
     UNFINISHED_ROOT_FACTOR,
@@ -34,6 +36,28 @@ impl Search {
         let mut searcher = engine.searcher(part.clone(), notes.clone());
         searcher.jump(&[]);
         Self { engine, part, searcher, notes, bound: 0, pruning: None, tree: None, earlier_nodes: 0 }
+    }
+
+    pub fn estimate(&self, gap: Gap) -> Estimate {
+        let has_dived = self.tree.as_ref().is_some_and(|(tree, _)| tree.leaves > 0);
+        Estimate {
+            engine: self.engine,
+            gap: self.gap(gap.cutoff),
+            node_work: self.node_work(),
+            nodes: self.tree.as_ref().map_or(0, |(tree, _)| tree.nodes),
+            tree_size: self.tree_size(gap.cutoff),
+            work: self.work_left(gap.cutoff),
+            has_dived,
+            is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
+            is_diving: !has_dived && self.work() < FIRST_DIVE_FACTOR * self.root_work(),
+            // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
+            is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),
+        }
+    }
+
+    /// The part of its work that it would need to do again on a changed graph.
+    pub fn root_work(&self) -> u64 {
+        self.pruning.as_ref().map_or(self.work(), |pruning| pruning.work)
     }
 
     /// Whether that closed it.
@@ -67,11 +91,11 @@ impl Search {
     }
 
     fn is_long(&self, cutoff: Cost) -> bool {
-        self.estimate(cutoff) > LONG_SEARCH_FACTOR * self.work() as f64
+        self.work_left(cutoff) > LONG_SEARCH_FACTOR * self.work() as f64
     }
 
     /// The work that is left. At the root, that is a guess from the work so far.
-    fn estimate(&self, cutoff: Cost) -> f64 {
+    fn work_left(&self, cutoff: Cost) -> f64 {
         let below = self.tree.as_ref().map_or(0.0, |(tree, _)| self.tree_size(cutoff) - tree.nodes as f64);
         (self.node_work() * below).max(UNFINISHED_ROOT_FACTOR * self.root_work() as f64)
     }
@@ -112,28 +136,7 @@ impl Method for Search {
     }
 
     fn forecast(&self, gap: Gap) -> f64 {
-        self.estimate(gap.cutoff).min(ESTIMATE_BELIEVED_FACTOR * self.work() as f64)
-    }
-
-    fn prospect(&self, gap: Gap) -> Option<Prospect> {
-        let has_dived = self.tree.as_ref().is_some_and(|(tree, _)| tree.leaves > 0);
-        Some(Prospect {
-            engine: self.engine,
-            gap: self.gap(gap.cutoff),
-            node_work: self.node_work(),
-            nodes: self.tree.as_ref().map_or(0, |(tree, _)| tree.nodes),
-            tree_size: self.tree_size(gap.cutoff),
-            work: self.estimate(gap.cutoff),
-            has_dived,
-            is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
-            is_diving: !has_dived && self.work() < FIRST_DIVE_FACTOR * self.root_work(),
-            // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
-            is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),
-        })
-    }
-
-    fn root_work(&self) -> u64 {
-        self.pruning.as_ref().map_or(self.work(), |pruning| pruning.work)
+        self.work_left(gap.cutoff).min(ESTIMATE_BELIEVED_FACTOR * self.work() as f64)
     }
 
     fn witness(&self) -> Option<Witness<'_>> {

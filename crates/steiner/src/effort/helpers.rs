@@ -3,8 +3,8 @@
 //! Only the caller can see an interruption, so it passes that on, also while it waits. And while it waits it takes
 //! no other thread's work, as a plain join would, since that may last seconds.
 
-use super::{Backoff, lock};
-use crate::effort::Effort;
+use super::Effort;
+use crate::share::{Backoff, lock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 

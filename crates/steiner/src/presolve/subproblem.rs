@@ -1,31 +1,31 @@
-//! One part of a draft, and what has become of it since. Lots are independent, so the progress of several peers on
-//! different lots adds up.
+//! One part of a draft, and what has become of it since. Subproblems are independent, so the progress of several peers on
+//! different subproblems adds up.
 
-use super::history::History;
-use super::network::Network;
-use super::piece::Piece;
-use super::schedule::Course;
+use crate::blueprint::PartBlueprint;
 use crate::evidence::{Derivation, Evidence, Trail};
 use crate::graph::EdgeId;
 use crate::heuristic::Tree;
-use crate::plan::PartBlueprint;
+use crate::reduce::History;
+use crate::reduce::Network;
+use crate::reduce::Piece;
+use crate::schedule::Scheduled;
 use crate::{Assurance, Technique};
 use search::Failure;
 use std::sync::Arc;
 
-pub(super) struct Lot {
+pub(super) struct Subproblem {
     /// `None` for the whole instance.
     pub part: Option<PartBlueprint>,
     pub derivation: Option<Arc<Derivation>>,
-    pub pieces: Vec<Piece>,
+    pub pieces: Vec<Scheduled>,
     pub work: u64,
     /// It has been started again for a rejected step of each of these.
     pub barred: Vec<Technique>,
 }
 
-impl Lot {
-    pub fn whole(piece: Piece, derivation: Option<Arc<Derivation>>) -> Self {
-        Self { part: None, derivation, pieces: vec![piece], work: 0, barred: Vec::new() }
+impl Subproblem {
+    pub fn whole(scheduled: Scheduled, derivation: Option<Arc<Derivation>>) -> Self {
+        Self { part: None, derivation, pieces: vec![scheduled], work: 0, barred: Vec::new() }
     }
 
     pub fn cold(part: PartBlueprint, history: &Arc<History>, assurance: Assurance, seed: u64) -> Self {
@@ -33,24 +33,22 @@ impl Lot {
         let mut network = Network::new(&graph, history.clone(), Trail::default());
         network.rename_edges(|edge| history.join_all(&part.origins[edge as usize]));
         network.remember_tree(&graph, &Tree::new(&graph, part.first_tree.clone()));
-        let mut piece = Piece::new(network, seed);
-        (piece.course, piece.engine) = (Course::decode(&part.course), part.engine);
-        piece.is_handed_over = part.is_ripe;
-        Self::warm(part, piece, assurance)
+        let scheduled = Scheduled::resume(Piece::new(network, seed), &part);
+        Self::warm(part, scheduled, assurance)
     }
 
     /// The piece's network must be the part's graph.
-    pub fn warm(part: PartBlueprint, mut piece: Piece, assurance: Assurance) -> Self {
+    pub fn warm(part: PartBlueprint, mut scheduled: Scheduled, assurance: Assurance) -> Self {
         let (derivation, trail) = Derivation::of_part(&part.graph(), assurance).unzip();
-        piece.start_afresh(trail.unwrap_or_default());
-        piece.raise_bound(part.bound);
-        piece.snapshot();
-        Self { part: Some(part), derivation, pieces: vec![piece], work: 0, barred: Vec::new() }
+        scheduled.piece.start_afresh(trail.unwrap_or_default());
+        scheduled.piece.raise_bound(part.bound);
+        scheduled.piece.snapshot();
+        Self { part: Some(part), derivation, pieces: vec![scheduled], work: 0, barred: Vec::new() }
     }
 
     /// The edges of the pieces that presolve has yet to finish.
     pub fn open_edges(&self) -> usize {
-        self.pieces.iter().map(Piece::open_edges).sum()
+        self.pieces.iter().map(Scheduled::open_edges).sum()
     }
 
     /// Adds what it has fixed and what it has left to a plan.
@@ -61,17 +59,19 @@ impl Lot {
         evidence: &mut Option<Evidence>,
     ) -> Result<(), Failure> {
         let first = parts.len();
-        for piece in &mut self.pieces {
-            parts.extend(piece.blueprint());
-            fixed.extend(piece.network.history.expand(piece.network.fixed.iter().copied()));
-            piece.network.trail.file();
+        for scheduled in &mut self.pieces {
+            parts.extend(scheduled.blueprint());
+            fixed.extend(
+                scheduled.piece.network.history.expand(scheduled.piece.network.fixed.iter().copied()),
+            );
+            scheduled.piece.network.trail.file();
         }
         let Some(own) = self.derivation.as_ref().map(|derivation| derivation.conclude()).transpose()? else {
             return Ok(());
         };
         match evidence.as_mut().zip(self.part.as_ref().and_then(|part| part.piece)) {
-            Some((evidence, piece)) => {
-                let renamed = evidence.graft(piece, own)?;
+            Some((evidence, scheduled)) => {
+                let renamed = evidence.graft(scheduled, own)?;
                 parts[first..].iter_mut().for_each(|part| part.piece = part.piece.map(&renamed));
             }
             None => *evidence = Some(own),

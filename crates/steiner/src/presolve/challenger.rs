@@ -2,10 +2,10 @@
 //!
 //! The logarithm of a tree's size goes by the gap at its root, so the search's own size tells what a new gap is worth.
 
-use super::lot::Lot;
-use super::piece::Piece;
-use super::presolver::Presolver;
-use crate::race::Promise;
+use super::Presolver;
+use super::subproblem::Subproblem;
+use crate::schedule::LongSearch;
+use crate::schedule::Scheduled;
 use crate::tuning::CHALLENGER_SHRINKING;
 use search::{Challenge, Context, Cost, Failure, Presolver as _, Rival};
 
@@ -13,7 +13,7 @@ pub(crate) struct Challenger {
     presolver: Presolver,
     /// Until its first turn.
     plan: Option<Vec<u8>>,
-    /// For each lot, the search that it was handed over to.
+    /// For each subproblem, the search that it was handed over to.
     searched: Vec<Searched>,
 }
 
@@ -27,16 +27,16 @@ struct Searched {
 
 impl Searched {
     /// `None` if no search is known to suit the piece as it is now.
-    fn of(piece: &Piece) -> Option<Self> {
-        let Promise { shortfall, node_work } = piece.course.promise?;
-        let root_bound = piece.lower_bound().saturating_sub(shortfall);
-        Some(Self { edges: piece.network.edge_count(), root_bound, node_work })
+    fn of(scheduled: &Scheduled) -> Option<Self> {
+        let LongSearch { shortfall, node_work } = scheduled.long_search()?;
+        let root_bound = scheduled.piece.lower_bound().saturating_sub(shortfall);
+        Some(Self { edges: scheduled.piece.network.edge_count(), root_bound, node_work })
     }
 
     /// For want of a measure, its search is taken to be like any other.
-    fn guess(piece: &Piece) -> Self {
-        let edges = piece.network.edge_count();
-        Self { edges, root_bound: piece.lower_bound(), node_work: edges as f64 }
+    fn guess(scheduled: &Scheduled) -> Self {
+        let edges = scheduled.piece.network.edge_count();
+        Self { edges, root_bound: scheduled.piece.lower_bound(), node_work: edges as f64 }
     }
 
     fn gap(&self, best: Cost) -> f64 {
@@ -50,15 +50,24 @@ impl Challenger {
     }
 
     /// The work of searching what is left now, as a share of the searched plan's. `None` if it is not fit to be searched.
-    fn share(&self, lots: &[Lot], rival: Rival) -> Option<f64> {
-        let best = |piece: &Piece| piece.best.as_ref().map(|best| best.cost);
-        let best_of_lot = |lot: &Lot| lot.pieces.iter().map(best).sum::<Option<Cost>>();
-        let open = lots.iter().flat_map(|lot| &lot.pieces).filter(|piece| !piece.is_solved());
-        let new: Vec<_> = open.map(|piece| Searched::of(piece).zip(best(piece))).collect::<Option<_>>()?;
+    fn share(&self, subproblems: &[Subproblem], rival: Rival) -> Option<f64> {
+        let best = |scheduled: &Scheduled| scheduled.piece.best.as_ref().map(|best| best.cost);
+        let best_of_subproblem =
+            |subproblem: &Subproblem| subproblem.pieces.iter().map(best).sum::<Option<Cost>>();
+        let open = subproblems
+            .iter()
+            .flat_map(|subproblem| &subproblem.pieces)
+            .filter(|scheduled| !scheduled.piece.is_solved());
+        let new: Vec<_> =
+            open.map(|scheduled| Searched::of(scheduled).zip(best(scheduled))).collect::<Option<_>>()?;
         if new.is_empty() {
             return Some(0.0);
         }
-        let old = self.searched.iter().zip(lots).map(|(&searched, lot)| Some((searched, best_of_lot(lot)?)));
+        let old = self
+            .searched
+            .iter()
+            .zip(subproblems)
+            .map(|(&searched, subproblem)| Some((searched, best_of_subproblem(subproblem)?)));
         let old: Vec<_> = old.collect::<Option<_>>()?;
         let widest = old.iter().map(|(part, best)| part.gap(*best)).fold(1.0, f64::max);
         let growth = (rival.nodes.max(1) as f64 * rival.growth()).ln() / widest;
@@ -77,19 +86,24 @@ impl search::Challenger for Challenger {
     fn run(&mut self, rival: Rival, context: &mut dyn Context) -> Result<Challenge, Failure> {
         if let Some(plan) = self.plan.take() {
             self.presolver.follow(&plan)?;
-            let pieces = self.presolver.lots().iter().flat_map(|lot| &lot.pieces);
-            self.searched =
-                pieces.map(|piece| Searched::of(piece).unwrap_or_else(|| Searched::guess(piece))).collect();
+            let pieces = self.presolver.subproblems().iter().flat_map(|subproblem| &subproblem.pieces);
+            self.searched = pieces
+                .map(|scheduled| Searched::of(scheduled).unwrap_or_else(|| Searched::guess(scheduled)))
+                .collect();
         }
         if self.presolver.go_on(rival.horizon().as_nanos() as f64, context)? {
             return Ok(Challenge::Idle);
         }
-        let lots = self.presolver.lots();
-        let share = self.share(lots, rival);
+        let subproblems = self.presolver.subproblems();
+        let share = self.share(subproblems, rival);
         tracing::trace!(?share, ?rival, "challenge");
         if share.is_some_and(|share| rival.is_beaten_by(share)) {
             return self.presolver.hand_over().map(Challenge::Won);
         }
-        Ok(if lots.iter().all(|lot| lot.open_edges() == 0) { Challenge::Idle } else { Challenge::Paused })
+        Ok(if subproblems.iter().all(|subproblem| subproblem.open_edges() == 0) {
+            Challenge::Idle
+        } else {
+            Challenge::Paused
+        })
     }
 }

@@ -3,10 +3,11 @@
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
 //! cutoff or has a needless leaf, so no optimum is lost to a tie (rule 3).
 
+use super::Incumbent;
 use super::convergence::Convergence;
 use super::probing::{self, Candidate, Prober};
 use super::rounding::Rounding;
-use super::{Incumbent, best_dual};
+use crate::bound::dual_ascent::{best_dual, note_spanning_tree};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
@@ -14,6 +15,7 @@ use crate::heuristic::Tree;
 use crate::leaves::Leaves;
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
+use crate::part::Part;
 use crate::tuning::LP_WARM_ROUNDS;
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -36,7 +38,7 @@ impl Node {
     }
 }
 
-pub(crate) struct BranchAndCut {
+pub(super) struct BranchAndCut {
     settings: Settings,
     divisor: Cost,
     /// The decisions of the last jump, until its node is built.
@@ -50,15 +52,16 @@ pub(crate) struct BranchAndCut {
 }
 
 impl BranchAndCut {
-    pub fn new(graph: &Graph, settings: Settings, notes: Notes) -> Self {
+    pub fn new(part: &Part, notes: Notes) -> Self {
+        let (graph, settings) = (&part.graph, part.settings);
         Self {
             settings,
-            divisor: graph.cost_divisor(),
+            divisor: part.divisor,
             code: vec![],
             path: vec![],
             notes,
             prober: Prober::new(graph),
-            rounding: Rounding::new(settings),
+            rounding: Rounding::new(settings, part.solver),
             warm_start: None,
         }
     }
@@ -228,7 +231,7 @@ impl BranchAndCut {
     fn close_by_spanning_tree(&self, graph: &Graph, digraph: &Digraph, held: &mut dyn Incumbent) {
         Tree::spanning(graph, &digraph.required).into_iter().for_each(|tree| held.offer(tree));
         let is_alive = |edge| digraph.edge_alive(edge as usize);
-        self.notes.spanning_tree(graph, is_alive, &digraph.required, digraph.root);
+        note_spanning_tree(&self.notes, graph, is_alive, &digraph.required, digraph.root);
     }
 
     fn split(&mut self, node: &mut Node, first: Candidate, cutoff: Cost, effort: &mut Effort) -> Decision {

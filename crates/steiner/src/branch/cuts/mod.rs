@@ -1,18 +1,34 @@
-//! [`BranchAndCut`] as the search of a part.
+//! The search of a part with the cut LP at each node.
 
-use super::{Part, Searcher};
+mod convergence;
+mod probing;
+mod rounding;
+mod tree;
+
+use super::Searcher;
 use crate::effort::Effort;
 use crate::evidence::Notes;
-use crate::exact::{BranchAndCut, Incumbent};
 use crate::heuristic::Tree;
-use search::{Context, Cost, Decision, Expansion, Problem};
+use crate::part::Part;
+use search::{Context, Cost, Decision, Expansion};
 use std::cell::RefCell;
 use std::sync::Arc;
+use tree::BranchAndCut;
 
 pub struct CutCursor {
     part: Arc<Part>,
     search: BranchAndCut,
     work: u64,
+}
+
+/// Whoever holds the best tree.
+trait Incumbent {
+    /// Only cheaper trees are wanted.
+    fn cutoff(&self) -> Cost;
+    fn tree(&self) -> Tree;
+    fn offer(&mut self, tree: Tree);
+    /// No tree of the current node that is under the cutoff costs less than this.
+    fn raise_bound(&mut self, bound: Cost);
 }
 
 /// The context is shared with the poll for interruptions.
@@ -31,7 +47,7 @@ impl Incumbent for Held<'_, '_> {
             .context
             .borrow()
             .best()
-            .map_or_else(|| self.part.first_solution().bytes, |best| best.bytes.clone());
+            .map_or_else(|| self.part.first.bytes.clone(), |best| best.bytes.clone());
         Tree::new(self.part.graph(), self.part.edges_of(&bytes))
     }
 
@@ -48,7 +64,7 @@ impl Incumbent for Held<'_, '_> {
 
 impl CutCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
-        Self { search: BranchAndCut::new(part.graph(), part.settings, notes), part, work: 0 }
+        Self { search: BranchAndCut::new(&part, notes), part, work: 0 }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The race's search for better trees. It takes turns with the methods, or has a thread of its own.
 
 use super::held::Held;
-use crate::branch::{Improver, Part};
+use crate::branch::Improver;
+use crate::part::Part;
 use crate::share::Background;
 use search::Context;
 use std::sync::Arc;

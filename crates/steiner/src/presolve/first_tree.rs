@@ -1,19 +1,24 @@
 //! A good tree for whoever cannot wait. It is sought in the instance as given, so that it needs no reduction
 //! and no reduction waits for it.
 
-use super::Run;
 use super::progress::Progress;
 use crate::Technique;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
+use crate::schedule::Conditions;
 use crate::tuning::{FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_LEAST_GAIN, FIRST_TREE_MOST_ROUNDS};
 
 /// Offers each tree as it comes, and returns the vertices of the best, which may be the one that is `held` already.
-pub(super) fn find(graph: &Graph, held: Option<Tree>, run: Run, progress: &Progress) -> Option<Vec<bool>> {
-    let stop = || run.stopped() || progress.is_finished();
+pub(super) fn find(
+    graph: &Graph,
+    held: Option<Tree>,
+    conditions: Conditions,
+    progress: &Progress,
+) -> Option<Vec<bool>> {
+    let stop = || conditions.stopped() || progress.is_finished();
     let mut tree = held.into_iter().chain(construct(graph)).min_by_key(|tree| tree.cost)?;
     progress.offer(&tree);
-    for _ in (0..rounds(graph)).take_while(|_| run.settings.uses(Technique::Heuristics) && !stop()) {
+    for _ in (0..rounds(graph)).take_while(|_| conditions.settings.uses(Technique::Heuristics) && !stop()) {
         let before = tree.cost;
         tree = heuristic::one_round(graph, tree, &stop);
         progress.offer(&tree);

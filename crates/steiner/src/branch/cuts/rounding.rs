@@ -9,13 +9,13 @@ use crate::effort::Effort;
 use crate::graph::{Graph, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
-use crate::reduce::Solver;
+use crate::nested::{NestedSolver, NewSolver};
 use crate::share::{Background, lock};
 use crate::tuning::{
     LOCAL_SEARCH_WORK_PER_EDGE, SHORTEST_PATHS_WORK_PER_EDGE, SUPPORT_FIRST_PAUSE, SUPPORT_LEAST_VALUE,
     SUPPORT_SHARE,
 };
-use crate::{Settings, Technique, bitmap};
+use crate::{Assurance, Settings, Technique, bitmap};
 use search::Cost;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -40,6 +40,7 @@ struct Paths {
 #[derive(Clone, Copy)]
 struct Support {
     settings: Settings,
+    solver: NewSolver,
     pause: u64,
 }
 
@@ -56,11 +57,11 @@ struct Beside {
 struct Found(Arc<Mutex<(Tree, Cost)>>);
 
 impl Rounding {
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(settings: Settings, solver: NewSolver) -> Self {
         let paths = Paths { settings, calls: 0, next_local_search: 2, misses: 0 };
         Self {
             paths,
-            support: Support { settings, pause: SUPPORT_FIRST_PAUSE },
+            support: Support { settings, solver, pause: SUPPORT_FIRST_PAUSE },
             work_since_search: 0,
             beside: None,
         }
@@ -82,8 +83,9 @@ impl Rounding {
         self.paths.run(graph, relaxation, held, effort);
         if self.support.is_due(graph, relaxation, self.work_since_search, held.cutoff()) {
             let budget = (SUPPORT_SHARE * std::mem::take(&mut self.work_since_search) as f64) as u64;
-            let solve =
-                |solver: &mut Solver, budget, effort: &Effort| solver.run(budget, &|| effort.interrupted());
+            let solve = |solver: &mut dyn NestedSolver, budget, effort: &Effort| {
+                solver.run(budget, &|| effort.interrupted())
+            };
             self.support.run(graph, relaxation, budget, held, effort, solve);
         }
     }
@@ -108,7 +110,8 @@ impl Rounding {
             let (mut support, (graph, relaxation, mut found)) = (self.support, inputs());
             let budget = std::mem::take(&mut self.work_since_search);
             beside.support = Some(Background::start(move |stop| {
-                let solve = |solver: &mut Solver, budget, _: &Effort| solver.run_in_pool(budget, stop);
+                let solve =
+                    |solver: &mut dyn NestedSolver, budget, _: &Effort| solver.run_in_pool(budget, stop);
                 with_effort(stop, |effort| {
                     support.run(&graph, &relaxation, budget, &mut found, effort, solve)
                 });
@@ -186,10 +189,13 @@ impl Support {
         budget: u64,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
-        solve: impl Fn(&mut Solver, u64, &Effort),
+        solve: impl Fn(&mut dyn NestedSolver, u64, &Effort),
     ) {
-        let (settings, mut left, cutoff) =
-            (self.settings.without([Technique::LpSupport]), budget, held.cutoff());
+        let (settings, mut left, cutoff) = (
+            self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain),
+            budget,
+            held.cutoff(),
+        );
         for radius in 0.. {
             let best = held.tree();
             // Presolve needs a graph whose optimum fits.
@@ -197,9 +203,9 @@ impl Support {
                 break;
             }
             let support = neighbourhood(graph, relaxation, &best, radius);
-            let mut solver = Solver::new(&support, Cost::MAX, settings, relaxation.rounds.into());
+            let mut solver = (self.solver)(&support, Cost::MAX, settings, relaxation.rounds.into());
             solver.start_from(&best.vertices(graph));
-            solve(&mut solver, left, effort);
+            solve(&mut *solver, left, effort);
             let work = solver.work() + SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64;
             effort.spend(work);
             let tree = Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()));

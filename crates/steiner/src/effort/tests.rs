@@ -1,5 +1,6 @@
-use super::{Background, Backoff, lockstep, pool};
+use super::lockstep;
 use crate::effort::Effort;
+use crate::share::{self, Background, Backoff, pool};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -63,9 +64,9 @@ fn a_task_in_the_background_stops_when_it_is_dropped() {
 fn pools_aside_do_not_multiply() {
     let mut counts = [0; 2];
     let outer = |_: &_| {
-        counts[0] = super::threads();
-        super::aside(3, |_| counts[1] = super::threads(), &|| false).unwrap();
+        counts[0] = share::threads();
+        share::aside(3, |_| counts[1] = share::threads(), &|| false).unwrap();
     };
-    super::aside(3, outer, &|| false).unwrap();
+    share::aside(3, outer, &|| false).unwrap();
     assert_eq!(counts, [3, 1]);
 }

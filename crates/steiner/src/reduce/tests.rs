@@ -10,23 +10,16 @@ use crate::evidence::argument::{self, Inner};
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::{quick_tree, weighting::Weighting};
 use crate::lp::{CutLp, digraph::Digraph};
-use crate::race::Sharing;
+use crate::schedule::new_solver;
 use crate::tuning::WORK_PER_POLL;
 use crate::{Assurance, Settings};
 use proof::format::{Leaf, Method};
 use std::cell::Cell;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 fn with_run(is_stopped: bool, act: impl FnOnce(Run)) {
-    act(Run {
-        settings: Settings::default().with_assurance(Assurance::Verify),
-        sharing: Sharing::Offered,
-        patience: f64::INFINITY,
-        stop: &AtomicBool::new(is_stopped),
-        work: &AtomicU64::new(0),
-        first_tree: &OnceLock::new(),
-    });
+    let settings = Settings::default().with_assurance(Assurance::Verify);
+    act(Run::new(settings, &AtomicBool::new(is_stopped), &AtomicU64::new(0), new_solver));
 }
 
 fn checked_piece(graph: &Graph, assurance: Assurance) -> Piece {

@@ -1,0 +1,23 @@
+//! A house rule, held against the source: imports go one way.
+
+/// From the bottom up. A module may use itself and those before it.
+#[rustfmt::skip]
+const LAYERS: &[&str] = &[
+    // Tools
+    "tuning", "bits", "disjoint_sets", "partition", "share", "effort", "aside",
+    // Graphs, trees and files
+    "graph", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "start", "leaves",
+    // Bounds, and their witnesses
+    "evidence", "bound", "lp",
+    // The methods
+    "nested", "part", "method", "exact", "separator", "branch", "blueprint", "reduce",
+    // What runs them
+    "schedule", "presolve", "plan", "instance", "formats",
+];
+
+#[test]
+fn imports_go_only_downward() {
+    let solver = layering::Crate::read(env!("CARGO_MANIFEST_DIR"), LAYERS);
+    solver.assert_all_listed();
+    solver.assert_one_way();
+}

@@ -1,0 +1,117 @@
+//! A graph that no longer changes, as every method of proof sees it.
+
+use crate::aside::held_cost;
+use crate::bound::dual_ascent::{dual_ascent, follow_dual, noted_dual_ascent};
+use crate::bound::subgraph::Status;
+use crate::evidence::Notes;
+use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use crate::heuristic::{self, Tree};
+use crate::nested::NewSolver;
+use crate::{Settings, bitmap};
+use search::{Context, Cost, Solution};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Size {
+    pub vertices: usize,
+    pub edges: usize,
+    pub terminals: usize,
+}
+
+impl Size {
+    pub fn of(graph: &Graph) -> Self {
+        Self {
+            vertices: graph.vertex_count(),
+            edges: graph.edges().len(),
+            terminals: graph.terminals().len(),
+        }
+    }
+}
+
+/// A connected graph with positive costs and no parallel edges.
+///
+/// A solution is a bitmap of vertices. It stands for their minimum spanning tree, pruned.
+#[derive(Clone)]
+pub(crate) struct Part {
+    pub graph: Graph,
+    pub first: Solution,
+    pub settings: Settings,
+    /// Every tree costs a multiple of this.
+    pub divisor: Cost,
+    pub solver: NewSolver,
+}
+
+impl Part {
+    /// If `first_tree` does not join the terminals, a tree that spans the whole graph is taken.
+    pub fn new(graph: Graph, first_tree: Vec<EdgeId>, settings: Settings, solver: NewSolver) -> Self {
+        let first = solution(&graph, &Tree::new(&graph, first_tree).vertices(&graph))
+            .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
+            .expect("a part is connected");
+        Self { divisor: graph.cost_divisor(), graph, first, settings, solver }
+    }
+
+    /// Offers a tree that follows a dual ascent, and returns the work.
+    pub fn follow_ascent(&self, seed: u64, context: &mut dyn Context) -> u64 {
+        let (graph, terminals) = (&self.graph, self.graph.terminals());
+        let stop = || context.interrupted();
+        let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
+        let Some(guided) = dual.and_then(|dual| follow_dual(graph, &dual)) else { return 0 };
+        self.offer(&heuristic::local_search(graph, guided, &stop).vertices(graph), context);
+        2 * heuristic::local_search_work(graph)
+    }
+
+    /// The bound of dual ascent on a node, which is exact once all is decided, and its work.
+    pub fn ascend(
+        &self,
+        statuses: &[Status],
+        root: Vertex,
+        stop: &dyn Fn() -> bool,
+        notes: &Notes,
+    ) -> (Cost, u64) {
+        let is_left = |edge: &Edge| edge.ends.iter().all(|&end| statuses[end as usize] != Status::Out);
+        let required =
+            (0..).zip(statuses).filter(|&(_, &status)| status == Status::In).map(|(vertex, _)| vertex);
+        let edges = self.graph.edges().iter().copied().filter(is_left).collect();
+        let dual =
+            noted_dual_ascent(&Graph::new(statuses.len(), edges, required.collect()), root, stop, notes);
+        let (bound, work) = dual.map_or((Cost::MAX, 0), |dual| (dual.bound, dual.work));
+        (bound, work + 30 * self.graph.edges().len() as u64)
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    /// The edges of a solution. Empty if the bytes are not one.
+    pub fn edges_of(&self, solution: &[u8]) -> Vec<EdgeId> {
+        self.tree_of(solution).unwrap_or_default().edges
+    }
+
+    pub fn first_tree(&self) -> Tree {
+        self.tree_of(&self.first.bytes).unwrap_or_default()
+    }
+
+    pub fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
+        bitmap::tree_of(&self.graph, solution)
+    }
+
+    /// Offers the best tree on the `chosen` vertices, if it beats the held one.
+    pub fn offer(&self, chosen: &[bool], context: &mut dyn Context) {
+        if let Some(found) = solution(&self.graph, chosen).filter(|found| found.cost < held_cost(context)) {
+            context.offer(found);
+        }
+    }
+
+    /// The least bound that shows that nothing beats `cutoff`.
+    pub fn closing_bound(&self, cutoff: Cost) -> Cost {
+        cutoff.checked_sub(1).map_or(0, |below| below - below % self.divisor + 1)
+    }
+}
+
+fn solution(graph: &Graph, chosen: &[bool]) -> Option<Solution> {
+    let cost = Tree::spanning(graph, chosen)?.cost;
+    Some(Solution { cost, bytes: bitmap::pack(chosen) })
+}

@@ -1,0 +1,392 @@
+//! Presolve in slices: when to make a draft, and what to take from another's.
+//!
+//! [`Workers`] advance all its pieces side by side, and the [`Challenger`] goes on with them beside the search.
+
+mod challenger;
+mod first_tree;
+mod progress;
+mod subproblem;
+mod workers;
+
+pub(crate) use challenger::Challenger;
+
+use crate::blueprint::{Blueprint, PartBlueprint};
+use crate::evidence::{Derivation, Evidence, Reading, blame, checked_bound};
+use crate::graph::{EdgeId, Graph};
+use crate::reduce::History;
+use crate::reduce::Network;
+use crate::reduce::Piece;
+use crate::schedule::Conditions;
+use crate::schedule::Scheduled;
+use crate::schedule::Sharing;
+use crate::tuning::{DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LEAST_DRAFT_WORK};
+use crate::{Settings, Technique, bitmap};
+use progress::Progress;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use search::{Context, Failure, Presolved, Seat, Slice, Solution};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use subproblem::Subproblem;
+use workers::{Trees, Workers};
+
+/// What presolve needs of an instance.
+pub(crate) struct Source {
+    pub graph: Arc<Graph>,
+    pub settings: Settings,
+    pub start: Option<Solution>,
+    pub slice: Option<u64>,
+    pub file: Option<Arc<Reading>>,
+}
+
+impl Source {
+    pub fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
+        self.file.as_ref().map(|file| Derivation::open(file, self.settings.assurance)).transpose()
+    }
+}
+
+pub(crate) struct Presolver {
+    source: Source,
+    seed: u64,
+    history: Arc<History>,
+    trees: Trees,
+    /// What the draft that the subproblems come from had settled.
+    fixed: Vec<EdgeId>,
+    evidence: Option<Evidence>,
+    /// `None` before it has begun.
+    subproblems: Option<Vec<Subproblem>>,
+    /// Finished subproblems of earlier drafts. A rival draft may have their parts again.
+    finished: Vec<Subproblem>,
+    /// The open edges and the bytes of the last draft that it made or heard of.
+    last_draft: (usize, u64),
+    /// The work that no draft holds.
+    undrafted: u64,
+}
+
+impl Presolver {
+    pub fn new(source: Source, seed: u64) -> Self {
+        let edges = source.graph.edges().len();
+        Self {
+            source,
+            seed,
+            history: Arc::new(History::new(edges)),
+            trees: Trees::new(),
+            fixed: Vec::new(),
+            evidence: None,
+            subproblems: None,
+            finished: Vec::new(),
+            last_draft: (usize::MAX, DRAFT_BYTES_PER_EDGE * edges as u64),
+            undrafted: 0,
+        }
+    }
+
+    fn graph(&self) -> &Graph {
+        &self.source.graph
+    }
+
+    /// `None` if the terminals cannot be joined.
+    fn begin(&self, context: &dyn Context) -> Result<Option<Subproblem>, Failure> {
+        let derivation = self.source.derivation()?;
+        if !self.graph().is_feasible() {
+            return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
+        }
+        let trail = derivation.as_ref().map(Derivation::first_trail).unwrap_or_default();
+        let mut network = Network::new(self.graph(), self.history.clone(), trail);
+        if let Some(held) = context.best().and_then(|best| bitmap::tree_of(self.graph(), &best.bytes)) {
+            network.remember_first_tree(&held.vertices(self.graph()));
+        }
+        Ok(Some(Subproblem::whole(Scheduled::new(Piece::new(network, self.seed)), derivation)))
+    }
+
+    /// Returns whether it was interrupted.
+    fn work(
+        &mut self,
+        subproblems: &mut [Subproblem],
+        (seat, threads): (Seat, usize),
+        sharing: Sharing,
+        context: &mut dyn Context,
+    ) -> Result<bool, Failure> {
+        let derivations: Vec<_> =
+            subproblems.iter().filter_map(|subproblem| subproblem.derivation.clone()).collect();
+        let (draft, sequels) = (self.evidence.as_ref(), &derivations);
+        let checked = self.source.file.as_ref().map(|file| move || checked_bound(file, draft, sequels));
+        let checked = checked.as_ref().map(|checked| checked as _);
+        let (progress, news) = Progress::new(self.graph(), self.history.clone(), &self.fixed, checked);
+        let mut active = Vec::new();
+        for (index, subproblem) in subproblems.iter_mut().enumerate() {
+            for mut scheduled in subproblem.pieces.drain(..) {
+                scheduled.subproblem = index;
+                active.extend(progress.enter(scheduled));
+            }
+        }
+        let (due, before, slice) =
+            (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(LEAST_DRAFT_WORK));
+        let workers = Workers {
+            graph: self.graph(),
+            settings: self.settings(),
+            sharing,
+            trees: &self.trees,
+            is_enough: &|work, edges| match sharing {
+                Sharing::UnderWay { .. } => work >= slice,
+                _ => seat == Seat::FIRST && due(before + work, edges),
+            },
+            has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
+        };
+        let (pieces, is_interrupted) = workers.run(active, (progress, news), threads, context)?;
+        for mut scheduled in pieces {
+            self.undrafted += scheduled.work;
+            subproblems[scheduled.subproblem].work += std::mem::take(&mut scheduled.work);
+            subproblems[scheduled.subproblem].pieces.push(scheduled);
+        }
+        subproblems.iter_mut().try_for_each(|subproblem| self.redo_if_rejected(subproblem, context))?;
+        Ok(is_interrupted)
+    }
+
+    /// A local step is checked as it changes the network, so a subproblem that has taken a false one starts again.
+    fn redo_if_rejected(&self, subproblem: &mut Subproblem, context: &dyn Context) -> Result<(), Failure> {
+        let Some((failure, technique)) = subproblem.derivation.as_ref().and_then(|own| own.rejection())
+        else {
+            return Ok(());
+        };
+        let (failure, mut barred) =
+            (Failure(format!("{failure} (seed {})", self.seed)), subproblem.barred.clone());
+        let graph = subproblem.part.as_ref().map_or_else(|| self.graph().clone(), PartBlueprint::graph);
+        let settings = self.settings().without(barred.iter().copied());
+        barred.push(blame(failure.clone(), [*technique, Technique::Presolve], &graph, settings)?);
+        *subproblem = match subproblem.part.take() {
+            Some(part) => Subproblem::cold(part, &self.history, settings.assurance, self.seed),
+            None => self.begin(context)?.ok_or(failure)?,
+        };
+        subproblem.pieces.iter_mut().for_each(|scheduled| scheduled.piece.barred.clone_from(&barred));
+        subproblem.barred = barred;
+        Ok(())
+    }
+
+    fn settings(&self) -> Settings {
+        self.source.settings
+    }
+
+    fn least_work(&self) -> u64 {
+        self.source.slice.unwrap_or(LEAST_DRAFT_WORK.max(DRAFT_WORK_PER_BYTE * self.last_draft.1))
+    }
+
+    /// By the work that no draft holds, and the open edges.
+    fn draft_due(&self) -> impl Fn(u64, usize) -> bool + use<> {
+        let (least_work, last) = (self.least_work(), self.last_draft.0);
+        move |work, edges| work >= least_work && edges < last - last / DRAFT_SHRINKING
+    }
+
+    /// The other seats would all repeat the first one's small gains, so they speak only of a subproblem that is finished.
+    fn has_news(&self, subproblems: &[Subproblem], seat: Seat) -> bool {
+        let edges = subproblems.iter().map(Subproblem::open_edges).sum();
+        if seat == Seat::FIRST && self.draft_due()(self.undrafted, edges) {
+            return true;
+        }
+        finished_work(subproblems).min(self.undrafted) >= self.least_work() && edges < self.last_draft.0
+    }
+
+    fn blueprint(&self, subproblems: &mut [Subproblem]) -> Result<Blueprint, Failure> {
+        let (mut fixed, mut parts, mut evidence) = (self.fixed.clone(), Vec::new(), self.evidence.clone());
+        subproblems
+            .iter_mut()
+            .try_for_each(|subproblem| subproblem.write(&mut fixed, &mut parts, &mut evidence))?;
+        Ok(Blueprint::new(self.graph(), fixed, parts, evidence))
+    }
+
+    fn slice(
+        &mut self,
+        subproblems: &mut [Subproblem],
+        seat: Seat,
+        threads: usize,
+        context: &mut dyn Context,
+    ) -> Result<Slice, Failure> {
+        let (mut has_worked, mut is_interrupted) = (false, false);
+        loop {
+            let is_finished =
+                subproblems.iter().flat_map(|subproblem| &subproblem.pieces).all(Scheduled::is_finished);
+            if is_interrupted && !is_finished && context.wants_pause() {
+                return Ok(Slice::Paused);
+            } else if has_worked && (is_interrupted || is_finished) {
+                return Ok(Slice::Done(Presolved::Plan(
+                    self.blueprint(subproblems)?.with_few_parts().encode()?,
+                )));
+            } else if !is_finished && self.has_news(subproblems, seat) {
+                let draft = self.blueprint(subproblems)?.encode()?;
+                self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
+                self.undrafted = 0;
+                tracing::trace!(edges = self.last_draft.0, bytes = draft.len(), "draft");
+                return Ok(Slice::Draft(draft));
+            } else if has_worked && context.wants_pause() {
+                return Ok(Slice::Paused);
+            }
+            (has_worked, is_interrupted) =
+                (true, self.work(subproblems, (seat, threads), Sharing::Offered, context)?);
+        }
+    }
+}
+
+/// Beside the search of a plan that it has followed.
+impl Presolver {
+    fn subproblems(&self) -> &[Subproblem] {
+        self.subproblems.as_deref().unwrap_or_default()
+    }
+
+    /// Works for a slice on what has been handed over. Returns whether it was interrupted.
+    fn go_on(&mut self, horizon: f64, context: &mut dyn Context) -> Result<bool, Failure> {
+        let mut subproblems = self.subproblems.take().unwrap_or_default();
+        subproblems
+            .iter_mut()
+            .flat_map(|subproblem| &mut subproblem.pieces)
+            .for_each(|scheduled| scheduled.is_handed_over = false);
+        let is_interrupted =
+            self.work(&mut subproblems, (Seat::FIRST, 1), Sharing::UnderWay { horizon }, context);
+        self.subproblems = Some(subproblems);
+        is_interrupted
+    }
+
+    /// The plan of all that is left.
+    fn hand_over(&mut self) -> Result<Vec<u8>, Failure> {
+        let conditions = Conditions {
+            settings: self.settings(),
+            sharing: Sharing::Offered,
+            stop: &AtomicBool::new(false),
+            first_tree: &OnceLock::new(),
+        };
+        let mut subproblems = self.subproblems.take().unwrap_or_default();
+        subproblems
+            .iter_mut()
+            .flat_map(|subproblem| &mut subproblem.pieces)
+            .for_each(|scheduled| scheduled.hand_over(conditions));
+        self.blueprint(&mut subproblems)?.with_few_parts().encode()
+    }
+}
+
+fn finished_work(subproblems: &[Subproblem]) -> u64 {
+    subproblems
+        .iter()
+        .filter(|subproblem| subproblem.open_edges() == 0)
+        .map(|subproblem| subproblem.work)
+        .sum()
+}
+
+/// Where the subproblem for a part of a new draft comes from.
+enum Reuse {
+    Subproblem(usize),
+    /// A subproblem's piece that has come to be that part.
+    Piece(usize, usize),
+    Nothing,
+}
+
+fn reuses(parts: &[PartBlueprint], subproblems: &mut [Subproblem]) -> Vec<Reuse> {
+    let now: Vec<Vec<_>> = subproblems
+        .iter_mut()
+        .map(|subproblem| subproblem.pieces.iter_mut().map(Scheduled::blueprint).collect())
+        .collect();
+    let mut known = rustc_hash::FxHashMap::default();
+    for (index, (subproblem, pieces)) in subproblems.iter().zip(&now).enumerate() {
+        for (place, scheduled) in pieces.iter().enumerate() {
+            known.extend(
+                scheduled.as_ref().map(|scheduled| (scheduled.identity(), Reuse::Piece(index, place))),
+            );
+        }
+        known.extend(subproblem.part.as_ref().map(|part| (part.identity(), Reuse::Subproblem(index))));
+    }
+    parts.iter().map(|part| known.remove(&part.identity()).unwrap_or(Reuse::Nothing)).collect()
+}
+
+impl search::Presolver for Presolver {
+    fn run(&mut self, seat: Seat, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        self.source.start.take().into_iter().for_each(|start| context.offer(start));
+        let mut subproblems = match self.subproblems.take() {
+            Some(subproblems) => subproblems,
+            None => match self.begin(context)? {
+                Some(subproblem) => vec![subproblem],
+                None => return Ok(Slice::Done(Presolved::Infeasible)),
+            },
+        };
+        let slice = self.slice(&mut subproblems, seat, threads, context);
+        self.subproblems = Some(subproblems);
+        slice
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        let Blueprint { fixed, parts, evidence, .. } =
+            Blueprint::decode(self.graph(), draft, self.settings())?;
+        let open_edges = |part: &PartBlueprint| if part.is_handed_over { 0 } else { part.edges.len() };
+        self.last_draft = (parts.iter().map(open_edges).sum(), draft.len() as u64);
+        let current = self.subproblems.as_ref().map(Vec::len);
+        let mut subproblems = self.subproblems.take().unwrap_or_default();
+        subproblems.append(&mut self.finished);
+        let reuses = reuses(&parts, &mut subproblems);
+        let is_unknown = |(_, reuse): &(_, &Reuse)| matches!(reuse, Reuse::Nothing);
+        let unknown: usize =
+            parts.iter().zip(&reuses).filter(is_unknown).map(|(part, _)| open_edges(part)).sum();
+        if let Some(current) = current.filter(|_| unknown > worth_of_the_rest(&subproblems, &reuses)) {
+            self.finished = subproblems.split_off(current);
+            self.subproblems = Some(subproblems);
+            return Ok(());
+        }
+        if reuses.iter().any(|reuse| matches!(reuse, Reuse::Nothing)) {
+            self.trees.forget();
+        }
+        let mut old: Vec<_> = subproblems.into_iter().map(Remains::of).collect();
+        let (assurance, mut random) = (self.settings().assurance, Pcg64Mcg::seed_from_u64(self.seed));
+        let inherit = |(part, reuse): (PartBlueprint, Reuse)| {
+            let scheduled = match reuse {
+                Reuse::Subproblem(index) => match old[index].take_subproblem() {
+                    Some(subproblem) => return Subproblem { part: Some(part), ..subproblem },
+                    None => None,
+                },
+                Reuse::Piece(index, place) => old[index].pieces.get_mut(place).and_then(Option::take),
+                Reuse::Nothing => None,
+            };
+            match scheduled {
+                Some(scheduled) => Subproblem::warm(part, scheduled, assurance),
+                None => Subproblem::cold(part, &self.history, assurance, random.random()),
+            }
+        };
+        let subproblems: Vec<Subproblem> = parts.into_iter().zip(reuses).map(inherit).collect();
+        self.undrafted = self.undrafted.max(finished_work(&subproblems));
+        self.subproblems = Some(subproblems);
+        let is_worth_keeping = |subproblem: &Subproblem| {
+            subproblem.part.is_some() && subproblem.open_edges() == 0 && subproblem.work > 0
+        };
+        self.finished =
+            old.iter_mut().filter_map(Remains::take_subproblem).filter(is_worth_keeping).collect();
+        (self.fixed, self.evidence) = (fixed, evidence);
+        Ok(())
+    }
+}
+
+/// How many edges of a cold start are no worse than the open pieces that are not reused. A long race counts for much.
+fn worth_of_the_rest(subproblems: &[Subproblem], reuses: &[Reuse]) -> usize {
+    let worth = |scheduled: &Scheduled| {
+        let is_warm = scheduled.race_work() > Some(LEAST_DRAFT_WORK);
+        scheduled.open_edges() / if is_warm { 2 } else { 1 }
+    };
+    let of_subproblem = |subproblem: &Subproblem| subproblem.pieces.iter().map(worth).sum::<usize>();
+    let inherited = reuses.iter().map(|reuse| match *reuse {
+        Reuse::Subproblem(index) => of_subproblem(&subproblems[index]),
+        Reuse::Piece(index, place) => worth(&subproblems[index].pieces[place]),
+        Reuse::Nothing => 0,
+    });
+    subproblems.iter().map(of_subproblem).sum::<usize>().saturating_sub(inherited.sum())
+}
+
+/// A subproblem that is being handed down, whole or piece by piece.
+struct Remains {
+    subproblem: Option<Subproblem>,
+    pieces: Vec<Option<Scheduled>>,
+}
+
+impl Remains {
+    fn of(mut subproblem: Subproblem) -> Self {
+        Self { pieces: subproblem.pieces.drain(..).map(Some).collect(), subproblem: Some(subproblem) }
+    }
+
+    /// `None` if any of it is gone.
+    fn take_subproblem(&mut self) -> Option<Subproblem> {
+        let subproblem = self.subproblem.take_if(|_| self.pieces.iter().all(Option::is_some))?;
+        Some(Subproblem { pieces: self.pieces.drain(..).flatten().collect(), ..subproblem })
+    }
+}

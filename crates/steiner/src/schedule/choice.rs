@@ -1,0 +1,123 @@
+//! The one rule for what a piece does next: whichever method would finish it soonest, at the pace last measured.
+//!
+//! For a reduction, that is its work over the share of the edges that it removes. Provers make their own forecasts.
+//! Any change to the graph ends their race, so a reduction is also charged with the work that the race would lose.
+
+use super::forecasts::Forecasts;
+use super::prover::Prover;
+use super::race::Race;
+use super::yields::Yield;
+use crate::Settings;
+use crate::branch::Engine;
+use crate::part::Size;
+use crate::reduce::Reduction;
+use crate::tuning::{TRAILING_AT_ROOT, TRAILING_BELOW_ROOT, TRAILING_UNBEGUN};
+
+pub(super) enum Task {
+    /// It may go on for as long as it pays against this forecast of the provers.
+    Reduce(Reduction, f64),
+    Prove(Prover),
+    /// The best that is left is a long search with the leader's bound.
+    HandOver,
+}
+
+/// What becomes of a long search.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sharing {
+    /// It runs here, to its end.
+    Refused,
+    Offered,
+    /// All workers are at it already. Any other method goes on if its forecast is below the horizon.
+    UnderWay {
+        horizon: f64,
+    },
+}
+
+pub(super) fn next(
+    size: Size,
+    known: &Forecasts,
+    race: Option<&Race>,
+    sharing: Sharing,
+    settings: Settings,
+) -> Task {
+    let (proof, patience) = match race {
+        Some(race) => next_in_race(race, sharing),
+        None => {
+            let (prover, forecast) =
+                least(Prover::ALL, |prover| known.last_race.forecast(prover, size, settings));
+            (Task::Prove(prover), forecast)
+        }
+    };
+    let allowed = Reduction::ALL.into_iter().filter(|reduction| reduction.is_allowed(settings));
+    match least(allowed, |reduction| forecast_of(reduction, known.yields[reduction as usize], size, race)) {
+        (reduction, forecast) if forecast < patience => Task::Reduce(reduction, patience),
+        _ => proof,
+    }
+}
+
+fn forecast_of(reduction: Reduction, known: Yield, size: Size, race: Option<&Race>) -> f64 {
+    let race = race.filter(|_| !reduction.looks_first());
+    let pruned = race.and_then(Race::pruning).map(|pruning| pruning.share);
+    let known = pruned
+        .filter(|_| reduction == Reduction::Deep)
+        .map_or(known, |pruned| known.after_stronger_bound(pruned));
+    (known.work(size.edges) + race.map_or(0, Race::work) as f64) / known.share(pruned.unwrap_or(0.0))
+}
+
+/// With the forecast that a reduction has to beat.
+fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
+    let leader = race.leader().map(Prover::Search);
+    let work = |prover| handicap(race, prover, leader) * race.forecast(prover);
+    // It is chosen by time, but its forecast is in work, since the reductions use all the threads too.
+    let favourite = least(Prover::ALL, |prover| race.pace(prover) * work(prover)).0;
+    let (other, others_work) = runner_up(race);
+    let patience = match sharing {
+        Sharing::UnderWay { horizon } if race.long_search().is_some() => {
+            work(favourite).max(others_work.min(horizon))
+        }
+        _ => work(favourite),
+    };
+    let Some(search) = race.estimate(favourite).filter(|own| own.is_long && Some(favourite) == leader) else {
+        return (Task::Prove(favourite), patience);
+    };
+    let task = match sharing {
+        // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
+        _ if others_work < (search.work * race.forecast(favourite)).sqrt() => Task::Prove(other),
+        _ if others_work.is_finite() && search.is_diving => Task::Prove(favourite),
+        Sharing::Refused => Task::Prove(favourite),
+        Sharing::UnderWay { .. } if search.is_outdated => Task::Prove(favourite),
+        Sharing::UnderWay { horizon } if others_work < horizon => Task::Prove(other),
+        _ => Task::HandOver,
+    };
+    (task, patience)
+}
+
+/// Of the provers that are still at the root. Dual ascent is not counted, since the race has its bound from the start.
+fn runner_up(race: &Race) -> (Prover, f64) {
+    let is_at_root = |&prover: &Prover| {
+        prover != Prover::Search(Engine::Ascent) && race.estimate(prover).is_none_or(|own| own.nodes == 0)
+    };
+    least(Prover::ALL.into_iter().filter(is_at_root), |prover| match prover {
+        Prover::Search(_) => TRAILING_AT_ROOT * race.forecast(prover),
+        _ => race.forecast(prover),
+    })
+}
+
+/// A search that trails goes on slowly. At its root its bound may yet win, and below it its tree may prove small.
+/// One that has not begun trails too, once there is a leader.
+fn handicap(race: &Race, prover: Prover, leader: Option<Prover>) -> f64 {
+    match race.estimate(prover) {
+        _ if Some(prover) == leader => 1.0,
+        Some(own) if own.nodes > 0 => TRAILING_BELOW_ROOT,
+        Some(_) => TRAILING_AT_ROOT,
+        None if matches!(prover, Prover::Search(_)) && leader.is_some() => TRAILING_UNBEGUN,
+        None => 1.0,
+    }
+}
+
+fn least<T: Copy>(methods: impl IntoIterator<Item = T>, forecast: impl Fn(T) -> f64) -> (T, f64) {
+    let forecasts = methods.into_iter().map(|method| (method, forecast(method)));
+    forecasts
+        .min_by(|a, b| a.1.total_cmp(&b.1))
+        .expect("the cheap tests and the dynamic programs are always listed")
+}

@@ -1,0 +1,89 @@
+//! What is known of the methods on a piece. Its blocks inherit that, and a draft carries it to other peers.
+
+use super::prover::Prover;
+use super::yields::Yield;
+use crate::Settings;
+use crate::part::Size;
+use crate::reduce::Reduction;
+use search::Cost;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Forecasts {
+    pub yields: [Yield; Reduction::ALL.len()],
+    pub last_race: LastRace,
+    /// While the piece is fit to be searched as it is.
+    pub long_search: Option<LongSearch>,
+    pub has_begun: bool,
+    pub knows_first_tree: bool,
+    /// Until bounds are in use, mending the tree after every step would only cost time.
+    pub keeps_a_tree: bool,
+}
+
+/// What the last race has shown of each prover.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct LastRace {
+    pub edges: usize,
+    pub forecasts: [Option<f64>; Prover::ALL.len()],
+    /// How far each search's root fell short of the best bound. A new race inherits that bound, and a root that is
+    /// still on its way back there must not be taken for a weak one.
+    pub shortfalls: [Option<Cost>; Prover::ALL.len()],
+}
+
+/// What the leader's root has shown of its search.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LongSearch {
+    /// How far it is below the best bound.
+    pub shortfall: Cost,
+    pub node_work: f64,
+}
+
+impl Forecasts {
+    pub fn guess() -> Self {
+        Self {
+            yields: Reduction::ALL.map(Yield::guess),
+            last_race: LastRace::default(),
+            long_search: None,
+            has_begun: false,
+            knows_first_tree: false,
+            keeps_a_tree: false,
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).unwrap_or_default()
+    }
+
+    /// For a part of a draft, which has a tree of its own.
+    pub fn decode(bytes: &[u8]) -> Self {
+        let known = postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty());
+        Self { knows_first_tree: true, ..known.map_or_else(Self::guess, |(known, _)| known) }
+    }
+
+    /// A reduction has removed this share of so many edges.
+    pub fn record(&mut self, reduction: Reduction, work: u64, edges: usize, removed: f64) {
+        self.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
+        if let Some(larger) = reduction.larger() {
+            let known = self.yields[reduction as usize];
+            self.yields[larger as usize].expect_like(known);
+        }
+        self.notice_change(removed);
+    }
+
+    pub fn notice_change(&mut self, share: f64) {
+        self.long_search.take_if(|_| share > 0.0);
+        self.yields.iter_mut().for_each(|known| known.notice_change(share));
+    }
+}
+
+impl LastRace {
+    /// For a prover that has not begun. The more the graph has shrunk since, the more the guess counts.
+    pub fn forecast(&self, prover: Prover, size: Size, settings: Settings) -> f64 {
+        let guess = prover.guess(size, settings);
+        let kept = (size.edges as f64 / self.edges as f64).min(1.0);
+        match self.forecasts[prover.index()] {
+            Some(last) if guess.is_finite() => guess.powf(1.0 - kept) * (last * kept).powf(kept),
+            _ => guess,
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! The scheduler of a piece's methods. [`choice`] picks each task, and this carries it out.
+//!
+//! The reductions change the piece. The provers run by turns on a snapshot of it, in a [`Race`], until one proves the
+//! optimum, a reduction is worth more, or a long search is handed over to all workers.
+
+mod choice;
+mod forecasts;
+mod held;
+mod leader;
+mod pace;
+mod prover;
+mod race;
+mod search;
+mod showing;
+mod solver;
+mod weighting;
+mod yields;
+
+pub(crate) use choice::Sharing;
+pub(crate) use forecasts::LongSearch;
+pub(crate) use solver::new_solver;
+
+use crate::blueprint::PartBlueprint;
+use crate::branch::Engine;
+use crate::graph::Graph;
+use crate::part::Part;
+use crate::reduce::{self, Piece, Reduction, Run};
+use crate::tuning::PRESOLVE_STEP_WORK;
+use crate::{Settings, Technique};
+use ::search::{Cost, Failure};
+use choice::Task;
+use forecasts::Forecasts;
+use prover::Prover;
+use race::Race;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+/// What all the pieces of one solver are advanced under.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions<'a> {
+    pub settings: Settings,
+    pub sharing: Sharing,
+    pub stop: &'a AtomicBool,
+    /// Which of the instance's vertices the first tree has, once it is found.
+    pub first_tree: &'a OnceLock<Vec<bool>>,
+}
+
+impl Conditions<'_> {
+    pub fn stopped(&self) -> bool {
+        self.stop.load(Relaxed)
+    }
+}
+
+/// A piece, with all that decides its next task.
+pub(crate) struct Scheduled {
+    pub piece: Piece,
+    forecasts: Forecasts,
+    /// On the latest snapshot, for as long as the network stays as it was.
+    race: Option<Box<Race>>,
+    /// The bound that led the last race.
+    engine: Option<Engine>,
+    /// The rest is left to the shared search.
+    pub is_handed_over: bool,
+    /// Presolve's own books: its name, the index of its subproblem, and the work that has yet to be added to that one's.
+    pub name: u32,
+    pub subproblem: usize,
+    pub work: u64,
+}
+
+impl Scheduled {
+    pub fn new(piece: Piece) -> Self {
+        let forecasts = Forecasts::guess();
+        Self {
+            piece,
+            forecasts,
+            race: None,
+            engine: None,
+            is_handed_over: false,
+            name: 0,
+            subproblem: 0,
+            work: 0,
+        }
+    }
+
+    /// For a piece that is made from this part of a draft.
+    pub fn resume(piece: Piece, part: &PartBlueprint) -> Self {
+        let forecasts = Forecasts::decode(&part.forecasts);
+        Self { forecasts, engine: part.engine, is_handed_over: part.is_handed_over, ..Self::new(piece) }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.piece.is_solved() || self.is_handed_over
+    }
+
+    pub fn open_edges(&self) -> usize {
+        if self.is_finished() { 0 } else { self.piece.network.edge_count() }
+    }
+
+    /// Whether it should keep its turn, so that the memory of several races does not add up.
+    pub fn is_heavy(&self) -> bool {
+        self.race.as_ref().is_some_and(|race| race.is_heavy())
+    }
+
+    pub fn race_work(&self) -> Option<u64> {
+        self.race.as_ref().map(|race| race.work())
+    }
+
+    /// `None` if no search is known to suit the piece as it is now.
+    pub fn long_search(&self) -> Option<LongSearch> {
+        self.forecasts.long_search
+    }
+
+    /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
+    pub fn hear_of(&mut self, cost: Cost, instance: &Graph, inside: &[bool]) {
+        if !self.is_finished()
+            && let Some(tree) = self.piece.hear_of(cost, instance, inside)
+        {
+            self.race.iter_mut().for_each(|race| race.offer(&tree));
+        }
+    }
+
+    /// What is left to search, if anything.
+    pub fn blueprint(&mut self) -> Option<PartBlueprint> {
+        let (graph, tree) = self.piece.snapshot()?;
+        let last_race = self.race.as_ref().map_or(self.forecasts.last_race, |race| race.summary());
+        let (bound, network) = (self.piece.lower_bound(), &mut self.piece.network);
+        Some(PartBlueprint {
+            piece: network.trail.hand_over(&graph),
+            vertex_count: graph.vertex_count() as u32,
+            edges: graph.edges().to_vec(),
+            terminals: graph.terminals().to_vec(),
+            first_tree: tree.edges,
+            engine: self.engine,
+            is_handed_over: self.is_handed_over,
+            forecasts: Forecasts { last_race, ..self.forecasts }.encode(),
+            bound: bound - network.fixed_cost,
+            origins: network.edges().map(|(_, wire)| network.history.expand([wire.origin])).collect(),
+        })
+    }
+
+    /// Does one task, and returns its work and what became of the piece.
+    pub fn advance(mut self, conditions: Conditions) -> (u64, Vec<Self>) {
+        let work = AtomicU64::new(PRESOLVE_STEP_WORK);
+        let settings = conditions.settings.without(self.piece.barred.iter().copied());
+        let run = Run::new(settings, conditions.stop, &work, new_solver);
+        self.is_handed_over |= !settings.uses(Technique::Presolve);
+        let blocks =
+            if self.is_finished() || run.stopped() { Vec::new() } else { self.step(conditions, run) };
+        let inherit = |block| Self { forecasts: self.forecasts, engine: self.engine, ..Self::new(block) };
+        let mut all: Vec<_> = blocks.into_iter().map(inherit).collect();
+        all.push(self);
+        for one in all.iter_mut().filter(|one| one.race.is_none()) {
+            if one.is_finished() || one.forecasts.keeps_a_tree && !run.stopped() {
+                one.piece.snapshot();
+            }
+        }
+        (work.into_inner(), all)
+    }
+
+    /// Ends the race, and leaves the piece to a search with the bound that led it.
+    pub fn hand_over(&mut self, conditions: Conditions) {
+        let long_search = self.forecasts.long_search;
+        self.end_race(Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0), new_solver));
+        (self.forecasts.long_search, self.is_handed_over) = (long_search, true);
+    }
+
+    /// Returns the blocks that it has split off.
+    fn step(&mut self, conditions: Conditions, run: Run) -> Vec<Piece> {
+        if let Some(inside) = conditions.first_tree.get().filter(|_| !self.forecasts.knows_first_tree) {
+            self.forecasts.knows_first_tree = true;
+            self.piece.network.remember_first_tree(inside);
+        }
+        if !std::mem::replace(&mut self.forecasts.has_begun, true) {
+            reduce::first_pass(&mut self.piece.network, run);
+            return Vec::new();
+        }
+        let size = self.piece.network.size();
+        match choice::next(size, &self.forecasts, self.race.as_deref(), conditions.sharing, run.settings) {
+            Task::Reduce(reduction, patience) => {
+                self.reduce(reduction, Run { patience, ..run });
+                if self.piece.network.edge_count() < size.edges || reduction == Reduction::Cheap {
+                    self.forecasts.keeps_a_tree |= self.piece.best.is_some();
+                    if run.settings.uses(Technique::Split) && !run.stopped() {
+                        return self.piece.split();
+                    }
+                }
+            }
+            Task::Prove(prover) => self.prove(prover, run),
+            Task::HandOver => {
+                self.show_bound(u64::MAX, run);
+                self.is_handed_over = true;
+                if conditions.sharing == Sharing::Offered {
+                    self.hand_over(Conditions { settings: run.settings, ..conditions });
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    fn reduce(&mut self, reduction: Reduction, run: Run) {
+        if !reduction.looks_first() {
+            self.end_race(run);
+        }
+        if self.piece.is_solved() {
+            return;
+        }
+        let (edges, before) = (self.piece.network.edge_count(), run.work());
+        let run = Run { race_work: self.race_work(), ..run };
+        reduction.run(&mut self.piece, run);
+        let (work, removed) =
+            (run.work() - before, 1.0 - self.piece.network.edge_count() as f64 / edges as f64);
+        tracing::trace!(?reduction, patience = run.patience, work, edges, removed);
+        self.forecasts.record(reduction, work, edges, removed);
+        if self.piece.network.edge_count() != edges {
+            self.leave_race();
+        }
+    }
+
+    fn prove(&mut self, prover: Prover, run: Run) {
+        let Some(mut race) = self.race.take().or_else(|| self.start_race(run)) else { return };
+        let piece = &mut self.piece;
+        assert_eq!(piece.network.edge_count(), race.graph().edges().len(), "a change ends the race");
+        race.lower_cutoff(piece.ceiling.saturating_sub(piece.network.fixed_cost));
+        let cutoff = race.gap().cutoff;
+        let (work, proof) = race.run(prover, &|| run.stopped());
+        run.count(work);
+        if race.gap().cutoff < cutoff {
+            piece.adopt(race.graph(), &race.tree());
+        }
+        piece.raise_bound(race.gap().bound);
+        self.forecasts.long_search = race.long_search();
+        let Some(notes) = proof else {
+            self.race = Some(race);
+            return self.show_bound(work, run);
+        };
+        #[cfg(test)]
+        reduce::flaws::in_proof(&notes, prover.technique(), run);
+        if let Err(failure) = piece.settle(&race.tree(), &notes, run) {
+            self.bar(prover.technique(), failure, run);
+        }
+    }
+
+    /// Has the checker pass the race's bound, if so much more `work` has earned that.
+    fn show_bound(&mut self, work: u64, run: Run) {
+        let (trail, stop) = (&mut self.piece.network.trail, || run.stopped());
+        if let Some((race, checked)) = self.race.as_mut().zip(trail.checked_bound()).filter(|_| !stop())
+            && let Some(notes) = race.witness(checked, work, &stop)
+        {
+            trail.check_bound(race.gap().cutoff, &notes, &stop);
+        }
+    }
+
+    fn bar(&mut self, technique: Technique, failure: Failure, run: Run) {
+        if !run.stopped() {
+            (self.engine, self.forecasts.long_search) = (None, None);
+        }
+        self.piece.bar(technique, failure, run);
+    }
+
+    fn start_race(&mut self, run: Run) -> Option<Box<Race>> {
+        let (graph, tree) = self.piece.snapshot()?;
+        let (part, network) = (Part::new(graph, tree.edges, run.settings, new_solver), &self.piece.network);
+        let bound = self.piece.lower_bound() - network.fixed_cost;
+        Some(Box::new(Race::new(part, bound, self.forecasts.last_race, network.trail.is_on())))
+    }
+
+    /// Keeps what the race has shown of its provers.
+    fn leave_race(&mut self) -> Option<Box<Race>> {
+        let race = self.race.take()?;
+        (self.forecasts.last_race, self.engine) = (race.summary(), race.leader());
+        self.forecasts.long_search = None;
+        Some(race)
+    }
+
+    /// The same, and deletes what it has ruled out.
+    fn end_race(&mut self, run: Run) {
+        let Some(race) = self.leave_race() else { return };
+        let Some(pruning) = race.pruning().filter(|pruning| pruning.share > 0.0) else { return };
+        let (network, mut useful) = (&mut self.piece.network, pruning.useful.clone());
+        race.tree().edges.iter().for_each(|&edge| useful[edge as usize] = true);
+        let edges = network.edge_count();
+        let useless: Vec<_> =
+            (0..).zip(useful).filter(|&(_, useful)| !useful).map(|(edge, _)| edge).collect();
+        if let Err(failure) = network.prune(&useless, race.gap().cutoff, &pruning.notes, run) {
+            return self.bar(pruning.technique, failure, run);
+        }
+        reduce::tidy(network, run);
+        tracing::trace!(edges, left = network.edge_count(), "pruned");
+        self.forecasts.notice_change(1.0 - network.edge_count() as f64 / edges as f64);
+    }
+}

@@ -1,0 +1,119 @@
+//! The whole solver on one thread, for a graph that some method has made.
+
+use super::{Conditions, Scheduled, Sharing};
+use crate::Settings;
+use crate::evidence::argument::{self, Inner};
+use crate::graph::{EdgeId, Graph};
+use crate::nested::NestedSolver;
+use crate::reduce::{History, Network, Piece};
+use proof::format::Argument;
+use search::Cost;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+struct Solver {
+    settings: Settings,
+    cutoff: Cost,
+    history: Arc<History>,
+    open: VecDeque<Scheduled>,
+    solved: Vec<Scheduled>,
+    /// The sum of the pieces' bounds. It holds if any tree beats the cutoff.
+    bound: Cost,
+    work: u64,
+    evidence: Option<Inner>,
+}
+
+/// The one [`crate::nested::NewSolver`].
+pub(crate) fn new_solver(
+    graph: &Graph,
+    cutoff: Cost,
+    settings: Settings,
+    seed: u64,
+) -> Box<dyn NestedSolver> {
+    let history = Arc::new(History::new(graph.edges().len()));
+    let (evidence, trail) = Inner::open(graph, settings.assurance).unzip();
+    let piece = Piece::new(Network::new(graph, history.clone(), trail.unwrap_or_default()), seed);
+    Box::new(Solver {
+        settings,
+        evidence,
+        cutoff,
+        history,
+        bound: piece.lower_bound(),
+        open: [Scheduled::new(piece)].into(),
+        solved: Vec::new(),
+        work: 0,
+    })
+}
+
+impl NestedSolver for Solver {
+    fn start_from(&mut self, inside: &[bool]) {
+        self.open.iter_mut().for_each(|open| open.piece.network.remember_first_tree(inside));
+    }
+
+    fn is_finished(&self) -> bool {
+        self.open.is_empty() || self.bound >= self.cutoff
+    }
+
+    fn work(&self) -> u64 {
+        self.work
+    }
+
+    fn run(&mut self, budget: u64, interrupted: &dyn Fn() -> bool) {
+        // Without a thread there is only less progress, and the budget is gone.
+        if crate::share::alone(|stop| self.run_in_pool(budget, stop), interrupted).is_err() {
+            self.work = self.work.saturating_add(budget);
+        }
+    }
+
+    fn run_in_pool(&mut self, budget: u64, stop: &AtomicBool) {
+        let conditions = Conditions {
+            settings: self.settings,
+            sharing: Sharing::Refused,
+            stop,
+            first_tree: &OnceLock::new(),
+        };
+        let until = self.work.saturating_add(budget);
+        while self.work < until && !self.is_finished() && !conditions.stopped() {
+            self.step(conditions);
+        }
+    }
+
+    fn best_edges(&mut self) -> Vec<EdgeId> {
+        for open in self.open.iter_mut().filter(|open| open.piece.best.is_none()) {
+            open.piece.snapshot();
+        }
+        let trees = self.open.iter().chain(&self.solved).filter_map(|one| one.piece.best.as_deref());
+        self.history.expand(trees.flat_map(|best| best.origins.iter().copied()))
+    }
+
+    fn into_argument(self: Box<Self>, bound: Cost) -> Argument {
+        drop((self.open, self.solved));
+        self.evidence.map_or(Argument { bound, ..argument::nothing() }, |evidence| evidence.conclude(bound))
+    }
+}
+
+impl Solver {
+    /// Of an open piece's bound, only what it has paid for has evidence.
+    fn bound_of(&self, piece: &Piece) -> Cost {
+        if self.evidence.is_some() { piece.network.fixed_cost } else { piece.lower_bound() }
+    }
+
+    fn step(&mut self, conditions: Conditions) {
+        let Some(mut next) = self.open.pop_front() else { return };
+        self.bound -= self.bound_of(&next.piece);
+        next.piece.ceiling = self.cutoff - self.bound;
+        let (work, results) = next.advance(conditions);
+        self.work += work;
+        for result in results {
+            self.bound += self.bound_of(&result.piece);
+            if result.piece.is_solved() {
+                self.solved.push(result)
+            } else if result.is_heavy() {
+                self.open.push_front(result)
+            } else {
+                self.open.push_back(result)
+            }
+        }
+    }
+}
