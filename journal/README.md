@@ -48,6 +48,8 @@ Read these five first:
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
 | [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |
 | [separators](separators.md) | Coupled districts cost the sum of their searches, and small sides shrink to their optima |
+| [clusters](clusters.md) | A flat-rate district needs no cases: its roads can all start at one of its towns |
+| [borders](borders.md) | A program over borders is the one over a tree decomposition, in a better order |
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
 | [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |

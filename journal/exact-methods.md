@@ -50,7 +50,7 @@ We nearly left this out, since only track2-079 needed it. Two things changed tha
 - Equal steps give equal tables, so they can be remembered. The 36,414 steps of track2-079 are only 41 different ones,
   which take about 2 s.
 
-The order is by least fill, and the decompositions in PACE's files are not read. Beyond a width of 14 it gives up at once.
+The order is by least fill or [a sweep](borders.md), and the decompositions in PACE's files are not read. Beyond a width of 14 it gives up at once.
 
 ## Dense maps
 

@@ -109,7 +109,7 @@ class Map:
         out.write(f"SECTION Graph\nNodes {self.vertex_count}\nEdges {len(self.links)}\n")
         for u, v, price in sorted((number[u], number[v], price) for (u, v), price in self.links.items()):
             out.write(f"E {u} {v} {price}\n")
-        out.write(f"END\n\nSECTION Terminals\nTerminals {TOWNS}\n")
+        out.write(f"END\n\nSECTION Terminals\nTerminals {len(self.towns)}\n")
         out.writelines(f"T {v}\n" for v in sorted(number[town] for town in self.towns))
         out.write("END\n\nEOF\n")
 
@@ -335,6 +335,15 @@ def giants(m, size):
         m.link(exchange, hub, 50 * round(6 + 80 * share))
     for town in towns:
         m.serve([town], m.random.choices(hubs, reach, k=4), 4)
+
+
+@kind
+def metro(m, size):
+    """One flat rate, far below any road, joins each town to four hubs. Only a third of the other towns are served."""
+    exchange, *towns = m.district(size, surcharge=0)
+    rate = m.random.choice((30, 60, 100, 150))
+    m.serve(towns, m.hubs(exchange, size // 5, rate), 4, rate)
+    m.towns = sorted(m.some(sorted(m.unclaimed), len(m.unclaimed) // 3) + towns + [exchange])
 
 
 def main(arguments):

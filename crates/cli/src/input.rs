@@ -40,6 +40,12 @@ pub struct Solving {
     #[arg(long, value_name = "ANSWER.json|PLAN")]
     pub start: Option<PathBuf>,
 
+    #[command(flatten)]
+    verifying: Verifying,
+}
+
+#[derive(clap::Args)]
+pub struct Verifying {
     /// Check every step of the search as it goes. This is the default
     #[arg(long)]
     verify: bool,
@@ -49,12 +55,17 @@ pub struct Solving {
     no_verify: bool,
 }
 
+impl Verifying {
+    pub fn assurance(&self) -> Assurance {
+        if self.no_verify && !self.verify { Assurance::Plain } else { Assurance::Verify }
+    }
+}
+
 impl Solving {
     pub fn settings(&self) -> JobSettings {
-        let assurance = if self.no_verify && !self.verify { Assurance::Plain } else { Assurance::Verify };
         JobSettings {
             without: self.without.clone(),
-            assurance,
+            assurance: self.verifying.assurance(),
             round: self.round.clone(),
             ..JobSettings::default()
         }

@@ -276,6 +276,27 @@ fn no_step_that_passes_raises_the_optimum() {
 }
 
 #[test]
+fn no_gathering_that_passes_changes_the_optimum() {
+    let mut moved = 0;
+    for seed in 0..30_000 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let mut case = case_of(tiny_piece(random).graph());
+        case.terminals = (0..case.vertices as Vertex).choose_multiple(random, 3 + seed as usize % 3);
+        let piece = Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap());
+        let (truth, before) = (optimum(&piece), piece.problem());
+        for _ in 0..20 {
+            let (mut after, mut vertices) = (piece.clone(), Dice(random, piece.graph()).subset(0));
+            vertices.shuffle(random);
+            if after.apply(Step::Gather { vertices: vertices.clone() }).is_ok() && after.problem() != before {
+                assert_eq!(optimum(&after), truth, "seed {seed}: {vertices:?} on {case:?}");
+                moved += 1;
+            }
+        }
+    }
+    assert!(moved > 5000, "{moved}");
+}
+
+#[test]
 fn no_dominance_that_passes_changes_the_optimum() {
     let mut passed = HashMap::new();
     for seed in 0..20_000 {

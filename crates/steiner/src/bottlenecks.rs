@@ -6,6 +6,7 @@
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, Vertex};
 use search::Cost;
+use std::ops::Range;
 
 const END: Vertex = Vertex::MAX;
 
@@ -13,6 +14,14 @@ pub(crate) struct Bottlenecks {
     places: Vec<u32>,
     /// `maxima[level][place]` is the bottleneck between `place` and `place + 2^level`.
     maxima: Vec<Vec<Cost>>,
+}
+
+/// A set that Kruskal's algorithm holds at some time.
+pub(crate) struct Cluster {
+    pub places: Range<u32>,
+    /// The dearest join within it, and the cheapest to any other member.
+    pub level: Cost,
+    pub next_level: Cost,
 }
 
 impl Bottlenecks {
@@ -49,6 +58,23 @@ impl Bottlenecks {
             maxima.push(shorter.iter().zip(&shorter[run..]).map(|(&a, &b)| a.max(b)).collect());
         }
         Self { places, maxima }
+    }
+
+    /// Those of several members that are joined to others later. Each comes before those that hold it.
+    pub fn clusters(&self) -> Vec<Cluster> {
+        // The clusters that may yet grow to the right: where each starts, and its level.
+        let (mut open, mut clusters) = (Vec::<(u32, Cost)>::new(), Vec::new());
+        for (place, &join) in (0..).zip(&self.maxima[0]) {
+            let mut start = place;
+            while let Some((first, level)) = open.pop_if(|last| last.1 <= join) {
+                let next_level = open.last().map_or(join, |before| before.1.min(join));
+                let is_one = level < next_level && next_level < Cost::MAX;
+                clusters.extend(is_one.then_some(Cluster { places: first..place + 1, level, next_level }));
+                start = first;
+            }
+            open.push((start, join));
+        }
+        clusters
     }
 
     /// Where a member is in the line.

@@ -99,6 +99,9 @@ techniques! {
     ReducedCosts = "reduced-costs",
     /// Going on with presolve and the other methods beside a long search, whose plan they may replace.
     Challenger = "challenger",
+
+    /// Splitting off a cluster of terminals that are nearer to each other than any way round outside. It goes with `bottleneck`.
+    Clusters = "clusters",
 }
 
 /// How much evidence comes with an answer.

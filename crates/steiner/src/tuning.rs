@@ -76,6 +76,9 @@ pub(crate) const NEXT_SCALE_WORK: f64 = 6.0;
 pub(crate) const NEXT_SCALE_LEAST_HOPE: f64 = 0.02;
 /// The rate that is hoped for on a piece that has changed altogether.
 pub(crate) const FRESH_REDUCTION_RATE: f64 = 0.1;
+/// A cluster is tried if the next terminal is this fraction of its level further away. Each try reads all its edges,
+/// so a large one cannot be tried whenever it grows.
+pub(crate) const CLUSTER_LEAST_MARGIN: u64 = 16;
 /// The work for each edge of a pass that counts none itself.
 pub(crate) const PASS_WORK_PER_EDGE: u64 = 150;
 
@@ -175,8 +178,14 @@ pub(crate) const SUBSET_SEPARATOR_SHARE: usize = 20;
 pub(crate) const TREEWIDTH_MOST_BYTES: usize = 512 << 20;
 /// Equal eliminations are free, so the weights are believed only up to this many times the work so far.
 pub(crate) const TREEWIDTH_BELIEVED_FACTOR: f64 = 64.0;
-/// An elimination weighs this many times more for each further neighbour.
-pub(crate) const TREEWIDTH_GROWTH: f64 = 4.0;
+/// The sweeps that the search for a short border follows at once.
+pub(crate) const BORDER_BEAM: usize = 16;
+/// A border counts as if it stayed for so many steps, since a longer one tends to stay longer.
+pub(crate) const BORDER_FORESIGHT: f64 = 2.0;
+/// That search is given up once it has cost so much, for each unit of weight of the best order so far.
+pub(crate) const BORDER_WORK_PER_WEIGHT: f64 = 0.25;
+/// Between the joins of one elimination, there may be this many times as many partitions as are needed.
+pub(crate) const TREEWIDTH_SLACK: usize = 8;
 /// One join may make no more partitions than this.
 pub(crate) const TREEWIDTH_MOST_STATES: usize = 1 << 20;
 

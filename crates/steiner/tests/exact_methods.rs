@@ -4,7 +4,7 @@ use gridwise_steiner::effort::Effort;
 use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::lp::CutLp;
 use gridwise_steiner::lp::digraph::Digraph;
-use gridwise_steiner::{Instance, Settings, Technique};
+use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -161,4 +161,11 @@ fn the_width_and_the_search_by_lp_agree_where_it_has_to_branch() {
 #[test]
 fn a_long_narrow_graph_needs_no_search() {
     assert_eq!(solve(&strip(5, 60, 10), Settings::default(), 1).1, 1);
+}
+
+/// By least fill its bags are too large, and the LP's search does not end in a test's time.
+#[test]
+fn a_sweep_proves_a_grid_that_is_too_wide_for_the_least_fill() {
+    let settings = only(&[Technique::Presolve, Technique::Treewidth]).with_assurance(Assurance::Verify);
+    assert_eq!(solve(&strip(10, 24, 10), settings, 1).1, 1);
 }

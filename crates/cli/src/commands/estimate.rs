@@ -1,5 +1,5 @@
 use crate::exit::Exit;
-use crate::input::{Input, seconds};
+use crate::input::{Input, Verifying, seconds};
 use crate::show;
 use anyhow::{Context, Result};
 use peer::loader::JobSettings;
@@ -9,6 +9,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// Estimate the core-hours that a proof would take, by sampling its search tree on one core
+///
+/// The sample is verified as `solve` would verify it, so the time includes that.
 #[derive(clap::Args)]
 pub struct Args {
     /// A SteinLib .stp or PACE .gr file
@@ -26,6 +28,9 @@ pub struct Args {
     #[arg(long, value_name = "TECHNIQUES", value_delimiter = ',')]
     without: Vec<String>,
 
+    #[command(flatten)]
+    verifying: Verifying,
+
     /// Seeds the heuristics and the sample
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -36,7 +41,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let settings = JobSettings { without: args.without, ..JobSettings::default() };
+    let assurance = args.verifying.assurance();
+    let settings = JobSettings { without: args.without, assurance, ..JobSettings::default() };
     let Input { name, loaded, .. } = Input::read(&args.file, settings.solver()?)?;
     let units = loaded.units();
     let assumed_cost =
@@ -53,6 +59,7 @@ pub fn run(args: Args) -> Result<Exit> {
         show::json(&json!({
             "name": name, "nodes": found.nodes, "seconds": found.seconds, "probes": found.probes,
             "nodes_sampled": found.nodes_sampled, "cost": cost, "lower_bound": lower_bound,
+            "assurance": loaded.assurance(assurance),
         }))?;
     } else {
         let (nodes, time) = (found.nodes, core_time(found.seconds));

@@ -55,6 +55,19 @@ fn a_bound_of_presolve_that_is_too_high_is_not_shown_and_stops_no_job() {
 }
 
 #[test]
+fn an_estimate_runs_the_checker_unless_it_is_told_not_to() {
+    let desk = Desk::new();
+    desk.write("job.stp", uneven_hypercube());
+    let estimate = |flags: &str| {
+        let mut command =
+            desk.command(&format!("estimate job.stp {BY_LONG_SEARCH} --seconds 0.1 --json {flags}"));
+        Ran::from(command.env("GRIDWISE_TEST_FLAW", "DamagedPlan").output().unwrap())
+    };
+    assert!(estimate("").stderr.contains("not what presolve left"));
+    assert_eq!(estimate("--no-verify").exits(0).answer()["assurance"], "plain");
+}
+
+#[test]
 fn one_machine_fails_rather_than_answer_with_such_a_bug() {
     let desk = Desk::new();
     desk.write("job.stp", uneven_hypercube());

@@ -94,6 +94,8 @@ pub enum Step {
     },
     /// In each side, deletes the edges that no kept forest has. Pays for those that all have, which become free.
     Sides(#[serde(with = "items")] Vec<Side>),
+    /// Moves every edge that leaves these vertices to the first of them.
+    Gather { vertices: Vec<Vertex> },
 }
 
 /// A terminal with at most one edge in any optimal tree. The distances from these of its neighbours show that.

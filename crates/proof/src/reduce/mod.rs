@@ -1,6 +1,7 @@
 //! The steps that shrink a piece of the graph. After each, the piece's [`Summary`] still holds.
 
 mod cases;
+mod clusters;
 mod dominance;
 mod profits;
 mod sides;
@@ -169,6 +170,7 @@ impl Piece {
             Step::Dominate { vertex, by } => {
                 self.dominate(vertex, by).map_err(|why| why.at(format_args!("dominating {vertex}")))?
             }
+            Step::Gather { vertices } => self.gather(&vertices).map_err(|why| why.at("gathering"))?,
             Step::Perturb { shift, noise } => {
                 self.perturb(shift, &noise).map_err(|why| why.at("perturbing"))?
             }

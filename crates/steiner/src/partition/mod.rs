@@ -57,6 +57,12 @@ impl Partition {
         Self(self.0 - self.block(a.max(b)) * u64::from(a.abs_diff(b)))
     }
 
+    /// The same, unless that would close a cycle.
+    #[inline]
+    pub fn linked(self, [a, b]: [u8; 2]) -> Option<Self> {
+        (self.leader(a) != self.leader(b)).then(|| self.joined(a, b))
+    }
+
     /// Pairs of a block's first place and each of its others.
     pub fn links(self) -> impl Iterator<Item = [u8; 2]> {
         members(self.used() & !self.firsts()).map(move |place| [self.leader(place), place])

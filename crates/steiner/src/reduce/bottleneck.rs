@@ -3,9 +3,10 @@
 //! Cut a walk between an edge's ends into stretches at its terminals. If no stretch costs more than the edge,
 //! one of them mends any tree from which the edge is taken.
 
-use super::Run;
 use super::network::{Network, Wire};
 use super::terminal_distances::TerminalDistances;
+use super::{Run, clusters};
+use crate::Technique;
 use crate::graph::EdgeId;
 use crate::tuning::BOTTLENECK_EDGES_PER_TASK;
 use proof::format::{Cases, Ground, Step, Walk};
@@ -40,5 +41,10 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
                 Some(Cases::way_round(Some(Walk { ground: Ground::Surveyed, vertices })))
             });
         }
+    }
+    // Those deletions change no bottleneck.
+    if run.settings.uses(Technique::Clusters) && !run.stopped() {
+        network.trail.follow(Technique::Clusters);
+        clusters::reduce(network, &distances.bottlenecks, run);
     }
 }

@@ -3,6 +3,7 @@
 //! Each technique is one file and acts on a [`Network`]. None decides when it runs.
 
 mod bottleneck;
+mod clusters;
 mod degree;
 mod distances;
 mod dominance;

@@ -35,7 +35,7 @@ struct Leg {
 pub(super) struct TerminalDistances {
     nearest: Vec<[Nearby; NEAREST_TERMINALS]>,
     legs: Arc<Vec<Leg>>,
-    bottlenecks: Bottlenecks,
+    pub bottlenecks: Bottlenecks,
     /// A minimum spanning tree of the terminals' distances.
     joins: Vec<Join>,
 }

@@ -176,10 +176,7 @@ fn keep_representatives(entries: &mut Vec<Entry>) -> u64 {
     entries.sort_unstable();
     let mut bases = FxHashMap::default();
     entries.retain(|Entry { crossing, .. }| {
-        bases
-            .entry(crossing.used())
-            .or_insert_with(|| Basis::new(crossing.used()))
-            .admits_for_trees(*crossing)
+        bases.entry(crossing.used()).or_insert_with(|| Basis::new(crossing.used())).admits(*crossing)
     });
     sorting + bases.values().map(|basis| basis.work).sum::<u64>()
 }

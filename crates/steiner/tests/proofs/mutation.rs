@@ -89,7 +89,9 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
         Step::Price { root, .. } if random.random() => *root = vertex(random),
         Step::Price { layers, .. } => disorder(layers, random),
         Step::Contract { side, path, .. } => mutate_list(if random.random() { side } else { path }, random),
-        Step::Renumber { vertices } | Step::Detach { vertices, .. } => mutate_list(vertices, random),
+        Step::Renumber { vertices } | Step::Gather { vertices } | Step::Detach { vertices, .. } => {
+            mutate_list(vertices, random)
+        }
         Step::Prune { edges, .. } if random.random_ratio(1, 3) => edges.push(ends(random)),
         Step::Prune { cap, .. } | Step::Close { cap, .. } if random.random() => inflate(cap, random),
         Step::Prune { moves, .. } | Step::Close { moves, .. } => mutate_moves(moves, random),

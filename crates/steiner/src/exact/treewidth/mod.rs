@@ -6,8 +6,10 @@
 //!
 //! Of several optima it finds any one, so it may solve only a whole piece (rule 3).
 
+mod border;
 mod order;
 mod table;
+mod weight;
 
 use crate::effort::Effort;
 use crate::evidence::argument;
@@ -16,7 +18,7 @@ use crate::heuristic::Tree;
 use crate::method::{Gap, Method, Turn};
 use crate::part::Part;
 use crate::partition::{MOST_PLACES, Places, members, places};
-use crate::tuning::{TREEWIDTH_BELIEVED_FACTOR, TREEWIDTH_GROWTH, TREEWIDTH_MOST_BYTES};
+use crate::tuning::{TREEWIDTH_BELIEVED_FACTOR, TREEWIDTH_MOST_BYTES};
 use rustc_hash::FxHashMap;
 use search::Context;
 use std::sync::Arc;
@@ -48,6 +50,8 @@ pub struct Treewidth {
     state: Option<Eliminations>,
     allowance: u64,
     work: u64,
+    /// The part of that which went into the order.
+    ordering: u64,
 }
 
 struct Eliminations {
@@ -62,7 +66,7 @@ struct Eliminations {
 
 impl Treewidth {
     pub fn new(part: Arc<Part>) -> Self {
-        Self { part, state: None, allowance: 0, work: 0 }
+        Self { part, state: None, allowance: 0, work: 0, ordering: 0 }
     }
 }
 
@@ -73,7 +77,7 @@ impl Method for Treewidth {
         if self.state.is_none() {
             let effort = &mut Effort::new(u64::MAX, &stop);
             self.state = Eliminations::new(graph, effort);
-            self.work += effort.spent();
+            (self.work, self.ordering) = (self.work + effort.spent(), self.work + effort.spent());
         }
         let Some(state) = &mut self.state else { return Turn::GaveUp };
         self.allowance = self.allowance.max(budget);
@@ -103,18 +107,16 @@ impl Method for Treewidth {
     fn forecast(&self, _: Gap) -> f64 {
         let Some(Eliminations { weights, outputs, .. }) = &self.state else { return f64::INFINITY };
         let (done, all) = (weights[outputs.len() + 1], weights[weights.len() - 1]);
-        (self.work as f64 * ((all - done) / done).min(TREEWIDTH_BELIEVED_FACTOR)).max(self.allowance as f64)
+        let left = (self.work - self.ordering) as f64 * (all - done) / done;
+        left.min(TREEWIDTH_BELIEVED_FACTOR * self.work as f64).max(self.allowance as f64)
     }
 }
 
 impl Eliminations {
     /// `None` if the graph is too wide.
     fn new(graph: &Graph, effort: &mut Effort) -> Option<Self> {
-        let (order, widths): (Vec<_>, Vec<_>) = order::eliminate(graph, effort)?.into_iter().unzip();
-        let mut weights = vec![0.0];
-        for width in widths {
-            weights.push(weights[weights.len() - 1] + TREEWIDTH_GROWTH.powi(width as i32));
-        }
+        let (order, weights) = order::lightest(graph, effort)?;
+        tracing::trace!(weight = weights.last(), "order");
         let mut memory = Memory::default();
         let waiting = edge_tables(graph, &order, &mut memory);
         effort.spend(200 * graph.edges().len() as u64);

@@ -1,14 +1,41 @@
 //! A tree decomposition, as an order in which to eliminate the vertices (Bodlaender and Koster 2010).
 
+use super::border::{farthest, sweep};
+use super::weight::weights;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::partition::MOST_PLACES;
+use crate::tuning::BORDER_WORK_PER_WEIGHT;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-/// Takes the vertex whose elimination adds the fewest edges, again and again. A terminal comes last.
-/// Each comes with its number of neighbours at the time. Returns `None` if the graph is too wide.
-pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<(Vertex, usize)>> {
+/// The lightest of the order by least fill and a sweep from either end, with its [`weights`]. A terminal comes last.
+/// `None` if the graph is too wide.
+pub fn lightest(graph: &Graph, effort: &mut Effort) -> Option<(Vec<Vertex>, Vec<f64>)> {
+    let weighed = |mut order: Vec<Vertex>, effort: &mut Effort| {
+        let last = order.remove(order.iter().rposition(|&vertex| graph.is_terminal(vertex))?);
+        order.push(last);
+        effort.spend(200 * graph.edges().len() as u64);
+        weights(graph, &order).map(|weights| (order, weights))
+    };
+    let total = |order: &Option<(_, Vec<f64>)>| {
+        order.as_ref().map_or(f64::INFINITY, |(_, sums)| sums[sums.len() - 1])
+    };
+    let (mut best, mut end) = (least_fill(graph, effort).and_then(|order| weighed(order, effort)), 0);
+    for _ in 0..2 {
+        end = farthest(graph, end);
+        let stop = || effort.interrupted();
+        let looking = &mut Effort::new((BORDER_WORK_PER_WEIGHT * total(&best)) as u64, &stop);
+        let (order, work) = (sweep(graph, end, looking), looking.spent());
+        effort.spend(work + 10 * graph.edges().len() as u64);
+        let rival = order.and_then(|order| weighed(order, effort));
+        best = if total(&rival) < total(&best) { rival } else { best };
+    }
+    best
+}
+
+/// Takes the vertex whose elimination adds the fewest edges, again and again, but leaves a terminal for last.
+fn least_fill(graph: &Graph, effort: &mut Effort) -> Option<Vec<Vertex>> {
     let vertices = 0..graph.vertex_count() as Vertex;
     let neighbours = |vertex| {
         let mut around: Vec<Vertex> = graph.neighbours(vertex).iter().map(|next| next.vertex).collect();
@@ -34,7 +61,7 @@ pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<(Vertex, usiz
         if clique.len() >= MOST_PLACES || !effort.spend(250 + 8 * clique.len().pow(3) as u64) {
             return None;
         }
-        order.push((vertex, clique.len()));
+        order.push(vertex);
         for &member in &clique {
             let list = &mut around[member as usize];
             list.retain(|&other| other != vertex);
@@ -47,7 +74,7 @@ pub fn eliminate(graph: &Graph, effort: &mut Effort) -> Option<Vec<(Vertex, usiz
             queue.push(Reverse((keys[member as usize], member)));
         }
     }
-    order.push((last?, 0));
+    order.push(last?);
     Some(order)
 }
 

@@ -2,8 +2,8 @@
 
 use crate::effort::Effort;
 use crate::graph::capped_sum;
-use crate::partition::{Basis, Partition, Places, members};
-use crate::tuning::TREEWIDTH_MOST_STATES;
+use crate::partition::{Basis, Partition, Places};
+use crate::tuning::{TREEWIDTH_MOST_STATES, TREEWIDTH_SLACK};
 use rustc_hash::FxHashMap;
 use search::Cost;
 
@@ -41,78 +41,97 @@ pub fn edge_table(cost: Cost, is_terminal: [bool; 2]) -> Table {
 
 /// Joins the inputs and forgets place 0. `None` if the effort or the memory runs out.
 pub fn eliminate(inputs: &[Input], effort: &mut Effort) -> Option<Output> {
+    let (last, earlier) = inputs.split_last()?;
     let mut stages = vec![vec![State { partition: Partition::default(), cost: 0, from: [0; 2] }]];
     let mut scope = 0;
-    for input in inputs {
-        let joined = join(stages.last()?, scope & input.scope, &input.table, effort)?;
-        stages.push(represent(joined, effort)?);
+    for input in earlier {
+        let joined = join(stages.last()?, scope & input.scope, &input.table, Some, effort)?;
+        // Thinning is quicker once the place is gone, so until then it only keeps the states from running away.
+        stages.push(represent(joined, TREEWIDTH_SLACK, effort)?);
         scope |= input.scope;
     }
-    let last = stages.last()?;
-    let forget = |(index, state): (u32, &State)| {
-        Some(State { partition: state.partition.without_first()?, cost: state.cost, from: [index, 0] })
-    };
-    let mut states: Vec<State> = (0..).zip(last).filter_map(forget).collect();
-    states.sort_unstable_by_key(|state| (state.partition, state.cost));
-    states.dedup_by_key(|state| state.partition);
-    let states = represent(states, effort)?;
+    let before = stages.last()?;
+    let joined = join(before, scope & last.scope, &last.table, Partition::without_first, effort)?;
+    let mut states = represent(joined, 1, effort)?;
+    states.sort_unstable_by_key(|state| state.partition);
     let least = states.iter().map(|state| state.cost).min()?;
     let mut sources = vec![0; states.len() * inputs.len()];
     for (state, sources) in states.iter().zip(sources.chunks_mut(inputs.len())) {
-        let mut index = state.from[0];
+        let mut index;
+        [index, sources[earlier.len()]] = state.from;
         for (source, stage) in sources.iter_mut().zip(&stages[1..]).rev() {
             [index, *source] = stage[index as usize].from;
         }
     }
+    let uses_vertex = |&State { from: [own, other], .. }: &State| {
+        (before[own as usize].partition.used() | last.table[other as usize].0.used()) & 1 == 1
+    };
     Some(Output {
         table: states.iter().map(|state| (state.partition, state.cost - least)).collect(),
-        uses_vertex: states
-            .iter()
-            .map(|state| last[state.from[0] as usize].partition.used() & 1 == 1)
-            .collect(),
+        uses_vertex: states.iter().map(uses_vertex).collect(),
         sources,
     })
 }
 
-/// Two forests fit together if they use the same `shared` places.
-fn join(states: &[State], shared: Places, table: &Table, effort: &mut Effort) -> Option<Vec<State>> {
-    let mut fitting: FxHashMap<Places, Vec<_>> = FxHashMap::default();
+/// Two forests fit together if they use the same `shared` places and close no cycle. `finish` makes their state.
+fn join(
+    states: &[State],
+    shared: Places,
+    table: &Table,
+    finish: impl Fn(Partition) -> Option<Partition>,
+    effort: &mut Effort,
+) -> Option<Vec<State>> {
+    let (mut fitting, mut links) = (FxHashMap::<Places, Vec<_>>::default(), Vec::new());
     for (index, &(partition, cost)) in (0..).zip(table) {
-        let links = members(partition.used()).map(|place| (place, partition.leader(place)));
-        let links: Vec<_> = links.filter(|link| link.0 != link.1).collect();
-        fitting.entry(partition.used() & shared).or_default().push((index, partition.used(), links, cost));
+        let first = links.len();
+        links.extend(partition.links());
+        fitting.entry(partition.used() & shared).or_default().push((
+            index,
+            partition.used(),
+            first..links.len(),
+            cost,
+        ));
     }
     let mut best: FxHashMap<Partition, State> = FxHashMap::default();
+    best.reserve(2 * states.len().max(table.len()));
     for (earlier, state) in (0..).zip(states) {
         let partners = fitting.get(&(state.partition.used() & shared)).map_or(&[][..], Vec::as_slice);
-        for (index, used, links, cost) in partners {
-            let partition =
-                links.iter().fold(state.partition.with(*used), |joined, &(a, b)| joined.joined(a, b));
+        for (index, used, own, cost) in partners {
+            let mut own = links[own.clone()].iter().copied();
+            let Some(partition) =
+                own.try_fold(state.partition.with(*used), Partition::linked).and_then(&finish)
+            else {
+                continue;
+            };
             let new = State { partition, cost: capped_sum([state.cost, *cost]), from: [earlier, *index] };
             best.entry(partition)
                 .and_modify(|old| *old = if new.cost < old.cost { new } else { *old })
                 .or_insert(new);
         }
-        (effort.spend(20 + 45 * partners.len() as u64) && best.len() < TREEWIDTH_MOST_STATES).then_some(())?;
+        (effort.spend(20 + 30 * partners.len() as u64) && best.len() < TREEWIDTH_MOST_STATES).then_some(())?;
     }
-    effort.spend(700 + 90 * (table.len() + best.len()) as u64);
+    effort.spend(700 + 50 * (table.len() + best.len()) as u64);
     Some(best.into_values().collect())
 }
 
-/// Sorts the states, and thins out each group that uses the same places if it is larger than it need be.
-fn represent(mut states: Vec<State>, effort: &mut Effort) -> Option<Vec<State>> {
+/// Thins out each group that uses the same places, if it is over `slack` times as large as it need be.
+fn represent(mut states: Vec<State>, slack: usize, effort: &mut Effort) -> Option<Vec<State>> {
+    let all = states.iter().fold(Places::MAX, |all, state| all & state.partition.used());
+    if states.is_empty() || states.len() <= slack * Basis::most(all) {
+        return Some(states);
+    }
     states.sort_unstable_by_key(|state| (state.partition.used(), state.cost, state.partition));
     let mut kept = Vec::with_capacity(states.len());
     for group in states.chunk_by(|a, b| a.partition.used() == b.partition.used()) {
         let used = group[0].partition.used();
-        if group.len() <= Basis::most(used).max(1) {
+        if group.len() <= slack * Basis::most(used) {
             kept.extend(group);
             continue;
         }
         let mut basis = Basis::new(used);
         for state in group {
             kept.extend(basis.admits(state.partition).then_some(state));
-            effort.spend(2 * std::mem::take(&mut basis.work)).then_some(())?;
+            effort.spend(30 + std::mem::take(&mut basis.work)).then_some(())?;
         }
     }
     Some(kept)

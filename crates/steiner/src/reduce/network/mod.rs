@@ -6,6 +6,7 @@
 mod compact;
 mod dominated;
 mod forests;
+mod gather;
 mod snapshot;
 mod ties;
 
