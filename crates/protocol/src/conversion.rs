@@ -15,7 +15,7 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
         Key::Keepers => reseal::<(Identity, Epochs)>,
         Key::Job(_) => reseal::<JobRecord>,
         Key::Ledgers(_) => reseal::<Checkpoint>,
-        Key::File(_) | Key::Plan(_) => return None,
+        Key::File(_) | Key::Plan(_) | Key::Pulse => return None,
     };
     (record.first() != Some(&to)).then(|| reseal(record, to))?
 }

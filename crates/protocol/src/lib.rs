@@ -32,8 +32,8 @@ mod truth;
 
 pub use base::activity::{Assignment, Death};
 pub use base::client::{
-    Acknowledged, Census, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request, RunningJob,
-    Status,
+    Acknowledged, Census, Health, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request,
+    RunningJob, Status,
 };
 pub use base::config::Config;
 pub use base::host::{Bytes, Effect, Event, Lane, Mib, Note, RequestId, Stats, Time, WorkerId, WriteId};

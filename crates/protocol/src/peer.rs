@@ -1,7 +1,7 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
 use crate::answers::Answers;
-use crate::base::message::{Body, Digests, Envelope};
+use crate::base::message::{Body, Change, Digests, Envelope};
 use crate::base::outbox::Outbox;
 use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
@@ -144,7 +144,7 @@ impl Peer {
     pub fn stats(&self, now: Time) -> Stats {
         let mut stats = self.out.stats.clone();
         stats.busy_micros += self.busy_micros_until(now + CLOCK_OFFSET);
-        stats.disk_error = self.out.disk_error().cloned();
+        stats.disk_error = self.out.disk_trouble().map(String::from);
         stats.queued = self.schedule.queued();
         stats.running_jobs = self.jobs.running().count();
         stats.ledger_bytes =
@@ -177,7 +177,7 @@ impl Peer {
     }
 
     pub fn members(&self) -> Vec<MemberView> {
-        self.overlay.roster.view_for_operators(&self.out)
+        self.overlay.detector(&self.out).members()
     }
 
     /// The plan that this peer is searching for a job, and its parts' ledgers.
@@ -218,8 +218,8 @@ impl Peer {
     /// Whether the fleet can rely on this peer, so that another may be taken down.
     pub fn readiness(&self) -> Result<(), NotReady> {
         let Self { out, overlay, jobs, .. } = self;
-        if let Some(error) = out.disk_error() {
-            return Err(NotReady::Disk(error.clone()));
+        if let Some(error) = out.disk_trouble() {
+            return Err(NotReady::Disk(error.into()));
         } else if self.schedule.is_leaving() {
             return Err(NotReady::Leaving);
         } else if self.live_sites() < out.sites_to_store() {
@@ -283,7 +283,7 @@ impl Peer {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         // Links first, since all that follows sends over them.
         if !self.has_left {
-            overlay.greet_arrivals(digests(spread, answers), out);
+            overlay.advance(digests(spread, answers), out);
         }
         // Requests and changes of keepers touch jobs, so they come before the jobs' turns.
         self.requests.advance(jobs, answers, schedule, overlay, out);
@@ -299,7 +299,7 @@ impl Peer {
     fn receive_envelope(&mut self, envelope: Option<Envelope>) {
         match envelope {
             Some(Envelope { from, body }) if from.site < self.out.config().sites && from != self.out.me() => {
-                // Keepers are pinged for ever, so that would keep alive a link that one end has given up.
+                // These pass between peers that have no link, and would keep alive one that an end has given up.
                 if !matches!(body, Body::Change(_)) {
                     self.overlay.heard_from(from, &self.out);
                 }
@@ -316,7 +316,7 @@ impl Peer {
     fn receive(&mut self, from: PeerId, body: Body) {
         let Self { out, overlay, jobs, spread, answers, passes, readiness, .. } = self;
         match body {
-            Body::Beat(_) if self.has_left => {}
+            Body::Beat(_) | Body::Change(Change::Ping(_)) if self.has_left => {}
             Body::Beat(beat) => {
                 overlay.on_beat(from, &beat, digests(spread, answers), out);
                 answers.on_digest(from, beat.digests.epochs, out);
@@ -355,7 +355,7 @@ impl Peer {
                     answers.on_keep(from, &keep, job, &mut spread.files, out);
                 }
             }
-            Body::Change(change) => answers.on_change(from, change, jobs, out),
+            Body::Change(change) => answers.on_change(from, change, jobs, overlay, out),
             Body::Solution(..)
             | Body::Steal(_)
             | Body::CancelSteal
@@ -398,7 +398,8 @@ impl Peer {
             }
             None if key == Key::Keepers => self.answers.on_written(result.is_ok(), out),
             None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
-            None => self.overlay.roster.on_written(result.is_ok()),
+            None if key == Key::Roster => self.overlay.roster.on_written(result.is_ok()),
+            None => {}
         }
     }
 }

@@ -43,7 +43,7 @@ impl Requests {
         jobs: &mut Jobs,
         answers: &mut Answers,
         schedule: &mut Schedule,
-        overlay: &Overlay,
+        overlay: &mut Overlay,
         out: &mut Outbox,
     ) {
         self.resumed.retain(|&job| !start(job, jobs, schedule, overlay, out));
@@ -77,11 +77,11 @@ impl Requests {
                 }
                 Request::List => Handled::Replied(list(jobs, out)),
                 Request::Fleet => Handled::Replied(Reply::Fleet(
-                    overlay.roster.view_for_operators(out),
+                    overlay.detector(out).members(),
                     answers.view(overlay, out),
                 )),
                 Request::Recover => {
-                    answers.recover(id, out);
+                    answers.recover(id, overlay, out);
                     Handled::Passed
                 }
                 Request::Status { job, .. }

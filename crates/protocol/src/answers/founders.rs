@@ -4,51 +4,43 @@
 //! a restart would be missed for good, though no disk was lost.
 
 use super::attendance::{Attendance, candidates};
+use crate::Process;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Ping, Pong};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
-use crate::{PeerId, Process};
-use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Founders {
     round: Option<Attendance>,
-    /// Who did not answer in the round before.
-    absent: BTreeSet<PeerId>,
-    /// Whether that round's answers made no epoch.
+    /// Whether the last round's answers made no epoch.
     were_too_few: bool,
 }
 
 impl Founders {
-    pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
-        self.round.iter_mut().for_each(|round| round.on_pong(from, pong));
-    }
-
     /// The first epoch, once this peer has stopped meeting new ones or it `is_urgent`. Otherwise why not yet.
     pub fn choose(
         &mut self,
         is_urgent: bool,
-        overlay: &Overlay,
+        overlay: &mut Overlay,
         out: &mut Outbox,
     ) -> Result<Epoch, &'static str> {
-        let none = Epochs::default();
         // Left over from a client that has given up.
-        self.round.take_if(|round| out.since(round.started()) > out.timing.attendance() + out.timing.retry());
-        let round =
-            self.round.get_or_insert_with(|| Attendance::new(KEEPERS_PER_SITE, self.absent.clone(), out));
-        if round.advance(Ping { epochs: none.digest(), has_quorum: false }, &none, overlay, out) {
-            let wanted: Vec<PeerId> = candidates(KEEPERS_PER_SITE, overlay, out).collect();
+        self.round.take_if(|round| out.since(round.started()) > out.timing.probe() + out.timing.retry());
+        let round = self
+            .round
+            .get_or_insert_with(|| Attendance::new(KEEPERS_PER_SITE, &Epochs::default(), overlay, out));
+        if round.is_over(overlay, out) {
+            let wanted = candidates(KEEPERS_PER_SITE, overlay, out);
             let is_wanted = |one: &Process| wanted.contains(&one.peer);
-            let first = Epoch::first(round.present().into_iter().filter(is_wanted).collect());
+            let first = Epoch::first(round.present(overlay).into_iter().filter(is_wanted).collect());
             let calm = if (0..out.config().sites).all(|site| first.count_at(site) > 0) {
                 out.timing.founding_calm()
             } else {
                 out.timing.founding_calm_with_site_missing()
             };
-            (self.absent, self.were_too_few) = (round.absent(&none), !first.is_valid(out));
+            self.were_too_few = !first.is_valid(out);
             if !self.were_too_few && (is_urgent || out.is_due(overlay.roster.last_arrival + calm)) {
                 *self = Self::default();
                 return Ok(first);

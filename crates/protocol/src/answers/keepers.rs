@@ -10,7 +10,8 @@ use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
-    Founding, Identity, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply, Ticket, Time,
+    Founding, Health, Identity, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply,
+    Ticket, Time,
 };
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -111,7 +112,7 @@ impl Keepers {
 
     /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity.
     pub fn is_able(&self, out: &Outbox) -> Option<bool> {
-        let is_unable = out.disk_error().is_some();
+        let is_unable = out.disk_trouble().is_some();
         (is_unable || self.stored.is_some()).then_some(!is_unable)
     }
 
@@ -172,9 +173,10 @@ impl Keepers {
         Saved { digest: self.digest, foundings: self.epochs.foundings() }
     }
 
-    /// Whether the roster has enough of the keepers alive for a poll to be worth sending.
+    /// Whether enough of the keepers are alive for a poll to be worth sending. It may find them better than they look.
     pub fn look_reachable(&self, founding: Founding, overlay: &Overlay, out: &Outbox) -> bool {
-        self.epochs.has_quorums(founding, |keeper| overlay.roster.is_running(keeper, out))
+        let detector = overlay.detector(out);
+        self.epochs.has_quorums(founding, |keeper| detector.health_of(keeper) != Health::Dead)
     }
 
     /// The founding that new jobs should belong to.
@@ -212,7 +214,7 @@ impl Keepers {
         let is_stale =
             |keeper: &Process| *keeper != me && (keeper.peer == me.peer || keeper.identity == me.identity);
         let has_room = epoch.is_silent(me.peer.site) || epoch.count_at(me.peer.site) < KEEPERS_PER_SITE;
-        if !self.look_reachable(founding, overlay, out) {
+        if margin(&chain, overlay, out).is_none() {
             Some(refusal::no_quorum(&chain, overlay, out))
         } else if chain.len() > 1 {
             Some("the keepers are handing over to new ones".into())
@@ -231,9 +233,15 @@ impl Keepers {
             epoch: epoch.number(),
             recoveries: epoch.recoveries(),
             keepers: epoch.keepers().to_vec(),
-            margin: chain.iter().map(|epoch| epoch.spare(overlay.roster.looks_running(out))).min()?,
+            margin: margin(&chain, overlay, out),
             is_changing: chain.len() > 1,
             has_quorum: self.look_reachable(founding, overlay, out),
         })
     }
+}
+
+/// Only keepers that are well count (rule 14).
+fn margin(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> Option<usize> {
+    let detector = overlay.detector(out);
+    chain.iter().map(|epoch| epoch.spare(|keeper| detector.health_of(keeper) == Health::Well)).min()?
 }

@@ -19,6 +19,7 @@ mod poll;
 mod recovery;
 mod refusal;
 mod register;
+mod succession;
 mod upkeep;
 
 pub use register::Waiter;
@@ -65,13 +66,23 @@ impl Answers {
         self.keepers.on_written(synced, out);
     }
 
-    pub fn on_change(&mut self, from: PeerId, change: Change, jobs: &mut Jobs, out: &mut Outbox) {
+    pub fn on_change(
+        &mut self,
+        from: PeerId,
+        change: Change,
+        jobs: &mut Jobs,
+        overlay: &mut Overlay,
+        out: &mut Outbox,
+    ) {
         match change {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
-            Change::Ping(ping) => self.upkeep.on_ping(from, &ping, &self.keepers, out),
+            Change::Ping(ping) => {
+                overlay.on_ping(out);
+                self.upkeep.on_ping(from, &ping, &self.keepers, out);
+            }
             Change::Pong(pong) => {
-                self.founders.on_pong(from, &pong);
-                self.upkeep.on_pong(from, &pong, &mut self.keepers, out);
+                overlay.on_pong(from, &pong, out);
+                self.upkeep.on_pong(&pong, &mut self.keepers, out);
             }
             Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
             Change::Page(page) => self.upkeep.on_page(from, &page, &mut self.keepers, out),
@@ -99,7 +110,12 @@ impl Answers {
     }
 
     /// Or else why none can be had yet. A peer that knows of no keepers founds a fleet.
-    pub fn ticket(&mut self, is_urgent: bool, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
+    pub fn ticket(
+        &mut self,
+        is_urgent: bool,
+        overlay: &mut Overlay,
+        out: &mut Outbox,
+    ) -> Result<Ticket, Reply> {
         if self.keepers.epochs().installed().next().is_none() {
             let first = self.founders.choose(is_urgent, overlay, out);
             self.keepers.found(first.map_err(|why| Reply::Unavailable(why.into()))?, out);
@@ -118,12 +134,12 @@ impl Answers {
     }
 
     /// An operator declares that the keepers which do not answer are gone for good.
-    pub fn recover(&mut self, request: RequestId, out: &mut Outbox) {
-        self.upkeep.recover(request, out);
+    pub fn recover(&mut self, request: RequestId, overlay: &mut Overlay, out: &mut Outbox) {
+        self.upkeep.recover(request, overlay, out);
     }
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
-    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
         if self.keepers.advance(!self.surveys.is_empty(), overlay, out) {
             self.registers.keys().for_each(|&job| _ = jobs.wake(job));

@@ -3,7 +3,7 @@
 use crate::base::epoch::Epoch;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
-use crate::{Obstacle, Reply};
+use crate::{Health, Obstacle, Reply};
 
 const RECOVER: &str = "If they are gone for good, run `gridwise recover`";
 
@@ -35,22 +35,29 @@ pub fn of_read(progress: Progress, chain: &[&Epoch], overlay: &Overlay, out: &Ou
 }
 
 pub fn no_quorum(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> String {
-    let is_running = |keeper: &_| overlay.roster.is_running(keeper, out);
-    let Some(epoch) = chain.iter().find(|epoch| !epoch.is_quorum(is_running)).or(chain.first()) else {
+    let detector = overlay.detector(out);
+    let is_well = |keeper: &_| detector.health_of(keeper) == Health::Well;
+    let Some(epoch) = chain.iter().find(|epoch| !epoch.is_quorum(is_well)).or(chain.first()) else {
         return format!("no quorum: this peer has yet to meet the keepers of this job. {RECOVER}");
     };
     let (all, number) = (epoch.keepers(), epoch.number());
-    let missing: Vec<_> =
-        all.iter().filter(|keeper| !is_running(keeper)).map(|keeper| keeper.peer.address).collect();
     let mut why =
         format!("no quorum: too few of the {} keepers of epoch {number} answer, or can store", all.len());
-    if !missing.is_empty() {
-        why += &format!(". These are silent or have restarted: {missing:?}");
+    for (health, in_words) in [
+        (Health::Dead, "are silent or have restarted"),
+        (Health::Unreachable, "do not answer"),
+        (Health::CannotStore, "cannot write to their disks"),
+    ] {
+        let those = all.iter().filter(|keeper| detector.health_of(keeper) == health);
+        let those: Vec<_> = those.map(|keeper| keeper.peer.address).collect();
+        if !those.is_empty() {
+            why += &format!(". These {in_words}: {those:?}");
+        }
     }
     why += &own_disk(out);
     format!("{why}. Ask another peer, or bring the keepers back with their disks. {RECOVER}")
 }
 
 fn own_disk(out: &Outbox) -> String {
-    out.disk_error().as_ref().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
+    out.disk_trouble().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
 }

@@ -1,13 +1,14 @@
 //! Replaces keepers early, while the old quorum still stands.
 //!
-//! Each site's first gateway pings the keepers once a beat. If they are not the ones that there should be, the first
+//! Each site's first gateway probes the keepers once a beat. If they are not the ones that there should be, the first
 //! of those gateways that reaches a quorum proposes an epoch and hands over to it. Who does so is only a hint.
 
-use super::attendance::{Attendance, choose};
+use super::attendance::Attendance;
 use super::handover::{Handover, can_seal, has_disk, is_displaced};
 use super::inventory::Inventory;
 use super::keepers::Keepers;
 use super::recovery::Operators;
+use super::succession::{choose, next_epoch};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
@@ -25,6 +26,8 @@ pub struct Upkeep {
     leader: Option<(PeerId, Time)>,
     operators: Operators,
     attendance: Option<Attendance>,
+    /// The first peer that the answers of this round have called their leader.
+    rival: Option<PeerId>,
     last_round: Round,
     change: Option<Progress>,
     /// Since when only keepers that have restarted could make up a quorum.
@@ -35,7 +38,6 @@ pub struct Upkeep {
 struct Round {
     started: Time,
     present: Vec<Process>,
-    absent: BTreeSet<PeerId>,
     has_quorum: bool,
     /// A change is needed, and left to another peer, which may have died.
     is_impatient: bool,
@@ -49,7 +51,7 @@ struct Progress {
 
 impl Upkeep {
     pub fn on_ping(&mut self, from: PeerId, ping: &Ping, keepers: &Keepers, out: &mut Outbox) {
-        self.leader.take_if(|(_, heard)| out.since(*heard) > out.timing.attendance() + out.timing.retry());
+        self.leader.take_if(|(_, heard)| out.since(*heard) > out.timing.probe() + out.timing.retry());
         if ping.has_quorum && self.leader.is_none_or(|(leader, _)| from <= leader) {
             self.leader = Some((from, out.now()));
         }
@@ -59,13 +61,9 @@ impl Upkeep {
         out.send(from, Body::Change(Change::Pong(Pong { identity, incarnation, is_able, leader, epochs })));
     }
 
-    pub fn on_pong(&mut self, from: PeerId, pong: &Pong, keepers: &mut Keepers, out: &mut Outbox) {
+    pub fn on_pong(&mut self, pong: &Pong, keepers: &mut Keepers, out: &mut Outbox) {
         pong.epochs.iter().for_each(|epochs| keepers.learn(epochs, out));
-        match &mut self.attendance {
-            Some(attendance) => attendance.on_pong(from, pong),
-            // It is slow, not gone, so the next round waits for it.
-            None => _ = self.last_round.absent.remove(&from),
-        }
+        self.rival = self.rival.into_iter().chain(pong.leader).min();
     }
 
     pub fn on_page(&mut self, from: PeerId, page: &Page, keepers: &mut Keepers, out: &mut Outbox) {
@@ -80,14 +78,16 @@ impl Upkeep {
         }
     }
 
-    pub fn recover(&mut self, request: RequestId, out: &mut Outbox) {
-        // A round that began before the operator spoke may have missed keepers that have just come back.
+    pub fn recover(&mut self, request: RequestId, overlay: &mut Overlay, out: &mut Outbox) {
+        // What was found before the operator spoke may be out of date, and keepers may have just come back.
+        overlay.probes.forget();
         (self.attendance, self.last_round) = Default::default();
         self.operators.add(request, out);
     }
 
-    pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.operators.expire(out);
+        overlay.probes.ping = Ping { epochs: keepers.digest(), has_quorum: self.last_round.has_quorum };
         let is_on_duty = overlay.place() == 0 && keepers.epochs().all().next().is_some();
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change, self.short_since) = Default::default();
@@ -104,7 +104,7 @@ impl Upkeep {
     }
 
     /// Returns whether a round has just ended. `is_impatient` is then set if another peer leads.
-    fn take_attendance(&mut self, keepers: &Keepers, overlay: &Overlay, out: &mut Outbox) -> bool {
+    fn take_attendance(&mut self, keepers: &Keepers, overlay: &mut Overlay, out: &mut Outbox) -> bool {
         let last = &mut self.last_round;
         let is_hurried = last.is_impatient || overlay.roster.last_arrival > last.started;
         if self.attendance.is_none()
@@ -113,17 +113,16 @@ impl Upkeep {
             )
         {
             let candidates = if self.operators.are_waiting() { SURVIVORS_PER_SITE } else { KEEPERS_PER_SITE };
-            self.attendance = Some(Attendance::new(candidates, std::mem::take(&mut last.absent), out));
+            (self.attendance, self.rival) =
+                (Some(Attendance::new(candidates, keepers.epochs(), overlay, out)), None);
         }
-        let ping = Ping { epochs: keepers.digest(), has_quorum: last.has_quorum };
-        let is_over = |attendance: &mut Attendance| attendance.advance(ping, keepers.epochs(), overlay, out);
+        let is_over = |attendance: &mut Attendance| attendance.is_over(overlay, out);
         let Some(attendance) = self.attendance.take_if(is_over) else { return false };
         *last = Round {
             started: attendance.started(),
-            present: attendance.present(),
-            absent: attendance.absent(keepers.epochs()),
+            present: attendance.present(overlay),
             has_quorum: false,
-            is_impatient: attendance.leader().is_some_and(|leader| leader < out.me()),
+            is_impatient: self.rival.is_some_and(|leader| leader < out.me()),
         };
         out.timer(out.timing.moment());
         true
@@ -152,7 +151,7 @@ impl Upkeep {
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);
         }
-        match next_epoch(in_reach, present, epochs, overlay).filter(|next| next.is_valid(out)) {
+        match next_epoch(in_reach, present, epochs, overlay, out).filter(|next| next.is_valid(out)) {
             Some(next) if !is_led => {
                 if self.change.as_ref().is_none_or(|change| *change.handover.target() != next) {
                     self.change = Some(Progress::new(next, keepers, jobs, out));
@@ -221,23 +220,6 @@ impl Upkeep {
         change.send(present, epochs, out);
         self.change = Some(change);
     }
-}
-
-/// The epoch to hand over to, unless the keepers are as they should be.
-fn next_epoch(
-    foundings: BTreeSet<Founding>,
-    present: Vec<Process>,
-    epochs: &Epochs,
-    overlay: &Overlay,
-) -> Option<Epoch> {
-    let newest = foundings.iter().filter_map(|&founding| epochs.chain(founding).pop()).max()?;
-    let is_pending = epochs.is_pending(newest);
-    // Each pending epoch is one more that polls need a quorum of, so one that can be finished is.
-    if is_pending && *newest.foundings() == foundings && newest.is_quorum(|keeper| present.contains(keeper)) {
-        return Some(newest.clone());
-    }
-    Some(newest.next_sparing_the_absent(foundings, &choose(present, newest, overlay)))
-        .filter(|next| is_pending || !next.is_like(newest))
 }
 
 impl Progress {

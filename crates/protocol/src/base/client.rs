@@ -180,8 +180,20 @@ pub struct KeepersView {
     pub is_changing: bool,
     /// A hint, some seconds old.
     pub has_quorum: bool,
-    /// How many more could die at once, whichever they are. `None` if too few look alive, by the quicker rule of [`MemberView`].
+    /// How many more could die at once, whichever they are. `None` if too few are [well](Health::Well).
     pub margin: Option<usize>,
+}
+
+/// The failure detector's word on a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Well,
+    /// Its disk refuses writes, or they hang.
+    CannotStore,
+    /// It has lately been heard of, but does not answer. A peer that has just died looks so too.
+    Unreachable,
+    /// Or cut off.
+    Dead,
 }
 
 /// A hint, some seconds old.
@@ -192,6 +204,8 @@ pub struct MemberView {
     pub peer: PeerId,
     pub identity: Identity,
     pub incarnation: crate::Incarnation,
+    pub health: Health,
+    /// Whether it is anything but [`Health::Dead`].
     pub alive: bool,
     /// At most. A member of another site is heard of only now and then.
     pub silent_for: Duration,

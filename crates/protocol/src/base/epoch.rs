@@ -8,7 +8,7 @@ use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, SILENT_SITE_WEIGHT, SITE_WEIGHT};
 use crate::{Digest, Founding, Process, Site};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Epochs are totally ordered, by their fields in turn, so rival proposals need no agreement: the greatest wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,36 +44,35 @@ impl Epoch {
         Self { recoveries, number, foundings, keepers: chosen, silent_sites }
     }
 
-    /// The same, but absent keepers lose their places and their weight only if the fleet could then survive more.
-    /// Otherwise they are worth more where they are, since most absences are short.
-    pub fn next_sparing_the_absent(&self, foundings: BTreeSet<Founding>, chosen: &[Process]) -> Self {
-        let lean = self.next(foundings, chosen.to_vec());
-        let unfaded = Self { silent_sites: [].into(), ..lean.clone() };
-        let mut whole = unfaded.clone();
-        for old in &self.keepers {
-            let is_gone =
-                whole.keepers.iter().any(|new| new.identity == old.identity || new.peer == old.peer);
-            if !is_gone && whole.count_at(old.peer.site) < self.count_at(old.peer.site) {
-                whole.keepers.push(*old);
+    /// The same, but the absent keepers that are `spared` keep their weight, unless others have taken their places.
+    pub fn next_sparing(
+        &self,
+        foundings: BTreeSet<Founding>,
+        chosen: &[Process],
+        is_spared: impl Fn(&Process) -> bool,
+    ) -> Self {
+        let mut next = self.next(foundings, chosen.to_vec());
+        for old in self.keepers.iter().filter(|old| is_spared(old) && !self.is_silent(old.peer.site)) {
+            next.silent_sites.remove(&old.peer.site);
+            let is_gone = next.keepers.iter().any(|new| new.identity == old.identity || new.peer == old.peer);
+            if !is_gone && next.count_at(old.peer.site) < self.count_at(old.peer.site) {
+                next.keepers.push(*old);
             }
         }
-        whole.keepers.sort();
-        let better =
-            |one: Self, other: Self| if other.margin(chosen) > one.margin(chosen) { other } else { one };
-        better(better(whole, unfaded), lean)
+        next.keepers.sort();
+        next
     }
 
-    /// Whether those `present` are a quorum, how many of them could each be lost, and how many of their sites.
-    fn margin(&self, present: &[Process]) -> (bool, usize, usize) {
-        let survives =
-            |is_lost: &dyn Fn(&Process) -> bool| self.is_quorum(|one| present.contains(one) && !is_lost(one));
-        let sites: BTreeSet<Site> = present.iter().map(|one| one.peer.site).collect();
-        let keepers = present.iter().filter(|&lost| survives(&|one| one == lost)).count();
-        (
-            survives(&|_| false),
-            keepers,
-            sites.iter().filter(|&&lost| survives(&|one| one.peer.site == lost)).count(),
-        )
+    /// How many sets of these keepers are a quorum, and so in how many ways some could be lost without harm.
+    pub fn quorums_among(&self, among: impl Fn(&Process) -> bool) -> f64 {
+        let mut sets_by_weight = BTreeMap::from([(0, 1.0)]);
+        for keeper in self.keepers.iter().filter(|keeper| among(keeper)) {
+            let own = self.weight_at(keeper.peer.site);
+            for (weight, sets) in sets_by_weight.clone() {
+                *sets_by_weight.entry(weight + own).or_default() += sets;
+            }
+        }
+        sets_by_weight.range(self.weight(|_| true) / 2 + 1..).map(|(_, sets)| sets).sum()
     }
 
     /// This epoch, as an operator's recovery. The keepers of silent sites are gone, and get no say if they return.
@@ -224,16 +223,22 @@ mod tests {
     }
 
     #[test]
-    fn absent_keepers_stay_until_they_cost_the_fleet_its_margin() {
-        let next = |present| {
-            let epoch = first([3, 3, 3])
-                .next_sparing_the_absent([Founding(0)].into(), &Epoch::keepers_for_test(present));
+    fn absent_keepers_keep_their_weight_only_while_they_are_spared() {
+        let next = |from: &Epoch, present, is_spared| {
+            let epoch =
+                from.next_sparing([Founding(0)].into(), &Epoch::keepers_for_test(present), |_| is_spared);
             ([0, 1, 2].map(|site| epoch.count_at(site)), epoch.is_silent(2))
         };
-        assert_eq!(next([2, 3, 3]), ([3, 3, 3], false));
-        assert_eq!(next([3, 3, 0]), ([3, 3, 3], false));
-        assert_eq!(next([1, 3, 3]), ([1, 3, 3], false));
-        assert_eq!(next([2, 3, 0]), ([2, 3, 3], true));
+        assert_eq!(next(&first([3, 3, 3]), [1, 3, 0], true), ([3, 3, 3], false));
+        assert_eq!(next(&first([3, 3, 3]), [1, 3, 0], false), ([1, 3, 3], true));
+        assert_eq!(next(&without_site_c([3, 3, 3]), [1, 3, 0], true), ([3, 3, 3], true));
+    }
+
+    #[test]
+    fn quorums_are_counted_as_if_one_by_one() {
+        for epoch in [first([3, 3, 3]), first([2, 3, 4]), without_site_c([5, 1, 2])] {
+            assert_eq!(epoch.quorums_among(|_| true), quorums(&epoch).len() as f64);
+        }
     }
 
     #[test]

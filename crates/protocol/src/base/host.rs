@@ -151,6 +151,6 @@ pub struct Stats {
     pub bytes_sent: u64,
     pub bytes_sent_across_sites: u64,
     pub messages_refused: u64,
-    /// The disk's last error, until a write succeeds.
+    /// The disk's last error, or that its writes hang, until one succeeds.
     pub disk_error: Option<String>,
 }

@@ -231,16 +231,38 @@ impl Outbox {
 impl Outbox {
     pub fn write(&mut self, key: Key, bytes: Bytes) {
         debug_assert!(!self.is_writing(key), "{key} is written one version at a time");
-        let id = self.writes.begin(key);
+        let id = self.writes.begin(key, self.now());
         self.emit(Effect::Write(id, key, bytes));
     }
 
     /// Returns what was written, if this boot asked for it.
     pub fn on_written(&mut self, id: WriteId, result: Result<(), String>) -> Option<Key> {
-        let new_error = result.clone().err().filter(|_| self.disk_error().is_none());
-        let key = self.writes.end(id, result)?;
-        new_error.into_iter().for_each(|message| self.note(Note::Trouble { job: None, message }));
-        Some(key)
+        let was_well = self.disk_trouble().is_none();
+        let key = self.writes.end(id, result, self.now());
+        self.judge_disk(was_well);
+        key
+    }
+
+    /// Looks for writes that are overdue.
+    pub fn watch_disk(&mut self) {
+        self.judge_disk(self.disk_trouble().is_none());
+    }
+
+    fn judge_disk(&mut self, was_well: bool) {
+        self.writes.watch(self.now(), &self.timing);
+        if let Some(message) = self.disk_trouble().filter(|_| was_well).map(String::from) {
+            self.note(Note::Trouble { job: None, message });
+        }
+    }
+
+    /// When one last ended, well or not.
+    pub fn last_write(&self) -> Time {
+        self.writes.last_ended()
+    }
+
+    /// Why this peer cannot store: an error, or writes that hang.
+    pub fn disk_trouble(&self) -> Option<&str> {
+        self.writes.trouble()
     }
 
     pub fn is_writing(&self, key: Key) -> bool {

@@ -21,6 +21,8 @@ pub enum Key {
     Filled,
     /// This peer's identity, and the epochs of the keepers.
     Keepers,
+    /// Written only to see that the disk works, and never read.
+    Pulse,
     /// The spec and the register. Losing this or the file loses what was acknowledged.
     Job(JobId),
     File(JobId),
@@ -32,7 +34,7 @@ pub enum Key {
 impl Key {
     pub fn job(self) -> Option<JobId> {
         match self {
-            Self::Roster | Self::Filled | Self::Keepers => None,
+            Self::Roster | Self::Filled | Self::Keepers | Self::Pulse => None,
             Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) => Some(job),
         }
     }
@@ -50,6 +52,7 @@ impl fmt::Display for Key {
             Self::Roster => write!(f, "roster"),
             Self::Filled => write!(f, "filled"),
             Self::Keepers => write!(f, "keepers"),
+            Self::Pulse => write!(f, "pulse"),
             Self::Job(job) => write!(f, "{job}.job"),
             Self::File(job) => write!(f, "{job}.file"),
             Self::Plan(job) => write!(f, "{job}.plan"),
@@ -63,7 +66,7 @@ impl FromStr for Key {
 
     fn from_str(name: &str) -> Result<Self, ()> {
         let Some((job, kind)) = name.split_once('.') else {
-            return [Self::Roster, Self::Filled, Self::Keepers]
+            return [Self::Roster, Self::Filled, Self::Keepers, Self::Pulse]
                 .into_iter()
                 .find(|key| key.to_string() == name)
                 .ok_or(());

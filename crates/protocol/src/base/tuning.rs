@@ -51,6 +51,8 @@ in_beats! {
     age_step = 1 / 10;
     /// After a failed write, or no memory to parse a file. Neither is likely to be mended sooner.
     back_off = 1;
+    /// A disk on which no write has ended for this long is stuck. No client would wait any longer for it.
+    stuck_disk = 3;
 
     // ---- overlay
 
@@ -60,6 +62,11 @@ in_beats! {
     lost = 25;
     /// A lost member is forgotten after this long, which is longer than a machine takes to reboot.
     forgotten = 600;
+    /// A probe is repeated for this long, and a keeper that has still not answered is absent. A parent that has been
+    /// quiet for as long is probed.
+    probe = 3 / 2;
+    /// What a probe found is kept this long, so that a dead peer is passed over until the roster doubts it too.
+    probe_memory = 19 / 2;
     /// A leaf stops believing its relay after two silences, which leaves time to find another.
     relay_silence = 5;
     /// A child answers its parent's beat at most this often.
@@ -103,8 +110,8 @@ in_beats! {
     poll_gap = 1 / 10;
     /// How long the keepers get before a client that can do without a quorum is answered without one.
     quorum_wait = 1;
-    /// A keeper that has answered no ping for this long is replaced. The roster would take too long to doubt it.
-    attendance = 3 / 2;
+    /// A keeper that nobody can replace keeps its weight through an absence of this long, which covers a restart.
+    short_absence = 15;
     /// Between rounds of pings while the keepers must change. Otherwise it is a beat.
     hurried_ping_gap = 1 / 4;
     /// The least wait before a survey is repeated: a round trip and a sync.
@@ -162,7 +169,7 @@ in_beats! {
     slice = 1;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
     longest_errand = 1 / 2;
-    /// A worker that has been silent for this long is taken to be wedged, and its work is queued again.
+    /// A worker that has been silent for this long is taken to be wedged, and its work is queued again. So is a write.
     wedged = 60;
     /// No worker starts for this long after memory ran short, so that the host can measure again.
     memory_pause = 1;
@@ -231,6 +238,10 @@ pub const FIRST_PROBES: usize = 2;
 pub const MOST_SEEDS_AT_ONCE: usize = 8;
 /// Only first gateways dial an unknown seed at every beat. The others come to do so once in this many.
 pub const SEED_PROBE_EVERY: u64 = 256;
+/// A first gateway looks into this many of its site's peers that call themselves unfit, at each beat.
+pub const MOST_UNFIT_PROBED: usize = 32;
+/// A peer that nobody probes tries its disk once in this many beats. Hundreds may share a disk.
+pub const IDLE_PULSE_EVERY: u64 = 20;
 /// In the end a first gateway probes one in this many of the silent members at each beat, and at most this many.
 pub const SWEEP: usize = 32;
 

@@ -3,8 +3,8 @@
 //! Only the few links at the top of the overlay carry a whole site at every beat. Most carry a **front**: the
 //! first members of each site, from which a peer can derive every role.
 
-use super::Roster;
 use super::member::{Member, in_order_of_roles};
+use super::{Detector, Roster};
 use crate::base::message::RosterEntry;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{FLAT_SITE, FRONT_ABROAD, GATEWAYS, SPARE_RELAYS};
@@ -30,6 +30,7 @@ impl Roster {
         &self,
         extent: Extent,
         attached: impl Iterator<Item = PeerId>,
+        detector: &Detector,
         out: &Outbox,
     ) -> Vec<RosterEntry> {
         let (me, turns) = (out.me(), self.turns());
@@ -57,8 +58,7 @@ impl Roster {
         };
         members.sort_by_key(|member| member.place());
         members.dedup_by_key(|member| member.place());
-        let is_alive = self.word(out);
-        members.into_iter().map(|member| member.entry(is_alive(member), out)).collect()
+        members.into_iter().map(|member| member.entry(detector.word(member), out)).collect()
     }
 
     /// A small site is all front, and even its doubtful members are worth a probe.

@@ -3,14 +3,16 @@
 //! Nobody is elected: each peer chooses from its own roster, serves whoever chose it, and passes over a
 //! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
 
-use super::Roster;
 use super::extent::Extent;
 use super::member::Sender;
+use super::probes::Probes;
+use super::pulse::Pulse;
 use super::role::{Role, wanted_links};
-use crate::base::message::{Attachment, Beat, Body, Digests};
+use super::{Detector, Roster};
+use crate::base::message::{Attachment, Beat, Body, Digests, Pong};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    FLAT_SITE, FRONT_ABROAD, GATEWAYS, MOST_ATTACHED, SMALL_FLEET, WHOLE_ROSTER_EVERY,
+    FLAT_SITE, FRONT_ABROAD, GATEWAYS, MOST_ATTACHED, MOST_UNFIT_PROBED, SMALL_FLEET, WHOLE_ROSTER_EVERY,
 };
 use crate::{PeerId, Site, Time};
 use std::collections::BTreeMap;
@@ -35,14 +37,18 @@ struct Link {
 #[derive(Default)]
 pub struct Overlay {
     pub roster: Roster,
+    pub probes: Probes,
+    pulse: Pulse,
+    /// Whether this peer has failed to load a running job.
+    pub cannot_load: bool,
+    /// When a message last came from anyone, or else when this peer booted.
+    last_message: Option<Time>,
     /// For each site, the peers that look alive and reachable, in order of rank.
     usable: Vec<Vec<PeerId>>,
     chosen: BTreeMap<PeerId, Link>,
     attached: BTreeMap<PeerId, Link>,
     /// When this peer last answered each parent's beat with its own.
     echoed: BTreeMap<PeerId, Time>,
-    /// Peers that did not answer, and until when they are passed over.
-    silent: BTreeMap<PeerId, Time>,
     place: usize,
     /// What that place makes this peer.
     role: Role,
@@ -55,6 +61,10 @@ pub struct Overlay {
 }
 
 impl Overlay {
+    pub fn detector<'a>(&'a self, out: &'a Outbox) -> Detector<'a> {
+        Detector::new(&self.roster, &self.probes, out)
+    }
+
     /// This peer's place in its site's order. 0 is the first gateway.
     pub fn place(&self) -> usize {
         self.place
@@ -80,6 +90,8 @@ impl Overlay {
     /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
     pub fn wake_from_pause(&mut self, out: &Outbox) {
         self.gateway_since = self.gateway_since.map(|_| out.now());
+        self.last_message = Some(out.now());
+        self.probes.forget();
     }
 
     pub fn usable(&self, site: Site) -> &[PeerId] {
@@ -146,9 +158,21 @@ impl Overlay {
 
     /// Any message is a sign of life. Under load, a beat can be stuck behind seconds of others.
     pub fn heard_from(&mut self, peer: PeerId, out: &Outbox) {
+        self.last_message = Some(out.now());
+        self.probes.on_message(peer, out);
         for links in [&mut self.chosen, &mut self.attached] {
             links.entry(peer).and_modify(|link| link.heard = out.now());
         }
+    }
+
+    /// A ping keeps no link alive. Keepers get them for ever, even from a peer that does not hear their answers.
+    pub fn on_ping(&mut self, out: &Outbox) {
+        self.pulse.asked = out.now();
+    }
+
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong, out: &Outbox) {
+        self.probes.on_pong(from, pong, out);
+        self.chosen.entry(from).and_modify(|link| link.heard = out.now());
     }
 
     pub fn is_linked(&self, peer: PeerId) -> bool {
@@ -160,7 +184,6 @@ impl Overlay {
         // At once, since the answer may be for an older peer.
         let versions = beat.members.iter().filter(|entry| entry.is_alive).map(|entry| entry.version);
         out.set_version(versions.fold(out.version(), Ord::min));
-        self.silent.remove(&from);
         let answer = match beat.attachment {
             Attachment::None => {
                 self.attached.remove(&from);
@@ -169,13 +192,13 @@ impl Overlay {
             Attachment::Probe => true,
             Attachment::Leaving => {
                 self.attached.remove(&from);
-                self.pass_over(from, out);
+                self.probes.on_leaving(from, out);
                 self.choose(digests, out);
                 false
             }
             attachment => {
                 if self.attached.is_empty() {
-                    self.roster.look_for_news(out);
+                    self.roster.look_for_news(&self.probes, out);
                 }
                 let room = self.attached.len() < MOST_ATTACHED || self.attached.contains_key(&from);
                 let link = Link { attachment, is_leaf: beat.is_leaf, heard: out.now() };
@@ -195,6 +218,9 @@ impl Overlay {
         let sender = match self.is_parent(from, out) {
             true if self.role == Role::Leaf => Sender::Relay,
             true => Sender::Gateway,
+            false if self.place == 0 && out.is_abroad(from) && self.is_linked(from) => {
+                Sender::Counterpart(from.site)
+            }
             false => Sender::Other,
         };
         self.roster.merge(&beat.members, sender, out);
@@ -209,13 +235,14 @@ impl Overlay {
     fn echo(&mut self, parent: PeerId, digests: Digests, out: &mut Outbox) {
         if self.echoed.get(&parent).is_none_or(|&last| out.since(last) > out.timing.echo_gap()) {
             self.echoed.insert(parent, out.now());
-            self.roster.refresh_me(out);
+            self.refresh_me(out);
             self.send_beat([parent], self.attachment_to(parent), Extent::Family, digests, out);
         }
     }
 
-    /// Acts on arrivals without waiting for the next beat.
-    pub fn greet_arrivals(&mut self, digests: Digests, out: &mut Outbox) {
+    /// Repeats probes, and acts on arrivals without waiting for the next beat.
+    pub fn advance(&mut self, digests: Digests, out: &mut Outbox) {
+        self.probes.advance(out);
         if self.roster.last_arrival >= self.last_greeting
             && out.is_due(self.last_greeting + out.timing.moment())
         {
@@ -228,32 +255,31 @@ impl Overlay {
     }
 
     pub fn beat(&mut self, digests: Digests, out: &mut Outbox) {
-        let quiet = |link: &Link, out: &Outbox| out.since(link.heard) > out.timing.silence();
-        self.attached.retain(|_, link| !quiet(link, out));
-        self.silent.retain(|_, until| *until > out.now());
+        self.last_message.get_or_insert(out.now());
+        self.pulse.beat(self.beats, out);
+        self.probes.beat(out);
+        self.attached.retain(|_, link| out.since(link.heard) <= out.timing.silence());
         self.echoed.retain(|_, last| out.since(*last) < out.timing.echo_lasts());
-        let unanswered: Vec<PeerId> =
-            self.chosen.iter().filter(|(_, link)| quiet(link, out)).map(|(&peer, _)| peer).collect();
-        unanswered.into_iter().for_each(|peer| self.pass_over(peer, out));
         if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.relay_silence()).is_some() {
             self.roster.forget_vouches();
         }
         if !self.attached.is_empty() {
-            self.roster.look_for_news(out);
+            self.roster.look_for_news(&self.probes, out);
         }
         if self.beats.is_multiple_of(WHOLE_ROSTER_EVERY) {
-            self.roster.forget_the_gone(out);
+            self.roster.forget_the_gone(&self.probes, out);
         }
-        out.set_version(self.roster.common_version(out));
+        out.set_version(self.detector(out).common_version());
         self.choose(digests, out);
         let whole = self.beats.wrapping_add(out.me().rank()).is_multiple_of(WHOLE_ROSTER_EVERY);
         self.beat_links(whole, digests, out);
-        self.probe(digests, out);
+        self.probe(out);
+        self.look_for_the_rest(digests, out);
         self.beats += 1;
     }
 
-    fn probe(&self, digests: Digests, out: &mut Outbox) {
-        let addresses = self.addresses_to_probe(self.beats, out);
+    fn look_for_the_rest(&self, digests: Digests, out: &mut Outbox) {
+        let addresses = self.addresses_to_try(self.beats, out);
         if !addresses.is_empty() {
             let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, digests, out));
             addresses.into_iter().for_each(|address| out.send_to_address(address, &probe));
@@ -264,21 +290,42 @@ impl Overlay {
         self.send_beat(self.links(), Attachment::Leaving, Extent::Me, digests, out);
     }
 
-    fn pass_over(&mut self, peer: PeerId, out: &Outbox) {
-        self.chosen.remove(&peer);
-        self.silent.insert(peer, out.now() + out.timing.fresh() + out.timing.silence());
+    /// Probes the chosen links that have gone quiet. A first gateway also finds out what ails its site's unfit peers.
+    fn probe(&mut self, out: &mut Outbox) {
+        for (&peer, link) in &self.chosen {
+            if out.since(link.heard) > out.timing.probe() {
+                self.probes.ask_quiet(peer, link.heard, out);
+            }
+        }
+        if self.place == 0 {
+            let detector = self.detector(out);
+            let unfit =
+                self.roster.site(out.me().site).filter(|one| one.is_unfit() && detector.is_alive(one));
+            let unfit = unfit.map(|member| member.peer).filter(|&peer| peer != out.me());
+            let unfit: Vec<PeerId> = unfit.take(MOST_UNFIT_PROBED).collect();
+            self.probes.ask(unfit, out);
+        }
+    }
+
+    /// A peer asks others to take its roles if it cannot load a job, cannot store, or hears nobody.
+    fn refresh_me(&mut self, out: &Outbox) {
+        let is_deaf = self.last_message.is_some_and(|last| out.since(last) > out.timing.fresh());
+        self.roster.refresh_me(self.cannot_load || self.pulse.has_long_failed(out) || is_deaf, out);
     }
 
     fn choose(&mut self, digests: Digests, out: &mut Outbox) {
-        self.roster.refresh_me(out);
-        let me = out.me();
+        self.refresh_me(out);
+        let (me, detector) = (out.me(), self.detector(out));
         let usable = |site| {
-            let present = self.roster.present(site, out).map(|member| member.peer);
+            let present = detector.present(site).map(|member| member.peer);
             let most = if site != me.site && self.relay_heard.is_some() { FRONT_ABROAD } else { usize::MAX };
-            present.filter(|peer| !self.silent.contains_key(peer)).take(most).collect()
+            present.take(most).collect()
         };
         self.usable = (0..out.config().sites).map(usable).collect();
-        self.place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
+        let place = self.usable(me.site).iter().position(|&peer| peer == me).unwrap_or(0);
+        if std::mem::replace(&mut self.place, place) > 0 && place == 0 {
+            self.roster.forget_ailments();
+        }
         let role = Role::at(self.place, self.usable(me.site).len());
         let last_role = std::mem::replace(&mut self.role, role);
         self.gateway_since = (role == Role::Gateway).then(|| self.gateway_since.unwrap_or(out.now()));
@@ -350,7 +397,7 @@ impl Overlay {
     }
 
     fn new_beat(&self, attachment: Attachment, extent: Extent, digests: Digests, out: &Outbox) -> Beat {
-        let members = self.roster.entries(extent, self.attached.keys().copied(), out);
+        let members = self.roster.entries(extent, self.attached.keys().copied(), &self.detector(out), out);
         Beat { attachment, is_greeting: false, is_leaf: self.is_leaf(), members, digests }
     }
 }

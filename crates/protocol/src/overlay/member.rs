@@ -1,9 +1,11 @@
 //! What a peer knows of one other, and how it weighs what it is told of it.
 
-use crate::base::message::{Capacity, RosterEntry};
+use super::detector::Word;
+use crate::base::message::{Ailment, Capacity, RosterEntry};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CLOCK_OFFSET, ROSTER_NEWS_REPEATS};
-use crate::{Identity, Incarnation, MemberView, Mib, PREVIOUS_VERSION, PeerId, Site, Time, Version};
+use crate::base::version::Since;
+use crate::{Health, Identity, Incarnation, MemberView, Mib, PREVIOUS_VERSION, PeerId, Site, Time, Version};
 use std::time::Duration;
 
 #[derive(Clone, Copy)]
@@ -23,8 +25,10 @@ pub struct Member {
     is_vouched_for: bool,
     /// Its own site has called it dead, and knew of it up to about then.
     reported_dead: Time,
+    /// What a first gateway's probes found, of this peer's site or of the member's.
+    reported_ailment: Option<Ailment>,
     /// What this peer last told its own children, and how often it will yet repeat that.
-    was_alive: bool,
+    word: Word,
     repeats_left: u8,
 }
 
@@ -35,11 +39,20 @@ pub enum Sender {
     Relay,
     /// A parent of this peer, which is no leaf.
     Gateway,
+    /// A gateway of that site, if this peer is the first of its own.
+    Counterpart(Site),
     Other,
 }
 
+impl Sender {
+    /// What probes find goes only down the overlay, and out of the member's own site. So it cannot go round in circles.
+    fn speaks_for(self, member: PeerId) -> bool {
+        matches!(self, Self::Relay | Self::Gateway) || self == Self::Counterpart(member.site)
+    }
+}
+
 /// The most memory first, and otherwise by rank, as they come. So a job that fits a peer fits its parents, which must
-/// parse it to pass its ledgers on (rule 2). A peer that fails to load a job comes last.
+/// parse it to pass its ledgers on (rule 2). An unfit peer comes last.
 pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
     let mut members: Vec<&Member> = members.collect();
     members.sort_by_key(|member| (member.is_unfit, std::cmp::Reverse(member.memory)));
@@ -63,7 +76,8 @@ impl Member {
             api_port: entry.api_port,
             is_vouched_for: false,
             reported_dead: Time::ZERO,
-            was_alive: false,
+            reported_ailment: None,
+            word: Word::default(),
             repeats_left: 0,
         }
     }
@@ -81,6 +95,7 @@ impl Member {
             is_unfit: false,
             memory: 0,
             api_port: None,
+            ailment: Since(None),
             version: PREVIOUS_VERSION,
         };
         Self::new(entry, Time::ZERO)
@@ -99,6 +114,7 @@ impl Member {
             is_unfit,
             memory: out.config().memory,
             api_port: out.config().api_port,
+            ailment: Since(None),
             version: out.config().version,
         };
         Self::new(entry, out.now())
@@ -109,6 +125,7 @@ impl Member {
         Self {
             is_vouched_for: entry.is_alive && sender == Sender::Relay,
             reported_dead: if entry.is_alive { Time::ZERO } else { heard + out.timing.beat },
+            reported_ailment: entry.ailment.0.filter(|_| sender.speaks_for(entry.peer)),
             ..Self::new(entry, heard)
         }
     }
@@ -141,8 +158,11 @@ impl Member {
     pub(super) fn merge(&mut self, told: &Self, sender: Sender, out: &Outbox) -> bool {
         self.reported_dead = self.reported_dead.max(told.reported_dead);
         let has_arrived = self.hear(told, out);
-        if sender != Sender::Other {
+        if matches!(sender, Sender::Relay | Sender::Gateway) {
             self.is_vouched_for = told.is_vouched_for;
+        }
+        if sender.speaks_for(self.peer) {
+            self.reported_ailment = told.reported_ailment;
         }
         has_arrived
     }
@@ -171,7 +191,19 @@ impl Member {
         self.is_vouched_for = false;
     }
 
-    pub fn is_fresh(&self, out: &Outbox) -> bool {
+    pub(super) fn reported_ailment(&self) -> Option<Ailment> {
+        self.reported_ailment
+    }
+
+    pub(super) fn forget_ailment(&mut self) {
+        self.reported_ailment = None;
+    }
+
+    pub(super) fn is_unfit(&self) -> bool {
+        self.is_unfit
+    }
+
+    pub(super) fn is_fresh(&self, out: &Outbox) -> bool {
         self.age(out) < out.timing.fresh() || self.peer == out.me()
     }
 
@@ -179,22 +211,18 @@ impl Member {
         self.age(out) > out.timing.lost()
     }
 
-    pub fn is_reported_dead(&self) -> bool {
+    pub(super) fn is_reported_dead(&self) -> bool {
         self.heard < self.reported_dead
     }
 
-    pub(super) fn is_alive_by_age(&self, out: &Outbox) -> bool {
-        if out.is_abroad(self.peer) { !self.is_lost(out) } else { self.is_fresh(out) }
-    }
-
     /// Once a beat.
-    pub(super) fn look_for_news(&mut self, is_alive: bool) {
-        let has_changed = std::mem::replace(&mut self.was_alive, is_alive) != is_alive;
+    pub(super) fn look_for_news(&mut self, word: Word) {
+        let has_changed = std::mem::replace(&mut self.word, word) != word;
         self.repeats_left =
             if has_changed { ROSTER_NEWS_REPEATS } else { self.repeats_left.saturating_sub(1) };
     }
 
-    /// Whether it has lately arrived or died.
+    /// Whether it has lately arrived, died or fallen ill.
     pub fn is_news(&self) -> bool {
         self.repeats_left > 0
     }
@@ -207,7 +235,7 @@ impl Member {
         out.since(self.heard)
     }
 
-    pub(super) fn view(&self, alive: bool, out: &Outbox) -> MemberView {
+    pub(super) fn view(&self, health: Health, out: &Outbox) -> MemberView {
         let Self { peer, identity, incarnation, threads, busy, memory, version, .. } = *self;
         let (silent_for, api_port) = (self.age(out), self.api_port);
         MemberView {
@@ -215,7 +243,8 @@ impl Member {
             identity,
             incarnation,
             silent_for,
-            alive,
+            health,
+            alive: health != Health::Dead,
             threads,
             busy,
             memory,
@@ -224,7 +253,7 @@ impl Member {
         }
     }
 
-    pub fn entry(&self, is_alive: bool, out: &Outbox) -> RosterEntry {
+    pub(super) fn entry(&self, Word { is_alive, ailment }: Word, out: &Outbox) -> RosterEntry {
         let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, version, api_port, .. } =
             *self;
         let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
@@ -240,6 +269,7 @@ impl Member {
             memory,
             version,
             api_port,
+            ailment: Since(ailment),
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Who is alive, and who talks to whom. All of it is hints.
 
-mod deaths;
+mod detector;
+mod discovery;
 mod extent;
 mod links;
 mod member;
-mod probing;
+mod probes;
+mod pulse;
 mod role;
 mod roster;
 
+pub use detector::Detector;
 pub use links::{Audience, Overlay};
 pub use roster::Roster;

@@ -3,13 +3,15 @@
 //! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
 //! then, and between times takes its relay's word: the relay says at once when it changes its mind.
 
-use super::member::{Member, Sender, in_order_of_roles};
+use super::Detector;
+use super::member::{Member, Sender};
+use super::probes::Probes;
 use crate::base::claims::Holder;
 use crate::base::message::RosterEntry;
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
 use crate::base::tuning::{FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS};
-use crate::{Identity, Key, MemberView, PeerId, Process, Site, Time, Version};
+use crate::{Identity, Key, PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -21,8 +23,6 @@ pub struct Roster {
     unsaved: bool,
     /// The members from the disk count as silent since then.
     booted: Time,
-    /// Whether this peer has failed to load a running job, so that others should take its roles.
-    is_unfit: bool,
 }
 
 impl Roster {
@@ -30,10 +30,8 @@ impl Roster {
         self.members.len()
     }
 
-    /// Writes the addresses, if they have changed. Also after a disk's error, which lasts until a write succeeds:
-    /// what failed may no longer be wanted, and there may be nothing else to write.
+    /// Writes the addresses, if they have changed.
     pub fn save(&mut self, out: &mut Outbox) {
-        self.unsaved |= out.disk_error().is_some();
         if !out.is_writing(Key::Roster) && std::mem::take(&mut self.unsaved) {
             let addresses: Vec<_> = self.all().map(|member| (member.peer, member.identity())).collect();
             out.write(Key::Roster, seal(&addresses));
@@ -52,8 +50,9 @@ impl Roster {
     }
 
     /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
-    pub fn forget_the_gone(&mut self, out: &Outbox) {
-        let is_alive = self.judge(out);
+    pub(super) fn forget_the_gone(&mut self, probes: &Probes, out: &Outbox) {
+        let detector = Detector::new(self, probes, out);
+        let is_alive = |member: &Member| detector.is_alive(member);
         let mut lost: Vec<Member> =
             self.all().filter(|one| one.is_lost(out) && !is_alive(one)).copied().collect();
         if lost.is_empty() {
@@ -76,12 +75,8 @@ impl Roster {
         self.members.retain(|member| !gone.contains(&member.peer));
     }
 
-    pub fn set_unfit(&mut self, is_unfit: bool) {
-        self.is_unfit = is_unfit;
-    }
-
-    pub fn refresh_me(&mut self, out: &Outbox) {
-        self.update([Member::me(self.is_unfit, out)].into_iter(), Sender::Other, out);
+    pub fn refresh_me(&mut self, is_unfit: bool, out: &Outbox) {
+        self.update([Member::me(is_unfit, out)].into_iter(), Sender::Other, out);
     }
 
     pub fn merge(&mut self, entries: &[RosterEntry], sender: Sender, out: &Outbox) {
@@ -128,12 +123,16 @@ impl Roster {
         self.members.iter_mut().for_each(Member::forget_vouch);
     }
 
+    /// A first gateway has no parent to take back what one once said.
+    pub fn forget_ailments(&mut self) {
+        self.members.iter_mut().for_each(Member::forget_ailment);
+    }
+
     /// Once a beat, finds the members that this peer's children must hear of out of their turn.
-    pub fn look_for_news(&mut self, out: &Outbox) {
-        let is_alive = self.word(out);
-        for member in &mut self.members {
-            member.look_for_news(is_alive(member));
-        }
+    pub(super) fn look_for_news(&mut self, probes: &Probes, out: &Outbox) {
+        let detector = Detector::new(self, probes, out);
+        let words: Vec<_> = self.all().map(|member| detector.word(member)).collect();
+        self.members.iter_mut().zip(words).for_each(|(member, word)| member.look_for_news(word));
     }
 
     /// After this many beats a leaf has heard of every member.
@@ -149,19 +148,6 @@ impl Roster {
         Some(&self.members[self.index_of((peer.site, peer.rank()))?])
     }
 
-    pub fn is_running(&self, process: &Process, out: &Outbox) -> bool {
-        self.get(process.peer)
-            .is_some_and(|one| one.incarnation == process.incarnation && self.judge(out)(one))
-    }
-
-    /// Where to look for a peer: at its old address if anyone is there, and wherever it has been heard since.
-    pub fn addresses_of(&self, old: &Process, out: &Outbox) -> Vec<PeerId> {
-        let is_alive = self.judge(out);
-        let may_be_it =
-            |one: &&Member| (one.peer == old.peer || one.identity() == old.identity) && is_alive(one);
-        self.all().filter(may_be_it).map(|one| one.peer).collect()
-    }
-
     /// In order of rank.
     pub fn site(&self, site: Site) -> std::slice::Iter<'_, Member> {
         let start = self.members.partition_point(|member| member.peer.site < site);
@@ -172,47 +158,10 @@ impl Roster {
         self.members.iter()
     }
 
-    /// The members of a site that may hold a role, in that order.
-    pub fn present(&self, site: Site, out: &Outbox) -> impl Iterator<Item = &Member> {
-        let is_vouched_for = self.vouching(out);
-        let is_home = site == out.me().site;
-        in_order_of_roles(
-            self.site(site).filter(|member| (is_home && is_vouched_for(member)) || member.is_fresh(out)),
-        )
-    }
-
-    /// A vouch runs out in the end, in case the news of a death was missed.
-    fn vouching(&self, out: &Outbox) -> impl Fn(&Member) -> bool + use<> {
-        let oldest = out.now().saturating_sub(out.timing.lost() + out.timing.beat * self.turns() * 2);
-        move |member| member.is_vouched_for() && member.heard() > oldest
-    }
-
-    /// Says whether a member is alive.
-    pub fn judge<'a>(&self, out: &'a Outbox) -> impl Fn(&Member) -> bool + use<'a> {
-        let is_vouched_for = self.vouching(out);
-        move |member| is_vouched_for(member) || member.is_alive_by_age(out)
-    }
-
-    /// The newest version that this peer and every live member speak.
-    pub fn common_version(&self, out: &Outbox) -> Version {
-        let is_alive = self.judge(out);
-        let older = self.all().filter(|member| member.version() < out.config().version && is_alive(member));
-        older.map(|member| member.version()).fold(out.config().version, Version::min)
-    }
-
     pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
         self.site(holder.site)
             .find(|member| Holder::new(holder.site, member.incarnation) == holder)
             .map(|member| member.peer)
-    }
-
-    pub fn view(&self, out: &Outbox) -> Vec<MemberView> {
-        self.view_by(self.judge(out), out)
-    }
-
-    pub(super) fn view_by(&self, is_alive: impl Fn(&Member) -> bool, out: &Outbox) -> Vec<MemberView> {
-        let view = |member: &Member| member.view(is_alive(member), out);
-        (0..out.config().sites).flat_map(|site| in_order_of_roles(self.site(site))).map(view).collect()
     }
 }
 
@@ -235,6 +184,7 @@ mod tests {
             is_unfit: false,
             memory: 1,
             api_port: None,
+            ailment: Default::default(),
             version: PREVIOUS_VERSION,
         };
         roster.merge(&[entry], sender, out);
@@ -246,7 +196,7 @@ mod tests {
         tell(&mut roster, 0, sender, &out);
         out.set_time(out.now() + out.timing.beat * 20);
         meanwhile(&mut roster, &mut out);
-        roster.present(0, &out).count() == 1
+        Detector::new(&roster, &Probes::default(), &out).present(0).count() == 1
     }
 
     #[test]
@@ -268,10 +218,10 @@ mod tests {
             &out,
         );
         tell(&mut roster, 0, Sender::Other, &out);
-        roster.forget_the_gone(&out);
+        roster.forget_the_gone(&Probes::default(), &out);
         assert!(roster.len() == 40 && roster.get(PeerId::for_test(0, 1 + OTHER)).is_none());
         out.set_time(out.now() + out.timing.forgotten() + out.timing.beat);
-        roster.forget_the_gone(&out);
+        roster.forget_the_gone(&Probes::default(), &out);
         assert!(roster.len() == LOST_KEPT_PER_SITE && roster.get(PeerId::for_test(0, OTHER)).is_some());
     }
 
@@ -280,7 +230,7 @@ mod tests {
         let (mut roster, mut out) = (Roster::default(), Outbox::for_test(0, 0));
         tell(&mut roster, 0, Sender::Other, &out);
         let is_news = |_: &u32| {
-            roster.look_for_news(&out);
+            roster.look_for_news(&Probes::default(), &out);
             out.set_time(out.now() + out.timing.beat);
             roster.all().any(Member::is_news)
         };

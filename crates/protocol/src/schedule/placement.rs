@@ -22,7 +22,7 @@ fn pass_on(job: &mut Job, pool: &mut Pool, overlay: &Overlay, out: &mut Outbox) 
     if pool.queue.len_of(job.id) == 0 {
         return;
     }
-    let present = (0..out.config().sites).flat_map(|site| overlay.roster.present(site, out));
+    let present = (0..out.config().sites).flat_map(|site| overlay.detector(out).present(site));
     let receivers: Vec<PeerId> =
         present.filter(|member| job.fit.suits(member.capacity())).map(|member| member.peer).collect();
     if let Some(&receiver) = receivers.choose(&mut out.rng) {

@@ -1,7 +1,8 @@
 //! An idle fleet does not wait for leases to run out.
 //!
-//! A gateway that finds no work asks the few peers that still hold some to renew their claims at once. What is
-//! not renewed in a few round trips is rescued. The other gateways are asked too, and each answer carries a ledger,
+//! A gateway that finds no work asks the few peers that still hold some to renew their claims at once, and has
+//! them probed. After a few round trips it rescues from those that have not answered, and what the rest have not renewed.
+//! The other gateways are asked too, and each answer carries a ledger,
 //! so the caller also sees past a dead gateway. A holder that was only slow yields, and loses the node that it is in.
 
 use super::Pool;
@@ -61,7 +62,7 @@ impl RollCall {
         idle_since: Option<Time>,
         pool: &mut Pool,
         jobs: &mut Jobs,
-        overlay: &Overlay,
+        overlay: &mut Overlay,
         out: &mut Outbox,
     ) {
         let on_duty =
@@ -87,7 +88,7 @@ impl RollCall {
         &mut self,
         pool: &mut Pool,
         jobs: &mut Jobs,
-        overlay: &Overlay,
+        overlay: &mut Overlay,
         out: &mut Outbox,
     ) -> Option<Call> {
         self.rescued_at.retain(|&job, at| jobs.get(job).map(nodes) == Some(*at));
@@ -104,10 +105,12 @@ impl RollCall {
             return None;
         }
         let about: Vec<JobId> = about.iter().map(|job| job.id).collect();
-        let mut peers: BTreeSet<PeerId> = overlay.gateways().collect();
-        peers.extend(holders.iter().filter_map(|&holder| overlay.roster.peer_of(holder)));
-        peers.remove(&out.me());
+        let holders = holders.into_iter().filter_map(|holder| overlay.roster.peer_of(holder));
+        let holders: Vec<PeerId> = holders.filter(|&peer| peer != out.me()).collect();
+        let mut peers: BTreeSet<PeerId> = overlay.gateways().filter(|&peer| peer != out.me()).collect();
+        peers.extend(&holders);
         out.multicast(peers, Body::RollCall(about.clone()));
+        overlay.probes.ask(holders, out);
         pool.renew_claims(jobs, out);
         Some(Call { jobs: about, asked, opened: out.now(), closes: self.not_before })
     }
@@ -123,8 +126,18 @@ impl RollCall {
     ) -> bool {
         // A renewal loses a step of age on the way, and another to rounding.
         let if_renewed = call.opened + out.timing.lease() - out.timing.age_step() * 2;
+        // Its renewal comes with a ledger, which may be slower than its answer to the probe.
+        let is_on_its_way = |holder: Holder| {
+            overlay.roster.peer_of(holder).is_some_and(|peer| {
+                let answer = overlay.probes.answer_since(peer, call.opened);
+                answer.is_some_and(|answer| Holder::new(peer.site, answer.process.incarnation) == holder)
+                    && !overlay.probes.has_spoken_since(peer, call.opened)
+            })
+        };
         let stands = |lease: &Lease| {
-            lease.expires >= if_renewed || !call.asked.contains(&(lease.holder, lease.generation))
+            lease.expires >= if_renewed
+                || !call.asked.contains(&(lease.holder, lease.generation))
+                || is_on_its_way(lease.holder)
         };
         // If this peer itself stood still, the answers may be waiting to be read.
         let is_timely = out.since(call.closes) < out.timing.moment();

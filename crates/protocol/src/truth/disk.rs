@@ -151,7 +151,7 @@ impl Disk {
             Key::Plan(_) => self.plan.written(synced, out),
             Key::Ledgers(_) => self.ledgers.written(synced, out),
             Key::File(_) => self.file.written(synced, out),
-            Key::Roster | Key::Filled | Key::Keepers => {}
+            Key::Roster | Key::Filled | Key::Keepers | Key::Pulse => {}
         }
     }
 

@@ -541,7 +541,7 @@ impl Job {
             }
             Key::Plan(_) if self.is_running() => self.plans.on_plan_read(bytes),
             Key::Plan(_) => self.kept.on_plan_read(bytes, out),
-            Key::Job(_) | Key::Roster | Key::Filled | Key::Keepers => {}
+            Key::Job(_) | Key::Roster | Key::Filled | Key::Keepers | Key::Pulse => {}
         }
     }
 

@@ -47,7 +47,8 @@ pub enum Change {
     Page(Page),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// A probe of the failure detector. It goes mostly to keepers, and so carries news of them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ping {
     /// The digest of the sender's epochs.
     pub epochs: u64,
@@ -59,7 +60,7 @@ pub struct Ping {
 pub struct Pong {
     pub identity: Identity,
     pub incarnation: Incarnation,
-    /// Its disk works.
+    /// Its disk completes writes.
     pub is_able: bool,
     /// The first peer that has lately pinged it with a quorum. The others leave changes to that one.
     pub leader: Option<PeerId>,

@@ -1,6 +1,7 @@
 //! Beats: who is alive, and who is linked to whom.
 
 use super::Fingerprint;
+use crate::base::version::Since;
 use crate::{Identity, Incarnation, Mib, PeerId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -55,4 +56,12 @@ pub struct RosterEntry {
     /// The newest that it speaks.
     pub version: Version,
     pub api_port: Option<u16>,
+    pub ailment: Since<10, Ailment>,
+}
+
+/// What a probe has found wrong with a live peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ailment {
+    CannotStore,
+    Unreachable,
 }

@@ -23,7 +23,7 @@ pub struct Candidates {
 
 impl Candidates {
     pub fn new(job: &Job, overlay: &Overlay, out: &Outbox) -> Self {
-        let mut members = overlay.roster.view(out);
+        let mut members = overlay.detector(out).members();
         let live: Vec<PeerId> =
             members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
         // The roster may have been lost with a disk, but the sites and the seeds are configured.

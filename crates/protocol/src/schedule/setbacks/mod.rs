@@ -115,7 +115,7 @@ impl Setbacks {
         let is_unfit = self.cases.iter().any(|(&id, case)| {
             case.failed_to_load && jobs.get(id).is_some_and(|job| job.is_running() && job.search().is_none())
         });
-        overlay.roster.set_unfit(is_unfit);
+        overlay.cannot_load = is_unfit;
         if self.cases.is_empty() {
             return;
         }
@@ -175,7 +175,7 @@ impl Setbacks {
     /// Why the job should be set aside, if no peer that this one knows of is left to try it.
     pub fn blame(&mut self, job: &Job, overlay: &Overlay, out: &Outbox) -> Option<String> {
         let evidence = &mut self.cases.get_mut(&job.id)?.evidence;
-        evidence.follow_moves(&overlay.roster.view(out));
+        evidence.follow_moves(&overlay.detector(out).members());
         evidence.blame(job, out.me(), &Candidates::new(job, overlay, out))
     }
 

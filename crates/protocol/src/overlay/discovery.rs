@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 
 impl Overlay {
     /// `beats` have passed since the boot.
-    pub(super) fn addresses_to_probe(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
+    pub(super) fn addresses_to_try(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
         let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
         // A seed that stays dead must not be dialled by 900 peers at every beat.
         if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(SEED_PROBE_EVERY) {

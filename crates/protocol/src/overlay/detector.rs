@@ -1,0 +1,125 @@
+//! The failure detector: the one place that says how a peer is (rule 14).
+//!
+//! It weighs two kinds of evidence. The [`Roster`] has hearsay of every member, which is cheap and some beats old.
+//! [`Probes`] has what a few peers have answered to this one, and anyone who cannot wait may ask it to probe now.
+
+use super::Roster;
+use super::member::{Member, in_order_of_roles};
+use super::probes::Probes;
+use crate::base::message::Ailment;
+use crate::base::outbox::Outbox;
+use crate::base::tuning::FLAT_SITE;
+use crate::{Health, MemberView, PeerId, Process, Site, Time, Version};
+
+pub struct Detector<'a> {
+    roster: &'a Roster,
+    probes: &'a Probes,
+    out: &'a Outbox,
+    /// A relay's vouch runs out in the end, in case the news of a death was missed.
+    oldest_vouch: Time,
+    /// For each site, whether its members' ages are recent enough to go by.
+    goes_by_age: Vec<bool>,
+}
+
+/// What a peer passes on of a member.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Word {
+    pub is_alive: bool,
+    pub ailment: Option<Ailment>,
+}
+
+impl<'a> Detector<'a> {
+    pub(super) fn new(roster: &'a Roster, probes: &'a Probes, out: &'a Outbox) -> Self {
+        // A site that died whole has nobody to say so, but its front is heard of at every beat. A small site is all front.
+        let goes_by_age = |site| {
+            site != out.me().site
+                && (roster.site(site).len() <= FLAT_SITE || !roster.site(site).any(|one| one.is_fresh(out)))
+        };
+        let oldest_vouch = out.now().saturating_sub(out.timing.lost() + out.timing.beat * roster.turns() * 2);
+        Self {
+            roster,
+            probes,
+            out,
+            oldest_vouch,
+            goes_by_age: (0..out.config().sites).map(goes_by_age).collect(),
+        }
+    }
+
+    pub fn health(&self, member: &Member) -> Health {
+        if !self.is_alive(member) {
+            return Health::Dead;
+        }
+        match self.ailment(member) {
+            None => Health::Well,
+            Some(Ailment::CannotStore) => Health::CannotStore,
+            Some(Ailment::Unreachable) => Health::Unreachable,
+        }
+    }
+
+    pub fn is_alive(&self, member: &Member) -> bool {
+        match self.goes_by_age[usize::from(member.peer.site)] {
+            true => member.is_fresh(self.out),
+            false => self.is_said_to_live(member),
+        }
+    }
+
+    /// Most members of another site are heard of only every few beats, so their own gateways say when they die.
+    fn is_said_to_live(&self, member: &Member) -> bool {
+        let is_vouched_for = member.is_vouched_for() && member.heard() > self.oldest_vouch;
+        match self.out.is_abroad(member.peer) {
+            true => (is_vouched_for || !member.is_lost(self.out)) && !member.is_reported_dead(),
+            false => is_vouched_for || member.is_fresh(self.out),
+        }
+    }
+
+    fn ailment(&self, member: &Member) -> Option<Ailment> {
+        match member.peer == self.out.me() {
+            true => self.out.disk_trouble().map(|_| Ailment::CannotStore),
+            false => self.probes.ailment(member.peer, self.out).or(member.reported_ailment()),
+        }
+    }
+
+    /// That a whole site is silent is left out, since it may be so only from here.
+    pub(super) fn word(&self, member: &Member) -> Word {
+        let is_alive = self.is_said_to_live(member);
+        Word { is_alive, ailment: self.ailment(member).filter(|_| is_alive) }
+    }
+
+    /// Of this very boot.
+    pub fn health_of(&self, process: &Process) -> Health {
+        let member = self.roster.get(process.peer).filter(|one| one.incarnation == process.incarnation);
+        member.map_or(Health::Dead, |member| self.health(member))
+    }
+
+    pub fn is_well(&self, peer: PeerId) -> bool {
+        self.roster.get(peer).is_some_and(|member| self.health(member) == Health::Well)
+    }
+
+    /// The members of a site that may hold a role, in that order. Of another site only the front need be known.
+    pub fn present(&self, site: Site) -> std::vec::IntoIter<&'a Member> {
+        let is_present = |member: &&Member| {
+            self.is_alive(member)
+                && (site == self.out.me().site || member.is_fresh(self.out))
+                && !self.probes.is_silent(member.peer, self.out)
+        };
+        in_order_of_roles(self.roster.site(site).filter(is_present))
+    }
+
+    /// Where to look for a peer: at its old address, and wherever it has been heard since.
+    pub fn addresses_of(&self, old: &Process) -> impl Iterator<Item = PeerId> {
+        let moved = self.roster.all().filter(|one| one.identity() == old.identity && self.is_alive(one));
+        moved.map(|one| one.peer).chain([old.peer])
+    }
+
+    /// The newest version that this peer and every live member speak.
+    pub(super) fn common_version(&self) -> Version {
+        let mine = self.out.config().version;
+        let older = self.roster.all().filter(|member| member.version() < mine && self.is_alive(member));
+        older.map(Member::version).fold(mine, Version::min)
+    }
+
+    pub fn members(&self) -> Vec<MemberView> {
+        let all = (0..self.out.config().sites).flat_map(|site| in_order_of_roles(self.roster.site(site)));
+        all.map(|member| member.view(self.health(member), self.out)).collect()
+    }
+}

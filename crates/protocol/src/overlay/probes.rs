@@ -1,0 +1,146 @@
+//! Asks peers directly whether they are there, and whether their disks complete writes.
+//!
+//! Whoever asks, the answers go into one table, so a peer that has missed a roll call is also replaced sooner as a
+//! keeper, and passed over as a parent. Each asker waits for as long as a mistake of its own is worth.
+
+use crate::base::message::{Ailment, Body, Change, Ping, Pong};
+use crate::base::outbox::Outbox;
+use crate::{PeerId, Process, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct Probes {
+    /// Only the peers that were lately asked.
+    contacts: BTreeMap<PeerId, Contact>,
+    /// What every ping says of the keepers.
+    pub ping: Ping,
+    repeat_at: Option<Time>,
+}
+
+struct Contact {
+    asked: Time,
+    /// When the first ping went out that no answer has followed.
+    unanswered_since: Option<Time>,
+    answer: Option<Answer>,
+    /// When it last said that it can store, or else was first asked.
+    able_at: Time,
+    /// When anything but an answer last came from it. That does not show that it hears this peer.
+    heard: Time,
+}
+
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub at: Time,
+    pub process: Process,
+    pub can_store: bool,
+}
+
+impl Probes {
+    /// Pings the peers now, and again for a while if they do not answer.
+    pub fn ask(&mut self, peers: impl IntoIterator<Item = PeerId>, out: &mut Outbox) {
+        let (now, peers) = (out.now(), Vec::from_iter(peers));
+        for &peer in &peers {
+            let contact = self.contact(peer, now);
+            contact.asked = now;
+            contact.unanswered_since.get_or_insert(now);
+        }
+        if !peers.is_empty() {
+            self.repeat_at = self.repeat_at.or_else(|| Some(out.timer(out.timing.retry())));
+            out.send_to_all(&peers, Body::Change(Change::Ping(self.ping)));
+        }
+    }
+
+    /// The same, for a peer that should have spoken and has not since then.
+    pub(super) fn ask_quiet(&mut self, peer: PeerId, since: Time, out: &mut Outbox) {
+        self.contact(peer, since);
+        self.ask([peer], out);
+    }
+
+    fn contact(&mut self, peer: PeerId, heard: Time) -> &mut Contact {
+        let new = Contact { asked: heard, unanswered_since: None, answer: None, able_at: heard, heard };
+        self.contacts.entry(peer).or_insert(new)
+    }
+
+    pub(super) fn on_pong(&mut self, from: PeerId, pong: &Pong, out: &Outbox) {
+        let Some(contact) = self.contacts.get_mut(&from) else { return };
+        let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
+        contact.answer = Some(Answer { at: out.now(), process, can_store: pong.is_able });
+        contact.unanswered_since = None;
+        if pong.is_able {
+            contact.able_at = out.now();
+        }
+    }
+
+    pub(super) fn on_message(&mut self, from: PeerId, out: &Outbox) {
+        self.contacts.entry(from).and_modify(|contact| contact.heard = out.now());
+    }
+
+    /// It has said that it will answer no more, so nobody need wait to find that out.
+    pub(super) fn on_leaving(&mut self, peer: PeerId, out: &Outbox) {
+        let (contact, long_ago) = (self.contact(peer, out.now()), out.now() - out.timing.silence());
+        (contact.asked, contact.heard, contact.answer) = (out.now(), long_ago, None);
+        contact.unanswered_since = Some(long_ago);
+    }
+
+    /// Gives every peer the benefit of the doubt again.
+    pub fn forget(&mut self) {
+        self.contacts.clear();
+    }
+
+    /// Once a beat. A peer that speaks again gets another chance to answer.
+    pub(super) fn beat(&mut self, out: &mut Outbox) {
+        self.contacts.retain(|_, contact| out.since(contact.asked) < out.timing.probe_memory());
+        let has_spoken =
+            |contact: &Contact| contact.unanswered_since.is_some() && contact.heard > contact.asked;
+        self.ask(self.select(has_spoken), out);
+    }
+
+    pub(super) fn advance(&mut self, out: &mut Outbox) {
+        if self.repeat_at.take_if(|&mut at| out.is_due(at)).is_some() {
+            let is_awaited = |since| out.since(since) < out.timing.probe();
+            self.ask(self.select(|contact| contact.unanswered_since.is_some_and(is_awaited)), out);
+        }
+    }
+
+    fn select(&self, wanted: impl Fn(&Contact) -> bool) -> Vec<PeerId> {
+        self.contacts.iter().filter(|(_, contact)| wanted(contact)).map(|(&peer, _)| peer).collect()
+    }
+
+    pub fn answer_since(&self, peer: PeerId, moment: Time) -> Option<Answer> {
+        self.contacts.get(&peer)?.answer.filter(|answer| answer.at >= moment)
+    }
+
+    pub fn has_spoken_since(&self, peer: PeerId, moment: Time) -> bool {
+        self.contacts.get(&peer).is_some_and(|contact| contact.heard >= moment)
+    }
+
+    pub fn unanswered_since(&self, peer: PeerId) -> Option<Time> {
+        self.contacts.get(&peer)?.unanswered_since
+    }
+
+    /// How long it has been asked without saying that it can store.
+    pub fn absence(&self, peer: PeerId, out: &Outbox) -> Duration {
+        self.contacts.get(&peer).map_or(Duration::ZERO, |contact| out.since(contact.able_at))
+    }
+
+    /// Whether it has missed two pings, and sent nothing else either. Under load, an answer can be stuck behind
+    /// seconds of other messages.
+    pub(super) fn is_silent(&self, peer: PeerId, out: &Outbox) -> bool {
+        self.contacts.get(&peer).is_some_and(|contact| {
+            let last_sign = contact.answer.map_or(contact.heard, |answer| answer.at.max(contact.heard));
+            contact.unanswered_since.is_some_and(|since| out.since(since) >= out.timing.retry() * 2)
+                && out.since(last_sign) >= out.timing.silence()
+                && peer != out.me()
+        })
+    }
+
+    pub(super) fn ailment(&self, peer: PeerId, out: &Outbox) -> Option<Ailment> {
+        let contact = self.contacts.get(&peer)?;
+        if contact.unanswered_since.is_some_and(|since| out.since(since) >= out.timing.silence()) {
+            Some(Ailment::Unreachable)
+        } else {
+            contact.answer.filter(|answer| !answer.can_store).map(|_| Ailment::CannotStore)
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Keeps a disk writing, so that one that hangs is noticed before a client needs it (rule 14).
+
+use crate::base::outbox::Outbox;
+use crate::base::record::seal;
+use crate::base::tuning::IDLE_PULSE_EVERY;
+use crate::{Key, Time};
+
+#[derive(Default)]
+pub struct Pulse {
+    /// When another peer last asked whether this one can store.
+    pub asked: Time,
+    /// Since when it has not been able to.
+    troubled_since: Option<Time>,
+}
+
+impl Pulse {
+    /// `beats` have passed since the boot. A small write beside a long one tells a large file from a stuck disk.
+    pub fn beat(&mut self, beats: u64, out: &mut Outbox) {
+        out.watch_disk();
+        self.troubled_since = out.disk_trouble().map(|_| self.troubled_since.unwrap_or(out.now()));
+        let is_wanted = out.since(self.asked) < out.timing.silence()
+            || self.troubled_since.is_some()
+            || !out.is_synced()
+            || beats.wrapping_add(out.me().rank()).is_multiple_of(IDLE_PULSE_EVERY);
+        if is_wanted && out.since(out.last_write()) > out.timing.retry() && !out.is_writing(Key::Pulse) {
+            out.write(Key::Pulse, seal(&()));
+        }
+    }
+
+    /// Roles do not move for a passing trouble, since a disk that many peers share would set them all moving.
+    pub fn has_long_failed(&self, out: &Outbox) -> bool {
+        self.troubled_since.is_some_and(|since| out.since(since) > out.timing.lost())
+    }
+}
