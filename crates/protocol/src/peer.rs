@@ -3,7 +3,7 @@
 use crate::answers::Answers;
 use crate::base::message::{Body, Change, Digests, Envelope};
 use crate::base::outbox::Outbox;
-use crate::base::record::unseal;
+use crate::base::record::{is_intact, unseal};
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::version::{self, VERSION};
 use crate::overlay::Overlay;
@@ -43,7 +43,8 @@ impl Peer {
         let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
         let mut is_filled = false;
         let record = records.iter().find(|(key, _)| *key == Key::Keepers);
-        let answers = Answers::boot(record.map(|(_, bytes)| &bytes[..]), &mut out);
+        let damaged = records.iter().filter(|(_, bytes)| !is_intact(bytes)).filter_map(|(key, _)| key.job());
+        let answers = Answers::boot(record.map(|(_, bytes)| &bytes[..]), damaged.collect(), &mut out);
         for (key, bytes) in records {
             match key {
                 Key::Keepers => {}
@@ -396,7 +397,7 @@ impl Peer {
             Some(job) => {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
             }
-            None if key == Key::Keepers => self.answers.on_written(result.is_ok(), out),
+            None if key == Key::Keepers => self.answers.on_written(result.is_ok(), &self.jobs, out),
             None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
             None if key == Key::Roster => self.overlay.roster.on_written(result.is_ok()),
             None => {}

@@ -43,6 +43,8 @@ pub struct Tally {
     pub changes_of_keepers: u64,
     /// Runs that lost a quorum for good, so that an operator had to recover them.
     pub recoveries: u64,
+    /// Faults with calm before and after them, which left a majority and so had to leave a quorum.
+    pub blows_outlived: u64,
     /// Pairs of answers that went back within the limit that `docs/promises.md` states.
     pub reads_back_after_lost_disks: u64,
     /// A digest of every message and its time. A replay has the same one.
@@ -70,6 +72,7 @@ impl Tally {
         self.jobs_given_up += other.jobs_given_up;
         self.changes_of_keepers += other.changes_of_keepers;
         self.recoveries += other.recoveries;
+        self.blows_outlived += other.blows_outlived;
         self.reads_back_after_lost_disks += other.reads_back_after_lost_disks;
         self.fingerprint ^= other.fingerprint;
     }
@@ -115,11 +118,13 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
         let setup = Setup::random(&mut dice)
             .with_sick_peers(Dice::new(!seed))
             .with_turnover(Dice::new(mix(seed)))
+            .with_blows(Dice::new(mix(seed ^ 1 << 63)))
             .with_rounding(Dice::new(mix(!seed)))
             .with_tiles(Dice::new(!mix(mix(seed))))
             .with_long_presolves(Dice::new(mix(mix(seed))))
             .with_mixed_versions(Dice::new(!mix(seed)))
-            .with_eager_outlook(Dice::new(!mix(!seed)));
+            .with_eager_outlook(Dice::new(!mix(!seed)))
+            .with_unequal_memory(Dice::new(mix(seed ^ 1 << 62)));
         let has_large_site = setup.has_large_site();
         let mut run = Run::new(setup, &mut counter, &mut dice);
         let checked = run.play();
@@ -149,6 +154,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up && job.cancel_sent).count()
                 as u64,
             recoveries: run.operator.recoveries,
+            blows_outlived: run.checks.majority.blows_outlived,
             reads_back_after_lost_disks: run.checks.reads.back_after_lost_disks,
             ..Tally::default()
         }

@@ -55,6 +55,9 @@ impl<'a> Run<'a> {
             join.insert(dice.within(0..=join.len()), contact);
             world.add_machine(site, threads, join);
         }
+        for (machine, &memory) in setup.memory.iter().enumerate().filter(|&(machine, _)| machine != contact) {
+            world.machines[machine].memory = memory;
+        }
         (0..count).for_each(|machine| world.boot(machine));
         let nemesis = Nemesis::new(setup.faults, contact, &mut world, dice.fork());
         let endless = setup.errands[0].endless;
@@ -275,13 +278,13 @@ impl<'a> Run<'a> {
             self.digest()?;
             self.clients.act(&mut self.world);
             if self.world.now() >= self.next_audit {
-                self.audit();
+                self.audit()?;
             }
         }
         self.digest()
     }
 
-    fn audit(&mut self) {
+    fn audit(&mut self) -> Checked {
         self.next_audit = self.world.now() + self.world.physics.timing.beat;
         self.world.set_alarm(self.next_audit);
         self.onlooker.audit(&self.world);
@@ -289,6 +292,7 @@ impl<'a> Run<'a> {
         if self.clients.site_is_alone {
             self.count_nodes_in_ledgers();
         }
+        self.checks.majority.audit(self.nemesis.confusing_until, &self.world)?;
         let (is_calm, lost_disks) = (self.nemesis.is_calm, &mut self.checks.reads.lost_disks);
         let all_are_up = self.world.live().count() == self.world.machines.len();
         if !self.operator.is_waiting && (is_calm || all_are_up) {
@@ -300,7 +304,9 @@ impl<'a> Run<'a> {
             && self.operator.look(&mut self.world)
         {
             lost_disks.recovering(&self.clients.jobs, &self.world);
+            self.checks.majority.recovering(&self.world)?;
         }
+        Ok(())
     }
 
     /// The deadline goes by a ledger's nodes, which clients learn from replies. A lone site gives them none.

@@ -2,10 +2,10 @@
 
 use crate::clients::Errand;
 use crate::dice::Dice;
-use crate::faults::{Fault, keeper_trial, random_faults, sick_peers, split_brain, turnover};
+use crate::faults::{Fault, blows, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover};
 use crate::workload::Subject;
-use crate::world::Physics;
-use protocol::{JobOptions, Site, Time, Timing};
+use crate::world::{AMPLE_MEMORY, Physics};
+use protocol::{JobOptions, Mib, Needs, Site, Time, Timing};
 use search::synthetic::Synthetic;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub(crate) struct Setup {
     pub physics: Physics,
     /// Each machine's site and threads.
     pub machines: Vec<(Site, usize)>,
+    /// Of each machine, or of none if all have enough. The one that all others join always has.
+    pub memory: Vec<Mib>,
     pub subjects: Vec<Subject>,
     pub errands: Vec<Errand>,
     pub clients: usize,
@@ -92,6 +94,57 @@ impl Setup {
         self
     }
 
+    /// In one run in twelve the faults give way to a few blows, with calm between them.
+    pub fn with_blows(mut self, mut dice: Dice) -> Self {
+        if !dice.percent(8) || self.errands[0].endless {
+            return self;
+        }
+        let sizes = [1, 2, 3, 3, 3, 4, 5, 5, 7];
+        let (usual, is_even) = (if dice.percent(3) { 18 } else { dice.pick(&sizes) }, dice.percent(70));
+        self.physics.sites = dice.pick(&[1, 2, 3, 3, 3, 3, 3, 3]);
+        self.machines.clear();
+        for site in 0..self.physics.sites {
+            let size = if is_even { usual } else { dice.pick(&sizes) };
+            self.machines.extend(std::iter::repeat_n((site, 1), size));
+        }
+        let (faults, calm_at) = blows(&mut dice);
+        // The jobs are spread over the longer run.
+        let stretch = calm_at.div_duration_f64(self.calm_at);
+        for errand in self.errands.iter_mut().skip(1) {
+            errand.submit_at = errand.submit_at.mul_f64(stretch).min(calm_at);
+        }
+        self.physics.node_time = self.physics.node_time.mul_f64(stretch).min(Duration::from_secs(1));
+        Self { faults, calm_at, clients: 2, rest: Duration::from_secs(4), ..self }
+    }
+
+    /// In one run in ten most peers are too small for some of the jobs. In a few of those, some are cut off for over ten minutes.
+    pub fn with_unequal_memory(mut self, mut dice: Dice) -> Self {
+        const SMALL: Mib = 100;
+        // An endless run is about keeping every thread busy.
+        if !dice.percent(10) || self.errands[0].endless {
+            return self;
+        }
+        self.memory =
+            self.machines.iter().map(|_| dice.pick(&[SMALL, SMALL, 3 * SMALL, AMPLE_MEMORY])).collect();
+        for index in 0..self.errands.len() {
+            let (worker, needs) = match self.errands[index].resumes {
+                Some(stopped) => (self.subjects[stopped].worker_memory, self.errands[stopped].options.needs),
+                None => {
+                    let (to_read, to_work) = dice.pick(&[(20, 60), (0, 0), (2 * SMALL, 4 * SMALL)]);
+                    (dice.pick(&[0, 60, 2 * SMALL]), Needs { to_read, to_work })
+                }
+            };
+            (self.subjects[index].worker_memory, self.errands[index].options.needs) = (worker, needs);
+        }
+        if dice.percent(8) && self.physics.sites > 1 && !self.has_large_site() {
+            let cut = long_cut(self.calm_at, &mut dice);
+            self.calm_at += cut.lasts;
+            self.rest = self.rest.max(Duration::from_secs(8));
+            self.faults.push(cut);
+        }
+        self
+    }
+
     /// Other instances, whose searches last as long as before. An endless one becomes like the others.
     #[cfg(test)]
     pub fn with_subjects(mut self, mut draw: impl FnMut() -> Subject) -> Self {
@@ -157,6 +210,7 @@ impl Setup {
                 mixes_versions: false,
             },
             machines,
+            memory: Vec::new(),
             subjects,
             errands,
             clients: if theme == Theme::Keepers { 6 } else { dice.within(1..=4) },

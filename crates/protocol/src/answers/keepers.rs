@@ -10,8 +10,8 @@ use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
-    Founding, Health, Identity, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply,
-    Ticket, Time,
+    Effect, Founding, Health, Identity, Incarnation, JobId, KeepersView, Key, Note, Obstacle, PeerId,
+    Process, Reply, Ticket, Time,
 };
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -32,6 +32,8 @@ pub struct Keepers {
     unconfirmed: Option<Epoch>,
     /// Whether any of the epochs names this peer.
     is_keeper: bool,
+    /// The jobs whose records were found damaged at the boot, until the new identity is on the disk.
+    damaged: Vec<JobId>,
     last_awake: Time,
     abstains_until: Time,
 }
@@ -42,15 +44,19 @@ struct Saved {
 }
 
 impl Keepers {
-    pub fn boot(record: Option<&[u8]>, out: &mut Outbox) -> Self {
+    /// A disk that has lost a verdict is a lost disk, and must not speak for the keeper that it was.
+    pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
         let record = record.and_then(unseal::<(Identity, Epochs)>).filter(|(_, epochs)| epochs.is_valid(out));
-        let mut keepers = Self { last_awake: out.now(), is_news: true, ..Self::default() };
-        let was_stored = record.map(|(identity, epochs)| {
-            out.restore_identity(identity);
+        let mut keepers = Self { last_awake: out.now(), is_news: true, damaged, ..Self::default() };
+        let identity = record.map(|(identity, epochs)| {
             keepers.epochs = epochs;
+            identity
         });
         keepers.digest = keepers.epochs.digest();
-        keepers.stored = was_stored.map(|()| keepers.saved());
+        if let Some(identity) = identity.filter(|_| keepers.damaged.is_empty()) {
+            out.restore_identity(identity);
+            keepers.stored = Some(keepers.saved());
+        }
         keepers
     }
 
@@ -135,9 +141,14 @@ impl Keepers {
         out.since(self.last_awake) > out.timing.pause()
     }
 
-    pub fn on_written(&mut self, synced: bool, out: &Outbox) {
+    pub fn on_written(&mut self, synced: bool, jobs: &Jobs, out: &mut Outbox) {
         match self.writing.take() {
-            Some(saved) if synced => (self.stored, self.is_news) = (Some(saved), true),
+            Some(saved) if synced => {
+                (self.stored, self.is_news) = (Some(saved), true);
+                // Or the next boot would give up this identity too. A job that is known again is written again.
+                let unknown = self.damaged.drain(..).filter(|&job| jobs.get(job).is_none());
+                unknown.for_each(|job| out.emit(Effect::Delete(Key::Job(job))));
+            }
             _ => self.next_write = out.now() + out.timing.back_off(),
         }
     }

@@ -47,10 +47,10 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// Also gives the peer its identity, which is a new one unless the disk has this record intact.
-    pub fn boot(record: Option<&[u8]>, out: &mut Outbox) -> Self {
+    /// Also gives the peer its identity, which is a new one unless the disk has this record intact, and no job's is `damaged`.
+    pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
         let (founders, upkeep, surveys, registers) = Default::default();
-        Self { keepers: Keepers::boot(record, out), founders, upkeep, surveys, registers }
+        Self { keepers: Keepers::boot(record, damaged, out), founders, upkeep, surveys, registers }
     }
 
     /// For beats. Neighbours whose digests differ tell each other their epochs.
@@ -62,8 +62,8 @@ impl Answers {
         self.keepers.tell_if_different(from, theirs, out);
     }
 
-    pub fn on_written(&mut self, synced: bool, out: &Outbox) {
-        self.keepers.on_written(synced, out);
+    pub fn on_written(&mut self, synced: bool, jobs: &Jobs, out: &mut Outbox) {
+        self.keepers.on_written(synced, jobs, out);
     }
 
     pub fn on_change(

@@ -105,6 +105,10 @@ pub fn check_format(record: &[u8]) -> Result<(), OtherFormat> {
     }
 }
 
+pub(crate) fn is_intact(record: &[u8]) -> bool {
+    open(record).is_some()
+}
+
 /// What comes before the checksum, if the record is intact.
 fn open(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;

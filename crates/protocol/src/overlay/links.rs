@@ -184,6 +184,7 @@ impl Overlay {
         // At once, since the answer may be for an older peer.
         let versions = beat.members.iter().filter(|entry| entry.is_alive).map(|entry| entry.version);
         out.set_version(versions.fold(out.version(), Ord::min));
+        self.probes.on_beat(from, beat.attachment == Attachment::Leaving, out);
         let answer = match beat.attachment {
             Attachment::None => {
                 self.attached.remove(&from);
@@ -192,7 +193,6 @@ impl Overlay {
             Attachment::Probe => true,
             Attachment::Leaving => {
                 self.attached.remove(&from);
-                self.probes.on_leaving(from, out);
                 self.choose(digests, out);
                 false
             }

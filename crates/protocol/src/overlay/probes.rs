@@ -27,6 +27,7 @@ struct Contact {
     able_at: Time,
     /// When anything but an answer last came from it. That does not show that it hears this peer.
     heard: Time,
+    has_left: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +59,14 @@ impl Probes {
     }
 
     fn contact(&mut self, peer: PeerId, heard: Time) -> &mut Contact {
-        let new = Contact { asked: heard, unanswered_since: None, answer: None, able_at: heard, heard };
+        let new = Contact {
+            asked: heard,
+            unanswered_since: None,
+            answer: None,
+            able_at: heard,
+            heard,
+            has_left: false,
+        };
         self.contacts.entry(peer).or_insert(new)
     }
 
@@ -66,7 +74,7 @@ impl Probes {
         let Some(contact) = self.contacts.get_mut(&from) else { return };
         let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
         contact.answer = Some(Answer { at: out.now(), process, can_store: pong.is_able });
-        contact.unanswered_since = None;
+        (contact.unanswered_since, contact.has_left) = (None, false);
         if pong.is_able {
             contact.able_at = out.now();
         }
@@ -76,11 +84,12 @@ impl Probes {
         self.contacts.entry(from).and_modify(|contact| contact.heard = out.now());
     }
 
-    /// It has said that it will answer no more, so nobody need wait to find that out.
-    pub(super) fn on_leaving(&mut self, peer: PeerId, out: &Outbox) {
-        let (contact, long_ago) = (self.contact(peer, out.now()), out.now() - out.timing.silence());
-        (contact.asked, contact.heard, contact.answer) = (out.now(), long_ago, None);
-        contact.unanswered_since = Some(long_ago);
+    /// A peer that says it is leaving will answer no more, so nobody need wait to find that out.
+    pub(super) fn on_beat(&mut self, from: PeerId, is_leaving: bool, out: &Outbox) {
+        if is_leaving {
+            self.contact(from, out.now()).asked = out.now();
+        }
+        self.contacts.entry(from).and_modify(|contact| contact.has_left = is_leaving);
     }
 
     /// Gives every peer the benefit of the doubt again.
@@ -112,7 +121,7 @@ impl Probes {
     }
 
     pub fn has_spoken_since(&self, peer: PeerId, moment: Time) -> bool {
-        self.contacts.get(&peer).is_some_and(|contact| contact.heard >= moment)
+        self.contacts.get(&peer).is_some_and(|contact| contact.heard > moment)
     }
 
     pub fn unanswered_since(&self, peer: PeerId) -> Option<Time> {
@@ -129,9 +138,10 @@ impl Probes {
     pub(super) fn is_silent(&self, peer: PeerId, out: &Outbox) -> bool {
         self.contacts.get(&peer).is_some_and(|contact| {
             let last_sign = contact.answer.map_or(contact.heard, |answer| answer.at.max(contact.heard));
-            contact.unanswered_since.is_some_and(|since| out.since(since) >= out.timing.retry() * 2)
-                && out.since(last_sign) >= out.timing.silence()
-                && peer != out.me()
+            let is_overdue =
+                contact.unanswered_since.is_some_and(|since| out.since(since) >= out.timing.retry() * 2);
+            peer != out.me()
+                && (contact.has_left || (is_overdue && out.since(last_sign) >= out.timing.silence()))
         })
     }
 

@@ -4,6 +4,7 @@ mod completion;
 mod coverage;
 mod durability;
 mod lost_disks;
+mod majority;
 mod optimum;
 mod progress;
 mod readiness;
@@ -17,6 +18,7 @@ pub(crate) use recovery::Recovery;
 use crate::clients::{Call, Job};
 use crate::world::{Sighting, World};
 use coverage::Coverage;
+use majority::Majority;
 use progress::Progress;
 use protocol::{Obstacle, Reply, Status, Time};
 use reads::Reads;
@@ -36,6 +38,8 @@ pub enum Promise {
     Durable,
     /// 4. What clients see never gets worse.
     NeverWorse,
+    /// 4. The keepers follow the fleet, so no operator is needed while a majority is well.
+    QuorumKept,
     /// 5. Throughput recovers within 60 seconds.
     Recovery,
     /// Rule 11: finished work is deleted when the job is proved or forgotten, and only then.
@@ -71,6 +75,7 @@ pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> St
 pub(crate) struct Checks {
     pub coverage: Coverage,
     pub durability: Durability,
+    pub majority: Majority,
     pub progress: Progress,
     pub reads: Reads,
     pub recovery: Recovery,
@@ -79,6 +84,7 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Checked {
         self.progress.see(machine, sighting);
+        self.majority.see(machine, sighting, world);
         match sighting {
             Sighting::Acted => {
                 self.coverage.ledgers(machine, jobs, world)?;

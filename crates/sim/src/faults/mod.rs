@@ -4,7 +4,7 @@ mod nemesis;
 mod schedule;
 
 pub(crate) use nemesis::Nemesis;
-pub(crate) use schedule::{keeper_trial, random_faults, sick_peers, split_brain, turnover};
+pub(crate) use schedule::{blows, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover};
 
 use crate::world::{Damage, Sickness, Weather};
 use protocol::Time;
@@ -62,6 +62,15 @@ pub(crate) enum Victims {
         site: Option<u8>,
     },
     Machine(usize),
+    /// So many of the keepers that are well, of the target's site or of any.
+    Keepers {
+        count: usize,
+        of_one_site: bool,
+    },
+    /// The target, or all of its site. But not the machine that all others join, nor all of that one's site.
+    Bystanders {
+        whole_site: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +92,10 @@ pub(crate) enum Harm {
         slowdown: u32,
     },
     FullDisk,
+    /// Writes neither end nor fail.
+    HungDisk,
+    /// What the victims send arrives, and nothing reaches them, as with a wrong `--advertise`.
+    Unreachable,
     /// One machine is always spared, so no job may fail.
     Sick(Sickness),
     Clock {
@@ -96,6 +109,18 @@ pub(crate) enum Harm {
         one_way: bool,
         flapping: Option<Duration>,
     },
+}
+
+impl Harm {
+    /// Whether it can make any machine look absent, and not only its victims.
+    fn is_confusing(self) -> bool {
+        match self {
+            Self::Straggle { .. } | Self::Clock { .. } => true,
+            Self::Weather(weather) => weather.loss_percent > 5 || weather.delay_percent > 0,
+            Self::Partition { cut, flapping, .. } => flapping.is_some() || !matches!(cut, Cut::AroundVictims),
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -22,6 +22,8 @@ pub(crate) struct Nemesis {
     pub has_moved: bool,
     pub has_replaced: bool,
     pub is_calm: bool,
+    /// Until then, a machine that is well may look absent.
+    pub confusing_until: Time,
     dice: Dice,
 }
 
@@ -37,6 +39,7 @@ impl Nemesis {
             has_moved: false,
             has_replaced: false,
             is_calm: false,
+            confusing_until: Time::ZERO,
             dice,
         };
         for fault in faults {
@@ -106,12 +109,14 @@ impl Nemesis {
     /// Ends every fault. Only the dead stay dead.
     pub fn calm_down(&mut self, world: &mut World) {
         self.is_calm = true;
+        self.confusing_until = self.confusing_until.min(world.now());
         world.sightings.push((self.contact, Sighting::Hurt("none from now on".into())));
         self.armed.clear();
         world.network.heal();
         for machine in 0..world.machines.len() {
             world.machines[machine].disk.full_until = Time::ZERO;
             world.machines[machine].sickness = None;
+            world.unhang_disk(machine);
             world.restore_speed(machine);
             world.upset_clock(machine, Duration::ZERO, 100);
             world.resume(machine);
@@ -127,7 +132,17 @@ impl Nemesis {
         world
             .sightings
             .push((target, Sighting::Hurt(format!("{:?} on {victims:?} until {until:.3?}", fault.harm))));
+        if fault.harm.is_confusing() {
+            self.confusing_until = self.confusing_until.max(until);
+        }
         match fault.harm {
+            Harm::Unreachable => {
+                let sides =
+                    (0..world.machines.len()).map(|one| Some(victims.contains(&one).into())).collect();
+                world
+                    .network
+                    .partition(Partition { sides, one_way: true, flapping: None, revolving: None }, until);
+            }
             Harm::Weather(weather) => world.network.weather = weather,
             Harm::Partition { cut, one_way, flapping } => {
                 let sides = self.sides(cut, &victims, world);
@@ -159,10 +174,11 @@ impl Nemesis {
             Harm::Pause => world.pause(victim),
             Harm::Straggle { slowdown } => world.machines[victim].slowdown = slowdown,
             Harm::FullDisk => world.machines[victim].disk.full_until = until,
+            Harm::HungDisk => world.machines[victim].disk.is_hung = true,
             Harm::Sick(_) if victim == self.contact => {}
             Harm::Sick(sickness) => world.machines[victim].sickness = Some(sickness),
             Harm::Clock { jump, percent } => world.upset_clock(victim, jump, percent),
-            Harm::Weather(_) | Harm::Partition { .. } | Harm::Move { .. } => {}
+            Harm::Weather(_) | Harm::Partition { .. } | Harm::Unreachable | Harm::Move { .. } => {}
         }
     }
 
@@ -181,12 +197,14 @@ impl Nemesis {
             Harm::Straggle { .. } => world.restore_speed(victim),
             Harm::Clock { .. } => world.upset_clock(victim, Duration::ZERO, 100),
             Harm::Weather(_) => world.network.weather = Weather::default(),
-            Harm::FullDisk | Harm::Partition { .. } => {}
+            Harm::HungDisk => world.unhang_disk(victim),
+            Harm::FullDisk | Harm::Unreachable | Harm::Partition { .. } => {}
         }
     }
 
     fn choose(&mut self, victims: Victims, target: usize, world: &World) -> Vec<usize> {
         let site_of = |machine: usize| world.machines[machine].id.site;
+        let keepers = if let Victims::Keepers { .. } = victims { world.keepers() } else { Vec::new() };
         let is_hit = |&machine: &usize| match victims {
             Victims::Target => machine == target,
             Victims::TargetsSite => site_of(machine) == site_of(target),
@@ -197,9 +215,18 @@ impl Nemesis {
                     && (count.is_none() || world.peer(machine).is_some())
             }
             Victims::Machine(chosen) => machine == chosen,
+            Victims::Keepers { of_one_site, .. } => {
+                keepers.contains(&machine) && (!of_one_site || site_of(machine) == site_of(target))
+            }
+            Victims::Bystanders { whole_site: true } if site_of(target) != site_of(self.contact) => {
+                site_of(machine) == site_of(target)
+            }
+            Victims::Bystanders { .. } => machine == target && machine != self.contact,
         };
         let mut hit: Vec<_> = (0..world.machines.len()).filter(is_hit).collect();
-        let Victims::Drawn { count: Some(count), .. } = victims else { return hit };
+        let (Victims::Drawn { count: Some(count), .. } | Victims::Keepers { count, .. }) = victims else {
+            return hit;
+        };
         (0..count.min(hit.len())).map(|_| hit.swap_remove(self.dice.below(hit.len()))).collect()
     }
 

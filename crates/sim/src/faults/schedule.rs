@@ -39,6 +39,8 @@ const KINDS: &[Kind] = &[
     |dice| (Harm::Pause, some(dice)),
     |dice| (Harm::Straggle { slowdown: dice.pick(&[3, 10, 40]) }, some(dice)),
     |dice| (Harm::FullDisk, some(dice)),
+    |dice| (Harm::HungDisk, some(dice)),
+    |dice| (Harm::Unreachable, some(dice)),
     |dice| {
         (Harm::Clock { jump: dice.millis(1.0, 1e7), percent: dice.pick(&[100, 100, 10, 300]) }, some(dice))
     },
@@ -127,6 +129,58 @@ pub(crate) fn turnover(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
         Fault { trigger, victims, harm, lasts: dice.millis(longest / 20.0, longest) }
     };
     (0..=count).map(fault).collect()
+}
+
+/// Blows with calm between them, most of which leave a majority, and many of which are never repaired. Returns them
+/// with the time by which the last has had its calm.
+pub(crate) fn blows(dice: &mut Dice) -> (Vec<Fault>, Time) {
+    const LASTING: Duration = Duration::from_secs(300);
+    let cut = Harm::Partition { cut: Cut::AroundVictims, one_way: false, flapping: None };
+    let all = [
+        Harm::Death,
+        Harm::Death,
+        Harm::HungDisk,
+        Harm::HungDisk,
+        Harm::FullDisk,
+        Harm::Unreachable,
+        Harm::Crash(Damage::None),
+        Harm::Crash(Damage::Wiped),
+        Harm::Replace,
+        Harm::Leave,
+        Harm::Pause,
+        cut,
+    ];
+    let harms: Vec<Harm> = (0..dice.pick(&[1, 2, 4])).map(|_| dice.pick(&all)).collect();
+    let (mut faults, mut now) = (Vec::new(), Duration::from_secs(22));
+    if dice.percent(30) {
+        let harm = Harm::Weather(Weather { loss_percent: 5, ..Weather::default() });
+        faults.push(Fault {
+            trigger: Trigger::At(Time::ZERO),
+            victims: Victims::Target,
+            harm,
+            lasts: LASTING,
+        });
+    }
+    for _ in 0..dice.within(2..=5) {
+        let victims = match dice.below(4) {
+            0 => Victims::TargetsSite,
+            _ => Victims::Keepers { count: dice.within(1..=4), of_one_site: dice.percent(50) },
+        };
+        let (harm, repair) = (dice.pick(&harms), dice.percent(35).then(|| dice.millis(500.0, 16_000.0)));
+        faults.push(Fault { trigger: Trigger::At(now), victims, harm, lasts: repair.unwrap_or(LASTING) });
+        now += repair.unwrap_or_default() + Duration::from_secs(dice.pick(&[17, 17, 28]));
+    }
+    (faults, now)
+}
+
+/// Longer than every timer of the protocol. Those that are cut off are of one site, and so no quorum.
+pub(crate) fn long_cut(calm_at: Time, dice: &mut Dice) -> Fault {
+    Fault {
+        trigger: Trigger::At(dice.up_to(calm_at)),
+        victims: Victims::Bystanders { whole_site: dice.percent(50) },
+        harm: Harm::Partition { cut: Cut::AroundVictims, one_way: dice.percent(30), flapping: None },
+        lasts: Duration::from_secs(610) + dice.up_to(Duration::from_secs(60)),
+    }
 }
 
 /// Rules 1 and 3 are at their weakest when sides that have searched apart for long meet again.

@@ -54,13 +54,14 @@ impl Script {
             Step::Act(Action::Stop) => self.hurt(Harm::Leave)?,
             Step::Act(Action::Pause) => self.hurt(Harm::Pause)?,
             Step::Act(Action::Sicken(Some(symptom))) => {
-                let symptom = match symptom {
-                    scenario::Symptom::Panics => Symptom::Panics,
-                    scenario::Symptom::NoThreads => Symptom::NoThreads,
-                    scenario::Symptom::NoMemory => Symptom::NoMemory,
-                    _ => bail!("only the lab can play {symptom:?}"),
-                };
-                self.hurt(Harm::Sick(Sickness { symptom, percent: 100, job: None }))?;
+                let sick = |symptom| Harm::Sick(Sickness { symptom, percent: 100, job: None });
+                self.hurt(match symptom {
+                    scenario::Symptom::Panics => sick(Symptom::Panics),
+                    scenario::Symptom::NoThreads => sick(Symptom::NoThreads),
+                    scenario::Symptom::NoMemory => sick(Symptom::NoMemory),
+                    scenario::Symptom::HungDisk => Harm::HungDisk,
+                    scenario::Symptom::Unreachable => Harm::Unreachable,
+                })?;
             }
             Step::Act(action @ (Action::Wipe | Action::Move)) => {
                 let Some(fault) = self.open.last_mut() else { bail!("{action:?} needs a kill before it") };

@@ -5,7 +5,7 @@ use crate::clients::Errand;
 use crate::faults::{Fault, Trigger};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
-use crate::world::Physics;
+use crate::world::{AMPLE_MEMORY, Physics};
 use anyhow::{Context, Result, ensure};
 use protocol::{JobOptions, Timing};
 use scenario::{Options, Scenario, Simulator, Submission};
@@ -75,6 +75,7 @@ pub(super) fn of(scenario: &Scenario, seed: u64) -> Result<Setup> {
         }
         faults.extend(script);
     }
+    let memory = |peer| scenario.memory.of(peer, peer % fleet.sites).unwrap_or(AMPLE_MEMORY);
     Ok(Setup {
         physics: Physics {
             mixes_versions: false,
@@ -85,6 +86,7 @@ pub(super) fn of(scenario: &Scenario, seed: u64) -> Result<Setup> {
             disk_time: Duration::from_millis(8),
         },
         machines: (0..fleet.peers()).map(|peer| ((peer % fleet.sites) as u8, fleet.threads)).collect(),
+        memory: (0..fleet.peers()).map(memory).collect(),
         faults,
         subjects,
         errands,

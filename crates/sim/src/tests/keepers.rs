@@ -11,24 +11,24 @@ use std::time::Duration;
 const CALM: f64 = 4.0;
 
 /// A fleet, its one endless job, and the best cost that any client was shown.
-struct Trial {
-    fleet: Stage,
-    job: JobId,
+pub struct Trial {
+    pub fleet: Stage,
+    pub job: JobId,
     shown: Cost,
 }
 
-fn fleet(peers_per_site: usize) -> Stage {
+pub fn fleet(peers_per_site: usize) -> Stage {
     Stage::new(3, peers_per_site, Duration::from_millis(200), vec![job(1 << 20, 0), job(1 << 20, 0)])
 }
 
 impl Trial {
-    fn begin(mut fleet: Stage) -> Self {
+    pub fn begin(mut fleet: Stage) -> Self {
         let job = fleet.submit(0, 0..1)[0];
         fleet.wait(CALM);
         Self { fleet, job, shown: Cost::MAX }
     }
 
-    fn is_readable_at(&mut self, machine: usize) -> bool {
+    pub fn is_readable_at(&mut self, machine: usize) -> bool {
         let Reply::Job(view) = self.fleet.ask(machine, Request::Status { job: self.job, seen: None }) else {
             return false;
         };
@@ -38,7 +38,7 @@ impl Trial {
         true
     }
 
-    fn is_soon_readable_everywhere(&mut self) {
+    pub fn is_soon_readable_everywhere(&mut self) {
         let began = self.fleet.world.now();
         for machine in self.fleet.world.live().collect::<Vec<_>>() {
             while !self.is_readable_at(machine) {
@@ -50,7 +50,7 @@ impl Trial {
         assert!(took < Duration::from_secs(15));
     }
 
-    fn lose(&mut self, machines: &[usize]) {
+    pub fn lose(&mut self, machines: &[usize]) {
         machines.iter().for_each(|&machine| self.fleet.world.crash(machine, Damage::Wiped));
     }
 

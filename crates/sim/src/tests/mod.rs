@@ -3,6 +3,7 @@
 mod bounds;
 mod catching_up;
 mod ending;
+mod health;
 mod keepers;
 mod leaves;
 mod membership;

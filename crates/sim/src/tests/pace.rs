@@ -66,6 +66,7 @@ fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<Fault>) -> (f64, 
 /// One job on three sites of three. Presolve takes as long as a node.
 fn setup(seed: u64, nodes: u64, node_millis: u64) -> Setup {
     Setup {
+        memory: Vec::new(),
         physics: steady(3, Duration::from_millis(node_millis)),
         machines: (0..3).cycle().take(9).map(|site| (site, 1)).collect(),
         subjects: vec![Subject::synthetic(Synthetic::new(nodes, seed), 1, 0)],

@@ -34,6 +34,10 @@ pub(crate) struct Disk {
     pub full_until: Time,
     /// A key, and the time before which no operation on it ends.
     pub stalled: Option<(Key, Time)>,
+    /// No write ends meanwhile, nor anything that comes after one on its key.
+    pub is_hung: bool,
+    /// The operations that were due, and hang.
+    pub held: Vec<Key>,
 }
 
 impl Disk {
@@ -63,6 +67,14 @@ impl Disk {
         done
     }
 
+    /// Whether the key's next operation, which is due, must wait for the disk to be mended.
+    pub fn holds_back(&mut self, key: Key) -> bool {
+        let next = self.pending.get(&key).and_then(VecDeque::front);
+        let hangs = self.is_hung && matches!(next, Some((_, Operation::Write(..))));
+        self.held.extend(hangs.then_some(key));
+        hangs
+    }
+
     pub fn complete(&mut self, key: Key, now: Time) -> Option<Event> {
         match self.pending.get_mut(&key)?.pop_front()?.1 {
             Operation::Write(id, _) if now < self.full_until => {
@@ -87,6 +99,7 @@ impl Disk {
             dice.percent(30) && matches!(self.complete(key, now), Some(Event::Written(_, Ok(()))))
         });
         self.pending.clear();
+        self.held.clear();
         landed
     }
 
@@ -112,6 +125,10 @@ impl Disk {
 
     fn replace(&mut self, key: Key, bytes: Option<Bytes>) {
         let old = self.set(key, bytes);
+        // It would crowd out the writes that matter.
+        if key == Key::Pulse {
+            return;
+        }
         if self.undo.len() == UNDO_DEPTH {
             self.undo.pop_front();
         }

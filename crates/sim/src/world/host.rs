@@ -92,6 +92,15 @@ impl World {
         }
     }
 
+    pub fn unhang_disk(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        machine.disk.is_hung = false;
+        for key in std::mem::take(&mut machine.disk.held) {
+            self.agenda
+                .after(Duration::ZERO, Happening::DiskDone { machine: index, life: machine.life, key });
+        }
+    }
+
     pub fn upset_clock(&mut self, machine: usize, jump: Duration, percent: u32) {
         let now = self.now();
         self.machines[machine].clock.upset(now, jump, percent);
@@ -131,6 +140,9 @@ impl World {
 
     pub(super) fn complete_disk_operation(&mut self, machine: usize, key: Key) {
         let now = self.now();
+        if self.machines[machine].disk.holds_back(key) {
+            return;
+        }
         let Some(event) = self.machines[machine].disk.complete(key, now) else { return };
         if matches!(event, Event::Written(_, Ok(()))) {
             self.sightings.push((machine, Sighting::Synced(key)));

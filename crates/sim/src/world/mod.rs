@@ -238,6 +238,26 @@ impl World {
         self.machines[machine].process.as_ref().is_some_and(|process| process.backlog.is_some())
     }
 
+    /// Whether it runs, can store, and is in touch with most others.
+    pub fn is_well(&self, index: usize) -> bool {
+        let Machine { process, disk, .. } = &self.machines[index];
+        process.as_ref().is_some_and(|process| !process.leaving && process.backlog.is_none())
+            && !disk.is_hung
+            && disk.full_until <= self.now()
+            && !self.network.is_cut_off(index, self.now())
+    }
+
+    /// Those of the latest epoch that are well.
+    pub fn keepers(&self) -> Vec<usize> {
+        let well = || self.live().filter(|&machine| self.is_well(machine));
+        let views = well().filter_map(|machine| self.peer(machine)?.keepers());
+        let keepers =
+            views.max_by_key(|view| (view.recoveries, view.epoch)).map_or(Vec::new(), |view| view.keepers);
+        well()
+            .filter(|&machine| keepers.iter().any(|keeper| keeper.peer == self.machines[machine].id))
+            .collect()
+    }
+
     pub fn has_workers(&self) -> bool {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         processes.flat_map(|process| &process.threads).any(|thread| thread.task.is_some())

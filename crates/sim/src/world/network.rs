@@ -111,6 +111,14 @@ impl Network {
         !self.partitions.iter().any(|(partition, until)| now < *until && partition.separates(from, to, now))
     }
 
+    /// Whether the machine is on the smaller side of a partition.
+    pub fn is_cut_off(&self, machine: usize, now: Time) -> bool {
+        self.partitions.iter().filter(|(_, until)| now < *until).any(|(Partition { sides, .. }, _)| {
+            let beside = |mine| sides.iter().filter(|&side| side == mine).count();
+            sides.get(machine).is_some_and(|mine| 2 * beside(mine) <= sides.len())
+        })
+    }
+
     /// When the message arrives, and when its duplicate does.
     pub fn carry(&mut self, from: Site, to: Site, lane: Lane, length: usize, now: Time) -> [Option<Time>; 2] {
         let bytes = wire_bytes(length);

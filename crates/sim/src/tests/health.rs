@@ -1,0 +1,219 @@
+//! Tests that health is true, and that a fleet does not refuse while most of its machines are well (rule 14).
+
+use super::keepers::{Trial, fleet};
+use super::stage::{Stage, job};
+use crate::dice::Dice;
+use crate::setup::options;
+use crate::world::{Damage, Partition, Weather, World};
+use protocol::{Key, NotReady, Reply, Request, Status, Time};
+use std::time::Duration;
+
+impl Stage {
+    fn well(&self) -> Vec<usize> {
+        self.world.live().filter(|&machine| self.world.is_well(machine)).collect()
+    }
+
+    #[track_caller]
+    fn assert_margin(&self, machines: &[usize], expected: Option<usize>) {
+        for &machine in machines {
+            let keepers = self.world.peer(machine).and_then(|peer| peer.keepers()).unwrap();
+            assert_eq!(keepers.margin, expected, "at machine {machine}: {keepers:?}");
+        }
+    }
+
+    fn accepts_a_job_at(&mut self, machine: usize, subject: usize) -> bool {
+        let Reply::Ticket(ticket) = self.ask(machine, Request::Ticket) else { return false };
+        let file = self.world.library.subjects[subject].file.clone();
+        matches!(
+            self.ask(machine, Request::Submit { ticket, options: options(subject), file }),
+            Reply::Job(_)
+        )
+    }
+
+    fn kill(&mut self, machines: impl IntoIterator<Item = usize>) {
+        machines.into_iter().for_each(|machine| self.world.crash(machine, Damage::None));
+    }
+
+    /// What `from` sends to `to` is lost.
+    fn cut_one_way(&mut self, from: &[usize], to: &[usize]) {
+        let side = |machine| {
+            (from.contains(&machine) || to.contains(&machine)).then(|| to.contains(&machine).into())
+        };
+        let sides = (0..self.world.machines.len()).map(side).collect();
+        self.world
+            .network
+            .partition(Partition { sides, one_way: true, flapping: None, revolving: None }, Time::MAX);
+    }
+}
+
+#[test]
+fn keepers_whose_disks_hang_give_way_to_spares() {
+    // In sites of 20 the keepers are leaves.
+    for peers_per_site in [8, 20] {
+        let mut fleet = Trial::begin(fleet(peers_per_site)).fleet;
+        for site in [0, 1, 2].repeat(3) {
+            let is_there = |&machine: &usize| fleet.world.machines[machine].id.site == site;
+            let victim = fleet.world.keepers().into_iter().find(is_there).unwrap();
+            fleet.world.machines[victim].disk.is_hung = true;
+            fleet.wait(8.0);
+            assert!(matches!(fleet.world.peer(victim).unwrap().readiness(), Err(NotReady::Disk(_))));
+            assert_eq!(fleet.world.keepers().len(), 15);
+        }
+        fleet.wait(2.0);
+        fleet.assert_margin(&fleet.ranked, Some(7));
+        assert!(fleet.accepts_a_job_at(fleet.well()[0], 1));
+    }
+}
+
+#[test]
+fn a_quorum_whose_disks_hang_at_once_is_shown_as_lost_and_can_be_recovered() {
+    let mut fleet = Trial::begin(fleet(8)).fleet;
+    for victim in fleet.world.keepers().into_iter().take(8) {
+        fleet.world.machines[victim].disk.is_hung = true;
+    }
+    fleet.wait(10.0);
+    fleet.assert_margin(&fleet.ranked, None);
+    assert!(fleet.ranked.iter().all(|&machine| fleet.world.peer(machine).unwrap().readiness().is_err()));
+    let reply = fleet.ask(fleet.well()[0], Request::Recover);
+    assert!(matches!(reply, Reply::Recovered { was_needed: true, .. }), "{reply:?}");
+    assert!(fleet.accepts_a_job_at(fleet.well()[0], 1));
+}
+
+#[test]
+fn an_idle_peer_finds_that_its_disk_hangs_and_that_it_is_mended() {
+    let mut fleet = Stage::new(1, 8, Duration::from_millis(200), Vec::new());
+    let victim = fleet.ranked[7];
+    fleet.world.machines[victim].disk.is_hung = true;
+    fleet.wait(25.0);
+    assert!(matches!(fleet.world.peer(victim).unwrap().readiness(), Err(NotReady::Disk(_))));
+    fleet.world.unhang_disk(victim);
+    fleet.wait(1.0);
+    assert_eq!(fleet.world.peer(victim).unwrap().readiness(), Ok(()));
+}
+
+#[test]
+fn keepers_that_cannot_be_reached_do_not_count_towards_the_margin() {
+    let mut fleet = Trial::begin(fleet(3)).fleet;
+    let all = fleet.ranked.clone();
+    fleet.assert_margin(&all, Some(4));
+    // Only their own site reaches them, as if they advertised private addresses.
+    let hidden = [all[1], all[2]];
+    fleet.cut_one_way(&all[3..], &hidden);
+    fleet.wait(8.0);
+    fleet.assert_margin(&all[3..], Some(2));
+    fleet.cut_one_way(&all[..1], &hidden);
+    fleet.wait(8.0);
+    fleet.assert_margin(&fleet.well(), Some(2));
+}
+
+#[test]
+fn a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die() {
+    for (peers_per_site, seconds) in [(20, 60.0), (20, 10.0), (5, 20.0)] {
+        let mut trial = Trial::begin(fleet(peers_per_site));
+        trial.fleet.kill(2 * peers_per_site..3 * peers_per_site);
+        trial.fleet.wait(seconds);
+        let keepers = trial.fleet.world.keepers();
+        trial.lose(&keepers[..3]);
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn sites_may_be_wiped_half_a_minute_apart_on_lossy_links_and_under_load() {
+    for (seed, loss_percent, down_for) in
+        [(1, 5, 1.0), (2, 5, 15.0), (3, 20, 1.0), (4, 20, 15.0), (5, 35, 1.0)]
+    {
+        let mut dice = Dice::new(seed);
+        let subjects = (0..300).map(|index| job(if index == 0 { 1 << 20 } else { 3 }, 20_000)).collect();
+        let mut trial = Trial::begin(Stage::new(3, 5, Duration::from_millis(200), subjects));
+        trial.fleet.world.network.weather = Weather { loss_percent, ..Weather::default() };
+        let (ticket, mut next) = (trial.fleet.ticket.clone().unwrap(), 1);
+        let mut load = |fleet: &mut Stage, seconds: f64| {
+            for _ in 0..(seconds * 4.0) as usize {
+                fleet.submit_with(ticket.clone(), dice.pick(&fleet.well()), next..next + 1);
+                fleet.wait(0.25);
+                next += 1;
+            }
+        };
+        load(&mut trial.fleet, 10.0);
+        for site in [0, 1] {
+            let victims = Vec::from_iter(5 * site..5 * site + 5);
+            trial.lose(&victims);
+            load(&mut trial.fleet, down_for);
+            victims.iter().for_each(|&machine| trial.fleet.world.boot(machine));
+            load(&mut trial.fleet, 30.0 - down_for);
+        }
+        trial.fleet.world.network.heal();
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn five_of_nine_answer_though_two_of_them_have_only_just_returned() {
+    let absences: [fn(&mut World, usize); 3] =
+        [World::ask_to_leave, World::pause, |world, machine| world.crash(machine, Damage::None)];
+    for (go, seconds) in absences.into_iter().flat_map(|go| [(go, 5.0), (go, 12.0)]) {
+        for (third, back_for) in [(0, 0.0), (1, 0.05), (2, 0.5)] {
+            let mut trial = Trial::begin(fleet(3));
+            let two = Vec::from_iter((0..3).filter(|&machine| machine != third));
+            two.iter().for_each(|&machine| go(&mut trial.fleet.world, machine));
+            trial.fleet.wait(seconds);
+            for &machine in &two {
+                trial.fleet.world.resume(machine);
+                trial.fleet.world.boot(machine);
+            }
+            trial.fleet.wait(back_for);
+            trial.lose(&[third, 6, 7, 8]);
+            trial.is_soon_readable_everywhere();
+        }
+    }
+}
+
+/// After a blackout, one disk of three has the verdict and none has the file. Returns what a client that submits the
+/// job again is told, while that keeper is out of reach and once it is back.
+fn with_the_survivor_out_of_reach(
+    harm: fn(&[u8]) -> Option<protocol::Bytes>,
+    is_heard_first: bool,
+) -> [Option<Status>; 2] {
+    let Trial { mut fleet, job, .. } =
+        Trial::begin(Stage::new(1, 3, Duration::from_millis(200), vec![job(1, 0)]));
+    let status = |reply| if let Reply::Job(view) = reply { Some(view.status) } else { None };
+    assert_eq!(status(fleet.ask(1, Request::Status { job, seen: None })), Some(Status::Optimal));
+    fleet.kill(0..3);
+    for machine in 0..3 {
+        let disk = &mut fleet.world.machines[machine].disk;
+        [Key::File(job), Key::Plan(job), Key::Ledgers(job)]
+            .into_iter()
+            .for_each(|key| _ = disk.set(key, None));
+        if machine != 1 {
+            disk.set(Key::Job(job), harm(disk.get(Key::Job(job)).unwrap()));
+        }
+        fleet.world.boot(machine);
+    }
+    if is_heard_first {
+        fleet.wait(20.0);
+    }
+    fleet.cut_off(&[1]);
+    fleet.wait(20.0);
+    let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[0].file.clone());
+    let apart = status(fleet.ask(2, Request::Submit { ticket, options: options(0), file }));
+    fleet.world.network.heal();
+    fleet.wait(10.0);
+    fleet.ask(2, Request::Recover);
+    [apart, status(fleet.ask(2, Request::Status { job, seen: None }))]
+}
+
+#[test]
+fn damaged_disks_do_not_take_a_read_back_while_the_one_keeper_that_knows_better_is_out_of_reach() {
+    for is_heard_first in [false, true] {
+        let told = with_the_survivor_out_of_reach(|record| Some(record[1..].into()), is_heard_first);
+        assert!(matches!(told, [None | Some(Status::Optimal), Some(Status::Optimal)]), "{told:?}");
+    }
+}
+
+/// The stated limit of promise 4. Disks that never had the job look just the same.
+#[test]
+fn old_disks_can_take_a_read_back_but_only_until_that_keeper_returns() {
+    let told = with_the_survivor_out_of_reach(|_| None, false);
+    assert_eq!(told, [Some(Status::Queued), Some(Status::Optimal)]);
+}
