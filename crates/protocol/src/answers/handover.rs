@@ -2,7 +2,8 @@
 //!
 //! 1. **Seal** a quorum of each earlier epoch: they sync the proposal, and then list the verdicts on their disks.
 //!    Whatever is acknowledged later goes to the new keepers too, since some voter will tell of them.
-//! 2. **Fill**: wait until a quorum of the new keepers has all of those verdicts on its disks.
+//! 2. **Fill**: wait until each of those verdicts is on the disks of some quorum of the new keepers. Under load no
+//!    keeper ever has them all.
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
@@ -32,10 +33,17 @@ pub struct Handover {
     done: BTreeMap<Process, Buckets>,
     /// Those in which a sealed peer held just what this one did. Unless more is wanted there, they need no filling.
     alike: BTreeMap<Process, Buckets>,
-    /// For each new keeper, the jobs that its last page was short of, with what it held of them.
-    lacking: BTreeMap<Process, BTreeMap<JobId, Option<Mark>>>,
+    /// What each new keeper has shown of the buckets that it is not done with.
+    shortfalls: BTreeMap<Process, Shortfall>,
     /// Set once the sealing is over.
     trust: Option<Trust>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Shortfall {
+    listed: Buckets,
+    /// The jobs in those that it was short of, with what it held of them.
+    jobs: BTreeMap<JobId, Option<Mark>>,
 }
 
 /// What a handover had to take on trust, for want of a quorum that had run throughout.
@@ -59,7 +67,7 @@ impl Handover {
             wanted: own,
             done: BTreeMap::new(),
             alike: BTreeMap::new(),
-            lacking: BTreeMap::new(),
+            shortfalls: BTreeMap::new(),
             trust: None,
         }
     }
@@ -112,8 +120,8 @@ impl Handover {
         let buckets = !done.reduce(|one, other| one & other).unwrap_or(0);
         let mut digests = self.digests.clone();
         digests.retain(|&index, _| buckets >> index & 1 == 1);
-        let lacking =
-            self.lacking.iter().filter(|(process, _)| process.peer == peer).flat_map(|(_, jobs)| jobs.keys());
+        let shortfalls = self.shortfalls.iter().filter(|(process, _)| process.peer == peer);
+        let lacking = shortfalls.flat_map(|(_, shortfall)| shortfall.jobs.keys());
         let fetch = lacking.filter_map(|&job| Some((job, self.wanted.get(job)?, *self.holders.get(&job)?)));
         let fetch = fetch
             .filter(|(_, mark, _)| mark.end.is_none() && (mark.cost < Cost::MAX || mark.bound.0 > Some(0)))
@@ -150,7 +158,10 @@ impl Handover {
             let lacking: BTreeMap<_, _> =
                 self.wanted.marks().filter(is_lacking).map(|(job, _)| (job, held.get(job))).collect();
             lacking.keys().for_each(|&job| finished &= !bucket(job));
-            self.lacking.insert(process, lacking);
+            let shortfall = self.shortfalls.entry(process).or_default();
+            shortfall.listed = (shortfall.listed | page.listed) & !finished;
+            shortfall.jobs.retain(|&job, _| (page.same | page.listed) & bucket(job) == 0);
+            shortfall.jobs.extend(lacking);
         }
         let done = self.done.entry(process).or_default();
         std::mem::replace(done, *done | finished) != *done
@@ -171,8 +182,34 @@ impl Handover {
             self.done.values_mut().for_each(|done| *done &= !raised);
             self.round = self.round.wrapping_add(1);
         }
-        let is_filled = self.target.is_quorum(|keeper| self.is_done(keeper));
-        self.trust.as_ref().filter(|_| is_filled || is_planted(Flaw::InstallsEmpty))
+        self.trust.as_ref().filter(|_| self.is_filled() || is_planted(Flaw::InstallsEmpty))
+    }
+
+    fn is_filled(&self) -> bool {
+        let is_done_with =
+            |keeper: &Process, bucket| self.done.get(keeper).is_some_and(|done| done & bucket != 0);
+        let has_shown = |keeper: &Process, job, wanted| {
+            self.shortfalls.get(keeper).is_some_and(|Shortfall { listed, jobs }| {
+                listed & bucket(job) != 0
+                    && jobs.get(&job).is_none_or(|held| held.is_some_and(|held| held.covers(wanted)))
+            })
+        };
+        let is_listed =
+            |keeper: &Process, bucket| self.shortfalls.get(keeper).is_some_and(|it| it.listed & bucket != 0);
+        (0..Buckets::BITS).map(|index| 1 << index).all(|one| {
+            let is_stored = |(job, wanted)| {
+                self.target.is_quorum(|keeper| is_done_with(keeper, one) || has_shown(keeper, job, wanted))
+            };
+            // A quorum must have synced the proposal, even if there is no job.
+            self.target.is_quorum(|keeper| is_done_with(keeper, one))
+                || (self.target.is_quorum(|keeper| is_done_with(keeper, one) || is_listed(keeper, one))
+                    && self.wanted.marks().filter(|&(job, _)| bucket(job) == one).all(is_stored))
+        })
+    }
+
+    /// Whether a keeper that lacks a verdict might have had it before a restart.
+    pub fn trusts_disks(&self) -> bool {
+        self.trust.as_ref().is_some_and(|trust| !trust.restarted.is_empty())
     }
 
     /// Stops waiting for verdicts that cannot have been acknowledged, since every earlier quorum has a keeper that
@@ -180,17 +217,13 @@ impl Handover {
     pub fn give_up_on_the_unacknowledged(&mut self) -> bool {
         let Some(trust) = self.trust.as_mut().filter(|_| self.survivors.is_none()) else { return false };
         let mut any = false;
-        for job in self.lacking.values().flat_map(BTreeMap::keys).copied().collect::<BTreeSet<_>>() {
-            let lackers: Vec<Process> = self
-                .lacking
-                .iter()
-                .filter(|(_, jobs)| jobs.contains_key(&job))
-                .map(|(&one, _)| one)
-                .collect();
+        for job in self.shortfalls.values().flat_map(|it| it.jobs.keys()).copied().collect::<BTreeSet<_>>() {
+            let lackers = self.shortfalls.iter().filter(|(_, shortfall)| shortfall.jobs.contains_key(&job));
+            let lackers: Vec<Process> = lackers.map(|(&one, _)| one).collect();
             let lacks = |keeper: &Process| {
                 lackers.contains(keeper) || (trust.restarted.contains(keeper) && has_disk(&lackers, keeper))
             };
-            let most = self.lacking.values().filter_map(|jobs| *jobs.get(&job)?).reduce(Mark::join);
+            let most = self.shortfalls.values().filter_map(|it| *it.jobs.get(&job)?).reduce(Mark::join);
             if most != self.wanted.get(job)
                 && self.earlier.iter().all(|epoch| epoch.meets_every_quorum(lacks))
             {

@@ -185,7 +185,8 @@ impl Upkeep {
         let Some(mut change) = self.change.take() else { return };
         // It may be waiting for a verdict whose only holder has died. The next attempt keeps what was copied.
         let mut is_stalled = out.since(change.last_step) > out.timing.patience() + out.timing.silence();
-        if is_stalled && change.handover.give_up_on_the_unacknowledged() {
+        let may_give_up = is_stalled || (out.now() >= change.next_send && !change.handover.trusts_disks());
+        if may_give_up && change.handover.give_up_on_the_unacknowledged() {
             (change.last_step, is_stalled) = (out.now(), false);
         }
         let (epochs, present, target) =

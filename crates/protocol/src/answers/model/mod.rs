@@ -233,6 +233,7 @@ impl Fleet {
             Action::GiveUpOnTheUnacknowledged { gateway } => {
                 let handover = Arc::make_mut(state.gateways[gateway].handover.as_mut()?);
                 handover.give_up_on_the_unacknowledged().then_some(())?;
+                state.gateways[gateway].advance(self.gives_up, &state.machines);
             }
             Action::Tell { gateway, to } => {
                 let told = state.gateways[gateway].epochs.clone();
