@@ -114,7 +114,9 @@ impl<'a> Detector<'a> {
     /// The newest version that this peer and every live member speak.
     pub(super) fn common_version(&self) -> Version {
         let mine = self.out.config().version;
-        let older = self.roster.all().filter(|member| member.version() < mine && self.is_alive(member));
+        // Straight after a boot, this peer's own entry is still the one from its disk.
+        let others = self.roster.all().filter(|member| member.peer != self.out.me());
+        let older = others.filter(|member| member.version() < mine && self.is_alive(member));
         older.map(Member::version).fold(mine, Version::min)
     }
 

@@ -45,7 +45,16 @@ impl Majority {
     }
 
     fn look(&mut self, world: &World) {
-        let well: BTreeSet<usize> = world.live().filter(|&machine| world.is_well(machine)).collect();
+        // A new disk whose seeds are all dead cannot find the fleet.
+        let has_joined = |machine: &usize| {
+            let met = || world.peer(*machine).map_or(Vec::new(), |peer| peer.members()).into_iter();
+            self.well.is_empty()
+                || self.well.contains(machine)
+                || met()
+                    .any(|one| world.machine_at(one.peer.address).is_some_and(|one| self.well.contains(&one)))
+        };
+        let well: BTreeSet<usize> =
+            world.live().filter(|&machine| world.is_well(machine)).filter(has_joined).collect();
         self.last_well.extend(well.union(&self.well).map(|&machine| (machine, world.now())));
         if let Some(blow) = &mut self.blow {
             blow.hit.extend(self.well.difference(&well));
