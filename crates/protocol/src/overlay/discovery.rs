@@ -4,6 +4,7 @@
 //! stays alone. Otherwise hundreds that boot together would flood their seeds and the slow links.
 
 use super::Overlay;
+use super::member::Member;
 use crate::PeerId;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{FIRST_PROBES, FLAT_SITE, MOST_SEEDS_AT_ONCE, SEED_PROBE_EVERY, SWEEP};
@@ -16,8 +17,11 @@ impl Overlay {
         let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
         // A seed that stays dead must not be dialled by 900 peers at every beat.
         if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(SEED_PROBE_EVERY) {
-            let is_new = |seed: &&_| self.roster.all().all(|member| member.peer.address != **seed);
-            let seeds: Vec<_> = out.config().join.iter().filter(is_new).copied().collect();
+            // The first gateway may never have heard of a seed that this peer remembers.
+            let detector = self.detector(out);
+            let is_seen_to = |member: &Member| self.place() == 0 || detector.is_alive(member);
+            let is_missing = |seed: &&_| !self.roster.all().any(|one| one.peer.address == **seed && is_seen_to(one));
+            let seeds: Vec<_> = out.config().join.iter().filter(is_missing).copied().collect();
             let count = (FIRST_PROBES << beats.min(8)).min(MOST_SEEDS_AT_ONCE);
             addresses.extend(seeds.choose_multiple(&mut out.rng, count));
         }
