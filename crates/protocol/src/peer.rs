@@ -273,6 +273,7 @@ impl Peer {
         // 4. Gossip, so that it carries the claims that step 3 has made. A peer that leaves says so after its last.
         let is_leaving_now = schedule.has_left() && !self.has_left;
         spread.gossip.advance(on_beat, is_leaving_now, jobs, overlay, out);
+        overlay.probes.advance(out);
         if is_leaving_now {
             self.has_left = true;
             overlay.leave(digests(spread, answers), out);
@@ -284,7 +285,7 @@ impl Peer {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         // Links first, since all that follows sends over them.
         if !self.has_left {
-            overlay.advance(digests(spread, answers), out);
+            overlay.greet_arrivals(digests(spread, answers), out);
         }
         // Requests and changes of keepers touch jobs, so they come before the jobs' turns.
         self.requests.advance(jobs, answers, schedule, overlay, out);

@@ -20,7 +20,8 @@ impl Overlay {
             // The first gateway may never have heard of a seed that this peer remembers.
             let detector = self.detector(out);
             let is_seen_to = |member: &Member| self.place() == 0 || detector.is_alive(member);
-            let is_missing = |seed: &&_| !self.roster.all().any(|one| one.peer.address == **seed && is_seen_to(one));
+            let is_missing =
+                |seed: &&_| !self.roster.all().any(|one| one.peer.address == **seed && is_seen_to(one));
             let seeds: Vec<_> = out.config().join.iter().filter(is_missing).copied().collect();
             let count = (FIRST_PROBES << beats.min(8)).min(MOST_SEEDS_AT_ONCE);
             addresses.extend(seeds.choose_multiple(&mut out.rng, count));

@@ -240,9 +240,8 @@ impl Overlay {
         }
     }
 
-    /// Repeats probes, and acts on arrivals without waiting for the next beat.
-    pub fn advance(&mut self, digests: Digests, out: &mut Outbox) {
-        self.probes.advance(out);
+    /// Acts on arrivals without waiting for the next beat.
+    pub fn greet_arrivals(&mut self, digests: Digests, out: &mut Outbox) {
         if self.roster.last_arrival >= self.last_greeting
             && out.is_due(self.last_greeting + out.timing.moment())
         {

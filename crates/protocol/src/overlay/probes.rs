@@ -47,7 +47,7 @@ impl Probes {
             contact.unanswered_since.get_or_insert(now);
         }
         if !peers.is_empty() {
-            self.repeat_at = self.repeat_at.or_else(|| Some(out.timer(out.timing.retry())));
+            self.repeat_at.get_or_insert(now + out.timing.retry());
             out.send_to_all(&peers, Body::Change(Change::Ping(self.ping)));
         }
     }
@@ -105,10 +105,15 @@ impl Probes {
         self.ask(self.select(has_spoken), out);
     }
 
-    pub(super) fn advance(&mut self, out: &mut Outbox) {
-        if self.repeat_at.take_if(|&mut at| out.is_due(at)).is_some() {
-            let is_awaited = |since| out.since(since) < out.timing.probe();
-            self.ask(self.select(|contact| contact.unanswered_since.is_some_and(is_awaited)), out);
+    /// Call it after anything that may have asked.
+    pub fn advance(&mut self, out: &mut Outbox) {
+        let Some(at) = self.repeat_at else { return };
+        let is_awaited = |since| out.since(since) < out.timing.probe();
+        let awaited = self.select(|contact| contact.unanswered_since.is_some_and(is_awaited));
+        if awaited.is_empty() || out.is_due(at) {
+            self.repeat_at = None;
+            self.ask(awaited, out);
+            self.advance(out);
         }
     }
 
