@@ -21,7 +21,8 @@ Read these five first:
 | [resuming](resuming.md) | A stopped job's ledgers converge on disk, and a new job with a derived id takes them over |
 | [keepers](keepers.md) | Keepers that move, and reads that never go back, without consensus |
 | [membership](membership.md) | What the roster costs when hundreds boot or restart, and what an idle peer costs |
-| [deaths](deaths.md) | A site says who of its own has died |
+| [detector](detector.md) | One failure detector, which probes on demand and sees a disk hang |
+| [absent-keepers](absent-keepers.md) | When an absent keeper loses its weight, and why no rule can be right for every fault |
 | [gossip](gossip.md) | One tree carries the roster, floods solutions and merges ledgers |
 | [excerpts](excerpts.md) | Leaves hold only their own paths |
 | [catching-up](catching-up.md) | A peer pulls what it lacks, and is ready once it has it |

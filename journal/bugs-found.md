@@ -61,7 +61,7 @@
 | A submission that reached two peers at once was presolved at both, and searched from two roots | sim: `a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root` | A dispute over the presolve is passed on at once, and the loser stops if it has only just begun |
 | Pings to the keepers kept alive a link that one end had dropped, so a peer never became ready | sim: seed 1441 | They are no sign of a link's life |
 | A sick peer that moved counted twice towards setting a job aside, and once for the healthy peer that took its address | sim: seed 1681, on the first run with moves | Reports of setbacks go by identity |
-| A keeper was dropped during a short restart, and a site and one more machine died before it was back in. Five of nine peers ran, and refused for good | lab: `flapping`, seed 1791342438 | An absent keeper is dropped only if the fleet can then survive more |
+| A keeper was dropped during a short restart, and a site and one more machine died before it was back in. Five of nine peers ran, and refused for good | lab: `flapping`, seed 1791342438 | An absent keeper [keeps its weight for a while](absent-keepers.md). The first fix covered one absent keeper, and not two |
 | A wiped peer never became ready if a stopped job had lost every copy of its file, but not of its ledgers. It could not verify the job's end, and so never took them up | sim: seed 180 (`readiness`) | A stopped job's progress is owed only once the job has ended at this peer
 | After a pass over the sides that left the race running, the short-links test changed the network under it. The race's tree then named the wrong edges: a panic, or a tree that failed its check | `frontier/alut2625` and `tariffs/towers-750`, at ef36595; `a_race_that_goes_on_keeps_its_network` | Nothing is tidied while a race goes on, and each turn asserts that |
 | A join of two regions with ten non-terminals on their boundaries took a minute that was neither forecast nor interruptible, so a solve ignored its time limit | `fuzz_solver.py` with coupled shapes, 4 of 1,464 instances, at b24f900; `a_wide_join_is_forecast_and_can_be_interrupted` | The forecast counts the pairs, and a join looks for an interruption |
@@ -108,3 +108,9 @@
 | A peer that was too small for a job, and was cut off for 630 s, set the job aside for the whole fleet | A trial by hand; sim: `small_peers_that_are_cut_off_for_long_do_not_end_a_job_that_others_work_on` | [Only a quorum sets a job aside](sick-peers.md#who-decides) |
 | The lab counted 990 of 1,001 nodes. It read each peer's last counter, which is traced twice a second, and on a slow machine the job had ended just before the traces were copied. Submitted late on purpose, 2 runs of 5 showed it, and the workers' own lines added up to 1,001 in all | `a_fleet_that_the_lab_did_not_start_is_judged_by_its_fault_log`, seed 3596447782 | The report counts those lines too. lab: `nodes_after_a_traces_last_counter_are_counted` |
 | A disk from one site started in another, so two machines of one site could acknowledge as two sites | An outside review | [The disk and the credential name their site](credentials.md#a-site-is-not-a-flag). End to end: `a_disk_and_a_machines_credential_stay_in_their_site` |
+| Hung disks, and peers that could not be reached, stayed keepers and counted towards the margin | A trial by hand; sim: `tests::health` | [One detector, which counts completed writes](detector.md) |
+| A lost site of five keepers kept its weight, so three more deaths stopped 37 machines of 60 | A trial by hand; sim: `majority`, `tests::health` | [Its weight moves](absent-keepers.md) |
+| Under load on lossy links a handover did not end in half a minute | A trial by hand; sim: `sites_may_be_wiped_half_a_minute_apart_on_lossy_links_and_under_load` | [Any quorum will do for each job](keepers.md#wrong-guesses) |
+| Two torn disks outvoted the one keeper with a verdict, while it was out of reach | sim: `damaged_disks_do_not_take_a_read_back_while_the_one_keeper_that_knows_better_is_out_of_reach` | A damaged disk is a lost one |
+| For one beat after a restart a peer spoke the previous version, and so dropped a lower bound | sim: seeds 2969 and 4745, before the detector was merged (`never_worse`) | It leaves its own remembered entry out |
+| Two halves of a fleet never met. Only a first gateway looked for lost members, and a new one had never heard of them | sim: `promises_hold_under_faults_when_peers_differ_in_memory`, seed 23 | Any peer calls a seed that it has lost |

@@ -22,7 +22,7 @@ The first design named up to five keepers a site in each job's ticket, by addres
 ## The choice
 
 A poll reads and writes a quorum of the installed epoch and of every pending one. A **handover** has a quorum of each earlier
-epoch sync the proposal and list its verdicts, and waits until a quorum of the new keepers has those. The catalog copies jobs to every
+epoch sync the proposal and list its verdicts, and waits until each of those is at some quorum of the new keepers. The catalog copies jobs to every
 peer anyway, so a handover only compares 64 digests, and fetches the trees of running jobs. Often it is over in one round trip.
 
 **A keeper is one boot.** Before, a keeper that restarted caught up on each job, and a writer confirmed in a second round that no
@@ -36,9 +36,12 @@ know every answer, and other peers sit at all of the other half's addresses. Tha
 keepers, or else for 5 s. Waiting for ever would be safe against old disks, but one dead keeper would then hide every running job
 after each blackout. This is the limit that rule 9 states.
 
-**Sites weigh the same**, so any four of nine keepers may die, or any site. An absent keeper that nobody can replace keeps its place
-for as long as dropping it would not let the fleet survive one more loss. A silent site likewise, and it then keeps a tenth of its weight, which
-tips the balance if it returns just as another is lost.
+**Sites weigh the same**, so any four of nine keepers may die, or any site. An absent keeper that nobody can replace [keeps its weight for a while](absent-keepers.md).
+A silent site then keeps a tenth of it, which tips the balance if it returns just as another is lost.
+
+**A damaged disk is a lost one.** Torn disks once left one keeper of three with a verdict. While that one was out of reach, the other two spoke for the old keepers, and a job that had been
+`optimal` read `queued`. An old disk cannot know what it has lost, but a failed checksum does. So a peer that finds a job's record damaged takes a new identity.
+`sim/tests/health.rs` has both cases.
 
 **Founding.** A peer that knows of no keepers founds a fleet at its first ticket, and tickets name that founding. Wiped peers
 that are cut off may well found a rival. It takes new jobs, but cannot answer for the old ones. When the two meet, one epoch takes over both.
@@ -51,7 +54,7 @@ round trip, or 1.5 s if a candidate has just died. Two cheaper ways lost:
 | The roster, without peers whose disks have refused a write (79250f9) | The roster names a peer before its first sync has ended. In 7 of 1,000,000 seeds founders restarted under new identities, and the fleet refused for good with no disk lost |
 | The roster, with every peer unfit until that sync | Roles change twice at each start. `a_calm_fleet_never_doubts_a_live_peer` and two tests of pace failed. It was not committed |
 
-**Who.** The first gateway of each site pings the keepers, since the roster takes 7 s to doubt a peer and a replacement should be done in 3.
+**Who.** The first gateway of each site [probes](detector.md) the keepers, since the roster takes 7 s to doubt a peer and a replacement should be done in 3.
 In a large site the keepers are leaves: they were the gateways and relays, which one fault can take together.
 
 **Without a quorum** a client may ask for an answer, but only for a proved one, which cannot be worse than any before it.
@@ -99,10 +102,10 @@ In 1,400 seeds it found neither an epoch that is installed empty nor a poll that
 
 ## Wrong guesses
 
-- **That the sooner an absent keeper is dropped, the better.** In `flapping` a keeper restarted and was dropped, and before it was back in, a site and one of
-  its two neighbours died. Five machines of nine were up, and no quorum. Most absences are short, so a keeper is now dropped only when that helps.
 - **That a handover could wait for every verdict that it finds.** A job that only one keeper has the memory to store would stop all changes for good.
-  After 7.5 s it now passes over a verdict that every old quorum has a keeper without, since that one was never acknowledged.
+  It now passes over a verdict that every old quorum has a keeper without, since that one was never acknowledged. After a blackout it waits 7.5 s first, since those disks may be old.
+- **That one quorum should hold them all.** With four jobs a second on links that lose 35% of messages, nearly every keeper lacked one to four, and each a different few. A handover
+  after a wiped site had not ended 29 s later, when the next site was wiped. Each job is a register of its own, so any quorum will do for each.
 - **That pings were harmless.** Any message counted as a sign of life, so they kept up links that one end had dropped, and a peer waited for ever
   to hear from such a neighbour (seed 1441).
 - **That every new keeper should list what it lacks.** A site that restarted short of 20 jobs in 2,000 cost the slow links 112 KB in lists and pings, where
