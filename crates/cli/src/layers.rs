@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use api::Answer;
 use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
-use maps::plan::Drawing;
+use maps::plan::{Drawing, Figures};
 use peer::loader::Loaded;
 use serde::de::IgnoredAny;
 use std::path::{Path, PathBuf};
@@ -69,7 +69,7 @@ impl Opened {
             serde_json::Deserializer::from_slice(bytes).into_iter::<Keys>().next().and_then(Result::ok);
         if keys.is_some_and(|keys| keys.features.or(keys.r#type).is_none()) {
             let Some((plan, instance)) =
-                serde_json::from_slice(bytes).ok().and_then(|answer| draw(&answer, path))
+                <[_; 1]>::try_from(answers(path)).ok().and_then(|[answer]| draw(&answer, path))
             else {
                 return Ok(None);
             };
@@ -96,20 +96,44 @@ impl Opened {
     }
 }
 
-/// An answer has only vertex numbers. Its places are in the instance of its name, beside it or here, if it fits that.
-fn draw(answer: &Answer, path: &Path) -> Option<(Vec<u8>, blake3::Hash)> {
+/// Those at the start of a file. A plan has none.
+pub fn answers(path: &Path) -> Vec<Answer> {
+    let text = std::fs::read(path).unwrap_or_default();
+    serde_json::Deserializer::from_slice(&text).into_iter().map_while(Result::ok).collect()
+}
+
+/// Of a plan, or of each answer in a file.
+pub fn figures(path: &Path) -> Result<Vec<Figures>> {
+    let answers = answers(path);
+    if answers.is_empty() {
+        return Ok(vec![Opened::new(path)?.drawing()?.figures()]);
+    }
+    let of = |answer| match instance_of(answer, path).and_then(|input| input.loaded.atlas(&input.bytes).ok())
+    {
+        Some(atlas) => atlas.plan(answer).figures(),
+        None => Figures::of_answer(answer),
+    };
+    Ok(answers.iter().map(of).collect())
+}
+
+/// Whether it has a tree, and that is one of this instance's.
+pub fn fits(answer: &Answer, input: &Input) -> bool {
+    let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
+    let edges = answer.edges.as_ref().and_then(|edges| edges.iter().map(edge).collect::<Option<Vec<_>>>());
+    let cost = answer.cost.as_ref().and_then(|cost| Amount::parse(cost.as_str()));
+    matches!((&input.loaded, edges, cost), (Loaded::Steiner(instance), Some(edges), Some(cost)) if instance.check(&edges, &cost).is_ok())
+}
+
+/// An answer has only vertex numbers. The rest is in the instance of its name, beside it or here, if it fits that.
+fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
     let name = format!("{}.stp", answer.name);
-    let edges = answer
-        .edges
-        .iter()
-        .flatten()
-        .map(|(from, to, cost)| Some((*from, *to, Amount::parse(cost.as_str())?)));
-    let (edges, cost) = (edges.collect::<Option<Vec<_>>>()?, Amount::parse(answer.cost.as_ref()?.as_str())?);
-    [path.parent()?.join(&name), name.into()].iter().find_map(|file| {
-        let Input { bytes, loaded, .. } = Input::read(file, input::any_rounding()).ok()?;
-        let Loaded::Steiner(instance) = &loaded else { return None };
-        instance.check(&edges, &cost).ok()?;
-        let (atlas, mut plan) = (loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?, Vec::new());
-        atlas.plan(answer).write_geojson(&mut plan).ok().map(|()| (plan, blake3::hash(&bytes)))
-    })
+    let read =
+        |file: &PathBuf| Input::read(file, input::any_rounding()).ok().filter(|input| fits(answer, input));
+    [path.parent()?.join(&name), name.into()].iter().find_map(read)
+}
+
+fn draw(answer: &Answer, path: &Path) -> Option<(Vec<u8>, blake3::Hash)> {
+    let Input { bytes, loaded, .. } = instance_of(answer, path)?;
+    let (atlas, mut plan) = (loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?, Vec::new());
+    atlas.plan(answer).write_geojson(&mut plan).ok().map(|()| (plan, blake3::hash(&bytes)))
 }

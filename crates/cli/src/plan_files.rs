@@ -28,7 +28,7 @@ pub struct PlanFiles {
     #[arg(long, value_name = "OUT")]
     csv: Option<PathBuf>,
 
-    /// Write the bill of materials as CSV: metres and cost by class, new and existing
+    /// Write the bill of materials as CSV: metres and cost by class, the cost of a site served, and the revenue won and forgone
     #[arg(long, visible_alias = "bom", value_name = "OUT")]
     bill: Option<PathBuf>,
 }
@@ -44,7 +44,8 @@ impl PlanFiles {
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
     pub fn atlas(&self, file: &[u8], loaded: &Loaded, as_json: bool) -> Result<Option<Atlas>> {
-        let shows_bill = !as_json && maps::is_of_roads(file);
+        let has_prizes = matches!(loaded, Loaded::Steiner(instance) if !instance.sites().prizes.is_empty());
+        let shows_bill = !as_json && (has_prizes || maps::is_of_roads(file));
         if !self.are_wanted() && !shows_bill {
             return Ok(None);
         }
@@ -72,12 +73,14 @@ impl PlanFiles {
                 .filter(is_news)
                 .for_each(|note| eprintln!("{}", note.replace(char::is_control, " ")));
         }
-        match plan.filter(|_| atlas.is_some_and(Atlas::is_of_roads)) {
+        let is_of_roads = atlas.is_some_and(Atlas::is_of_roads);
+        match plan.filter(|plan| answer.edges.is_some() && (is_of_roads || plan.bill.has_revenues())) {
             _ if as_json => show::json(answer)?,
-            // Along roads, vertex numbers tell a planner nothing.
             Some(plan) => {
-                show::layer::<4>(&plan.bill.layer(), 2)?;
-                show::line(plan.tally())?;
+                // Along roads, vertex numbers tell a planner nothing.
+                answer.edges.iter().filter(|_| !is_of_roads).try_for_each(|edges| show::edges(edges))?;
+                show::layer::<6>(&plan.bill.layer(), 2)?;
+                show::line(plan.bill.tally())?;
                 show::answer(&Answer { edges: None, ..answer.clone() })?;
             }
             None => show::answer(answer)?,

@@ -19,13 +19,17 @@ pub fn json(value: &impl serde::Serialize) -> Result<()> {
 
 /// The tree comes first, so that the summary is what stays on the screen.
 pub fn answer(answer: &Answer) -> Result<()> {
+    edges(answer.edges.as_deref().unwrap_or_default())?;
+    answer.notes.iter().try_for_each(|note| line(format_args!("note: {note}")))?;
+    line(format_args!("{}: {}", answer.name, summary(answer)))
+}
+
+pub fn edges(edges: &[api::Edge]) -> Result<()> {
     let mut out = std::io::BufWriter::new(stdout());
-    if let Some(edges) = answer.edges.as_ref().filter(|edges| !edges.is_empty()) {
+    if !edges.is_empty() {
         writeln!(out, "{:>8} {:>8} {:>12}", "from", "to", "cost")?;
-        edges.iter().try_for_each(|(from, to, cost)| writeln!(out, "{from:>8} {to:>8} {cost:>12}"))?;
     }
-    answer.notes.iter().try_for_each(|note| writeln!(out, "note: {note}"))?;
-    writeln!(out, "{}: {}", answer.name, summary(answer))?;
+    edges.iter().try_for_each(|(from, to, cost)| writeln!(out, "{from:>8} {to:>8} {cost:>12}"))?;
     out.flush()
 }
 

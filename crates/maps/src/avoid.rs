@@ -8,7 +8,11 @@ use geo::indexed::IntervalTreeMultiPolygon;
 use geo::line_intersection::{LineIntersection, line_intersection};
 use geo::{BoundingRect, Contains, LineLocatePoint, LineString, Polygon};
 
+/// What lies inside an odd number of them is inside the area.
+pub type Rings = Vec<Vec<Position>>;
+
 pub struct Areas {
+    pub all: Vec<Rings>,
     /// Each with the number of its area.
     rings: Vec<(usize, IntervalTreeMultiPolygon<f64>)>,
     boxes: Index<usize>,
@@ -21,10 +25,9 @@ impl Areas {
         Self::new(areas.into_iter().map(|(geometry, _)| geometry.parts).collect())
     }
 
-    /// Each area is its rings.
-    pub fn new(areas: Vec<Vec<Vec<Position>>>) -> Result<Self, ImportError> {
+    pub fn new(all: Vec<Rings>) -> Result<Self, ImportError> {
         let (mut rings, mut boxes, mut borders) = (Vec::new(), Vec::new(), Vec::new());
-        for (area, parts) in areas.into_iter().enumerate() {
+        for (area, parts) in all.iter().cloned().enumerate() {
             for ring in parts {
                 let ring = Polygon::new(LineString::from(ring), Vec::new());
                 let Some(bounds) = ring.bounding_rect().filter(|_| ring.exterior().0.len() > 3) else {
@@ -39,7 +42,7 @@ impl Areas {
             }
         }
         let borders = Index::new(borders.into_iter().map(|side| (side, side)));
-        Ok(Self { rings, boxes: Index::new(boxes.into_iter()), borders })
+        Ok(Self { all, rings, boxes: Index::new(boxes.into_iter()), borders })
     }
 
     /// A border is outside.

@@ -4,17 +4,20 @@ use crate::ImportError;
 use std::cell::Cell;
 
 const STEP_BYTES: u64 = 1 << 20;
+/// A grant is asked for again this often, even if it is large enough.
+const REQUESTS_PER_LOOK: u32 = 256;
 
 pub struct Budget<'a> {
     /// Says whether so many bytes may be held in all.
     grant: &'a dyn Fn(u64) -> bool,
     spent: Cell<u64>,
     granted: Cell<u64>,
+    requests: Cell<u32>,
 }
 
 impl<'a> Budget<'a> {
     pub fn new(grant: &'a dyn Fn(u64) -> bool) -> Self {
-        Self { grant, spent: Cell::new(0), granted: Cell::new(0) }
+        Self { grant, spent: Cell::new(0), granted: Cell::new(0), requests: Cell::new(0) }
     }
 
     pub fn unlimited() -> Self {
@@ -35,6 +38,13 @@ impl<'a> Budget<'a> {
         Ok(())
     }
 
+    /// For work that lets go of all that it spends, but for what it returns.
+    pub(crate) fn for_now<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (before, outcome) = (self.spent.get(), work());
+        self.spent.set(before);
+        outcome
+    }
+
     /// For what is let go before much more is spent.
     pub(crate) fn borrow(&self, bytes: usize) -> Result<(), ImportError> {
         let wanted = self.spent.get().saturating_add(bytes as u64);
@@ -45,6 +55,7 @@ impl<'a> Budget<'a> {
             }
             self.granted.set(wanted);
         }
-        Ok(())
+        self.requests.update(|requests| (requests + 1) % REQUESTS_PER_LOOK);
+        if self.requests.get() == 0 { self.go_on() } else { Ok(()) }
     }
 }

@@ -50,12 +50,16 @@ impl Plane {
         [0, 1].map(|axis| (position[axis] - self.centre[axis]) * self.metres_per_degree[axis]).into()
     }
 
+    pub fn metres(&self, position: Position) -> f64 {
+        let flat = self.flat(position);
+        flat.x.hypot(flat.y)
+    }
+
     /// How far along a segment it comes nearest to the centre, as a share, and how near.
     pub fn foot(&self, segment: [Position; 2]) -> (f64, f64) {
         let line = geo::Line::new(self.flat(segment[0]), self.flat(segment[1]));
         let share = line.line_locate_point(&geo::Point::new(0.0, 0.0)).unwrap_or(0.0);
-        let foot = self.flat(between(segment, share));
-        (share, foot.x.hypot(foot.y))
+        (share, self.metres(between(segment, share)))
     }
 }
 

@@ -2,9 +2,12 @@
 
 use crate::earth::Position;
 use crate::gis::{Attributes, Fields};
+use crate::sites;
 use api::Decimal;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::ops::Not;
+use steiner::format::Amount;
 
 const PREFIX: &str = "#map ";
 /// Brief notes travel with every read of a job, and a file may hold any number.
@@ -26,9 +29,28 @@ pub enum Entry {
     Bends(usize, Vec<Position>),
     Stretch(Stretch),
     Site(Site),
-    /// The first and the count of the edges that each stand for leaving a site unserved.
+    /// Only 0.2 wrote this: the first and the count of the edges that each stand for leaving a site unserved.
     Forgone(usize, usize),
     Finding(Finding),
+    Recipe(Box<crate::roads::Recipe>),
+    /// An edge that every plan has, and the one that bears its cost.
+    Forced(usize, usize),
+    /// A vertex that is a terminal only for that, and the revenue that it had.
+    Held(u32, Option<Decimal>),
+    /// The course of an edge that was taken out.
+    Banned(Vec<Position>),
+}
+
+impl Entry {
+    /// With its id and its name.
+    pub fn named_vertex(&self) -> Option<(u32, &str, &str)> {
+        match self {
+            Self::Town(vertex, id, name) | Self::Site(Site { vertex: Some(vertex), id, name, .. }) => {
+                Some((*vertex, id, name))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Edges that cable can be laid along, all of one kind.
@@ -51,7 +73,7 @@ pub enum Role {
     ExistingDrop,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Site {
     /// `None` if it is no part of the problem.
     pub vertex: Option<u32>,
@@ -60,7 +82,37 @@ pub struct Site {
     pub at: Option<Position>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revenue: Option<Decimal>,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub source: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    building: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    unwanted: bool,
     pub attributes: Attributes,
+}
+
+impl Site {
+    pub fn new(site: sites::Site, vertex: Option<u32>) -> Self {
+        let sites::Site {
+            id,
+            name,
+            at,
+            is_building: building,
+            serve,
+            is_source: source,
+            revenue,
+            attributes,
+        } = site;
+        let revenue = revenue.and_then(|revenue| revenue.to_string().parse().ok());
+        Self { vertex, id, name, at, revenue, source, building, unwanted: !serve, attributes }
+    }
+}
+
+impl From<Site> for sites::Site {
+    fn from(Site { id, name, at, revenue, source, building, unwanted, attributes, .. }: Site) -> Self {
+        let revenue = revenue.and_then(|revenue| Amount::parse(revenue.as_str()));
+        Self { id, name, at, is_building: building, serve: !unwanted, is_source: source, revenue, attributes }
+    }
 }
 
 /// Something that an import skipped, joined, left apart or could not reach.

@@ -1,10 +1,11 @@
 //! From a planner's files to an instance, and from an answer back to a plan that can be built.
 //!
-//! An imported instance is a plain SteinLib file. What the solver has no use for, such as names, rides in
+//! An imported instance is a SteinLib file. What the solver has no use for, such as names, rides in
 //! its comments as a `legend`, so it reaches every peer with the job. This crate knows nothing of peers.
 
 mod avoid;
 mod budget;
+mod draft;
 mod earth;
 mod error;
 pub mod generate;
@@ -15,8 +16,8 @@ mod legend;
 pub mod plan;
 pub mod roads;
 mod sites;
-mod stp;
 mod table;
+pub mod variant;
 
 pub use budget::Budget;
 pub use error::ImportError;

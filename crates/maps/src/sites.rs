@@ -1,15 +1,17 @@
 //! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
 
 use crate::Budget;
+use crate::draft::Demand;
 use crate::earth::Position;
 use crate::error::{ImportError, quote};
 use crate::gis::{Attributes, Dataset, Fields, Format, Geometry, Purpose, Shape};
 use crate::table::columns::{Column, ID, LATITUDE, LONGITUDE, NAME, REVENUE, SERVE, SOURCE, X, Y};
-use crate::table::{Hints, Numbers, Row, Table};
+use crate::table::{Hints, Numbers, Row, Table, yes_or_no};
 use geo::Centroid;
 use std::collections::HashMap;
 use steiner::format::Amount;
 
+pub const FORGONE_NOTE: &str = "The cost includes the revenue of sites left unserved.";
 const COLUMNS: [Column; 9] = [ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, SOURCE];
 const BYTES_PER_ROW: usize = 800;
 const MOST_REVENUE: f64 = 1e12;
@@ -22,9 +24,18 @@ pub struct Site {
     pub at: Option<Position>,
     pub is_building: bool,
     pub serve: bool,
+    /// Whether it is an exchange.
+    pub is_source: bool,
     /// With one, it is served only if that pays.
     pub revenue: Option<Amount>,
     pub attributes: Attributes,
+}
+
+impl Site {
+    pub fn demand(&self) -> Option<Demand> {
+        let own = || self.revenue.clone().map_or(Demand::Required, Demand::Prize);
+        if self.is_source { Some(Demand::Root) } else { self.serve.then(own) }
+    }
 }
 
 pub struct Sites<'a> {
@@ -39,6 +50,7 @@ struct Reading<'a> {
     table: &'a Table<'a>,
     hints: &'a Hints,
     is_osm: bool,
+    has_sources: bool,
     revenues: Numbers,
     axes: [Numbers; 2],
 }
@@ -52,7 +64,7 @@ impl<'a> Sites<'a> {
         hints: &Hints,
         budget: &Budget,
     ) -> Result<Self, ImportError> {
-        let table = Table::read(dataset, plural, Purpose::Sites, hints, budget)?;
+        let mut table = Table::read(dataset, plural, Purpose::Sites, hints, budget)?;
         if let Some(stray) =
             table.strays.first().filter(|_| lines.is_none_or(|lines| lines.file.bytes != dataset.file.bytes))
         {
@@ -69,7 +81,14 @@ impl<'a> Sites<'a> {
         budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
-        let reading = Reading { table: &table, hints, is_osm, revenues, axes };
+        // Many layers say under this name where their data is from.
+        let sources =
+            || table.rows.iter().map(|row| table.cell(row, SOURCE).text).filter(|text| !text.is_empty());
+        let has_sources = sources().next().is_none() || sources().any(|text| yes_or_no(text).is_some());
+        if !has_sources {
+            table.notes.push("The `source` column holds no 1 or 0, so no site is an exchange.".into());
+        }
+        let reading = Reading { table: &table, hints, is_osm, has_sources, revenues, axes };
         let (remark, all) = (table.unread(&COLUMNS)?, table.each(|row| reading.site(row))?);
         Ok(Self { all, table, remark })
     }
@@ -106,13 +125,16 @@ impl Reading<'_> {
             || Some(format!("{} {}", fields.text(&["addr:street"])?, fields.text(&["addr:housenumber"])?));
         let name = text(NAME).or_else(address).unwrap_or_else(|| id.clone());
         crate::legend::strip_plan(&mut fields);
-        [ID, NAME, SERVE, REVENUE].concat().into_iter().for_each(|name| fields.remove(name));
+        let is_source = self.has_sources && cell(SOURCE).flag()? == Some(true);
+        let flag = if self.has_sources && !self.is_osm { SOURCE } else { &[] };
+        [ID, NAME, SERVE, REVENUE, flag].concat().into_iter().for_each(|name| fields.remove(name));
         Ok(Site {
             id,
             name,
             at: self.place(row)?,
             is_building: row.geometry.as_ref().is_some_and(|geometry| geometry.shape == Shape::Area),
-            serve: cell(SERVE).flag()?.unwrap_or(true),
+            serve: cell(SERVE).flag()?.unwrap_or(true) || is_source,
+            is_source,
             revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,
             attributes: fields.into(),
         })

@@ -31,9 +31,7 @@ fn import(towns: &[Spot], lines: &[Value]) -> Result<Imported, String> {
     let (towns, routes) = (format!("id,lat,lon{rows}"), json!({"features": lines}).to_string());
     let routes = Routes::Given(Source { name: "routes", bytes: routes.as_bytes() }.into());
     let towns = Source { name: "towns", bytes: towns.as_bytes() }.into();
-    Import { name: "test", towns, routes, hints: Default::default(), attribution: None }
-        .run(&Budget::unlimited())
-        .map_err(|error| error.to_string())
+    Import::new("test", towns, routes).run(&Budget::unlimited()).map_err(|error| error.to_string())
 }
 
 fn parse(imported: &Imported) -> Instance {

@@ -15,7 +15,7 @@ const ROUTES: &str = "from,to,cost\nb,k,0.1\nm,k,1234567890.123456\n";
 
 fn import(towns: &[u8], routes: Routes) -> Result<Imported, String> {
     let towns = Source { name: "towns", bytes: towns }.into();
-    Import { name: "test", towns, routes, hints: Default::default(), attribution: Some("By us") }
+    Import { attribution: Some("By us"), ..Import::new("test", towns, routes) }
         .run(&Budget::unlimited())
         .map_err(|error| error.to_string())
 }

@@ -1,5 +1,9 @@
 //! An import that nobody waits for stops.
 
+#[path = "roads/town.rs"]
+#[expect(dead_code, reason = "it is shared with other tests")]
+mod town;
+
 use gridwise_maps::Budget;
 use gridwise_maps::gis::{Dataset, Source};
 use gridwise_maps::import::{Import, Routes};
@@ -14,9 +18,21 @@ fn proposing_routes_stops_when_its_grant_is_withdrawn() {
         let file = Source { name: "towns.csv", bytes: sheet.as_bytes() };
         let towns = Dataset { file, companions: Vec::new(), layer: None };
         let routes = Routes::BetweenNeighbours;
-        let import = Import { name: "twins", towns, routes, hints: Default::default(), attribution: None };
+        let import = Import::new("twins", towns, routes);
         import.run(&Budget::new(&grant))
     };
     assert!(run(100).is_err());
     assert!(run(u32::MAX).unwrap().obstacle.is_none());
+}
+
+#[test]
+fn an_import_of_roads_asks_at_each_road_and_site_whether_to_go_on() {
+    let places = Vec::from_iter((0..100).map(|at| [f64::from(at) * 10.0, 5.0]));
+    let roads = places.iter().map(|&[x, _]| town::line(&[[x, 0.0], [x + 10.0, 0.0]], serde_json::json!({})));
+    let town = town::Town { roads: town::layer(roads), sites: town::sites(&places), ..Default::default() };
+    for grants in [50, 150, 250, 350] {
+        let left = std::cell::Cell::new(grants);
+        assert!(town.import(&Budget::new(&|_| left.replace(left.get() - 1) > 0)).is_err());
+        assert_eq!(left.get(), -1);
+    }
 }

@@ -1,4 +1,4 @@
-//! Line charts as SVG files.
+//! Line charts and scatter plots, as SVG.
 
 use anyhow::Result;
 use plotters::prelude::*;
@@ -60,4 +60,63 @@ impl Chart<'_> {
         chart.configure_series_labels().background_style(WHITE.mix(0.8)).draw()?;
         Ok(area.present()?)
     }
+}
+
+pub struct Dot {
+    /// A few letters that stand beside it, and what the key says that they mean.
+    pub mark: String,
+    pub name: String,
+    pub at: (f64, f64),
+    pub is_solid: bool,
+}
+
+/// For whole numbers along x, and amounts along y.
+pub fn scatter(dots: &[Dot], x_label: &str, y_label: &str) -> Result<String> {
+    const PLOT_HEIGHT: u32 = 400;
+    const KEY_LINE: i32 = 18;
+    let range = |axis: fn(&Dot) -> f64| {
+        let [least, most] =
+            [f64::min, f64::max].map(|pick| dots.iter().map(axis).reduce(pick).unwrap_or(0.0));
+        let room = if most - least > most * 1e-9 { (most - least) * 0.12 } else { most.abs() * 0.05 + 1.0 };
+        (least - room).max(0.0)..most + room
+    };
+    let (across, font) = (range(|dot| dot.at.0), ("sans-serif", 16));
+    let mut svg = String::new();
+    let area =
+        SVGBackend::with_string(&mut svg, (720, PLOT_HEIGHT + (KEY_LINE as u32) * (dots.len() as u32 + 1)));
+    let area = area.into_drawing_area();
+    area.fill(&WHITE)?;
+    let (top, key) = area.split_vertically(PLOT_HEIGHT);
+    let mut chart = ChartBuilder::on(&top);
+    chart.margin(12).margin_right(30).x_label_area_size(45).y_label_area_size(95);
+    let mut chart = chart.build_cartesian_2d(across, range(|dot| dot.at.1))?;
+    let mut mesh = chart.configure_mesh();
+    mesh.max_light_lines(0).bold_line_style(BLACK.mix(0.1)).label_style(font).x_labels(7).y_labels(7);
+    let whole = |count: &f64| {
+        if (count - count.round()).abs() < 1e-6 { format!("{count:.0}") } else { String::new() }
+    };
+    mesh.x_label_formatter(&whole)
+        .y_label_formatter(&|amount| ((amount * 1e6).round() / 1e6).to_string())
+        .x_desc(x_label)
+        .y_desc(y_label)
+        .draw()?;
+    let mut taken = Vec::<(i32, i32)>::new();
+    for (dot, line) in dots.iter().zip(0..) {
+        let at = dot.at;
+        // Marks of dots that fall together stand in a row.
+        let (x, y) = chart.backend_coord(&at);
+        let is_free = |shift: &i32| {
+            taken.iter().all(|other| (other.0 - x - shift).abs() >= 18 || (other.1 - y).abs() >= 14)
+        };
+        let shift = (8..).step_by(6).find(is_free).unwrap_or(0);
+        taken.push((x + shift, y));
+        let style = ShapeStyle { color: COLOURS[0].into(), filled: dot.is_solid, stroke_width: 2 };
+        let mark = Text::new(dot.mark.clone(), (shift, -14), font);
+        chart.draw_series([EmptyElement::at(at) + Circle::new((0, 0), 5, style) + mark])?;
+        let name = dot.name.replace(char::is_control, " ");
+        key.draw(&Text::new(format!("{}: {name}", dot.mark), (107, KEY_LINE * line), font))?;
+    }
+    area.present()?;
+    drop((chart, top, key, area));
+    Ok(svg)
 }

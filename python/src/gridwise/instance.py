@@ -11,7 +11,6 @@ import networkx as nx
 
 from .answer import Answer
 from .errors import GridwiseError, Infeasible
-from .prizes import Plain
 from .weights import as_decimal, bound_like, ensure_amount, is_decimal, value
 
 Node = TypeVar("Node", bound=Hashable)
@@ -60,13 +59,20 @@ class Instance(Generic[Node]):
         }
         self._edges = self._cheapest_edges()
 
-        edges = [(*ends, as_decimal(edge.weight)) for ends, edge in self._edges.items()]
-        plain = Plain(len(graph), edges, sorted(self._numbers[node] for node in self._required))
-        plain.add_prizes({self._numbers[node]: as_decimal(prize) for node, prize in self._prizes.items()})
-        self._anchor, self.file = plain.anchor, plain.file()
+        self.file = self._file()
         self.name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
         weights = [*(edge.weight for edge in self._edges.values()), *self._prizes.values()]
         self.may_be_rounded = not all(map(is_decimal, weights))
+
+    def _file(self) -> bytes:
+        sites = [f"T {number}" for number in sorted(self._numbers[node] for node in self._required)]
+        sites += [f"TP {self._numbers[node]} {as_decimal(prize)}" for node, prize in self._prizes.items()]
+        lines = [
+            *["SECTION Graph", f"Nodes {len(self._graph)}", f"Edges {len(self._edges)}"],
+            *(f"E {start} {end} {as_decimal(edge.weight)}" for (start, end), edge in self._edges.items()),
+            *["END", "SECTION Terminals", f"Terminals {len(sites)}", *sites, "END", "EOF"],
+        ]
+        return "\n".join(lines).encode()
 
     def _weight_of(self, data: Mapping[str, Any]) -> Any:
         return 1 if self._weight is None else data.get(self._weight, 1)
@@ -99,13 +105,11 @@ class Instance(Generic[Node]):
         if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
             raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
         pairs = [(min(one, other), max(one, other)) for one, other, _ in answer["edges"]]
-        chosen = [self._edges[pair] for pair in pairs if pair in self._edges]
-        anchored = {low for low, high in pairs if high == self._anchor}
+        chosen = [self._edges[pair] for pair in pairs]
         tree = self._graph.edge_subgraph(edge.name for edge in chosen).copy()
-        kept = [*self._required, *(node for node in self._prizes if self._numbers[node] in anchored)]
-        tree.add_nodes_from((node, self._graph.nodes[node]) for node in kept)
-        if self._prizes and not nx.is_connected(tree.to_undirected(as_view=True)):
-            raise GridwiseError(f"job {answer['job']} was stopped before it had a tree")
+        # A tree that may lie anywhere and has no edge is the node of the highest prize.
+        alone = [] if chosen or self._required else sorted(self._prizes, key=lambda node: -value(self._prizes[node]))[:1]
+        tree.add_nodes_from((node, self._graph.nodes[node]) for node in [*self._required, *alone])
         forgone = [prize for node, prize in self._prizes.items() if node not in tree]
         # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
         cost: Any = sum(self._weight_of(data) for *_, data in tree.edges(data=True))

@@ -4,7 +4,8 @@ use crate::{input, output, show};
 use anyhow::{Context, Result, ensure};
 use api::Edge;
 use maps::Budget;
-use maps::plan::Comparison;
+use maps::gis::write;
+use maps::plan::{Comparison, Difference, Figures};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use steiner::format::Amount;
@@ -12,14 +13,23 @@ use steiner::format::Amount;
 /// So many ids are listed in words. The JSON and the layers have them all.
 const MOST_IDS: usize = 10;
 
-/// Show what plan B adds to plan A, what it drops, and what each costs
+/// Show what plan B adds to plan A, what it drops, and what each costs; or a table of many plans
 ///
 /// A plan is what --gpkg or --geojson wrote, or an answer with its instance beside it. Cables are matched by place, so the
 /// roads may have changed between the two.
 #[derive(clap::Args)]
 pub struct Args {
-    a: PathBuf,
-    b: PathBuf,
+    /// A and B. One file of several answers, or more than two plans, make a table
+    #[arg(value_name = "PLAN", required = true)]
+    plans: Vec<PathBuf>,
+
+    /// Write the table of plans as CSV
+    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"])]
+    csv: Option<PathBuf>,
+
+    /// Plot their spend against the sites that they serve, as SVG
+    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"])]
+    plot: Option<PathBuf>,
 
     /// Write a map whose features each have a `change`: added, dropped or kept
     #[arg(long, value_name = "OUT")]
@@ -35,21 +45,40 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let inputs = [&args.a, &args.b].map(|path| layers::split(path).0);
-    output::ensure_usable(args.geojson.iter().chain(&args.gpkg), &inputs.each_ref())?;
-    let Some((a, b)) = Opened::plan(&args.a)?.zip(Opened::plan(&args.b)?) else {
-        ensure!(
-            args.geojson.is_none() && args.gpkg.is_none(),
-            "an answer without its instance cannot be drawn"
-        );
-        return by_numbers(&args).map(|()| Exit::Done);
+    let inputs: Vec<_> = args.plans.iter().map(|path| layers::split(path).0).collect();
+    let outputs = [&args.geojson, &args.gpkg, &args.csv, &args.plot].into_iter().flatten();
+    output::ensure_usable(outputs, &Vec::from_iter(&inputs))?;
+    let wants_map = args.geojson.is_some() || args.gpkg.is_some();
+    let ([a, b], None, None) = (&args.plans[..], &args.csv, &args.plot) else {
+        ensure!(!wants_map, "a map is of two plans");
+        return tabulate(&args).map(|()| Exit::Done);
+    };
+    let Some((a, b)) = Opened::plan(a)?.zip(Opened::plan(b)?) else {
+        ensure!(!wants_map, "an answer without its tree or its instance cannot be drawn");
+        return by_numbers([a, b], args.json).map(|()| Exit::Done);
     };
     let comparison = Comparison::new(&a.drawing()?, &b.drawing()?, &Budget::unlimited())?;
     args.geojson.iter().try_for_each(|path| output::write(path, |out| comparison.write_geojson(out)))?;
     args.gpkg.iter().try_for_each(|path| output::write(path, |out| comparison.write_geopackage(out)))?;
-    if args.json {
-        show::json(&comparison.summary())?;
-        return Ok(Exit::Done);
+    show_changes(&comparison, args.json).map(|()| Exit::Done)
+}
+
+fn tabulate(args: &Args) -> Result<()> {
+    let plans = args.plans.iter().map(|path| layers::figures(path)).collect::<Result<Vec<_>>>()?.concat();
+    let table = Figures::table(&plans);
+    args.csv.iter().try_for_each(|path| output::write(path, |out| write::csv(&table, out)))?;
+    args.plot
+        .iter()
+        .try_for_each(|path| output::write(path, |out| out.write_all(Figures::plot(&plans)?.as_bytes())))?;
+    match args.json {
+        true => Ok(table.rows.iter().try_for_each(|row| show::json(&row.fields))?),
+        false => Ok(show::layer::<9>(&table, 2)?),
+    }
+}
+
+pub fn show_changes(comparison: &Comparison, as_json: bool) -> Result<()> {
+    if as_json {
+        return Ok(show::json(&comparison.summary())?);
     }
     show::layer::<10>(&comparison.table, 1)?;
     for change in ["added", "dropped"] {
@@ -60,11 +89,11 @@ pub fn run(args: Args) -> Result<Exit> {
             if ids.is_empty() { some } else { format!(" ({}{more})", some.replace(char::is_control, " ")) };
         show::line(format!("Sites {change}: {}{some}", ids.len()))?;
     }
-    Ok(Exit::Done)
+    Ok(show::line(&comparison.difference.words)?)
 }
 
 /// For answers that have no places.
-fn by_numbers(args: &Args) -> Result<()> {
+fn by_numbers(paths: [&PathBuf; 2], as_json: bool) -> Result<()> {
     #[derive(serde::Deserialize)]
     struct Tree {
         name: Option<String>,
@@ -85,18 +114,31 @@ fn by_numbers(args: &Args) -> Result<()> {
         };
         edges.into_iter().map(edge).collect::<Result<BTreeSet<_>>>()
     };
-    let (a, b) = (read(&args.a)?, read(&args.b)?);
+    let answers = paths.map(|path| layers::answers(path));
+    let difference: Option<Difference> = match answers.each_ref().map(Vec::as_slice) {
+        [[a], [b]] => Some(Figures::of_answer(b).difference_from(&Figures::of_answer(a))),
+        _ => None,
+    };
+    let (entry, words) = (
+        format!(r#""difference":{}"#, serde_json::to_string(&difference)?),
+        difference.map(|found| found.words),
+    );
+    if let Some(words) = words.as_ref().filter(|_| answers[1][0].status == api::Status::Infeasible) {
+        return Ok(show::line(if as_json { format!("{{{entry}}}") } else { words.clone() })?);
+    }
+    let (a, b) = (read(paths[0])?, read(paths[1])?);
     eprintln!(
         "No instance with places is beside these answers, so edges are matched by their vertex numbers."
     );
     let rows = [("a", &a), ("b", &b), ("added", &(&b - &a)), ("dropped", &(&a - &b))];
     let rows =
         rows.map(|(name, edges)| (name, edges.len(), edges.iter().map(|edge| &edge.2).sum::<Amount>()));
-    if args.json {
+    if as_json {
         let entries =
             rows.map(|(name, edges, cost)| format!(r#""{name}":{{"edges":{edges},"cost":{cost}}}"#));
-        return Ok(show::line(format!("{{{}}}", entries.join(",")))?);
+        return Ok(show::line(format!("{{{},{entry}}}", entries.join(",")))?);
     }
     let rows = rows.into_iter().map(|(name, edges, cost)| [name.into(), edges.to_string(), cost.to_string()]);
-    Ok(show::table(["", "edges", "cost"], 1..3, rows)?)
+    show::table(["", "edges", "cost"], 1..3, rows)?;
+    Ok(words.iter().try_for_each(show::line)?)
 }

@@ -2,7 +2,7 @@ use crate::exit::Exit;
 use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
-use maps::gis::{Crs, Fields, write};
+use maps::gis::{Crs, Dataset, Fields, write};
 use maps::import::{Import, Imported, Routes};
 use maps::roads::{RoadImport, Rules};
 use maps::{Budget, DecimalMark, Hints};
@@ -19,6 +19,14 @@ pub struct Args {
     /// The instance file to write
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
+
+    /// Cable that is already there, and free to use: a layer of lines, or an earlier plan. Between towns, also columns from,to
+    #[arg(long, value_name = "FILE")]
+    existing: Option<PathBuf>,
+
+    /// A layer of areas where nothing new may be laid
+    #[arg(long, value_name = "FILE")]
+    avoid: Option<PathBuf>,
 
     /// Where the data is from. Every plan carries it
     #[arg(long, value_name = "TEXT")]
@@ -48,7 +56,7 @@ struct Roads {
     roads: Option<PathBuf>,
 
     /// Columns id,name,lat,lon, a layer of points or buildings, or an .osm.pbf's buildings. A site with a `revenue` is
-    /// served only if that pays
+    /// served only if that pays, and one with `source` 1 is an exchange
     #[arg(long, value_name = "FILE")]
     sites: Option<PathBuf>,
 
@@ -56,14 +64,6 @@ struct Roads {
     /// price `never` forbids a road [default: a metre costs 1]
     #[arg(long, value_name = "FILE")]
     tariffs: Option<PathBuf>,
-
-    /// Cable that is already there, and free to use: a layer of lines, or an earlier plan
-    #[arg(long, value_name = "FILE")]
-    existing: Option<PathBuf>,
-
-    /// A layer of areas where nothing new may be laid
-    #[arg(long, value_name = "FILE")]
-    avoid: Option<PathBuf>,
 
     /// A layer of rivers and railways. Drops that cross them are reported. An .osm.pbf of roads brings its own
     #[arg(long, value_name = "FILE")]
@@ -102,7 +102,8 @@ struct Roads {
 #[command(next_help_heading = "Between towns")]
 #[group(id = "between_towns")]
 struct Towns {
-    /// Columns id,name,lat,lon,serve, or a layer of points. Without `serve`, every town is served
+    /// Columns id,name,lat,lon,serve, or a layer of points. Without `serve`, every town is served. `revenue` and `source`
+    /// are as for --sites
     #[arg(long, value_name = "FILE")]
     towns: Option<PathBuf>,
 
@@ -113,6 +114,10 @@ struct Towns {
     /// Also propose junctions between the towns, where they save cable
     #[arg(long, conflicts_with = "routes")]
     junctions: bool,
+
+    /// What a kilometre of a proposed route costs [default: 1]
+    #[arg(long, value_name = "PRICE", conflicts_with = "routes")]
+    price_per_km: Option<f64>,
 }
 
 pub fn run(args: Args) -> Result<Exit> {
@@ -124,18 +129,30 @@ pub fn run(args: Args) -> Result<Exit> {
         &roads.roads,
         &roads.sites,
         &roads.tariffs,
-        &roads.existing,
-        &roads.avoid,
+        &args.existing,
+        &args.avoid,
         &roads.barriers,
     ];
     let inputs: Vec<_> = inputs.into_iter().flatten().map(|path| layers::split(path).0).collect();
     output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
     let name = output.file_stem().unwrap_or_default().to_string_lossy();
     let crs = args.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?;
-    let hints = Hints { crs, decimal_mark: args.decimal_mark };
+    let plan = |path: &Path| {
+        Opened::plan(path)?.with_context(|| {
+            format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
+        })
+    };
+    let (existing, avoid) = (args.existing.as_deref().map(plan).transpose()?, open(&args.avoid)?);
+    let common = Common {
+        name: &name,
+        existing: existing.as_ref().map(Opened::dataset),
+        avoid: avoid.as_ref().map(Opened::dataset),
+        hints: Hints { crs, decimal_mark: args.decimal_mark },
+        attribution: args.attribution.as_deref(),
+    };
     let imported = match roads.roads {
-        Some(_) => roads.import(&name, hints, args.attribution.as_deref())?,
-        None => towns.import(&name, hints, args.attribution.as_deref())?,
+        Some(_) => roads.import(common)?,
+        None => towns.import(common)?,
     };
     output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
@@ -155,28 +172,31 @@ pub fn run(args: Args) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
+/// What both kinds of import take.
+struct Common<'a> {
+    name: &'a str,
+    existing: Option<Dataset<'a>>,
+    avoid: Option<Dataset<'a>>,
+    hints: Hints,
+    attribution: Option<&'a str>,
+}
+
 fn open(path: &Option<PathBuf>) -> Result<Option<Opened>> {
     path.as_deref().map(Opened::new).transpose()
 }
 
 impl Roads {
-    fn import(&self, name: &str, hints: Hints, attribution: Option<&str>) -> Result<Imported> {
+    fn import(&self, Common { name, existing, avoid, hints, attribution }: Common) -> Result<Imported> {
         let (roads, sites) = open(&self.roads)?.zip(open(&self.sites)?).context("--roads needs --sites")?;
-        let (tariffs, avoid, barriers) = (open(&self.tariffs)?, open(&self.avoid)?, open(&self.barriers)?);
-        let plan = |path: &Path| {
-            Opened::plan(path)?.with_context(|| {
-                format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
-            })
-        };
-        let existing = self.existing.as_deref().map(plan).transpose()?;
+        let (tariffs, barriers) = (open(&self.tariffs)?, open(&self.barriers)?);
         let &Self { reach, drops, longest_drop, snap, transit, .. } = self;
         let import = RoadImport {
             name,
             roads: roads.dataset(),
             sites: sites.dataset(),
             tariffs: tariffs.as_ref().map(Opened::dataset),
-            existing: existing.as_ref().map(Opened::dataset),
-            avoid: avoid.as_ref().map(Opened::dataset),
+            existing,
+            avoid,
             barriers: barriers.as_ref().map(Opened::dataset),
             rules: Rules { reach, drops, longest_drop, snap, transit },
             hints,
@@ -187,9 +207,19 @@ impl Roads {
 }
 
 impl Towns {
-    fn import(&self, name: &str, hints: Hints, attribution: Option<&str>) -> Result<Imported> {
+    fn import(&self, Common { name, existing, avoid, hints, attribution }: Common) -> Result<Imported> {
         let (towns, routes) = (open(&self.towns)?.context("--towns is missing")?, open(&self.routes)?);
         let routes = Routes::new(routes.as_ref().map(Opened::dataset), self.junctions);
-        Ok(Import { name, towns: towns.dataset(), routes, hints, attribution }.run(&Budget::unlimited())?)
+        Ok(Import {
+            name,
+            towns: towns.dataset(),
+            routes,
+            price_per_km: self.price_per_km,
+            existing,
+            avoid,
+            hints,
+            attribution,
+        }
+        .run(&Budget::unlimited())?)
     }
 }

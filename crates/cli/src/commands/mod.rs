@@ -48,6 +48,7 @@ mod solve;
 mod status;
 mod submit;
 mod user;
+mod what_if;
 
 commands! {
     Import => import,
@@ -56,6 +57,7 @@ commands! {
     Saves => saves,
     Estimate => estimate,
     Check => check,
+    WhatIf => what_if,
     Compare => compare,
     Init => init,
     User => user,

@@ -8,11 +8,12 @@ use crate::{logging, output, show};
 use anyhow::{Context, Result};
 use api::{Answer, Assurance, Rounded, Status, TimeLeft};
 use indicatif::MultiProgress;
+use maps::Atlas;
 use peer::loader::fall_back_on_start;
 use search::local::{Options, Outcome, Progress, Run};
 use search::{ArchiveError, Failure, Solution};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -25,16 +26,16 @@ use steiner::format::Amount;
 #[derive(clap::Args)]
 pub struct Args {
     /// A SteinLib .stp or PACE .gr file
-    file: PathBuf,
+    pub(super) file: PathBuf,
 
     #[command(flatten)]
     threads: Threads,
 
     #[command(flatten)]
-    solving: Solving,
+    pub(super) solving: Solving,
 
     #[command(flatten)]
-    plan_files: PlanFiles,
+    pub(super) plan_files: PlanFiles,
 
     /// Write a proof, for `check`
     #[arg(long, value_name = "OUT")]
@@ -52,27 +53,45 @@ pub struct Args {
 
     /// Print the answer as JSON
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
 
     /// Report progress on standard error as JSON: an answer without its edges, once a second
     #[arg(long)]
     json_progress: bool,
 }
 
+impl Args {
+    pub(super) fn outputs(&self) -> impl Iterator<Item = &PathBuf> {
+        self.plan_files.paths().chain(&self.certificate)
+    }
+}
+
 pub fn run(args: Args) -> Result<Exit> {
+    logging::show_remarks();
+    output::ensure_usable(args.outputs(), &[&args.file])?;
+    prove(&args, &args.file, args.solving.start.as_deref(), |atlas, answer, _| {
+        args.plan_files.deliver(atlas, answer, args.json)
+    })
+}
+
+/// The run's saves are kept unless `deliver` succeeds.
+pub(super) fn prove(
+    args: &Args,
+    file: &Path,
+    start: Option<&Path>,
+    deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
+) -> Result<Exit> {
     let started = Instant::now();
     let interrupted = catch_interrupts()?;
-    logging::show_remarks();
-    output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.file])?;
     let mut settings = args.solving.settings();
     if args.certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let input = Input::read_with_start(&args.file, settings.solver()?, args.solving.start.as_deref())?;
+    let input = Input::read_with_start(file, settings.solver()?, start)?;
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded, args.json)?;
 
     let hash = blake3::hash(&input.bytes);
-    let (mut saves, mut checkpoint) = Saves::open(&args.saving, &args.file, hash, &settings, started)?;
+    let (mut saves, mut checkpoint) = Saves::open(&args.saving, file, hash, &settings, started)?;
     let draft = args.certificate.as_ref().map(|path| {
         let fragments =
             saves.fragments(path, checkpoint.as_mut()).with_context(|| path.display().to_string())?;
@@ -91,13 +110,12 @@ pub fn run(args: Args) -> Result<Exit> {
     let least = saves.cheapest.as_ref().and_then(|tree| input.loaded.unrounded_cost(tree));
     let assurance = input.loaded.assurance(settings.assurance);
     let mut job = Job { id, input, notes, least, started, saves, assurance, is_done: false };
-    let mut answer = job
-        .solve(&args, &run, draft.as_ref(), &interrupted)
-        .unwrap_or_else(|failure| job.fail(failure, &run));
+    let mut answer =
+        job.solve(args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|failure| job.fail(failure, &run));
     if fall_back_on_start(&mut answer) {
         answer.edges = job.input.loaded.edges_of_start();
     }
-    let delivered = args.plan_files.deliver(atlas.as_ref(), &answer, args.json);
+    let delivered = deliver(atlas.as_ref(), &answer, &job.input);
     if job.is_done && answer.status.is_proved() && delivered.is_ok() {
         job.saves.discard();
     } else {

@@ -1,6 +1,6 @@
 //! What a planner does: from a spreadsheet to a map, and asking how long a proof would take.
 
-use crate::harness::{Desk, ENDLESS, Fleet};
+use crate::harness::{Desk, ENDLESS, Fleet, request};
 use serde_json::Value;
 
 const TOWNS: &str = "id,name,lat,lon,serve\nks,Kassel,51.317,9.5,1\nfd,Fulda,50.552,9.675,1\nhef,Bad Hersfeld,50.872,9.709,0\n";
@@ -80,4 +80,53 @@ fn an_estimate_brackets_the_optimum() {
         "{estimate}"
     );
     assert!(estimate["nodes"]["value"].as_f64() >= Some(1.0), "{estimate}");
+}
+
+#[test]
+fn a_route_is_forced_or_banned_and_the_difference_is_proved() {
+    let desk = Desk::new();
+    desk.write("towns.csv", TOWNS);
+    desk.write("routes.csv", ROUTES);
+    desk.run("import --towns towns.csv --routes routes.csv -o q3.stp").exits(0);
+    let said = desk.run("what-if q3.stp --ban ks:hef -o ban.stp --changes both.geojson").exits(0).stdout;
+    assert!(said.ends_with("ban costs 10799.5 more than q3, and that is proved.\n"), "{said}");
+    assert_eq!(
+        ["\"added\"}", "\"dropped\"}"].map(|change| desk.read("both.geojson").matches(change).count()),
+        [1, 2]
+    );
+
+    desk.write("q3.json", desk.run("solve q3.stp --json").exits(0).stdout);
+    desk.run("what-if q3.stp --force 2:3 --force fd:ks --start q3.json -o force.stp").exits(0);
+    let forced = desk.run("solve force.stp --json").exits(0);
+    assert_eq!((&forced.answer()["cost"], forced.answer()["start"].is_object()), (&128_000.into(), true));
+    desk.write("force.json", forced.stdout);
+    desk.run("check force.stp force.json").exits(0);
+    assert_eq!(
+        desk.run("compare q3.json force.json --json").exits(0).answer()["difference"]["cost_change"],
+        48799.5
+    );
+
+    desk.run("what-if ban.stp --ban ks:fd -o none.stp").complains(0, "from `Fulda` to the others");
+    desk.write("none.json", desk.run("solve none.stp --json").exits(0).stdout);
+    assert!(desk.run("compare q3.json none.json").exits(0).stdout.contains("none has no plan at all"));
+    let rows = desk.run("compare q3.json force.json none.json --plot all.svg --json").exits(0).answers();
+    assert_eq!([&rows[0]["per_site_served"], &rows[1]["cost_change"]], [39600.25, 48799.5]);
+    assert!(rows[2]["spent"].is_null() && desk.read("all.svg").contains("2: force"));
+    desk.run("what-if q3.stp --ban ks:nowhere -o bad.stp").complains(2, "`nowhere`");
+}
+
+#[test]
+fn imports_hold_up_no_submission() {
+    let fleet = Fleet::of("a");
+    let rows = (0..60_000)
+        .map(|town| format!("\n{town},{},{}", f64::from(town % 251) / 99.0, f64::from(town) / 9999.0));
+    let towns = serde_json::json!({"name": "t", "text": format!("id,lat,lon{}", rows.collect::<String>())});
+    let body = serde_json::json!({"name": "n", "towns": towns, "junctions": true}).to_string();
+    let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", fleet.token(), body.len());
+    let imports = [(); 8].map(|()| request(&fleet.api(0), "POST /v1/import", &headers, body.as_bytes()));
+    fleet.submit(crate::solve::PATH_OF_THREE);
+    // In one queue, five of the eight would have ended before the submission had its turn.
+    let has_ended =
+        |socket: &&std::net::TcpStream| socket.set_nonblocking(true).is_ok() && socket.peek(&mut [0]).is_ok();
+    assert!(imports.iter().filter(has_ended).count() < 4);
 }

@@ -33,7 +33,12 @@ pub fn add(network: &mut Network, count: usize, hardness: usize, random: &mut Pc
             let Town { id, name, .. } = &network.towns[exchange];
             let (id, name) = (format!("{id}-{number}"), format!("{name}, building {number}"));
             members.push(network.towns.len());
-            network.towns.push(Town { id, name, position: places::near(centre, 0.3, random), serve: true });
+            network.towns.push(Town {
+                id,
+                name,
+                position: places::near(centre, 0.3, random),
+                demand: Some(crate::draft::Demand::Required),
+            });
         }
         for _ in 0..hardness * MANHOLES {
             members.push(towns + buildings + network.junctions.len());
@@ -42,7 +47,7 @@ pub fn add(network: &mut Network, count: usize, hardness: usize, random: &mut Pc
         for ends in links(members.len(), random).into_iter().map(|link| link.map(|end| members[end])) {
             let entered = ends.iter().filter(|&&end| end < towns + buildings).count();
             let cost = TARIFF * (1 + entered) as f64 + SPREAD * random.sample::<f64, _>(StandardNormal);
-            network.routes.push(Route { ends, cost: cost.round().max(1.0) as u64, bends: vec![] });
+            network.routes.push(Route { ends, cost: cost.round().max(1.0) as u64, ..Route::default() });
         }
     }
 }

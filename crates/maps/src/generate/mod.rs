@@ -36,7 +36,7 @@ impl Recipe {
             id: format!("T{number}"),
             name: format!("Town {number}"),
             position,
-            serve: true,
+            demand: Some(crate::draft::Demand::Required),
         };
         let mut network = Network::new((1..).zip(&country.towns).map(town).collect());
         network.junctions = (0..self.junctions).map(|_| country.junction(random)).collect();
@@ -46,6 +46,6 @@ impl Recipe {
         let note = format!(
             "An invented map: gridwise generate --seed {seed} --towns {towns} --junctions {junctions} --cores {cores} --hardness {hardness}"
         );
-        Generated { file: network.file(&format!("map-{seed}"), &[note]), summary: network.summary() }
+        Generated { summary: network.summary(), file: network.draft(vec![note]).file(&format!("map-{seed}")) }
     }
 }

@@ -73,6 +73,11 @@ impl Fields {
         names.iter().find_map(named)
     }
 
+    /// One of ours, which a GeoPackage holds as a number.
+    pub fn flag(&self, name: &str) -> Option<bool> {
+        self.text(&[name]).map(|text| text == "true" || text == "1")
+    }
+
     /// A string without its quotes, and anything else as JSON has it.
     pub fn plain(value: &RawValue) -> String {
         serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned())

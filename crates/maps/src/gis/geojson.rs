@@ -65,6 +65,12 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     Ok(())
 }
 
+pub fn facts(bytes: &[u8]) -> Option<Fields> {
+    let all: std::collections::HashMap<&str, &RawValue> = serde_json::from_slice(bytes).ok()?;
+    let wanted = ["name", "status", "cost", "lower_bound"].into_iter();
+    Some(wanted.fold(Fields::default(), |facts, name| facts.with(name, all.get(name))))
+}
+
 fn feature(number: i64, parsed: serde_json::Result<Unparsed>) -> Feature {
     let fault = parsed.as_ref().err().map(ToString::to_string);
     let Unparsed { id, geometry, properties } = parsed.unwrap_or_default();

@@ -47,6 +47,16 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     Ok(())
 }
 
+pub fn facts(bytes: &[u8]) -> Result<Fields, Fault> {
+    let (database, mut facts) = (open(bytes)?, Fields::default());
+    let mut query = database.prepare("SELECT about, value FROM about LIMIT 4")?;
+    for row in query.query_map([], |row| Ok((row.get::<_, String>(0)?, row.get::<_, String>(1)?)))? {
+        let (name, value) = row?;
+        facts.set(&name, value);
+    }
+    Ok(facts)
+}
+
 fn open(bytes: &[u8]) -> Result<Connection, Fault> {
     // A database in memory cannot have a write-ahead log, which these two bytes would ask for.
     let (head, tail) = (bytes.get(..18), bytes.get(20..));

@@ -196,6 +196,16 @@ impl Reader<'_> {
     }
 }
 
+/// What a plan's file says of its answer: the name, the status, the cost and the lower bound.
+pub fn facts(bytes: &[u8]) -> Fields {
+    match Format::of(bytes) {
+        Some(Format::GeoJson) => geojson::facts(bytes),
+        Some(Format::GeoPackage) => geopackage::facts(bytes).ok(),
+        _ => None,
+    }
+    .unwrap_or_default()
+}
+
 /// Why a whole file cannot be read.
 type Fault = Box<dyn std::error::Error>;
 

@@ -6,7 +6,7 @@ use super::{BYTES_PER_FEATURE, Fault, Feature, Fields, Found, Geometry, Purpose,
 use crate::Budget;
 use crate::earth::Position;
 use flate2::read::ZlibDecoder;
-use osmpbf::{Element, ElementReader, RelMemberType};
+use osmpbf::{BlobDecode, BlobReader, Element, RelMemberType};
 use std::collections::HashMap;
 use std::io::Read;
 
@@ -37,11 +37,11 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         Purpose::Cables | Purpose::Areas => Err("OpenStreetMap files give only roads and buildings")?,
     };
     let budget = found.reader.budget;
-    budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes)?)?;
+    budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes, budget)?)?;
     let wanted = ways(bytes, found.purpose, budget)?;
     let nodes = wanted.iter().flat_map(|wanted| wanted.parts.iter().flatten());
     let mut places: HashMap<i64, Option<Position>> = nodes.map(|&node| (node, None)).collect();
-    each(bytes, |element| {
+    each(bytes, budget, |element| {
         let (node, at) = match element {
             Element::Node(node) => (node.id(), [node.nano_lon(), node.nano_lat()]),
             Element::DenseNode(node) => (node.id(), [node.nano_lon(), node.nano_lat()]),
@@ -73,14 +73,18 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     Ok(())
 }
 
-fn each(bytes: &[u8], mut take: impl FnMut(Element) -> Result<(), Fault>) -> Result<(), Fault> {
-    let mut outcome = Ok(());
-    ElementReader::new(bytes).for_each(|element| {
-        if outcome.is_ok() {
-            outcome = take(element);
+fn each(
+    bytes: &[u8],
+    budget: &Budget,
+    mut take: impl FnMut(Element) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    for blob in BlobReader::new(bytes) {
+        budget.go_on()?;
+        if let BlobDecode::OsmData(block) = blob?.decode()? {
+            block.elements().try_for_each(&mut take)?;
         }
-    })?;
-    outcome
+    }
+    Ok(())
 }
 
 fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, Fault> {
@@ -88,7 +92,7 @@ fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, 
     // The buildings that each way is an outline of.
     let mut outlines: HashMap<i64, Vec<usize>> = HashMap::new();
     if purpose == Purpose::Sites {
-        each(bytes, |element| {
+        each(bytes, budget, |element| {
             let Element::Relation(relation) = element else { return Ok(()) };
             if !relation.tags().any(|tag| tag == ("type", "multipolygon")) {
                 return Ok(());
@@ -104,7 +108,7 @@ fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, 
             Ok(())
         })?;
     }
-    each(bytes, |element| {
+    each(bytes, budget, |element| {
         let Element::Way(way) = element else { return Ok(()) };
         let own = pick("way", way.id(), way.tags(), purpose, budget)?.map(|own| {
             wanted.push(own);
@@ -146,10 +150,11 @@ fn pick<'a>(
 }
 
 /// Unpacked. The library does not tell, and would take the memory for it unasked.
-fn largest_block(mut file: &[u8]) -> Result<usize, Fault> {
+fn largest_block(mut file: &[u8], budget: &Budget) -> Result<usize, Fault> {
     const DAMAGED: &str = "the file is damaged or cut short";
     let (mut largest, mut left) = (0, MOST_GROWTH * file.len() as u64);
     while let Some((length, rest)) = file.split_first_chunk() {
+        budget.go_on()?;
         let (header, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize).ok_or(DAMAGED)?;
         let size = fields(header).ok_or(DAMAGED)?.into_iter().rfind(|field| field.0 == 3).ok_or(DAMAGED)?.1;
         let blob;

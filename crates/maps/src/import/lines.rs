@@ -2,7 +2,6 @@
 
 use super::network::{Network, Route};
 use crate::earth::Position;
-use crate::error::quote;
 use crate::join::{self, Crowded, Gap, Joined, Line};
 use steiner::graph::TOO_DEAR;
 
@@ -19,6 +18,7 @@ pub struct Drawn {
     pub towns: [Option<usize>; 2],
     pub course: Vec<Position>,
     pub cost: u64,
+    pub is_existing: bool,
 }
 
 /// Adds the lines to the network's routes. Returns what a reader of the plan should know (rule 12).
@@ -42,7 +42,7 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
         refine_costs(network, &mut drawn, most_places);
     }
     let twins = add_pieces(network, joined, &drawn);
-    let twins = twins.iter().map(|towns| towns.map(|town| quote(&network.towns[town].name)).join(" and "));
+    let twins = twins.iter().map(|towns| towns.map(|town| network.name(town)).join(" and "));
     notes.extend(list("Towns that meet a line at the same spot, and were joined at no cost", twins));
     Ok(notes)
 }
@@ -81,15 +81,26 @@ fn add_pieces(network: &mut Network, joined: Joined, drawn: &[Drawn]) -> Vec<[us
             let due = if piece.until < 1.0 { (whole as f64 * piece.until).round() as u64 } else { whole };
             let cost = due.clamp(paid, whole) - paid;
             paid += cost;
-            network.routes.push(Route { ends, cost, bends: piece.bends.clone() });
+            network.routes.push(Route {
+                ends,
+                cost,
+                bends: piece.bends.clone(),
+                is_existing: drawn[piece.line].is_existing,
+            });
         }
     }
-    network.routes.extend(twins.iter().map(|&ends| Route { ends, cost: 0, bends: Vec::new() }));
+    network.routes.extend(twins.iter().map(|&ends| Route { ends, ..Route::default() }));
     twins
 }
 
 fn notes(joined: &Joined, network: &Network, drawn: &[Drawn]) -> Vec<String> {
-    let feature = |line: usize| drawn[line].feature;
+    let feature = |line: usize| {
+        format!(
+            "{}{}",
+            drawn[line].feature,
+            if drawn[line].is_existing { " of the existing cable" } else { "" }
+        )
+    };
     let lines = joined.pieces.chunk_by(|one, other| one.line == other.line);
     let cut: Vec<_> = lines.filter(|pieces| pieces.len() > 1).map(|pieces| &pieces[0]).collect();
     let cut = cut
@@ -98,8 +109,7 @@ fn notes(joined: &Joined, network: &Network, drawn: &[Drawn]) -> Vec<String> {
     let cut = list("Lines cut where a town or another line meets them", cut)
         .map(|note| note + " Each line's cost was shared out by length.");
     let gap = |&Gap { line, point, at, metres }: &Gap| {
-        let what =
-            point.map_or_else(|| format!("the end at {}", spot(at)), |town| quote(&network.towns[town].name));
+        let what = point.map_or_else(|| format!("the end at {}", spot(at)), |town| network.name(town));
         format!("{what} and feature {}, {metres:.1} m apart", feature(line))
     };
     let widest_first = |one: &&Gap, other: &&Gap| other.metres.total_cmp(&one.metres);
@@ -127,7 +137,7 @@ fn notes(joined: &Joined, network: &Network, drawn: &[Drawn]) -> Vec<String> {
 }
 
 /// How many cases there are, and the first few.
-fn list(title: &str, cases: impl ExactSizeIterator<Item = String>) -> Option<String> {
+pub fn list(title: &str, cases: impl ExactSizeIterator<Item = String>) -> Option<String> {
     let count = cases.len();
     let such_as = if count > MOST_EXAMPLES { "such as " } else { "" };
     let examples = cases.take(MOST_EXAMPLES).collect::<Vec<_>>().join("; ");

@@ -5,17 +5,19 @@ pub(crate) mod network;
 pub(crate) mod propose;
 mod routes;
 
+use crate::avoid::Areas;
 use crate::gis::write::Layer;
-use crate::gis::{Dataset, Purpose};
-use crate::sites::Sites;
+use crate::gis::{Dataset, Purpose, Reader};
+use crate::sites::{FORGONE_NOTE, Site, Sites};
 use crate::table::Table;
-use crate::table::columns::{REVENUE, SERVE};
+use crate::table::columns::SERVE;
 use crate::{Budget, Hints, ImportError};
 use network::{Network, Town};
 
-/// What proposing routes takes. The figures are measured, and a test holds a peer to them.
-const BYTES_PER_TOWN: usize = 200;
-const BYTES_WITH_JUNCTIONS: usize = 2900;
+/// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
+const BYTES_PER_TOWN: usize = 900;
+const BYTES_WITH_JUNCTIONS: usize = 3500;
+const DEAREST_KILOMETRE: f64 = 1e9;
 
 pub enum Routes<'a> {
     Given(Dataset<'a>),
@@ -35,11 +37,17 @@ pub struct Import<'a> {
     pub name: &'a str,
     pub towns: Dataset<'a>,
     pub routes: Routes<'a>,
+    /// Of proposed routes. Without it a kilometre costs 1.
+    pub price_per_km: Option<f64>,
+    /// Routes that are built already, and cost nothing.
+    pub existing: Option<Dataset<'a>>,
+    pub avoid: Option<Dataset<'a>>,
     pub hints: Hints,
     /// Where the data is from. Every plan carries it.
     pub attribution: Option<&'a str>,
 }
 
+#[derive(Default)]
 pub struct Imported {
     /// A SteinLib file.
     pub file: String,
@@ -53,56 +61,106 @@ pub struct Imported {
     pub report: Option<Layer>,
 }
 
-impl Import<'_> {
+/// What is said of the files: in every plan, and only now.
+#[derive(Default)]
+struct Words {
+    notes: Vec<String>,
+    remarks: Vec<String>,
+}
+
+impl<'a> Import<'a> {
+    pub fn new(name: &'a str, towns: Dataset<'a>, routes: Routes<'a>) -> Self {
+        let (price_per_km, existing, avoid, hints, attribution) = Default::default();
+        Self { name, towns, routes, price_per_km, existing, avoid, hints, attribution }
+    }
+
     pub fn run(&self, budget: &Budget) -> Result<Imported, ImportError> {
-        let given = if let Routes::Given(given) = &self.routes { Some(given) } else { None };
-        let towns = Sites::read(&self.towns, "towns", given, &self.hints, budget)?;
+        let mut words = Words::default();
+        let mut network = Network::new(budget.for_now(|| self.towns(&mut words, budget))?);
+        let per_town =
+            if matches!(self.routes, Routes::WithJunctions) { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
+        budget
+            .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
+        self.add_routes(&mut network, &mut words, budget)?;
+        let areas = Areas::read(self.avoid.as_ref(), Reader { crs: self.hints.crs.as_ref(), budget })?;
+        words.notes.extend(network.avoid(&areas, budget)?);
+        let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
+        let is_in_km = has_revenues && self.given().is_none() && self.price_per_km.is_none();
+        let warning =
+            "a kilometre of cable costs 1, in the unit of the revenues; give its price with --price-per-km";
+        let remarks = [vec![network.summary()], words.notes.clone(), words.remarks].concat();
+        words.notes.extend(self.attribution.map(str::to_owned));
+        let draft = network.draft(words.notes);
+        Ok(Imported {
+            file: draft.file(self.name),
+            remarks,
+            warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
+            obstacle: draft.obstacle(),
+            report: None,
+        })
+    }
+
+    fn given(&self) -> Option<&Dataset<'a>> {
+        if let Routes::Given(given) = &self.routes { Some(given) } else { None }
+    }
+
+    fn towns(&self, words: &mut Words, budget: &Budget) -> Result<Vec<Town>, ImportError> {
+        let towns = Sites::read(&self.towns, "towns", self.given(), &self.hints, budget)?;
         towns.require_ids()?;
         let Sites { all, table, remark } = towns;
         table.each(|row| match table.cell(row, SERVE) {
             serve if table.has(SERVE) && serve.text.is_empty() => Err(serve.expected("1 or 0")),
-            _ if table.has(REVENUE) => Err(table.fault(1, REVENUE[0], "only sites along roads can have one")),
             _ => Ok(()),
         })?;
-        let (mut unread, mut assumed) = (Vec::from_iter(remark), table.notes);
-        let per_town =
-            if matches!(self.routes, Routes::WithJunctions) { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
-        budget.spend(per_town * all.len())?;
-        let mut network = Network::new(
-            all.into_iter()
-                .filter_map(|site| {
-                    Some(Town { id: site.id, name: site.name, position: site.at?, serve: site.serve })
-                })
-                .collect(),
-        );
-        let mut notes = if let Some(source) = given {
-            let routes = Table::read(source, "routes", Purpose::Roads, &self.hints, budget)?;
-            unread.extend(routes.unread(&routes::COLUMNS)?);
-            assumed.extend(routes.notes.clone());
-            budget.spend(crate::join::bytes_of_cuts(
-                routes
-                    .rows
-                    .iter()
-                    .flat_map(|row| &row.geometry)
-                    .flat_map(|line| &line.parts)
-                    .map(Vec::len)
-                    .sum::<usize>(),
-                network.towns.len(),
-            ))?;
-            routes::read(&routes, &mut network)?
-        } else {
-            propose::routes(&mut network, matches!(self.routes, Routes::WithJunctions), budget)?;
-            vec![propose::CAVEAT.to_owned()]
+        let unwanted = all.iter().filter(|town| town.revenue.is_some() && town.demand().is_none());
+        let unwanted = unwanted.map(|town| crate::error::quote(&town.name)).collect::<Vec<_>>().into_iter();
+        words
+            .notes
+            .extend(lines::list("Towns whose revenue does not count, since their `serve` is 0", unwanted));
+        words.notes.extend(all.iter().any(|town| town.revenue.is_some()).then(|| FORGONE_NOTE.into()));
+        words.notes.extend(table.notes.iter().cloned());
+        words.remarks.extend(remark);
+        let town = |(site, row): (Site, _)| {
+            let position = site.at.ok_or_else(|| table.row_fault(row, "it has no shape"))?;
+            Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
         };
-        notes.extend(assumed);
-        let remarks = [network.summary()].into_iter().chain(notes.clone()).chain(unread).collect();
-        notes.extend(self.attribution.map(str::to_owned));
-        Ok(Imported {
-            file: network.file(self.name, &notes),
-            remarks,
-            warnings: Vec::new(),
-            obstacle: network.obstacle(),
-            report: None,
-        })
+        all.into_iter().zip(&table.rows).map(town).collect()
+    }
+
+    fn add_routes(
+        &self,
+        network: &mut Network,
+        words: &mut Words,
+        budget: &Budget,
+    ) -> Result<(), ImportError> {
+        let mut drawn = Vec::new();
+        if let Some(given) = self.given() {
+            let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?;
+            words.remarks.extend(table.unread(&routes::COLUMNS)?);
+            drawn.extend(routes::read(&table, network)?);
+            words.notes.extend(table.notes);
+        } else {
+            let price = self.price_per_km.unwrap_or(1.0);
+            if !(price > 0.0 && price <= DEAREST_KILOMETRE) {
+                return Err(ImportError(format!(
+                    "a kilometre's price is above 0, and at most {DEAREST_KILOMETRE}"
+                )));
+            }
+            propose::routes(network, matches!(self.routes, Routes::WithJunctions), price, budget)?;
+            words.notes.insert(0, propose::caveat(self.price_per_km));
+        }
+        if let Some(existing) = &self.existing {
+            let table = Table::read(existing, "existing", Purpose::Cables, &self.hints, budget)?;
+            drawn.extend(routes::read_existing(&table, network)?);
+            words.notes.push(format!("Existing cables, which cost nothing: {}.", table.rows.len()));
+        }
+        if !drawn.is_empty() {
+            let positions = drawn.iter().map(|line| line.course.len()).sum();
+            budget.spend(crate::join::bytes_of_cuts(positions, network.positions().count()))?;
+            let file = self.given().or(self.existing.as_ref()).map_or("", |lines| lines.file.name);
+            let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
+            words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
+        }
+        Ok(())
     }
 }

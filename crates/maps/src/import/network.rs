@@ -1,10 +1,11 @@
 //! What has been read or proposed, and its instance file.
 
+use crate::avoid::Areas;
+use crate::draft::{Cost, Demand, Draft, Edge};
 use crate::earth::Position;
 use crate::error::quote;
-use crate::legend::Entry;
-use crate::stp::Outline;
-use disjoint::DisjointSet;
+use crate::legend::{Entry, Role, Stretch};
+use crate::{Budget, ImportError};
 use steiner::format::Scale;
 
 pub struct Town {
@@ -12,14 +13,16 @@ pub struct Town {
     pub name: String,
     pub position: Position,
     /// Cable may pass through a town that need not be served.
-    pub serve: bool,
+    pub demand: Option<Demand>,
 }
 
+#[derive(Default)]
 pub struct Route {
     /// Junctions are numbered after the towns.
     pub ends: [usize; 2],
     pub cost: u64,
     pub bends: Vec<Position>,
+    pub is_existing: bool,
 }
 
 #[derive(Default)]
@@ -39,52 +42,57 @@ impl Network {
         self.towns.iter().map(|town| town.position).chain(self.junctions.iter().copied())
     }
 
-    fn served(&self) -> impl Iterator<Item = usize> {
-        (0..self.towns.len()).filter(|&town| self.towns[town].serve)
+    pub fn name(&self, place: usize) -> String {
+        self.towns.get(place).map_or("a junction".into(), |town| quote(&town.name))
     }
 
     pub fn summary(&self) -> String {
-        let junctions = match self.junctions.len() {
-            0 => String::new(),
-            count => format!(", {count} junctions"),
+        let count = |is_one: fn(&Demand) -> bool| {
+            self.towns.iter().flat_map(|town| &town.demand).filter(|own| is_one(own)).count()
         };
-        let (towns, served, routes) = (self.towns.len(), self.served().count(), self.routes.len());
-        format!("{towns} towns ({served} to serve){junctions} and {routes} routes.")
+        let some = |count: usize, words| if count > 0 { format!(", {count} {words}") } else { String::new() };
+        format!(
+            "{} towns ({} to serve{}{}){} and {} routes.",
+            self.towns.len(),
+            count(|demand| *demand == Demand::Required),
+            some(count(|demand| matches!(demand, Demand::Prize(_))), "with a revenue"),
+            some(count(|demand| *demand == Demand::Root), "exchanges"),
+            some(self.junctions.len(), "junctions"),
+            self.routes.len()
+        )
     }
 
-    /// The solver would only say `infeasible`. Here the towns have names.
-    pub fn obstacle(&self) -> Option<String> {
-        let mut sets = DisjointSet::with_len(self.positions().count());
-        for route in &self.routes {
-            sets.join(route.ends[0], route.ends[1]);
+    /// Takes out each new route that enters an area, and says which. One with no course of its own is taken to be straight.
+    pub fn avoid(&mut self, areas: &Areas, budget: &Budget) -> Result<Option<String>, ImportError> {
+        let (places, mut gone) = (Vec::from_iter(self.positions()), Vec::new());
+        for route in std::mem::take(&mut self.routes) {
+            budget.go_on()?;
+            let course = [&[places[route.ends[0]]], &route.bends[..], &[places[route.ends[1]]]].concat();
+            if route.is_existing || areas.clip(course)?.1.is_none() {
+                self.routes.push(route)
+            } else {
+                gone.push(route.ends)
+            }
         }
-        let homes: Vec<_> = self.served().map(|town| (sets.root_of(town), town)).collect();
-        let mut sizes = vec![0; self.positions().count()];
-        homes.iter().for_each(|&(home, _)| sizes[home] += 1);
-        let &(mainland, anchor) = homes.iter().rev().max_by_key(|&&(home, _)| sizes[home])?;
-        let &(_, stray) = homes.iter().find(|&&(home, _)| home != mainland)?;
-        let [stray, anchor] = [stray, anchor].map(|town| quote(&self.towns[town].name));
-        let count = homes.len() - sizes[mainland];
-        Some(format!("No plan can exist: no routes lead from {stray} to {anchor}. Towns cut off: {count}."))
+        let gone = gone.into_iter().map(|ends| ends.map(|end| self.name(end)).join(" to "));
+        Ok(super::lines::list("Routes that enter an area to avoid, and were left out", gone))
     }
 
-    pub fn file(&self, name: &str, notes: &[String]) -> String {
-        let edges = self.routes.iter().map(|route| (route.ends, route.cost));
-        let terminals: Vec<_> = self.served().collect();
-        let outline =
-            Outline { name, vertices: self.positions().count(), scale: self.scale, terminals: &terminals };
-        outline.file(self.legend(notes).map(|entry| entry.to_string()), edges, self.positions())
-    }
-
-    fn legend(&self, notes: &[String]) -> impl Iterator<Item = Entry> {
-        let towns = self.towns.iter().zip(1..);
-        let towns = towns.map(|(town, vertex)| Entry::Town(vertex, town.id.clone(), town.name.clone()));
-        let bent = self.routes.iter().zip(1..).filter(|(route, _)| !route.bends.is_empty());
-        let bends = bent.map(|(route, number)| Entry::Bends(number, route.bends.clone()));
-        [Entry::Geographic]
-            .into_iter()
-            .chain(notes.iter().cloned().map(Entry::Note))
-            .chain(towns)
-            .chain(bends)
+    pub fn draft(self, notes: Vec<String>) -> Draft {
+        let mut draft =
+            Draft { positions: self.positions().map(Some).collect(), scale: self.scale, ..Draft::default() };
+        draft.legend.extend([Entry::Geographic].into_iter().chain(notes.into_iter().map(Entry::Note)));
+        for (vertex, Town { id, name, demand, .. }) in self.towns.into_iter().enumerate() {
+            draft.legend.push(Entry::Town(vertex as u32 + 1, id, name));
+            draft.demands.extend(demand.map(|demand| (vertex, demand)));
+        }
+        for (Route { ends, cost, bends, is_existing }, number) in self.routes.into_iter().zip(1..) {
+            draft.edges.push(Edge { ends, cost: Cost::Units(cost) });
+            draft.legend.extend((!bends.is_empty()).then_some(Entry::Bends(number, bends)));
+            let existing =
+                || Entry::Stretch(Stretch((number, 1), Role::Existing, "route".into(), Default::default()));
+            draft.legend.extend(is_existing.then(existing));
+        }
+        draft
     }
 }

@@ -8,10 +8,7 @@ use spade::{DelaunayTriangulation, HierarchyHintGenerator, Point2, Triangulation
 use std::collections::{BTreeMap, BTreeSet};
 use steiner::format::Scale;
 
-pub const CAVEAT: &str = "No routes were given, so straight ones between neighbouring towns were proposed, \
-    costed in kilometres. The optimum is over those routes only.";
-
-/// Costs are kilometres, to the metre.
+/// At a price of 1, costs are kilometres to the metre.
 const SCALE: Scale = Scale { places: 3 };
 /// Junctions are placed to about a metre.
 const STEPS_PER_DEGREE: f64 = 1e5;
@@ -22,7 +19,20 @@ type Mesh = DelaunayTriangulation<Point2<f64>, (), (), (), HierarchyHintGenerato
 /// Each has its lower end first.
 type Pairs = BTreeSet<[usize; 2]>;
 
-pub fn routes(network: &mut Network, with_junctions: bool, budget: &Budget) -> Result<(), ImportError> {
+pub fn caveat(price_per_km: Option<f64>) -> String {
+    format!(
+        "No routes were given, so straight ones between neighbouring towns were proposed, costed {}. The optimum is over \
+         those routes only.",
+        price_per_km.map_or("in kilometres".into(), |price| format!("at {price} a kilometre"))
+    )
+}
+
+pub fn routes(
+    network: &mut Network,
+    with_junctions: bool,
+    price: f64,
+    budget: &Budget,
+) -> Result<(), ImportError> {
     let mut places: Vec<_> = network.positions().collect();
     let mut pairs = Pairs::new();
     if with_junctions {
@@ -36,10 +46,10 @@ pub fn routes(network: &mut Network, with_junctions: bool, budget: &Budget) -> R
     }
     let towns = network.towns.len();
     let straight = |ends @ [from, to]: [usize; 2]| {
-        let metres = earth::kilometres(places[from], places[to]) * 10f64.powi(SCALE.places as i32);
+        let units = price * earth::kilometres(places[from], places[to]) * 10f64.powi(SCALE.places as i32);
         // Rounding up keeps a detour through a junction from ever gaining by rounding alone.
-        let cost = if to < towns { metres.round() } else { metres.ceil() };
-        Route { ends, cost: cost as u64, bends: Vec::new() }
+        let cost = if to < towns { units.round() } else { units.ceil() };
+        Route { ends, cost: cost as u64, ..Route::default() }
     };
     network.routes = pairs.into_iter().map(straight).collect();
     network.junctions = places.split_off(towns);

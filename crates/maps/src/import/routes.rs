@@ -1,6 +1,6 @@
-//! The routes file.
+//! The files of routes and of existing cable.
 
-use super::lines::{self, Drawn};
+use super::lines::Drawn;
 use super::network::{Network, Route};
 use crate::earth::{Position, kilometres};
 use crate::error::{ImportError, quote};
@@ -12,48 +12,58 @@ use steiner::format::Scale;
 
 pub const COLUMNS: [Column; 3] = [FROM, TO, COST];
 
-const MOST_DECIMAL_PLACES: u32 = 30;
+pub const MOST_DECIMAL_PLACES: u32 = 30;
 
-/// Returns notes on what was joined, and what was not.
-pub fn read(table: &Table, network: &mut Network) -> Result<Vec<String>, ImportError> {
+/// Returns those that are drawn, and have yet to be joined.
+pub fn read(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportError> {
     table.require(&COLUMNS)?;
     let (scale, costs) = costs(table)?;
     network.scale = scale;
+    add(table, network, Some(&costs))
+}
+
+pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportError> {
+    table.require(&[FROM, TO])?;
+    add(table, network, None)
+}
+
+/// Existing cable has no costs.
+fn add(table: &Table, network: &mut Network, costs: Option<&[u64]>) -> Result<Vec<Drawn>, ImportError> {
     let by_id: HashMap<_, _> = network.towns.iter().map(|town| town.id.as_str()).zip(0..).collect();
-    let mut drawn = Vec::new();
-    for (row, cost) in table.rows.iter().zip(costs) {
-        let line = line(table, row)?;
+    let (mut drawn, is_existing) = (Vec::new(), costs.is_none());
+    for (index, row) in table.rows.iter().enumerate() {
+        let (lines, cost) = (lines(table, row, is_existing)?, costs.map_or(0, |costs| costs[index]));
         let named = |column| {
             let id = table.cell(row, column);
             match (id.text, by_id.get(id.text)) {
-                ("", _) if line.is_empty() => Err(id.expected("a town's id")),
-                ("", _) => Ok(None),
+                ("", _) if lines.is_empty() => Err(id.expected("a town's id")),
+                // An earlier plan also names its junctions, and towns that may be gone.
+                (text, None) if !lines.is_empty() && (is_existing || text.is_empty()) => Ok(None),
                 (text, None) => Err(id.fault(&format!("no town has the id {}", quote(text)))),
-                (_, town) => Ok(town.copied()),
+                (_, town) => Ok(town.copied().filter(|_| lines.len() < 2)),
             }
         };
-        match [named(FROM)?, named(TO)?] {
-            [Some(from), Some(to)] if line.is_empty() => {
-                network.routes.push(Route { ends: [from, to], cost, bends: Vec::new() });
-            }
-            towns => {
-                let course = course(line, towns.map(|town| Some(network.towns[town?].position)));
-                drawn.push(Drawn { feature: row.number, towns, course, cost });
-            }
+        let towns = [named(FROM)?, named(TO)?];
+        if let ([Some(from), Some(to)], []) = (towns, lines) {
+            network.routes.push(Route { ends: [from, to], cost, bends: Vec::new(), is_existing });
+        }
+        for line in lines {
+            let course = course(line.clone(), towns.map(|town| Some(network.towns[town?].position)));
+            drawn.push(Drawn { feature: row.number, towns, course, cost, is_existing });
         }
     }
-    if drawn.is_empty() {
-        return Ok(Vec::new());
-    }
-    lines::add(network, drawn, MOST_DECIMAL_PLACES)
-        .map_err(|fault| ImportError(format!("{}: {fault}", table.file)))
+    Ok(drawn)
 }
 
-/// Empty if it has none. QGIS often writes a single line as a multiple of one.
-fn line(table: &Table, row: &Row) -> Result<Vec<Position>, ImportError> {
+/// QGIS often writes a single line as a multiple of one. Several cannot share one cost, unless that is nothing.
+fn lines<'a>(table: &Table, row: &'a Row, is_free: bool) -> Result<&'a [Vec<Position>], ImportError> {
     match row.geometry.as_ref().map(|geometry| (geometry.shape, &geometry.parts[..])) {
-        None => Ok(Vec::new()),
-        Some((Shape::Line, [part])) if part.len() > 1 => Ok(part.clone()),
+        None => Ok(&[]),
+        Some((Shape::Line, parts))
+            if (is_free || parts.len() == 1) && parts.iter().all(|part| part.len() > 1) =>
+        {
+            Ok(parts)
+        }
         _ => Err(table.row_fault(row, "expected one line of two points or more")),
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::earth::Position;
 use crate::legend::{self, Entry, Finding, Role, Site, Stretch};
-use std::collections::{BTreeMap, HashMap};
+use api::Decimal;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use steiner::Instance;
@@ -18,20 +19,25 @@ pub struct Atlas {
     pub(super) sites: Vec<Site>,
     pub(super) findings: Vec<Finding>,
     pub(super) forgone: Range<usize>,
+    /// Each forced edge, by the one that bears its cost.
+    forced: HashMap<usize, usize>,
+    pub(super) banned: Vec<Vec<Position>>,
     stretches: Vec<Stretch>,
     bends: HashMap<usize, Vec<Position>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Town {
     pub id: String,
     pub name: String,
     pub serve: bool,
+    pub is_source: bool,
+    pub revenue: Option<Decimal>,
 }
 
 impl Town {
     pub fn numbered(kind: &str, vertex: u32) -> Self {
-        Self { id: format!("#{vertex}"), name: format!("{kind} {vertex}"), serve: false }
+        Self { id: format!("#{vertex}"), name: format!("{kind} {vertex}"), ..Self::default() }
     }
 }
 
@@ -45,11 +51,24 @@ pub(super) struct Laid {
 impl Atlas {
     /// `instance` is what `file` was parsed to.
     pub fn new(file: &[u8], instance: Arc<Instance>) -> Self {
-        let (notes, towns, sites, findings, forgone, stretches, bends) = Default::default();
-        let mut atlas =
-            Self { instance, is_geographic: false, notes, towns, sites, findings, forgone, stretches, bends };
+        let (notes, towns, sites, findings, forgone, forced, banned, stretches, bends) = Default::default();
+        let is_geographic = false;
+        let mut atlas = Self {
+            instance,
+            is_geographic,
+            notes,
+            towns,
+            sites,
+            findings,
+            forgone,
+            forced,
+            banned,
+            stretches,
+            bends,
+        };
+        let mut held = HashMap::new();
         let damaged = legend::read(file)
-            .map(|entry| entry.map(|entry| atlas.learn(entry)))
+            .map(|entry| entry.map(|entry| atlas.learn(entry, &mut held)))
             .filter(Option::is_none)
             .count();
         if damaged > 0 {
@@ -58,23 +77,42 @@ impl Atlas {
             atlas.notes.insert(0, format!("{note}: {damaged}."));
         }
         atlas.stretches.sort_by_key(|stretch| stretch.0);
-        for &terminal in atlas.instance.graph().terminals().iter().filter(|_| atlas.sites.is_empty()) {
-            let vertex = atlas.instance.number_of(terminal);
-            atlas.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex)).serve = true;
+        if atlas.sites.is_empty() {
+            atlas.learn_demands(&held);
         }
         atlas
     }
 
-    fn learn(&mut self, entry: Entry) {
+    /// `held` are terminals only because a route is forced.
+    fn learn_demands(&mut self, held: &HashMap<u32, Option<Decimal>>) {
+        let (graph, sites) = (self.instance.graph(), self.instance.sites());
+        let prizes = sites.prizes.iter().map(|prize| (prize.site, super::decimal(&prize.stated)));
+        for (site, revenue) in graph.terminals().iter().map(|&site| (site, None)).chain(prizes) {
+            let vertex = self.instance.number_of(site);
+            if held.get(&vertex) != Some(&None) {
+                let town = self.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex));
+                town.revenue = revenue.or_else(|| held.get(&vertex).cloned().flatten());
+                (town.serve, town.is_source) = (true, sites.roots.binary_search(&site).is_ok());
+            }
+        }
+    }
+
+    fn learn(&mut self, entry: Entry, held: &mut HashMap<u32, Option<Decimal>>) {
         match entry {
             Entry::Geographic => self.is_geographic = true,
             Entry::Note(note) => self.notes.push(note),
-            Entry::Town(vertex, id, name) => drop(self.towns.insert(vertex, Town { id, name, serve: false })),
+            Entry::Town(vertex, id, name) => {
+                drop(self.towns.insert(vertex, Town { id, name, ..Town::default() }))
+            }
             Entry::Bends(edge, bends) => drop(self.bends.insert(edge, bends)),
             Entry::Stretch(stretch) => self.stretches.push(stretch),
             Entry::Site(site) => self.sites.push(site),
             Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),
             Entry::Finding(finding) => self.findings.push(finding),
+            Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
+            Entry::Held(vertex, revenue) => drop(held.insert(vertex, revenue)),
+            Entry::Banned(course) => self.banned.push(course),
+            Entry::Recipe(_) => {}
         }
     }
 
@@ -106,7 +144,7 @@ impl Atlas {
         )
     }
 
-    /// In the answer's order. An edge that the file has not is left out.
+    /// In the answer's order. An edge that the file has not is left out, and a forced one has its cost again.
     pub(super) fn find(&self, edges: &[api::Edge]) -> Vec<Laid> {
         let mut parallel: HashMap<_, Vec<usize>> =
             edges.iter().map(|&(from, to, _)| ([from, to], Vec::new())).collect();
@@ -115,12 +153,20 @@ impl Atlas {
                 parallel.entry(ends).and_modify(|edges| edges.push(edge));
             }
         }
+        let forced: HashSet<_> = self.forced.values().collect();
         let laid = |&(from, to, ref cost): &api::Edge| {
             let cost = Amount::parse(cost.as_str())?;
             let stated = cost.plus(self.instance.tolls().between(from, to));
             let is_it = |edge: &&usize| self.instance.stated_cost(**edge as u32 - 1) == stated;
             let edge = *parallel[&[from, to]].iter().find(is_it)?;
-            let ends = self.instance.graph().edges()[edge - 1].ends.map(|end| self.instance.number_of(end));
+            let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
+            let ends = self
+                .instance
+                .graph()
+                .edges()
+                .get(edge.checked_sub(1)?)?
+                .ends
+                .map(|end| self.instance.number_of(end));
             Some(Laid { edge, ends, cost })
         };
         edges.iter().filter_map(laid).collect()
@@ -138,7 +184,9 @@ impl Atlas {
         let [Some(from), Some(to)] = ends.map(|end| self.instance.coordinates(end)) else {
             return Vec::new();
         };
-        [from].into_iter().chain(self.bends.get(&edge).into_iter().flatten().copied()).chain([to]).collect()
+        let mut bends = self.bends.get(&edge).cloned().unwrap_or_default();
+        bends.retain(|bend| ![from, to].contains(bend));
+        [vec![from], bends, vec![to]].concat()
     }
 
     /// Every road and existing cable, as one MultiLineString to draw beneath a plan. Empty unless it is of roads.

@@ -1,8 +1,8 @@
 //! What one plan adds to another, and drops from it.
 
-use super::bill::{self, Item};
+use super::bill::{self, Bill, Item};
 use super::cover::Cover;
-use super::{decimal, to_centimetres};
+use super::{Difference, Figures, decimal, to_centimetres};
 use crate::earth::{self, Position};
 use crate::gis::write::{self, Layer, Row};
 use crate::gis::{Dataset, Fields, Format, Purpose, Reader, Shape};
@@ -28,8 +28,9 @@ const TABLE_COLUMNS: &[&str] = &[
 
 /// A plan as its file has it.
 pub struct Drawing {
+    pub(super) head: Fields,
     pub(super) cables: Vec<Row>,
-    sites: Vec<Row>,
+    pub(super) sites: Vec<Row>,
 }
 
 impl Drawing {
@@ -71,7 +72,15 @@ impl Drawing {
             Some(Format::GeoJson) => Err(error),
             _ => Ok(Vec::new()),
         })?;
-        Ok(Self { cables, sites })
+        Ok(Self { head: crate::gis::facts(dataset.file.bytes), cables, sites })
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures::new(&self.head, &self.bill())
+    }
+
+    fn bill(&self) -> Bill {
+        Bill::of(&self.cables, &self.sites)
     }
 
     /// Of its drops, or of the rest. A drop may run beside a road without being that road.
@@ -83,7 +92,11 @@ impl Drawing {
 
     fn served(&self) -> impl Iterator<Item = (String, &Row)> {
         let is_served = |site: &&Row| {
-            site.fields.text(&["served", "connected"]).is_none_or(|text| text == "true" || text == "1")
+            let is_wanted = site.fields.flag("serve") != Some(false);
+            let status = site.fields.text(&["status"]).filter(|_| crate::legend::is_of_plan(&site.fields));
+            is_wanted
+                && status
+                    .map_or(site.fields.flag("connected") != Some(false), |status| status == bill::SERVED)
         };
         self.sites
             .iter()
@@ -107,8 +120,9 @@ pub struct Comparison {
     /// Each feature has a `change`: `added`, `dropped` or `kept`.
     pub cables: Layer,
     pub sites: Layer,
-    /// By class, with the total last.
+    /// By class, then the total that is spent, and then any revenue that is forgone.
     pub table: Layer,
+    pub difference: Difference,
 }
 
 impl Comparison {
@@ -155,17 +169,16 @@ impl Comparison {
                 sites.push(Row { course: course.clone(), fields });
             }
         }
-        let mut totals = Vec::from_iter(totals);
-        if let forgone @ ([Some(_), _] | [_, Some(_)]) =
-            [a, b].map(|plan| bill::forgone(plan.sites.iter().map(|site| &site.fields)))
-        {
-            let all = forgone.map(|cost| Item { metres: 0.0, cost: cost.unwrap_or_default() });
-            totals.push(("revenue forgone".into(), Totals { all, ..Totals::default() }));
-        }
+        let bills = [a, b].map(Drawing::bill);
+        let forgone = bills
+            .iter()
+            .any(Bill::has_revenues)
+            .then(|| bills.map(|bill| Item { metres: 0.0, cost: bill.forgone.revenue }));
         Ok(Self {
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: &["change"], rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: &["change"], rows: sites },
-            table: table(totals),
+            table: table(Vec::from_iter(totals), forgone),
+            difference: b.figures().difference_from(&a.figures()),
         })
     }
 
@@ -178,7 +191,9 @@ impl Comparison {
     /// The table, and the ids of the sites that only one plan serves.
     pub fn summary(&self) -> Fields {
         let table: Vec<_> = self.table.rows.iter().map(|row| &row.fields).collect();
-        let summary = Fields::default().with("total", table.last()).with("table", table);
+        let total = table.iter().rfind(|row| row.text(&["class"]).as_deref() == Some("total"));
+        let summary =
+            Fields::default().with("difference", &self.difference).with("total", total).with("table", &table);
         summary
             .with("added_sites", self.sites_that_are("added"))
             .with("dropped_sites", self.sites_that_are("dropped"))
@@ -208,7 +223,7 @@ fn share_of(whole: &Item, course: &[Position]) -> Item {
     Item { metres, cost: Amount::parse(&format!("{cost:.places$}")).unwrap_or_default() }
 }
 
-fn table(mut classes: Vec<(String, Totals)>) -> Layer {
+fn table(mut classes: Vec<(String, Totals)>, forgone: Option<[Item; 2]>) -> Layer {
     let mut total = Totals::default();
     for (_, class) in &classes {
         total
@@ -219,6 +234,7 @@ fn table(mut classes: Vec<(String, Totals)>) -> Layer {
             .for_each(|(sum, item)| sum.add(item));
     }
     classes.push(("total".into(), total));
+    classes.extend(forgone.map(|all| ("revenue forgone".into(), Totals { all, ..Totals::default() })));
     let row = |(class, Totals { all: [a, b], own: [dropped, added] })| {
         let (mut fields, items) = (Fields::default().with("class", class), [&a, &b, &added, &dropped]);
         TABLE_COLUMNS[1..]

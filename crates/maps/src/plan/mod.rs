@@ -4,12 +4,14 @@ mod atlas;
 mod bill;
 mod compare;
 mod cover;
+mod figures;
 mod runs;
 mod start;
 
 pub use atlas::Atlas;
 pub use bill::Bill;
 pub use compare::{Comparison, Drawing};
+pub use figures::{Difference, Figures};
 
 use crate::earth;
 use crate::gis::write::{self, Layer, Row};
@@ -22,10 +24,10 @@ use std::io::{self, Write};
 use steiner::format::Amount;
 
 /// QGIS takes a property called `id` for the feature's own, so a town's is called `town`, and a site's `site`.
-const ROUTE_COLUMNS: &[&str] = &["from", "to", "cost", "from_name", "to_name", "km"];
-const TOWN_COLUMNS: &[&str] = &["town", "name", "serve", "connected"];
+const ROUTE_COLUMNS: &[&str] = &["from", "to", "cost", "from_name", "to_name", "km", "status"];
+const TOWN_COLUMNS: &[&str] = &["town", "name", "serve", "connected", "status", "revenue", "source"];
 const CABLE_COLUMNS: &[&str] = &["kind", "class", "status", "metres", "cost"];
-const SITE_COLUMNS: &[&str] = &["kind", "site", "name", "served", "status", "revenue"];
+const SITE_COLUMNS: &[&str] = &["kind", "site", "name", "served", "status", "revenue", "source"];
 
 pub struct Plan {
     /// The answer's name, status and costs.
@@ -58,12 +60,12 @@ fn to_centimetres(metres: f64) -> f64 {
     (metres * 100.0).round() / 100.0 + 0.0
 }
 
-pub(crate) fn report_layer(findings: &[Finding]) -> Layer {
+pub(crate) fn report_layer<'a>(findings: impl Iterator<Item = &'a Finding>) -> Layer {
     let row = |Finding { kind, feature, detail, at }: &Finding| Row {
         course: at.iter().copied().collect(),
         fields: Fields::default().with("finding", kind).with("feature", feature).with("detail", detail),
     };
-    let rows = findings.iter().map(row).collect();
+    let rows = findings.map(row).collect();
     Layer { name: "report", shape: Some(Shape::Point), columns: &["finding", "feature", "detail"], rows }
 }
 
@@ -83,21 +85,32 @@ fn crossings(cables: &[Row]) -> Vec<Finding> {
 impl Atlas {
     pub fn plan(&self, answer: &Answer) -> Plan {
         let laid = self.find(answer.edges.as_deref().unwrap_or_default());
+        let edges = answer.edges.as_deref();
+        let forgone = laid.iter().filter(|laid| self.forgone.contains(&laid.edge)).map(|laid| laid.ends[0]);
+        let unpaying = self.instance.forgone(edges.unwrap_or_default()).into_iter().map(|(site, _)| site);
+        let forgone: HashSet<_> = forgone.chain(unpaying).collect();
+        let status = |vertex: Option<u32>| match vertex {
+            None => bill::LEFT_OUT,
+            Some(_) if edges.is_none() => "unplanned",
+            Some(vertex) if forgone.contains(&vertex) => bill::DOES_NOT_PAY,
+            Some(_) => bill::SERVED,
+        };
         let ((cable_columns, cables), (site_columns, sites)) = match self.is_of_roads() {
-            true => (
-                (CABLE_COLUMNS, runs::merge(self, &laid)),
-                (SITE_COLUMNS, self.site_rows(&laid, answer.edges.is_some())),
-            ),
+            true => ((CABLE_COLUMNS, runs::merge(self, &laid)), (SITE_COLUMNS, self.site_rows(status))),
             false => (
                 (ROUTE_COLUMNS, laid.iter().map(|laid| self.route_row(laid)).collect()),
-                (TOWN_COLUMNS, self.town_rows(&laid)),
+                (TOWN_COLUMNS, self.town_rows(&laid, status)),
             ),
         };
         let head = Fields::default()
             .with("name", &answer.name)
             .with("status", answer.status)
             .with("cost", &answer.cost);
-        let crossings = crossings(&cables);
+        let ban = |course: &Vec<earth::Position>| {
+            let at = course.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
+            Finding { kind: "banned".into(), feature: "this route".into(), detail: "it is banned".into(), at }
+        };
+        let (crossings, banned) = (crossings(&cables), Vec::from_iter(self.banned.iter().map(ban)));
         let count = format!("Drops of this plan that cross a river or a railway: {}.", crossings.len());
         let notes = (!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned());
         Plan {
@@ -107,7 +120,7 @@ impl Atlas {
             bill: Bill::of(&cables, &sites),
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: cable_columns, rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: site_columns, rows: sites },
-            report: report_layer(&[&crossings[..], &self.findings].concat()),
+            report: report_layer(crossings.iter().chain(&banned).chain(&self.findings)),
         }
     }
 
@@ -122,39 +135,37 @@ impl Atlas {
             .with("from", from.id)
             .with("to", to.id)
             .with("cost", decimal(&laid.cost));
-        Row { course, fields: fields.with("from_name", from.name).with("to_name", to.name).with("km", km) }
+        let fields = fields.with("from_name", from.name).with("to_name", to.name).with("km", km);
+        Row { course, fields: fields.with("status", self.stretch(laid.edge).map_or("new", |_| "existing")) }
     }
 
-    fn town_rows(&self, laid: &[Laid]) -> Vec<Row> {
+    fn town_rows(&self, laid: &[Laid], status: impl Fn(Option<u32>) -> &'static str) -> Vec<Row> {
         let connected: HashSet<u32> = laid.iter().flat_map(|laid| laid.ends).collect();
-        let row = |(vertex, Town { id, name, serve }): (&u32, &Town)| {
+        let row = |(vertex, Town { id, name, serve, is_source, revenue }): (&u32, &Town)| {
             let fields = Fields::default()
                 .with("kind", "town")
                 .with("town", id)
                 .with("name", name)
                 .with("serve", serve);
             let course = self.instance.coordinates(*vertex).into_iter().collect();
-            Row { course, fields: fields.with("connected", connected.contains(vertex)) }
+            let fields = fields
+                .with("connected", connected.contains(vertex))
+                .with("status", serve.then(|| status(Some(*vertex))));
+            Row { course, fields: fields.with("revenue", revenue).with("source", is_source.then_some(true)) }
         };
         self.towns.iter().map(row).collect()
     }
 
-    fn site_rows(&self, laid: &[Laid], has_tree: bool) -> Vec<Row> {
-        let forgone = laid.iter().filter(|laid| self.forgone.contains(&laid.edge));
-        let forgone: HashSet<u32> = forgone.map(|laid| laid.ends[0]).collect();
+    fn site_rows(&self, status: impl Fn(Option<u32>) -> &'static str) -> Vec<Row> {
         let row = |site: &crate::legend::Site| {
-            let status = match site.vertex {
-                None => "left_out",
-                Some(_) if !has_tree => "unplanned",
-                Some(vertex) if forgone.contains(&vertex) => bill::DOES_NOT_PAY,
-                Some(_) => "served",
-            };
+            let status = status(site.vertex);
             let fields =
                 Fields::default().with("kind", "site").with("site", &site.id).with("name", &site.name);
             let fields = fields
-                .with("served", status == "served")
+                .with("served", status == bill::SERVED)
                 .with("status", status)
-                .with("revenue", &site.revenue);
+                .with("revenue", &site.revenue)
+                .with("source", site.source.then_some(true));
             Row {
                 course: site.at.into_iter().collect(),
                 fields: with_attributes(fields, &site.attributes.fields(), SITE_COLUMNS, "site"),
@@ -165,25 +176,12 @@ impl Atlas {
 }
 
 impl Plan {
-    /// Every site that went in is counted.
-    pub fn tally(&self) -> String {
-        let count = |status: &str| {
-            self.sites
-                .rows
-                .iter()
-                .filter(|site| site.fields.text(&["status"]).as_deref() == Some(status))
-                .count()
-        };
-        let others = [(bill::DOES_NOT_PAY, "do not pay"), ("left_out", "left out")].into_iter();
-        let others = others
-            .filter(|(status, _)| count(status) > 0)
-            .map(|(status, words)| format!(", {} {words}", count(status)));
-        format!(
-            "{} of {} sites served{}.",
-            count("served"),
-            self.sites.rows.len(),
-            others.collect::<String>()
-        )
+    pub fn figures(&self) -> Figures {
+        Figures::new(&self.head, &self.bill)
+    }
+
+    pub fn into_drawing(self) -> Drawing {
+        Drawing { head: self.head, cables: self.cables.rows, sites: self.sites.rows }
     }
 
     fn geojson(&self, head: Fields, layers: &[&Layer], out: impl Write) -> io::Result<()> {

@@ -21,7 +21,8 @@ impl Atlas {
         }
         let covers = [false, true].map(|of_drops| plan.cover(of_drops));
         let wanted: f64 = plan.cables.iter().map(|cable| bill::Item::of(&cable.fields).metres).sum();
-        let mut edges = Vec::new();
+        let groups = self.instance.sites().groups.iter().map(|&site| self.instance.number_of(site));
+        let (groups, mut edges): (HashSet<_>, _) = (groups.collect(), Vec::new());
         for beside in BESIDE_METRES {
             let (mut found, mut leaves) = (0.0, HashSet::new());
             edges.clear();
@@ -43,7 +44,8 @@ impl Atlas {
                         .sum::<f64>()
                 };
                 // A second drop would lead cable through a leaf.
-                let is_leaf = self.instance.tolls().between(ends[0], ends[1]) > 0;
+                let is_leaf =
+                    self.instance.tolls().between(ends[0], ends[1]) > 0 || groups.contains(&ends[0]);
                 if metres(true) > metres(false) && (!is_leaf || leaves.insert(ends[0])) {
                     found += metres(true);
                     edges.push(ends);
@@ -58,7 +60,7 @@ impl Atlas {
     }
 
     /// A plan draws nothing for a site that is within reach of its cables, or that it leaves unserved. Each such site
-    /// gets the cheapest edge that hangs it from these, or that forgoes its revenue.
+    /// gets the cheapest edge that hangs it from these, unless its revenue is less.
     fn edges_of_other_sites(&self, laid: &[[u32; 2]]) -> Vec<[u32; 2]> {
         let reached: HashSet<u32> = laid.iter().flatten().copied().collect();
         let sites = self.sites.iter().filter_map(|site| site.vertex).filter(|site| !reached.contains(site));
@@ -70,6 +72,11 @@ impl Atlas {
                 let offer = (self.instance.graph().edges()[edge - 1].cost, other);
                 *best = Some(best.map_or(offer, |best| offer.min(best)));
             }
+        }
+        for prize in &self.instance.sites().prizes {
+            cheapest
+                .entry(self.instance.number_of(prize.site))
+                .and_modify(|best| *best = best.filter(|best| best.0 <= prize.cost));
         }
         cheapest.into_iter().filter_map(|(site, best)| Some([site, best?.1])).collect()
     }

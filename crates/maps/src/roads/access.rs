@@ -24,13 +24,19 @@ const MOST_CANDIDATES: usize = 60;
 const OWN_METRES: f64 = 1.0;
 const BYTES_PER_TAP: usize = 500;
 
-/// Nodes of the streets, each once. None, for a site that is no part of the problem.
+/// Nodes of the streets, each once.
 pub enum Access {
     Drops(Vec<usize>),
+    /// Where the roads enter its circle. They may all lie inside it.
     Reach(Vec<usize>),
 }
 
 impl Access {
+    /// Whether the site is part of the problem.
+    pub fn is_some(&self) -> bool {
+        !matches!(self, Self::Drops(nodes) if nodes.is_empty())
+    }
+
     pub fn nodes(&self) -> &[usize] {
         let (Self::Drops(nodes) | Self::Reach(nodes)) = self;
         nodes
@@ -60,17 +66,18 @@ pub fn find(
     report: &mut Report,
 ) -> Result<Vec<Access>, ImportError> {
     let most = rules.longest_drop.max(rules.reach.unwrap_or(0.0));
-    let mut wanted = Vec::new();
-    for at in sites.iter().filter(|site| site.serve).filter_map(|site| site.at) {
+    let (mut sources, mut wanted) = (Vec::new(), Vec::new());
+    for (site, at) in sites.iter().filter(|site| site.serve).filter_map(|site| Some((site, site.at?))) {
         budget.go_on()?;
         let nearest = |metres| Ok(streets.feet(at, metres, |_| true)?.first().map(|foot| foot.0.piece));
-        wanted.extend(widening(most, nearest)?);
+        if site.is_source { &mut sources } else { &mut wanted }.extend(widening(most, nearest)?);
     }
-    streets.keep_mainland(&wanted, report);
+    streets.keep_usable(&sources, &wanted, report);
     let mut found = Vec::new();
     for site in sites {
         budget.go_on()?;
-        let access = match (site.at.filter(|_| site.serve), rules.reach) {
+        // Cable starts at an exchange, and must really get there.
+        let access = match (site.at.filter(|_| site.serve), rules.reach.filter(|_| !site.is_source)) {
             (None, _) => {
                 let (kind, why) = match site.serve {
                     true => (Kind::Unreachable, "its outline is not in the file"),
@@ -86,9 +93,6 @@ pub fn find(
         };
         budget.spend(BYTES_PER_TAP * access.nodes().len())?;
         found.push(access);
-    }
-    if let Some(reach) = rules.reach {
-        add_insides(sites, &mut found, streets, reach, budget)?;
     }
     for Access::Drops(nodes) | Access::Reach(nodes) in &mut found {
         nodes.sort_unstable();
@@ -211,53 +215,8 @@ fn rim(streets: &mut Streets, centre: Position, reach: f64) -> Result<Vec<usize>
     }
     // Cable may also come in by a link.
     let plane = Plane::at(centre);
-    let is_inside = |node: usize| {
-        let flat = plane.flat(streets.nodes[node]);
-        flat.x.hypot(flat.y) <= reach
-    };
+    let is_inside = |node: usize| plane.metres(streets.nodes[node]) <= reach;
     let crossing = streets.links.iter().filter(|link| is_inside(link[0]) != is_inside(link[1]));
     nodes.extend(crossing.flatten().filter(|&&node| is_inside(node)));
     Ok(nodes)
-}
-
-/// A plan that lies wholly within reach of a site never meets its rim. Unless some site that must be served is too far
-/// away for that, every node inside serves it too.
-fn add_insides(
-    sites: &[Site],
-    found: &mut [Access],
-    streets: &Streets,
-    reach: f64,
-    budget: &Budget,
-) -> Result<(), ImportError> {
-    let at = |site: usize| sites[site].at.unwrap_or_default();
-    let is_required = |&site: &usize| sites[site].revenue.is_none() && !found[site].nodes().is_empty();
-    let required: Vec<_> = (0..sites.len()).filter(is_required).collect();
-    let apart = |one: usize, other: usize| earth::metres(at(one), at(other));
-    let farthest = |&from: &usize| required.iter().copied().max_by_key(|&site| apart(from, site) as u64);
-    // Two that are far from each other, and how far from each a plan must come.
-    let outposts = std::iter::successors(required.first().copied(), farthest).skip(1).take(2);
-    let radius = |site: usize| {
-        found[site]
-            .nodes()
-            .iter()
-            .map(|&node| earth::metres(at(site), streets.nodes[node]))
-            .fold(reach, f64::max)
-    };
-    let outposts: Vec<_> = outposts.map(|site| (site, radius(site))).collect();
-    for (site, access) in found.iter_mut().enumerate() {
-        let is_left =
-            outposts.iter().any(|&(outpost, radius)| apart(site, outpost) > 1.01 * (reach + radius));
-        let Access::Reach(nodes) = access else { continue };
-        if is_left && !nodes.is_empty() {
-            continue;
-        }
-        for (segment, span) in spans(streets, at(site), reach)? {
-            let [from, to] =
-                [span.start(), span.end()].map(|share| streets.spot(segment, share.clamp(0.0, 1.0)).along);
-            let before = nodes.len();
-            nodes.extend(streets.stops(segment.0, from..=to).map(|(node, _)| node));
-            budget.spend(BYTES_PER_TAP * (nodes.len() - before))?;
-        }
-    }
-    Ok(())
 }

@@ -2,14 +2,17 @@
 
 use super::ways::level;
 use crate::ImportError;
-use crate::earth::Position;
+use crate::earth::{Position, to_centimetres};
 use crate::gis::{Dataset, Fields, Purpose, Reader};
 use crate::join::{Crowded, Index};
 use geo::Intersects;
 
+/// Its kind and its course.
+pub type Barrier = (String, Vec<Position>);
+
 pub struct Barriers {
-    kinds: Vec<String>,
-    /// Each with its kind.
+    pub all: Vec<Barrier>,
+    /// Each with its barrier.
     segments: Index<([Position; 2], usize)>,
 }
 
@@ -26,18 +29,23 @@ impl Barriers {
                 if level(&fields) == 0
                     || !["bridge", "tunnel"].iter().any(|tag| fields.text(&[tag]).is_some())
                 {
-                    lines.extend(geometry.parts.into_iter().map(|course| (kind(&fields), course)));
+                    lines.extend(
+                        geometry
+                            .parts
+                            .into_iter()
+                            .map(|course| (kind(&fields), course.into_iter().map(to_centimetres).collect())),
+                    );
                 }
             }
         }
-        Ok(Self::new(&lines))
+        Ok(Self::new(lines))
     }
 
-    pub fn new(lines: &[(String, Vec<Position>)]) -> Self {
-        let segments = lines.iter().enumerate().flat_map(|(line, (_, course))| {
+    pub fn new(all: Vec<Barrier>) -> Self {
+        let segments = all.iter().enumerate().flat_map(|(line, (_, course))| {
             course.windows(2).map(move |leg| ([leg[0], leg[1]], ([leg[0], leg[1]], line)))
         });
-        Self { kinds: lines.iter().map(|(kind, _)| kind.clone()).collect(), segments: Index::new(segments) }
+        Self { segments: Index::new(segments), all }
     }
 
     /// The kind of the first in the files that a straight line crosses.
@@ -46,7 +54,7 @@ impl Barriers {
             geo::Line::<f64>::new(from, to).intersects(&geo::Line::new(one, other))
         };
         let line = self.segments.within(leg)?.into_iter().filter(crosses).map(|(_, line)| line).min();
-        Ok(line.map(|line| self.kinds[line].as_str()))
+        Ok(line.map(|line| self.all[line].0.as_str()))
     }
 }
 

@@ -1,134 +1,151 @@
-//! Numbers the vertices and edges, prices them, and writes the file with its legend.
+//! Numbers the vertices and edges, prices them, and writes the legend.
 
-use super::Rules;
-use super::access::{Access, Ground, SPARE_METRES};
-use super::model::{self, Demand, Edge};
+use super::access::{self, Access, Ground, SPARE_METRES};
 use super::report::{Kind, Report};
 use super::streets::Streets;
 use super::tariffs::{CROSSES, DROP, Price};
-use crate::ImportError;
+use super::{Recipe, Rules, Survey, insides};
+use crate::draft::{Draft, Edge};
 use crate::earth::{self, Position};
+use crate::error::quote;
 use crate::gis::{Attributes, Fields};
-use crate::import::Imported;
 use crate::legend::{self, Entry, Role, Stretch};
 use crate::sites::Site;
-use crate::stp::Outline;
-use std::ops::Range;
-use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale, TOLL_PREFIX};
+use crate::{Budget, ImportError};
+use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale};
+use steiner::graph::TOO_DEAR;
 
-pub struct Parts {
-    pub streets: Streets,
-    pub sites: Vec<Site>,
-    pub access: Vec<Access>,
-    pub ground: Ground,
-    pub rules: Rules,
-    pub report: Report,
+pub struct Drafted {
+    pub draft: Draft,
+    /// What was read, skipped and joined.
+    pub remarks: Vec<String>,
+    pub warnings: Vec<String>,
 }
 
-struct Graph {
-    scale: Scale,
-    /// The sites that are part of the problem come first.
-    positions: Vec<Position>,
+struct Graph<'a> {
+    /// The sites that are part of the problem are its first vertices.
+    draft: Draft,
+    streets: &'a Streets,
     vertex_of_node: Vec<Option<usize>>,
-    edges: Vec<Edge>,
-    legend: Vec<String>,
 }
 
-impl Parts {
-    pub fn write(self, name: &str, credits: Vec<String>) -> Result<Imported, ImportError> {
-        let Self { streets, sites, access, ground, rules, mut report } = self;
-        let tariffs = &ground.tariffs;
-        let served = || sites.iter().zip(&access).filter(|(_, access)| !access.nodes().is_empty());
-        if served().next().is_none() {
-            let most = rules.longest_drop;
-            return Err(ImportError(format!(
-                "no site to serve is within {most} m of a usable road. Are latitudes and longitudes swapped?"
-            )));
-        }
-        let drop_price = match tariffs.of_drops(None) {
-            Price::Listed(price) => price,
-            Price::Dearest(price) => {
-                report.add(
-                    Kind::NoTariff,
-                    "drops",
-                    format!("no tariff is for `{DROP}`, so a metre costs {price}"),
-                    None,
-                );
-                price
-            }
-            Price::Forbidden => unreachable!("such tariffs are refused"),
-        };
-        let scale = Scale { places: tariffs.places() };
-        let (positions, vertex_of_node) =
-            (served().filter_map(|(site, _)| site.at).collect(), vec![None; streets.nodes.len()]);
-        let mut graph = Graph { scale, positions, vertex_of_node, edges: Vec::new(), legend: Vec::new() };
-        graph.add_streets(&streets, drop_price);
-        let mut demands = Vec::new();
-        for (vertex, (site, access)) in served().enumerate() {
-            let edges = graph.add_site(vertex, site, access, &streets, &ground, &mut report)?;
+impl Survey {
+    pub fn draft(self, budget: &Budget) -> Result<Drafted, ImportError> {
+        let Self { mut streets, mut sites, ground, rules, mut report, notes: own_notes } = self;
+        let (warnings, scale) = (ground.tariffs.warnings(), Scale { places: ground.tariffs.places() });
+        warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
+        sites.iter_mut().for_each(|site| round_revenue(site, scale, &mut report));
+        let access = access::find(&sites, &mut streets, &ground, rules, budget, &mut report)?;
+        let served: Vec<_> = sites.iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
+        check_reached(&sites, &access, rules)?;
+
+        let draft =
+            Draft { scale, positions: served.iter().map(|(site, _)| site.at).collect(), ..Draft::default() };
+        let mut graph = Graph { draft, streets: &streets, vertex_of_node: vec![None; streets.nodes.len()] };
+        let pieces = graph.add_streets(drop_price(&ground, &mut report), budget)?;
+        for (vertex, (site, access)) in served.iter().enumerate() {
+            budget.go_on()?;
+            graph.add_site(vertex, site, access, &ground, &mut report)?;
+            graph.draft.demands.extend(site.demand().map(|demand| (vertex, demand)));
             // Cable through a site could come within reach of another from inside its rim.
-            let is_leaf = rules.reach.is_some() || site.is_building || !rules.transit;
-            let revenue = site.revenue.as_ref().map(|exact| {
-                let revenue = revenue_units(scale, exact);
-                if scale.amount(revenue) != *exact {
-                    let detail = format!("its revenue of {exact} counts as {}", scale.format(revenue));
-                    report.add(Kind::Rounded, &format!("site {}", site.id), detail, site.at);
-                }
-                revenue
-            });
-            demands.push(Demand { edges, is_leaf, revenue });
+            if !site.is_source && (rules.reach.is_some() || site.is_building || !rules.transit) {
+                graph.draft.groups.insert(vertex);
+            }
         }
+        let cuts = streets
+            .cuts_of_links()
+            .filter_map(|(node, piece, along)| Some((graph.vertex_of_node[node]?, piece, along)));
+        let (cuts, Graph { mut draft, .. }) = (cuts.collect(), graph);
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
         drop(streets);
+        rules.reach.iter().try_for_each(|&reach| insides::complete(&mut draft, reach, budget))?;
+        check_size(&draft)?;
 
-        let Graph { positions, edges, legend, .. } = graph;
-        let model = model::plain(positions.len(), edges, &demands, scale);
-        let model = model.ok_or_else(|| {
-            ImportError("the costs are too large to add up exactly; use a larger unit".into())
-        })?;
-        if model.vertices as u64 > MAX_VERTICES || model.edges.len() as u64 > MAX_EDGES {
-            return Err(ImportError(
-                "the network is too large; take a smaller area, or a shorter reach".into(),
-            ));
-        }
-        let options = model.forgone.len();
+        let count = |is_one: fn(&Site) -> bool| served.iter().filter(|(site, _)| is_one(site)).count();
+        let (options, sources) = (count(|site| site.revenue.is_some()), count(|site| site.is_source));
         let summary = format!(
-            "{} sites ({options} with a revenue, {} left out) and {:.1} km of lines, as {} vertices and {} edges.",
+            "{} sites ({options} with a revenue, {sources} exchanges, {} left out) and {:.1} km of lines, as {} vertices and \
+             {} edges.",
             sites.len(),
-            sites.len() - demands.len(),
+            sites.len() - served.len(),
             metres / 1e3,
-            model.vertices,
-            model.edges.len()
+            draft.positions.len(),
+            draft.edges.len()
         );
-        let notes: Vec<_> = report.notes().into_iter().chain(terms(rules, scale, options > 0)).collect();
+        let notes = [report.notes(), terms(rules, scale, options > 0), own_notes.clone()].concat();
         let mut vertices = 1..;
         let site = |(site, access): (Site, &Access)| {
-            let Site { id, name, at, revenue, attributes, .. } = site;
-            let vertex = (!access.nodes().is_empty()).then(|| vertices.next()).flatten();
-            let revenue =
-                revenue.and_then(|revenue| scale.format(revenue_units(scale, &revenue)).parse().ok());
-            Entry::Site(legend::Site { vertex, id, name, at, revenue, attributes })
+            Entry::Site(legend::Site::new(site, access.is_some().then(|| vertices.next()).flatten()))
         };
-        let entries = [Entry::Geographic]
+        let Ground { areas, barriers, tariffs } = ground;
+        let recipe = Recipe {
+            rules,
+            tariffs,
+            pieces,
+            cuts,
+            areas: areas.all,
+            barriers: barriers.all,
+            notes: own_notes,
+        };
+        let head = [Entry::Geographic]
             .into_iter()
-            .chain(notes.iter().cloned().chain(credits).map(Entry::Note))
+            .chain(notes.iter().chain(&warnings).cloned().map(Entry::Note))
             .chain(sites.into_iter().zip(&access).map(site))
-            .chain((options > 0).then_some(Entry::Forgone(model.forgone.start + 1, options)))
-            .chain(report.findings.iter().cloned().map(Entry::Finding));
-        let tolls = model.tolls.iter().map(|(vertex, toll)| format!("{TOLL_PREFIX}{} {toll}", vertex + 1));
-        let comments = entries.map(|entry| entry.to_string()).chain(tolls).chain(legend);
-        let outline = Outline { name, vertices: model.vertices, scale, terminals: &model.terminals };
-        let file = outline.file(comments, model.edges.into_iter(), positions.into_iter());
-        let remarks = [summary].into_iter().chain(notes).collect();
-        Ok(Imported {
-            file,
-            remarks,
-            warnings: Vec::new(),
-            obstacle: None,
-            report: Some(crate::plan::report_layer(&report.findings)),
-        })
+            .chain(report.findings.into_iter().map(Entry::Finding))
+            .chain([Entry::Recipe(recipe.into())]);
+        draft.legend = head.chain(draft.legend).collect();
+        Ok(Drafted { draft, remarks: [vec![summary], notes].concat(), warnings })
     }
+}
+
+fn round_revenue(site: &mut Site, scale: Scale, report: &mut Report) {
+    let Some(revenue) = &mut site.revenue else { return };
+    let text = revenue.to_string();
+    if scale.parse(&text).is_none() {
+        let places = scale.places as usize;
+        *revenue = Amount::parse(&format!("{:.places$}", text.parse().unwrap_or(0.0))).unwrap_or_default();
+        let detail = format!("its revenue of {text} counts as {revenue}");
+        report.add(Kind::Rounded, &format!("site {}", site.id), detail, site.at);
+    }
+}
+
+fn check_reached(sites: &[Site], access: &[Access], rules: Rules) -> Result<(), ImportError> {
+    let stranded = sites.iter().zip(access).find(|(site, access)| site.is_source && !access.is_some());
+    let fault = match stranded {
+        _ if !access.iter().any(Access::is_some) => "no site to serve is".into(),
+        Some((site, _)) => format!("the exchange {} is not", quote(&site.name)),
+        None => return Ok(()),
+    };
+    let most = rules.longest_drop;
+    Err(ImportError(format!(
+        "{fault} within {most} m of a usable road. Are latitudes and longitudes swapped?"
+    )))
+}
+
+fn check_size(draft: &Draft) -> Result<(), ImportError> {
+    let total: u128 = draft.edges.iter().map(|Edge { cost, .. }| u128::from(draft.units(cost))).sum();
+    let fault = if total >= TOO_DEAR.into() {
+        "the costs are too large to add up exactly; use a larger unit"
+    } else if draft.positions.len() as u64 > MAX_VERTICES || draft.edges.len() as u64 > MAX_EDGES {
+        "the network is too large; take a smaller area, or a shorter reach"
+    } else {
+        return Ok(());
+    };
+    Err(ImportError(fault.into()))
+}
+
+fn drop_price(ground: &Ground, report: &mut Report) -> f64 {
+    let price = ground.tariffs.of_drops(None);
+    if let Price::Dearest(price) = price {
+        report.add(
+            Kind::NoTariff,
+            "drops",
+            format!("no tariff is for `{DROP}`, so a metre costs {price}"),
+            None,
+        );
+    }
+    price.amount().unwrap_or_default()
 }
 
 /// What the optimum is over (rule 12).
@@ -140,111 +157,111 @@ fn terms(rules: Rules, scale: Scale, has_revenues: bool) -> Vec<String> {
             "A site has straight drops to up to {drops} roads, within {SPARE_METRES} m of its nearest."
         ),
     };
-    let revenues = has_revenues.then(|| "The cost includes the revenue of sites left unserved.".to_owned());
+    let revenues = has_revenues.then(|| crate::sites::FORGONE_NOTE.to_owned());
     [format!("{access} Each stretch is priced to {}.", scale.format(1))].into_iter().chain(revenues).collect()
 }
 
-fn units(scale: Scale, amount: f64) -> u64 {
-    (amount * 10f64.powi(scale.places as i32)).round() as u64
-}
+impl Graph<'_> {
+    fn vertex(&mut self, node: usize) -> usize {
+        *self.vertex_of_node[node]
+            .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])))
+    }
 
-fn revenue_units(scale: Scale, revenue: &Amount) -> u64 {
-    let text = revenue.to_string();
-    scale.parse(&text).unwrap_or_else(|| units(scale, text.parse().unwrap_or(f64::INFINITY)))
-}
+    fn leg(&self, ends: [usize; 2]) -> [Position; 2] {
+        ends.map(|end| self.draft.positions[end].unwrap_or_default())
+    }
 
-impl Graph {
-    fn vertex(&mut self, streets: &Streets, node: usize) -> usize {
-        *self.vertex_of_node[node].get_or_insert_with(|| {
-            self.positions.push(streets.nodes[node]);
-            self.positions.len() - 1
-        })
+    fn units(&self, amount: f64) -> u64 {
+        (amount * 10f64.powi(self.draft.scale.places as i32)).round() as u64
     }
 
     /// For the edges from `first` on.
     fn describe(&mut self, first: usize, role: Role, class: &str, attributes: &Attributes) {
-        if first < self.edges.len() {
-            let stretch =
-                Stretch((first + 1, self.edges.len() - first), role, class.to_owned(), attributes.clone());
-            self.legend.push(Entry::Stretch(stretch).to_string());
+        if first < self.draft.edges.len() {
+            let edges = (first + 1, self.draft.edges.len() - first);
+            self.draft.legend.push(Entry::Stretch(Stretch(
+                edges,
+                role,
+                class.to_owned(),
+                attributes.clone(),
+            )));
         }
     }
 
     fn add_straight(&mut self, ends: [usize; 2], price: f64) {
-        let metres = earth::metres(self.positions[ends[0]], self.positions[ends[1]]);
-        self.edges.push((ends, units(self.scale, price * metres)));
+        let [from, to] = self.leg(ends);
+        self.draft.add_edge(ends, self.units(price * earth::metres(from, to)));
     }
 
-    fn add_streets(&mut self, streets: &Streets, drop_price: f64) {
+    /// Returns how many edges each piece became.
+    fn add_streets(&mut self, drop_price: f64, budget: &Budget) -> Result<Vec<usize>, ImportError> {
+        let (streets, mut counts) = (self.streets, Vec::new());
         let used: Vec<_> = (0..streets.pieces.len()).filter(|&piece| streets.pieces[piece].is_used).collect();
         for pieces in used.chunk_by(|&one, &other| streets.pieces[one].way == streets.pieces[other].way) {
-            let (way, first) = (&streets.ways[streets.pieces[pieces[0]].way], self.edges.len());
-            pieces.iter().for_each(|&piece| self.add_piece(streets, piece, way.price));
+            budget.go_on()?;
+            let (way, first) = (&streets.ways[streets.pieces[pieces[0]].way], self.draft.edges.len());
+            counts.extend(pieces.iter().map(|&piece| self.add_piece(piece, way.price)));
             self.describe(first, way.role, &way.class, &way.attributes);
         }
-        let first = self.edges.len();
+        let first = self.draft.edges.len();
         for link in &streets.links {
-            let ends = link.map(|node| self.vertex(streets, node));
+            let ends = link.map(|node| self.vertex(node));
             self.add_straight(ends, drop_price);
         }
         self.describe(first, Role::Link, "link", &Attributes::default());
+        Ok(counts)
     }
 
     /// Only the running total is rounded, so a piece costs the same however it is cut.
-    fn add_piece(&mut self, streets: &Streets, piece: usize, price: f64) {
-        let (course, metres) = (&streets.pieces[piece].course, streets.pieces[piece].metres());
-        let stops: Vec<_> = streets.stops(piece, 0.0..=metres).collect();
+    fn add_piece(&mut self, piece: usize, price: f64) -> usize {
+        let (course, metres) = (&self.streets.pieces[piece].course, self.streets.pieces[piece].metres());
+        let stops: Vec<_> = self.streets.stops(piece, 0.0..=metres).collect();
         let mut bends = course[1..course.len() - 1].iter().peekable();
         for pair in stops.windows(2) {
-            let ends = [pair[0].0, pair[1].0].map(|node| self.vertex(streets, node));
-            let [from, to] = [pair[0].1, pair[1].1].map(|along| units(self.scale, price * along));
-            self.edges.push((ends, to.saturating_sub(from)));
+            let ends = [pair[0].0, pair[1].0].map(|node| self.vertex(node));
+            let [from, to] = [pair[0].1, pair[1].1].map(|along| self.units(price * along));
+            self.draft.add_edge(ends, to.saturating_sub(from));
             let passed = std::iter::from_fn(|| bends.next_if(|bend| bend.1 <= pair[1].1));
-            let passed: Vec<_> = passed
-                .map(|bend| bend.0)
-                .filter(|at| ends.iter().all(|&end| self.positions[end] != *at))
-                .collect();
+            let passed: Vec<_> = passed.map(|bend| bend.0).collect();
             if !passed.is_empty() {
-                self.legend.push(Entry::Bends(self.edges.len(), passed).to_string());
+                self.draft.legend.push(Entry::Bends(self.draft.edges.len(), passed));
             }
         }
+        stops.len() - 1
     }
 
-    /// Returns its edges.
     fn add_site(
         &mut self,
         vertex: usize,
         site: &Site,
         access: &Access,
-        streets: &Streets,
         ground: &Ground,
         report: &mut Report,
-    ) -> Result<Range<usize>, ImportError> {
-        let first = self.edges.len();
+    ) -> Result<(), ImportError> {
         let mut drops = Vec::new();
         for &node in access.nodes() {
-            let ends = [vertex, self.vertex(streets, node)];
+            let ends = [vertex, self.vertex(node)];
             match access {
-                Access::Reach(_) => self.edges.push((ends, 0)),
-                Access::Drops(_) => {
-                    drops.push((ground.barriers.across(ends.map(|end| self.positions[end]))?, ends))
-                }
+                Access::Reach(_) => self.draft.add_edge(ends, 0),
+                Access::Drops(_) => drops.push((ground.barriers.across(self.leg(ends))?, ends)),
             }
         }
         drops.sort_unstable();
         for alike in drops.chunk_by(|one, other| one.0 == other.0) {
-            let (first, crosses) = (self.edges.len(), alike[0].0);
-            let (Price::Listed(price) | Price::Dearest(price)) = ground.tariffs.of_drops(crosses) else {
-                continue;
-            };
+            let (first, crosses) = (self.draft.edges.len(), alike[0].0);
+            let Some(price) = ground.tariffs.of_drops(crosses).amount() else { continue };
             alike.iter().for_each(|&(_, ends)| self.add_straight(ends, price));
             self.describe(first, Role::Drop, DROP, &Fields::default().with(CROSSES, crosses).into());
         }
         if let Some(&(Some(what), _)) = drops.last() {
             let share = if drops[0].0.is_some() { "every one" } else { "one" };
-            let detail = format!("{share} of its drops crosses a {what}");
-            report.add(Kind::Barrier, &format!("site {}", site.id), detail, site.at);
+            report.add(
+                Kind::Barrier,
+                &format!("site {}", site.id),
+                format!("{share} of its drops crosses a {what}"),
+                site.at,
+            );
         }
-        Ok(first..self.edges.len())
+        Ok(())
     }
 }

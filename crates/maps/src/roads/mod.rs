@@ -1,18 +1,20 @@
 //! A road network and the sites beside it become an instance file.
 //!
-//! Lines are read and priced (`ways`), joined into a graph (`streets`), and tapped by sites (`access`). Then sites
-//! that are leaves or may go unserved are put in terms of a plain problem (`model`). A road that cannot be used fails
+//! Lines are read and priced (`ways`), joined into a graph (`streets`), and tapped by sites (`access`). A road that cannot be used fails
 //! nothing else, and is never dropped without a word (`report`).
 
 mod access;
 mod barriers;
+pub(crate) mod insides;
 mod instance;
-mod model;
+mod recipe;
 mod report;
 mod streets;
 mod tariffs;
 mod ways;
 
+pub(crate) use instance::Drafted;
+pub(crate) use recipe::Recipe;
 pub(crate) use tariffs::CROSSES;
 pub(crate) use ways::level;
 
@@ -20,6 +22,7 @@ use crate::avoid::Areas;
 use crate::gis::{Dataset, Format, Reader};
 use crate::import::Imported;
 use crate::join::NEAR_METRES;
+use crate::legend::Entry;
 use crate::sites::{Site, Sites};
 use crate::{Budget, Hints, ImportError};
 use access::Ground;
@@ -48,7 +51,7 @@ pub struct RoadImport<'a> {
 }
 
 /// Distances are in metres.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct Rules {
     /// A site is served, at no cost, by any cable that comes this near.
     pub reach: Option<f64>,
@@ -82,14 +85,23 @@ impl Rules {
     }
 }
 
+/// What has been read and joined, before any site has its drops.
+pub(crate) struct Survey {
+    streets: Streets,
+    pub sites: Vec<Site>,
+    ground: Ground,
+    rules: Rules,
+    report: Report,
+    /// Where the data is from, and what was assumed in reading it.
+    notes: Vec<String>,
+}
+
 impl RoadImport<'_> {
     pub fn run(&self, budget: &Budget) -> Result<Imported, ImportError> {
         self.rules.check()?;
         let (reader, mut report) = (Reader { crs: self.hints.crs.as_ref(), budget }, Report::default());
         let read_tariffs = |dataset| Tariffs::read(dataset, &self.hints, budget);
         let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
-        let warnings = tariffs.warnings();
-        warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let mut sites = Sites::read(&self.sites, "sites", Some(&self.roads), &self.hints, budget)?;
         let (remark, notes) = (sites.remark.take(), std::mem::take(&mut sites.table.notes));
         let sites = tidy(sites, &mut report);
@@ -102,16 +114,26 @@ impl RoadImport<'_> {
         let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
         let barriers =
             Barriers::read([&self.roads].into_iter().filter(is_osm).chain(&self.barriers), reader)?;
-        let mut streets = Streets::join(ways, self.rules.snap, &areas, budget, &mut report)?;
+        let streets = Streets::join(ways, self.rules.snap, &areas, budget, &mut report)?;
         let ground = Ground { areas, barriers, tariffs };
-        let access = access::find(&sites, &mut streets, &ground, self.rules, budget, &mut report)?;
         let credit = [&self.roads, &self.sites].iter().any(is_osm).then_some(OSM_CREDIT);
         let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);
-        let parts = instance::Parts { streets, sites, access, ground, rules: self.rules, report };
-        let mut imported =
-            parts.write(self.name, credits.chain(notes.clone()).chain(warnings.clone()).collect())?;
-        imported.remarks.extend(notes.into_iter().chain(remark));
-        Ok(Imported { warnings, ..imported })
+        let survey = Survey {
+            streets,
+            sites,
+            ground,
+            rules: self.rules,
+            report,
+            notes: credits.chain(notes).collect(),
+        };
+        let Drafted { draft, mut remarks, warnings } = survey.draft(budget)?;
+        remarks.extend(remark);
+        let findings = draft
+            .legend
+            .iter()
+            .filter_map(|entry| if let Entry::Finding(found) = entry { Some(found) } else { None });
+        let report = Some(crate::plan::report_layer(findings));
+        Ok(Imported { file: draft.file(self.name), remarks, warnings, obstacle: None, report })
     }
 }
 

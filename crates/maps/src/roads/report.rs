@@ -70,6 +70,17 @@ impl Report {
         });
     }
 
+    /// For an import that is run again. What is found of sites and tariffs is then found anew.
+    pub fn carry_over(&mut self, Finding { kind, feature, detail, at }: &Finding) {
+        use Kind::*;
+        let lasting =
+            [Unreadable, Forbidden, Avoided, Island, Joined, Linked, Bridge, Crossing, NearMiss, Renamed];
+        lasting
+            .into_iter()
+            .filter(|own| own.words()[0] == kind)
+            .for_each(|own| self.add(own, feature, detail, *at));
+    }
+
     /// `first` is how many findings there were before this file's.
     pub fn no_roads(&self, dataset: &Dataset, first: usize) -> ImportError {
         let why = self.findings.get(first).map(|found| format!(" ({}: {})", found.feature, found.detail));

@@ -47,12 +47,57 @@ pub struct Streets {
 }
 
 impl Piece {
+    pub fn new(
+        way: usize,
+        ends: [usize; 2],
+        bends: impl Iterator<Item = Position>,
+        nodes: &[Position],
+    ) -> Self {
+        let positions = [nodes[ends[0]]].into_iter().chain(bends).chain([nodes[ends[1]]]);
+        let measure = |last: &mut (Position, f64), at| {
+            *last = (at, last.1 + if last.0 == at { 0.0 } else { earth::metres(last.0, at) });
+            Some(*last)
+        };
+        Self { way, ends, course: positions.scan((nodes[ends[0]], 0.0), measure).collect(), is_used: true }
+    }
+
     pub fn metres(&self) -> f64 {
         self.course.last().map_or(0.0, |&(_, along)| along)
     }
 }
 
 impl Streets {
+    pub fn new(ways: Vec<Way>, nodes: Vec<Position>, pieces: Vec<Piece>) -> Self {
+        let segments = pieces.iter().enumerate().flat_map(|(number, piece)| {
+            piece
+                .course
+                .windows(2)
+                .enumerate()
+                .map(move |(start, leg)| ([leg[0].0, leg[1].0], (number, start)))
+        });
+        let index = Index::new(segments).for_wide_searches();
+        Self { ways, nodes, pieces, links: Vec::new(), cuts: BTreeMap::new(), index }
+    }
+
+    /// Each node where a link ends inside a piece, that piece's place among those that are used, and the metres along it.
+    pub fn cuts_of_links(&self) -> impl Iterator<Item = (usize, usize, f64)> {
+        let used: Vec<_> = (0..self.pieces.len()).filter(|&piece| self.pieces[piece].is_used).collect();
+        let ends: HashSet<_> = self.links.iter().flatten().collect();
+        let cuts = self.cuts.iter().filter(move |(_, node)| ends.contains(node));
+        cuts.filter_map(move |(&(piece, along), &node)| {
+            Some((node, used.binary_search(&piece).ok()?, along as f64 / 100.0))
+        })
+    }
+
+    /// `cuts` are as [`Self::cuts_of_links`] gave them. A link to a piece that is gone goes with it.
+    pub fn restore_links(&mut self, mut links: Vec<[usize; 2]>, cuts: &[(usize, usize, f64)]) {
+        self.cuts.extend(cuts.iter().map(|&(node, piece, along)| ((piece, centimetres(along)), node)));
+        let nodes: HashSet<_> =
+            self.pieces.iter().flat_map(|piece| piece.ends).chain(cuts.iter().map(|cut| cut.0)).collect();
+        links.retain(|link| link.iter().all(|end| nodes.contains(end)));
+        self.links = links;
+    }
+
     pub fn join(
         Ways { ways, lines, way_of_line }: Ways,
         snap: f64,
@@ -73,24 +118,10 @@ impl Streets {
         )?;
         let nodes = std::mem::take(&mut joined.nodes);
         let piece = |join::Piece { line, ends, bends, .. }| {
-            let positions = [nodes[ends[0]]].into_iter().chain(bends).chain([nodes[ends[1]]]);
-            let measure = |last: &mut (Position, f64), at| {
-                *last = (at, last.1 + if last.0 == at { 0.0 } else { earth::metres(last.0, at) });
-                Some(*last)
-            };
-            let course = positions.scan((nodes[ends[0]], 0.0), measure).collect();
-            Piece { way: way_of_line[line], ends, course, is_used: true }
+            Piece::new(way_of_line[line], ends, bends.into_iter(), &nodes)
         };
-        let pieces: Vec<_> = std::mem::take(&mut joined.pieces).into_iter().map(piece).collect();
-        let segments = pieces.iter().enumerate().flat_map(|(number, piece)| {
-            piece
-                .course
-                .windows(2)
-                .enumerate()
-                .map(move |(start, leg)| ([leg[0].0, leg[1].0], (number, start)))
-        });
-        let index = Index::new(segments).for_wide_searches();
-        let mut streets = Self { ways, nodes, pieces, links: Vec::new(), cuts: BTreeMap::new(), index };
+        let pieces = std::mem::take(&mut joined.pieces).into_iter().map(piece).collect();
+        let mut streets = Self::new(ways, nodes, pieces);
         streets.report_meetings(&joined, &way_of_line, report);
         streets.close_gaps(&joined, &way_of_line, snap, areas, report)?;
         streets.tie_in_existing(areas, report)?;
@@ -273,8 +304,9 @@ impl Streets {
         first.into_iter().chain(cuts.map(|(&(_, along), &node)| (node, along as f64 / 100.0))).chain(last)
     }
 
-    /// A plan is one tree, so it can use only one connected part of the streets: the one that most of `wanted` is in.
-    pub fn keep_mainland(&mut self, wanted: &[usize], report: &mut Report) {
+    /// A plan can use only the connected parts of the streets that have one of the `sources`. With none it is one tree, on
+    /// the part that most of `wanted` is in. Both are pieces.
+    pub fn keep_usable(&mut self, sources: &[usize], wanted: &[usize], report: &mut Report) {
         let mut parts = DisjointSet::with_len(self.nodes.len());
         let cuts = self.cuts.iter().map(|(&(piece, _), &node)| [self.pieces[piece].ends[0], node]);
         for [one, other] in
@@ -292,16 +324,18 @@ impl Streets {
         }
         let largest =
             sizes.iter().max_by(|(_, one), (_, other)| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
-        let mainland = largest.map(|(&part, _)| part);
-        for (_, &(_, metres, first)) in sizes.iter().filter(|&(&part, _)| Some(part) != mainland) {
+        let mut usable: HashSet<_> =
+            sources.iter().map(|&piece| parts.root_of(self.pieces[piece].ends[0])).collect();
+        usable.extend(largest.map(|(&part, _)| part).filter(|_| sources.is_empty()));
+        for (_, &(_, metres, first)) in sizes.iter().filter(|(part, _)| !usable.contains(part)) {
             let Piece { way, ends, .. } = self.pieces[first];
             let detail = format!("it is part of {metres:.0} m that meet none of the other roads");
             report.add(Kind::Island, &self.ways[way].name, detail, Some(self.nodes[ends[0]]));
         }
         self.pieces
             .iter_mut()
-            .for_each(|piece| piece.is_used = Some(parts.root_of(piece.ends[0])) == mainland);
-        self.links.retain(|link| Some(parts.root_of(link[0])) == mainland);
+            .for_each(|piece| piece.is_used = usable.contains(&parts.root_of(piece.ends[0])));
+        self.links.retain(|link| usable.contains(&parts.root_of(link[0])));
     }
 }
 

@@ -1,10 +1,13 @@
 //! What a metre costs. A sheet has a column of prices, and its other columns say which roads each is for.
 
+use super::report::{Kind, Report};
+use crate::earth::Position;
 use crate::error::quote;
 use crate::gis::{Dataset, Fields, Purpose};
 use crate::table::columns::PRICE;
 use crate::table::{Hints, Numbers, Row, Table, yes_or_no};
 use crate::{Budget, ImportError};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashSet};
 
 /// These stand for a road's class, whatever its own file calls that.
@@ -23,6 +26,7 @@ const MOST_EXAMPLES: usize = 3;
 /// Costs are kept to hundredths, or as much finer as it takes for a centimetre to cost something.
 const PLACES: std::ops::RangeInclusive<u32> = 2..=8;
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Tariff {
     /// In the sheet.
     row: usize,
@@ -59,16 +63,45 @@ impl Tariff {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Tariffs {
     /// Those with the most conditions first, and otherwise as the sheet has them.
     rows: Vec<Tariff>,
 }
 
+#[derive(Clone, Copy)]
 pub enum Price {
     Listed(f64),
     /// No row is for this road. Any lower guess might draw the plan to it.
     Dearest(f64),
     Forbidden,
+}
+
+impl Price {
+    pub fn amount(self) -> Option<f64> {
+        if let Self::Listed(price) | Self::Dearest(price) = self { Some(price) } else { None }
+    }
+
+    /// The amount for a road. `unpriced` are the classes that have been reported as having none.
+    pub fn reported(
+        self,
+        class: &str,
+        road: &str,
+        at: Option<Position>,
+        unpriced: &mut HashSet<String>,
+        report: &mut Report,
+    ) -> Option<f64> {
+        match self {
+            Self::Dearest(price) if unpriced.insert(class.into()) => {
+                let detail =
+                    format!("no tariff is for this {} or its like, so a metre costs {price}", quote(class));
+                report.add(Kind::NoTariff, road, detail, at);
+            }
+            Self::Forbidden => report.add(Kind::Forbidden, road, "the tariffs forbid it", at),
+            _ => {}
+        }
+        self.amount()
+    }
 }
 
 impl Tariffs {
@@ -95,6 +128,37 @@ impl Tariffs {
             ));
         }
         Ok(tariffs)
+    }
+
+    /// `CLASS=PRICE`, or `NAME:VALUE=PRICE` for another attribute. A new row goes last. Returns the change in words.
+    pub fn change(&mut self, text: &str) -> Result<String, ImportError> {
+        let fault = |fault| ImportError(format!("{}: {fault}", quote(text)));
+        let (roads, amount) = text.rsplit_once('=').ok_or_else(|| fault("expected CLASS=PRICE"))?;
+        let price = amount.trim().parse().ok().filter(|price| (0.0..=DEAREST).contains(price));
+        if price.is_none() && !NEVER.contains(&amount.trim()) {
+            return Err(fault("expected a price for a metre, of zero or more, or `never`"));
+        }
+        let conditions = roads.split(',').map(|one| one.rsplit_once(':').unwrap_or((CLASS[0], one)));
+        let conditions =
+            conditions.map(|(name, value)| (name.trim().to_lowercase(), value.trim().to_owned()));
+        let row = self.rows.iter().map(|row| row.row).max().unwrap_or(0) + 1;
+        let new = Tariff {
+            row,
+            conditions: conditions.filter(|(_, value)| !ANY.contains(&&**value)).collect(),
+            price,
+        };
+        let allows =
+            |old: &Tariff| old.price.is_none() && !old.is_special() && old.key().is_subset(&new.key());
+        if price.is_some() && !new.is_special() && self.rows.iter().any(allows) {
+            return Err(fault("the instance lacks the roads that were forbidden; import it again"));
+        }
+        match self.rows.iter_mut().find(|old| old.key() == new.key()) {
+            Some(old) => old.price = price,
+            None => self.rows.push(new),
+        }
+        self.rows.sort_by_key(|row| std::cmp::Reverse(row.conditions.len()));
+        self.of_drops(None).amount().ok_or_else(|| fault("drops cannot be forbidden"))?;
+        Ok(format!("{} at {}", roads.trim(), amount.trim()))
     }
 
     pub fn of_road(&self, class: &str, fields: &Fields) -> Price {

@@ -2,9 +2,9 @@
 
 use super::report::{Kind, Report};
 use super::tariffs::{CLASS, DROP, EXISTING, Price, Tariffs};
+use crate::ImportError;
 use crate::avoid::Areas;
 use crate::earth::{self, Position};
-use crate::error::{ImportError, quote};
 use crate::gis::{Attributes, Dataset, Fields, Format, Purpose, Reader, Shape};
 use crate::join::{Line, spans_date_line};
 use crate::legend::{Role, is_of_plan, strip_plan};
@@ -54,6 +54,7 @@ impl Ways {
         let is_noded = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (mut unpriced, first) = (HashSet::new(), report.findings.len());
         for feature in reader.read(dataset, Purpose::Roads)? {
+            reader.budget.go_on()?;
             let name = feature.name(Purpose::Roads);
             let geometry = match feature.geometry {
                 Ok(Some(geometry)) if geometry.shape == Shape::Line => geometry,
@@ -66,22 +67,10 @@ impl Ways {
             };
             let (fields, at) = (feature.attributes.fields(), Some(geometry.parts[0][0]));
             let class = fields.text(CLASS).unwrap_or_else(|| UNCLASSED.into());
-            let price = match tariffs.of_road(&class, &fields) {
-                Price::Listed(price) => price,
-                Price::Dearest(price) => {
-                    if unpriced.insert(class.clone()) {
-                        let detail = format!(
-                            "no tariff is for this {} or its like, so a metre costs {price}",
-                            quote(&class)
-                        );
-                        report.add(Kind::NoTariff, &name, detail, at);
-                    }
-                    price
-                }
-                Price::Forbidden => {
-                    report.add(Kind::Forbidden, &name, "the tariffs forbid it", at);
-                    continue;
-                }
+            let Some(price) =
+                tariffs.of_road(&class, &fields).reported(&class, &name, at, &mut unpriced, report)
+            else {
+                continue;
             };
             let (mut courses, mut inside) = (Vec::new(), None);
             for course in tidy(geometry.parts, &name, report) {

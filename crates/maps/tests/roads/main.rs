@@ -7,3 +7,5 @@ mod plans;
 mod sheets;
 mod streets;
 mod town;
+mod towns;
+mod variants;

@@ -1,4 +1,4 @@
-//! Reach and revenue against a brute force that knows nothing of rims, tolls or hubs. It puts a node on every step of
+//! Reach and revenue against a brute force that knows nothing of rims or groups. It puts a node on every step of
 //! every road, and finds the cheapest tree for every set of sites (Dreyfus and Wagner).
 
 use crate::town::{Metres, Town, layer, line, point};
@@ -114,9 +114,7 @@ impl Case {
         let total = |(set, costs): (usize, &Vec<u64>)| {
             let unserved = self.sites.iter().enumerate().filter(|(site, _)| set >> site & 1 == 0);
             let forgone: f64 = unserved.map(|(_, site)| site.1.unwrap_or(f64::INFINITY)).sum();
-            // A site that must be served is where the network starts, and alone it needs no cable.
-            let is_alone = set.is_power_of_two() && self.sites[set.ilog2() as usize].1.is_none();
-            let cable = if is_alone { 0 } else { *costs.iter().min().unwrap() };
+            let cable = *costs.iter().min().unwrap();
             forgone + cable as f64 / f64::from(STEPS_PER_METRE)
         };
         trees.iter().enumerate().map(total).fold(f64::INFINITY, f64::min)
@@ -132,8 +130,8 @@ fn reach_and_revenue_give_the_true_optimum_and_a_bill_that_adds_up_to_it() {
         // Each site may cost the brute force one step more or less, at the dearest price.
         let slack = case.sites.len() as f64 * 3.5 / f64::from(STEPS_PER_METRE);
         assert!((plan.cost - optimum).abs() <= slack, "seed {seed}: {} is not {optimum}", plan.cost);
-        let total = plan.map["bill"].as_array().unwrap().last().unwrap();
-        assert_eq!(total["cost"].as_f64(), Some(plan.cost), "seed {seed}");
+        let billed = plan.billed("total", "cost") + plan.billed("revenue forgone", "revenue");
+        assert!((billed - plan.cost).abs() < 1e-6, "seed {seed}");
         unserved += plan.those("status", "does_not_pay").len();
     }
     assert!(unserved > 100);

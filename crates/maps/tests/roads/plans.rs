@@ -42,6 +42,7 @@ fn runs_are_merged_between_branch_points_and_keep_their_roads_attributes() {
     assert_eq!([&street[0]["ref"], &street[1]["ref"]], [&json!("1;2"), &json!(2)]);
     assert_eq!(plan.those("class", "lane")[0]["road_cost"], "high");
     let bill = plan.map["bill"].as_array().unwrap();
+    assert!((plan.billed("per site served", "cost") - 1060.0 / 3.0).abs() < 0.1);
     for (item, (class, metres)) in
         bill.iter().zip([("drop", 60.0), ("lane", 400.0), ("street", 600.0), ("total", 1060.0)])
     {
@@ -68,7 +69,7 @@ fn cost_of_start(old: &Solved, new: &Solved) -> f64 {
     let start = start::write(new.atlas.edges_along(&old.drawing()).unwrap().into_iter());
     let instance = Instance::parse(&[&start, new.file.as_bytes()].concat(), Settings::default()).unwrap();
     let edges = instance.stated_edges_of_start().unwrap();
-    edges.into_iter().map(|edge| instance.tolls().net(edge).2.to_string().parse::<f64>().unwrap()).sum()
+    instance.total(&edges).to_string().parse().unwrap()
 }
 
 #[test]
@@ -78,7 +79,8 @@ fn last_quarters_plan_is_a_start_even_if_the_roads_have_moved() {
     let road = |course: &[Metres], shift| {
         line(&Vec::from_iter(course.iter().map(|at| [at[0] + shift, at[1] + shift])), json!({}))
     };
-    let town = |roads| Town { roads, sites: sites(&[[-20.0, 0.0], [620.0, 0.0]]), ..last_quarter() };
+    let rules = Rules { transit: true, ..last_quarter().rules };
+    let town = |roads| Town { roads, sites: sites(&[[-20.0, 0.0], [620.0, 0.0]]), rules, ..Town::default() };
     let old = town(layer([road(&detour, 0.0)])).plan();
     let new = town(layer([
         road(&[detour[0], [300.0, 0.0]], 2.0),
@@ -110,4 +112,17 @@ fn a_comparison_shows_what_was_added_and_not_what_was_surveyed_anew() {
         assert!(near(&summary["total"][format!("{less}_metres")], 0.0, 5.0), "{summary}");
         assert_eq!(summary[format!("{more}_sites")], json!(["4"]));
     }
+}
+
+#[test]
+fn a_plan_of_a_file_that_the_last_release_imported_still_opens() {
+    let plan = Solved::new(include_str!("imported-by-0.2.stp").into());
+    let statuses = Vec::from_iter(plan.those("kind", "site").into_iter().map(|site| &site["status"]));
+    assert_eq!(statuses, ["served", "served", "does_not_pay"]);
+    assert_eq!(
+        [plan.billed("revenue won", "revenue"), plan.billed("revenue forgone", "revenue")],
+        [500.0, 7.0]
+    );
+    plan.assert_costs(plan.billed("total", "cost") + 7.0);
+    assert!(plan.variant(json!({"reach": 9})).err().unwrap().contains("import it again"));
 }

@@ -172,3 +172,50 @@ fn a_drop_across_a_river_is_reported_and_may_have_its_own_price() {
     let culvert = river(json!({"waterway": "river", "tunnel": "culvert"}));
     assert!(Town { barriers: culvert, ..town }.plan().found("barrier").is_empty());
 }
+
+#[test]
+fn each_island_with_an_exchange_is_served_from_its_own() {
+    let roads = layer([0.0, 5000.0, 10_000.0].map(|north| line(&[[0.0, north], [300.0, north]], json!({}))));
+    let site = |at, source| point(at, json!({"source": source}));
+    let sites = [
+        site([0.0, 10.0], 1),
+        site([200.0, 5.0], 0),
+        site([0.0, 5010.0], 1),
+        site([100.0, 5005.0], 0),
+        site([0.0, 10_005.0], 0),
+    ];
+    let town = Town { roads, sites: layer(sites), ..Town::default() };
+    let plan = town.plan();
+    plan.assert_costs(330.0);
+    assert_eq!((plan.those("status", "served").len(), plan.found("unreachable")), (4, vec!["site 5"]));
+    // Each exchange's own drop ends within reach of its site, which the cable then never comes to from outside.
+    Town { rules: Rules { reach: Some(250.0), ..Rules::default() }, ..town }.plan().assert_costs(20.0);
+}
+
+#[test]
+fn a_plan_that_may_lie_anywhere_needs_no_edges_inside_the_circles() {
+    let streets = (0..20).map(|at| f64::from(at) * 40.0).flat_map(|at| {
+        [0, 1].map(|axis| {
+            line(
+                &Vec::from_iter(
+                    (0..20).map(|step| f64::from(step) * 40.0).map(|step| [[at, step], [step, at]][axis]),
+                ),
+                json!({}),
+            )
+        })
+    });
+    let roads = layer(streets);
+    let edges = |revenue: Value| {
+        let sites = (0..400).map(|at| {
+            point([at % 20, at / 20].map(|at| f64::from(at) * 38.0 + 7.0), json!({"revenue": revenue}))
+        });
+        let town = Town {
+            roads: roads.clone(),
+            sites: layer(sites),
+            rules: Rules { reach: Some(50.0), ..Rules::default() },
+            ..Town::default()
+        };
+        town.import(&Budget::unlimited()).unwrap().file.matches("\nE ").count()
+    };
+    assert_eq!(edges(json!(500)), edges(json!(null)));
+}

@@ -6,6 +6,7 @@ use gridwise_maps::gis::{Dataset, Source};
 use gridwise_maps::import::Imported;
 use gridwise_maps::plan::Drawing;
 use gridwise_maps::roads::{RoadImport, Rules};
+use gridwise_maps::variant::{Change, Variant};
 use gridwise_maps::{Atlas, Budget, Hints};
 use search::Instance as _;
 use search::local::{self, Options, Outcome};
@@ -78,7 +79,12 @@ impl Town {
     }
 
     pub fn plan(&self) -> Solved {
-        let file = self.import(&Budget::unlimited()).unwrap().file;
+        Solved::new(self.import(&Budget::unlimited()).unwrap().file)
+    }
+}
+
+impl Solved {
+    pub fn new(file: String) -> Self {
         let instance = Arc::new(Instance::parse(file.as_bytes(), Settings::default()).unwrap());
         let Ok(Outcome::Optimal { best, .. }) = local::solve(&*instance, &Options::default(), |_| true)
         else {
@@ -99,13 +105,14 @@ impl Town {
         plan.write_geopackage(&mut geopackage).unwrap();
         plan.write_layer(&plan.report, &mut report).unwrap();
         let [map, report] = [&geojson, &report].map(|bytes| serde_json::from_slice(bytes).unwrap());
-        Solved { file, atlas, cost, geojson, geopackage, map, report }
+        Solved { file, atlas, answer, cost, geojson, geopackage, map, report }
     }
 }
 
 pub struct Solved {
     pub file: String,
     pub atlas: Atlas,
+    pub answer: Answer,
     pub cost: f64,
     pub geojson: Vec<u8>,
     pub geopackage: Vec<u8>,
@@ -129,6 +136,27 @@ impl Solved {
             .iter()
             .map(|found| found["feature"].as_str().unwrap())
             .collect()
+    }
+
+    /// 0 if the bill has no such row.
+    pub fn billed(&self, class: &str, column: &str) -> f64 {
+        let row = self.map["bill"].as_array().unwrap().iter().find(|row| row["class"] == class);
+        row.map_or(0.0, |row| row[column].as_f64().unwrap())
+    }
+
+    /// `change` is JSON.
+    pub fn variant(&self, change: Value) -> Result<Variant, String> {
+        let instance = Instance::parse(self.file.as_bytes(), Settings::default()).unwrap();
+        let change: Change = serde_json::from_value(change).unwrap();
+        change
+            .apply(self.file.as_bytes(), &instance, ["old", "new"], &Budget::unlimited())
+            .map_err(|error| error.to_string())
+    }
+
+    pub fn what_if(&self, change: Value) -> Self {
+        let mut variant = self.variant(change).unwrap();
+        variant.start_from(&self.drawing(), self.answer.edges.as_deref()).unwrap();
+        Self::new(variant.imported.file)
     }
 
     pub fn drawing(&self) -> Drawing {

@@ -1,6 +1,6 @@
 //! `gridwise import`, for planners who have only the page.
 
-use super::{Outcome, Shared, bad_input, submit};
+use super::{Outcome, Shared, State, bad_input, submit};
 use crate::memory::{Memory, mebibytes};
 use api::ErrorKind;
 use axum::Json;
@@ -12,7 +12,7 @@ use maps::roads::{RoadImport, Rules};
 use maps::{Budget, DecimalMark, Hints, ImportError};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use utoipa::ToSchema;
 
 /// The command has no such limit.
@@ -49,6 +49,7 @@ pub struct ImportRequest {
     /// Whether proposed routes may meet between towns.
     #[serde(default)]
     junctions: bool,
+    price_per_km: Option<f64>,
 }
 
 /// Its content is `text` or `base64`.
@@ -80,6 +81,8 @@ fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D:
 
 #[derive(Serialize, ToSchema)]
 pub struct ImportReply {
+    /// For its job.
+    name: String,
     /// An instance file, ready to submit.
     file: String,
     /// What was read, skipped and joined.
@@ -88,6 +91,12 @@ pub struct ImportReply {
     warnings: Vec<String>,
     /// Why the towns cannot all be joined.
     obstacle: Option<String>,
+}
+
+impl ImportReply {
+    pub fn new(name: String, Imported { file, remarks, warnings, obstacle, .. }: Imported) -> Self {
+        Self { name, file, remarks, warnings, obstacle }
+    }
 }
 
 impl File {
@@ -105,27 +114,29 @@ impl File {
 }
 
 impl ImportRequest {
-    fn run(&self, memory: &Arc<Memory>, is_wanted: impl Fn() -> bool) -> Result<Imported, api::Error> {
+    fn run(&self, allowance: &Allowance) -> Result<Imported, api::Error> {
         let (name, attribution) = (&*self.name, self.attribution.as_deref());
         let crs =
             self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
         let hints = Hints { crs, decimal_mark: self.decimal_mark };
         // An option that does not apply is refused, and not ignored.
-        let is_for_roads =
-            [&self.tariffs, &self.existing, &self.avoid, &self.barriers].iter().any(|file| file.is_some())
-                || self.reach.or(self.longest_drop).or(self.snap).is_some()
-                || self.drops.is_some()
-                || self.transit;
+        let is_for_roads = self.tariffs.is_some()
+            || self.barriers.is_some()
+            || self.reach.or(self.longest_drop).or(self.snap).is_some()
+            || self.drops.is_some()
+            || self.transit;
+        let is_for_proposals = self.junctions || self.price_per_km.is_some();
+        let [existing, avoid] = [&self.existing, &self.avoid].map(|file| file.as_ref().map(File::dataset));
         match (&self.roads, &self.sites, &self.towns) {
-            (Some(roads), Some(sites), None) if self.routes.is_none() && !self.junctions => {
+            (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
                 let usual = Rules::default();
                 let import = RoadImport {
                     name,
                     roads: roads.dataset(),
                     sites: sites.dataset(),
                     tariffs: self.tariffs.as_ref().map(File::dataset),
-                    existing: self.existing.as_ref().map(File::dataset),
-                    avoid: self.avoid.as_ref().map(File::dataset),
+                    existing,
+                    avoid,
                     barriers: self.barriers.as_ref().map(File::dataset),
                     rules: Rules {
                         reach: self.reach,
@@ -137,12 +148,22 @@ impl ImportRequest {
                     hints,
                     attribution,
                 };
-                within(memory, is_wanted, |budget| import.run(budget))
+                allowance.run(|budget| import.run(budget))
             }
-            (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !self.junctions) => {
+            (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
                 let routes = Routes::new(self.routes.as_ref().map(File::dataset), self.junctions);
-                within(memory, is_wanted, |budget| {
-                    Import { name, towns: towns.dataset(), routes, hints, attribution }.run(budget)
+                allowance.run(|budget| {
+                    Import {
+                        name,
+                        towns: towns.dataset(),
+                        routes,
+                        price_per_km: self.price_per_km,
+                        existing,
+                        avoid,
+                        hints,
+                        attribution,
+                    }
+                    .run(budget)
                 })
             }
             _ => Err(bad_input("give either `roads` and `sites` or `towns`, with only their own options").0),
@@ -150,23 +171,40 @@ impl ImportRequest {
     }
 }
 
-/// Runs work that asks for its memory as it goes, and gets none once it is no longer wanted.
-pub fn within<T>(
-    memory: &Arc<Memory>,
-    is_wanted: impl Fn() -> bool,
-    work: impl FnOnce(&Budget) -> Result<T, ImportError>,
-) -> Result<T, api::Error> {
-    let (room, refusal) = (RefCell::new(memory.take(0)?), RefCell::new(None));
-    let grant = |bytes| {
-        let granted = match mebibytes(bytes) {
-            wanted if wanted > memory.for_jobs() => Err(ErrorKind::TooLarge.because(format!(
-                "this takes over {wanted} MiB of memory, more than this peer has. Use the command `gridwise`"
-            ))),
-            _ => room.borrow_mut().grow_to(bytes),
+/// Memory for work that asks for it as it goes, and gets none once its client has hung up.
+pub struct Allowance {
+    memory: Arc<Memory>,
+    client: Weak<()>,
+}
+
+impl Allowance {
+    pub fn run<T>(&self, work: impl FnOnce(&Budget) -> Result<T, ImportError>) -> Result<T, api::Error> {
+        let (room, refusal) = (RefCell::new(self.memory.take(0)?), RefCell::new(None));
+        let grant = |bytes| {
+            let granted = match mebibytes(bytes) {
+                wanted if wanted > self.memory.for_jobs() => Err(ErrorKind::TooLarge.because(format!(
+                    "this takes over {wanted} MiB of memory, more than this peer has. Use the command `gridwise`"
+                ))),
+                _ => room.borrow_mut().grow_to(bytes),
+            };
+            granted.map_err(|error| refusal.replace(Some(error))).is_ok() && self.client.strong_count() > 0
         };
-        granted.map_err(|error| refusal.replace(Some(error))).is_ok() && is_wanted()
-    };
-    work(&Budget::new(&grant)).map_err(|error| refusal.take().unwrap_or_else(|| bad_input(error).0))
+        work(&Budget::new(&grant)).map_err(|error| refusal.take().unwrap_or_else(|| bad_input(error).0))
+    }
+}
+
+pub async fn while_wanted<T: Send + 'static>(
+    state: &State,
+    work: impl FnOnce(&Allowance) -> Result<T, api::Error> + Send + 'static,
+) -> Outcome<T> {
+    // This future is dropped when the client hangs up.
+    let waiting = Arc::new(());
+    let allowance = Allowance { memory: state.memory.clone(), client: Arc::downgrade(&waiting) };
+    Ok(state
+        .imports
+        .run(move || work(&allowance))
+        .await
+        .map_err(|failure| ErrorKind::Unavailable.because(failure))??)
 }
 
 /// Turn roads and sites, or towns and routes, into an instance file. Nothing is stored
@@ -179,16 +217,10 @@ pub async fn import(state: Shared, body: Body) -> Outcome<Json<ImportReply>> {
     if body.len() > MOST_BYTES {
         return Err(ErrorKind::TooLarge.because("for files this large, use `gridwise import`").into());
     }
-    let memory = state.memory.clone();
-    // This future is dropped when the client hangs up.
-    let waiting = Arc::new(());
-    let client = Arc::downgrade(&waiting);
-    let convert = move || {
+    let convert = move |allowance: &Allowance| {
         let request: ImportRequest = serde_json::from_slice(&body).map_err(|error| bad_input(error).0)?;
         drop(body);
-        let Imported { file, remarks, warnings, obstacle, .. } =
-            request.run(&memory, || client.strong_count() > 0)?;
-        Ok(Json(ImportReply { file, remarks, warnings, obstacle }))
+        request.run(allowance).map(|imported| Json(ImportReply::new(request.name, imported)))
     };
-    state.offload(convert).await
+    while_wanted(&state, convert).await
 }

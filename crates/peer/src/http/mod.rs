@@ -19,6 +19,7 @@ mod ticket;
 mod tls;
 mod unsent;
 mod watch;
+mod what_if;
 
 pub use news::ask_after_pauses;
 pub use server::Server;
@@ -67,6 +68,8 @@ pub struct State {
     library: Arc<Library>,
     desk: Arc<Desk>,
     background: Background,
+    /// Imports and comparisons may take minutes, so they wait in a queue of their own, and hold up no submission.
+    imports: Background,
     allow_synthetic: bool,
     memory: Arc<Memory>,
     watch: watch::Watch,
@@ -111,6 +114,7 @@ impl State {
             library,
             desk,
             background: Background::new(),
+            imports: Background::new(),
             allow_synthetic,
             watch: watch::Watch::default(),
         })
@@ -169,10 +173,12 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(jobs::file))
         .routes(routes!(certificate::collect, certificate::download))
         .routes(routes!(import::import))
+        .routes(routes!(what_if::what_if))
         .routes(routes!(watch::overview))
         .routes(routes!(watch::history))
         .routes(routes!(watch::plan::plan))
         .routes(routes!(watch::plan::compare))
+        .routes(routes!(watch::plan::variants))
         .routes(routes!(operations::fleet))
         .routes(routes!(operations::recover))
         .routes(routes!(metrics::metrics))

@@ -84,10 +84,7 @@ pub(super) fn maps(dice: &mut Dice) -> u64 {
         files[which] = mutate(&files[which], &files[which], &words, dice);
         let [towns, routes] = files.each_ref().map(|bytes| Source { name: "file", bytes }.into());
         let routes = Routes::new((which == 1 || dice.percent(50)).then_some(routes), dice.percent(50));
-        if let Ok(Imported { file, .. }) =
-            (Import { name: "map", towns, routes, hints: Default::default(), attribution: None })
-                .run(&Budget::unlimited())
-        {
+        if let Ok(Imported { file, .. }) = Import::new("map", towns, routes).run(&Budget::unlimited()) {
             let loaded = steiner::Instance::parse(file.as_bytes(), Settings::default());
             Atlas::new(file.as_bytes(), loaded.unwrap_or_else(|error| panic!("{error}:\n{file}")).into());
         }

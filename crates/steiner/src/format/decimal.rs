@@ -98,6 +98,11 @@ impl Amount {
         Self(&self.0 + BigDecimal::from(whole))
     }
 
+    #[must_use]
+    pub fn times(&self, factor: &Self) -> Self {
+        Self(&self.0 * &factor.0)
+    }
+
     /// It stops at zero.
     #[must_use]
     pub fn less(self, whole: u64) -> Self {

@@ -2,17 +2,18 @@
 
 use super::readings;
 use crate::http::answer::{describe, packed_file, settings};
-use crate::http::import::within;
+use crate::http::import::{Allowance, while_wanted};
 use crate::http::{JobPath, Outcome, Parameters, Shared, State, bad_input};
 use api::{Edges, ErrorKind};
+use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use maps::gis::Source;
-use maps::plan::{Comparison, Drawing};
+use maps::gis::{Fields, Source, write};
+use maps::plan::{Comparison, Drawing, Figures};
 use protocol::{JobId, JobView, Status};
 use search::Cost;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use utoipa::{IntoParams, ToSchema};
 
@@ -38,6 +39,8 @@ pub enum Format {
     Report,
     /// All its roads, as one GeoJSON MultiLineString.
     Roads,
+    /// Its row in a table of variants, as JSON.
+    Figures,
 }
 
 const GEOJSON: &str = "application/geo+json";
@@ -46,6 +49,7 @@ impl Format {
     fn content_type(self) -> &'static str {
         match self {
             Self::Geojson | Self::Report | Self::Roads => GEOJSON,
+            Self::Figures => "application/json",
             Self::Gpkg => "application/geopackage+sqlite3",
             Self::Csv | Self::Bill => "text/csv; charset=utf-8",
         }
@@ -93,22 +97,56 @@ pub async fn compare(
     Parameters(CompareParameters { with }): Parameters<CompareParameters>,
 ) -> Outcome<impl IntoResponse> {
     let earlier = written(&state, with.parse().map_err(bad_input)?, Format::Geojson).await?;
-    let (plans, memory) = ([earlier, written(&state, job, Format::Geojson).await?], state.memory.clone());
-    let compare = move || {
-        within(
-            &memory,
-            || true,
-            |budget| {
-                let [a, b] = plans
-                    .each_ref()
-                    .map(|bytes| Drawing::read(&Source { name: "the plan", bytes }.into(), budget));
-                let mut changes = Vec::new();
-                Ok(Comparison::new(&a?, &b?, budget)?.write_geojson(&mut changes).map(|()| changes))
-            },
-        )?
-        .map_err(|error| ErrorKind::Unavailable.because(error))
+    let plans = [earlier, written(&state, job, Format::Geojson).await?];
+    let compare = move |allowance: &Allowance| {
+        let written = allowance.run(|budget| {
+            let [a, b] = plans
+                .each_ref()
+                .map(|bytes| Drawing::read(&Source { name: "the plan", bytes }.into(), budget));
+            let mut changes = Vec::new();
+            Ok(Comparison::new(&a?, &b?, budget)?.write_geojson(&mut changes).map(|()| changes))
+        });
+        written?.map_err(|error| ErrorKind::Unavailable.because(error))
     };
-    Ok(([(CONTENT_TYPE, GEOJSON)], state.offload(compare).await?))
+    Ok(([(CONTENT_TYPE, GEOJSON)], while_wanted(&state, compare).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VariantsParameters {
+    /// Their ids, with commas between. The others are held against the first.
+    jobs: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Variants {
+    /// A row for each job.
+    #[schema(value_type = Vec<Object>)]
+    table: Vec<Fields>,
+    csv: String,
+    /// Spend against sites served, as SVG.
+    plot: String,
+}
+
+/// Watched jobs side by side, as `gridwise compare` shows many plans
+#[utoipa::path(
+    get, path = "/v1/watch/variants", params(VariantsParameters),
+    responses((status = 200, body = Variants), (status = "default", body = api::Error)),
+)]
+pub async fn variants(
+    state: Shared,
+    Parameters(VariantsParameters { jobs }): Parameters<VariantsParameters>,
+) -> Outcome<Json<Variants>> {
+    let mut plans: Vec<Figures> = Vec::new();
+    for job in jobs.split(',') {
+        let figures = written(&state, job.parse().map_err(bad_input)?, Format::Figures).await?;
+        plans.push(serde_json::from_slice(&figures).map_err(bad_input)?);
+    }
+    let (table, mut csv) = (Figures::table(&plans), Vec::new());
+    let plot = write::csv(&table, &mut csv).and_then(|()| Figures::plot(&plans));
+    let plot = plot.map_err(|error| ErrorKind::Unavailable.because(error))?;
+    let table = table.rows.into_iter().map(|row| row.fields).collect();
+    Ok(Json(Variants { table, csv: String::from_utf8_lossy(&csv).into(), plot }))
 }
 
 async fn written(state: &Shared, job: JobId, format: Format) -> Outcome<Bytes> {
@@ -121,9 +159,9 @@ async fn written(state: &Shared, job: JobId, format: Format) -> Outcome<Bytes> {
     let plan = write(state, &view, format).await?;
     recent.retain(|kept| kept.0 != key);
     recent.push_front((key, version, plan.clone()));
-    while recent.len() > 1 && recent.iter().map(|(.., plan)| plan.len()).sum::<usize>() > KEPT_BYTES {
-        recent.pop_back();
-    }
+    // Small ones stay when large ones go: a table of variants needs one for each job.
+    let mut left = KEPT_BYTES.max(plan.len() + KEPT_BYTES / 32);
+    recent.retain(|(.., plan)| left.checked_sub(plan.len()).map(|rest| left = rest).is_some());
     Ok(plan)
 }
 
@@ -141,10 +179,13 @@ async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> 
             Format::Geojson => atlas.plan(&answer).write_geojson(&mut plan),
             Format::Gpkg => atlas.plan(&answer).write_geopackage(&mut plan),
             Format::Csv => atlas.plan(&answer).write_csv(&mut plan),
-            Format::Bill => maps::gis::write::csv(&atlas.plan(&answer).bill.layer(), &mut plan),
+            Format::Bill => write::csv(&atlas.plan(&answer).bill.layer(), &mut plan),
             Format::Report => {
                 let whole = atlas.plan(&answer);
                 whole.write_layer(&whole.report, &mut plan)
+            }
+            Format::Figures => {
+                serde_json::to_writer(&mut plan, &atlas.plan(&answer).figures()).map_err(Into::into)
             }
             Format::Roads => atlas.write_roads(&mut plan),
         };

@@ -1,0 +1,108 @@
+//! An instance holds its roads and its sites. With a little more, it can be made again with one change and without the
+//! files that it came from.
+
+use super::access::Ground;
+use super::barriers::{Barrier, Barriers};
+use super::report::Report;
+use super::streets::{Piece, Streets};
+use super::tariffs::Tariffs;
+use super::ways::{Way, level};
+use super::{Rules, Survey};
+use crate::ImportError;
+use crate::avoid::{Areas, Rings};
+use crate::draft::Draft;
+use crate::legend::{Entry, Role, Stretch};
+use crate::sites::Site;
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recipe {
+    pub rules: Rules,
+    pub tariffs: Tariffs,
+    /// The file's first edges are the streets'. Each piece was cut into so many.
+    pub(super) pieces: Vec<usize>,
+    /// Where links end inside a piece: the vertex, counted from 0, the piece, and the metres along it.
+    pub(super) cuts: Vec<(usize, usize, f64)>,
+    pub(super) areas: Vec<Rings>,
+    pub(super) barriers: Vec<Barrier>,
+    pub(super) notes: Vec<String>,
+}
+
+fn damaged() -> ImportError {
+    ImportError("the file's legend does not fit its edges; import it again".into())
+}
+
+impl Recipe {
+    /// What `draft` was made of, under these rules and tariffs.
+    pub fn survey(self, draft: Draft) -> Result<Survey, ImportError> {
+        self.rules.check()?;
+        let (mut report, mut sites) = (Report::default(), Vec::new());
+        for entry in &draft.legend {
+            match entry {
+                Entry::Finding(finding) => report.carry_over(finding),
+                Entry::Site(site) => sites.push(Site::from(site.clone())),
+                _ => {}
+            }
+        }
+        let streets = self.streets(&draft, &mut report).ok_or_else(damaged)?;
+        let Self { rules, tariffs, areas, barriers, notes, .. } = self;
+        let ground = Ground { areas: Areas::new(areas)?, barriers: Barriers::new(barriers), tariffs };
+        Ok(Survey { streets, sites, ground, rules, report, notes })
+    }
+
+    /// Its nodes are the draft's vertices. Those that only sites needed are on no piece.
+    fn streets(&self, draft: &Draft, report: &mut Report) -> Option<Streets> {
+        let nodes: Vec<_> = draft.positions.iter().copied().collect::<Option<_>>()?;
+        let mut bends = HashMap::new();
+        for entry in &draft.legend {
+            if let Entry::Bends(edge, passed) = entry {
+                bends.insert(*edge, passed);
+            }
+        }
+        let (mut ways, mut pieces, mut links, mut numbers) =
+            (Vec::new(), Vec::new(), Vec::new(), HashMap::new());
+        let (mut counts, mut unpriced) = (self.pieces.iter().enumerate(), Default::default());
+        for entry in &draft.legend {
+            let Entry::Stretch(Stretch((first, count), role, class, attributes)) = entry else { continue };
+            let (mut first, mut edges) = (*first, draft.edges.get(first.checked_sub(1)?..)?.get(..*count)?);
+            let (fields, at) = (attributes.fields(), Some(nodes[edges.first()?.ends[0]]));
+            let name = format!("road {}", fields.text(&["osm_id", "name"]).unwrap_or_else(|| class.clone()));
+            let price = match role {
+                Role::Drop => continue,
+                Role::Link => {
+                    links.extend(edges.iter().map(|edge| edge.ends));
+                    continue;
+                }
+                Role::Road => {
+                    self.tariffs.of_road(class, &fields).reported(class, &name, at, &mut unpriced, report)
+                }
+                Role::Existing | Role::ExistingDrop => self.tariffs.of_existing().amount(),
+            };
+            while !edges.is_empty() {
+                let (number, &count) = counts.next()?;
+                let own = edges.split_off(..count)?;
+                let passed =
+                    (first..first + count).filter_map(|edge| bends.get(&edge)).flat_map(|bends| bends.iter());
+                if price.is_some() {
+                    numbers.insert(number, pieces.len());
+                    pieces.push(Piece::new(
+                        ways.len(),
+                        [own.first()?.ends[0], own.last()?.ends[1]],
+                        passed.copied(),
+                        &nodes,
+                    ));
+                }
+                first += count;
+            }
+            let (class, level, attributes) = (class.clone(), level(&fields), attributes.clone());
+            ways.extend(price.map(|price| Way { name, role: *role, class, price, level, attributes }));
+        }
+        let cuts = self.cuts.iter().filter(|cut| cut.0 < nodes.len());
+        let cuts: Vec<_> =
+            cuts.filter_map(|&(node, piece, along)| Some((node, *numbers.get(&piece)?, along))).collect();
+        let mut streets = Streets::new(ways, nodes, pieces);
+        streets.restore_links(links, &cuts);
+        Some(streets)
+    }
+}

@@ -1,0 +1,48 @@
+//! `gridwise what-if`, for planners who have only the page.
+
+use super::answer::{describe, packed_file, settings, view};
+use super::import::{ImportReply, while_wanted};
+use super::{JobPath, Outcome, Shared, bad_input, submit};
+use crate::loader::Loaded;
+use api::{Edges, ErrorKind, job_name};
+use axum::Json;
+use axum::body::Body;
+use maps::Atlas;
+use maps::variant::Change;
+use protocol::Request;
+
+/// The file, its legend and the old plan take up to this many times its size.
+const GROWTH: u64 = 12;
+
+/// Make an instance file of a job's, with one thing changed and its best tree as the start. Nothing is stored
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/what-if", params(("job" = String, Path)),
+    request_body(content = Object, description = "The flags of `gridwise what-if`, such as {\"ban\": [\"A:B\"]}"),
+    responses((status = 200, body = ImportReply), (status = "default", body = api::Error)),
+)]
+pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Json<ImportReply>> {
+    let (body, _room) = submit::receive(&state, body).await?;
+    let change: Change = serde_json::from_slice(&body).map_err(bad_input)?;
+    let view = view(&state, Request::Status { job, seen: None }).await?;
+    let Json(answer) = describe(&state, &view, Edges::Always).await?;
+    let (packed, settings) = (packed_file(&state, job).await?, settings(&view.options)?);
+    let library = state.library.clone();
+    while_wanted(&state, move |allowance| {
+        let Loaded::Steiner(instance) = library.open(&packed, &settings)? else {
+            return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
+        };
+        let (file, _room) = library.unpack(&packed, GROWTH)?;
+        allowance.run(|budget| {
+            let mut variant = change.apply(&file, &instance, [&answer.name; 2], budget)?;
+            if let Some(edges) = answer.edges.as_deref().filter(|_| variant.imported.obstacle.is_none()) {
+                variant.start_from(
+                    &Atlas::new(&file, instance.clone()).plan(&answer).into_drawing(),
+                    Some(edges),
+                )?;
+            }
+            let name = job_name(&format!("{}: {}", variant.origin, variant.words));
+            Ok(Json(ImportReply::new(name, variant.imported)))
+        })
+    })
+    .await
+}
