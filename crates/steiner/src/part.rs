@@ -4,9 +4,10 @@ use crate::aside::held_cost;
 use crate::bound::dual_ascent::{dual_ascent, follow_dual, noted_dual_ascent};
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
-use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::nested::NewSolver;
+use crate::tuning::MOST_RIM_SHARE;
 use crate::{Settings, bitmap};
 use search::{Context, Cost, Solution};
 
@@ -15,6 +16,8 @@ pub(crate) struct Size {
     pub vertices: usize,
     pub edges: usize,
     pub terminals: usize,
+    /// The vertices that only mark where a street comes within reach of a site.
+    pub rim_points: usize,
 }
 
 impl Size {
@@ -23,8 +26,33 @@ impl Size {
             vertices: graph.vertex_count(),
             edges: graph.edges().len(),
             terminals: graph.terminals().len(),
+            rim_points: rim_points(graph.terminals().iter().copied(), |vertex| graph.neighbours(vertex)),
         }
     }
+
+    /// The share of the edges that rim points do not account for. The LP works on those alone, and each of the
+    /// others blinds the tests by distances.
+    pub fn plain_share(self) -> f64 {
+        1.0 - (2.0 * self.rim_points as f64 / (self.edges + 1) as f64).min(MOST_RIM_SHARE)
+    }
+}
+
+/// Only those of one site are counted, which are nearly all.
+pub(crate) fn rim_points<'a>(
+    terminals: impl Iterator<Item = Vertex>,
+    links: impl Fn(Vertex) -> &'a [Neighbour],
+) -> usize {
+    let of_site = |site| {
+        let toll = links(site).iter().map(|link| link.cost).min().unwrap_or(0);
+        let is_between =
+            |ways: &[Neighbour]| ways.len() == 3 && ways.iter().filter(|way| way.cost < toll).count() == 2;
+        links(site)
+            .iter()
+            .filter(|link| link.cost == toll && is_between(links(link.vertex)))
+            .count()
+            .saturating_sub(1)
+    };
+    terminals.map(of_site).sum()
 }
 
 /// A connected graph with positive costs and no parallel edges.

@@ -102,6 +102,8 @@ techniques! {
 
     /// Splitting off a cluster of terminals that are nearer to each other than any way round outside. It goes with `bottleneck`.
     Clusters = "clusters",
+    /// Rounding the LP's values a little at a time, in all places at once.
+    Diving = "diving",
 }
 
 /// How much evidence comes with an answer.

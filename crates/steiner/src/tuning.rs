@@ -58,6 +58,8 @@ pub(crate) const GUESS_REGIONS: f64 = 300_000.0;
 pub(crate) const GUESS_COVER: f64 = 4_000.0;
 pub(crate) const GUESS_STARS: f64 = 10_000.0;
 pub(crate) const GUESS_CUTS: f64 = 60_000.0;
+/// However many rim points there are, each round passes over all the edges a few times.
+pub(crate) const MOST_RIM_SHARE: f64 = 0.9;
 /// Dual ascent's is far less, but it is the weakest, and so is tried last.
 pub(crate) const GUESS_ASCENT: f64 = 10_000_000.0;
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
@@ -386,6 +388,8 @@ pub(crate) const LP_SMALL_CREEP: f64 = 1e-3;
 pub(crate) const LP_LATE_STEPS: u64 = 5;
 /// Arcs are ruled out only this many at a time, for each edge, since each time takes a dual to the checker.
 pub(crate) const LP_FEWEST_RULED_OUT: f64 = 0.03;
+/// They are sought again once the gap has shrunk to this share.
+pub(crate) const LP_RULING_OUT_GAP: f64 = 0.6;
 /// A round has work for one thread for each so many edges.
 pub(crate) const LP_EDGES_PER_THREAD: usize = 400;
 /// The LP has settled once so many rounds have moved its saddle value by less than such a share of the gap.
@@ -430,6 +434,8 @@ pub(crate) const MOST_DUAL_SHARE: f64 = 1e12;
 pub(crate) const DUAL_SHARE_BIAS: f64 = 0.6;
 /// The least typical dual, as a share of the first gap for each sink.
 pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
+/// So many times that, if there are no first duals to go by.
+pub(crate) const COLD_TYPICAL_DUAL: f64 = 10.0;
 /// A shard has rows of at least this size in all, so that an iteration takes far longer than a meeting of threads.
 pub(crate) const LEAST_SHARD_SIZE: usize = 12000;
 /// What it costs, in entries, to write a row as a difference from another.
@@ -455,6 +461,15 @@ pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
 /// The last two again, for the walk that goes from each sink to the next.
 pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
 pub(crate) const TOUR_STRETCHES_PER_THREAD: usize = 2;
+/// A group with no row gets one if it falls short by this many times what the others do, within these limits.
+pub(crate) const SPARE_MARGIN: f64 = 3.0;
+pub(crate) const SPARE_SHORTFALLS: [f64; 2] = [0.02, 0.5];
+/// While the others fall short by more than this, only a share of those are tested.
+pub(crate) const SPARE_TESTS_SHORTFALL: f64 = 0.05;
+/// A test gives up after so many junctions. A wider cut is one that the groups with rows will find.
+pub(crate) const SPARE_JUNCTIONS_PER_INLET: usize = 10;
+/// The most groups along one chain that get their first row in one round.
+pub(crate) const SPARE_MOST_PER_CHAIN: u8 = 3;
 
 // ---- the cut LP: zero-half cuts
 
@@ -514,6 +529,17 @@ pub(crate) const SUPPORT_LEAST_VALUE: f64 = 0.1;
 pub(crate) const SUPPORT_FIRST_PAUSE: u64 = 300_000;
 /// A search of it that the LP must wait for gets this share of that work.
 pub(crate) const SUPPORT_SHARE: f64 = 0.3;
+/// A dive begins once the cuts fall short by less than this, if the best tree is this much above the LP.
+pub(crate) const DIVE_SHORTFALL: f64 = 0.1;
+pub(crate) const DIVE_LEAST_GAP: f64 = 0.003;
+pub(crate) const DIVE_MOST_STEPS: usize = 30;
+/// A fork is in doubt if so much of a tree enters it. It is taken from this much on, or if none has far more.
+pub(crate) const DIVE_DOUBTS: std::ops::Range<f64> = 0.1..0.97;
+pub(crate) const DIVE_LEAST_INFLOW: f64 = 0.45;
+/// In one step no other is taken among the nearest forks: this many, times what it lacks of being whole.
+pub(crate) const DIVE_FORKS_PER_PLACE: f64 = 200.0;
+/// Shortest paths follow the LP once it has done this many times their work.
+pub(crate) const LP_WORK_PER_ROUNDING: u64 = 8;
 /// These count no work themselves, so they are charged for each edge.
 pub(crate) const SHORTEST_PATHS_WORK_PER_EDGE: u64 = 100;
 pub(crate) const LOCAL_SEARCH_WORK_PER_EDGE: u64 = 600;
@@ -552,6 +578,8 @@ pub(crate) const NUMBERS_PER_STEP: usize = 8;
 /// About the work of checking a bound: for each edge, and for each number in its notes.
 pub(crate) const CHECK_WORK_PER_EDGE: u64 = 400;
 pub(crate) const CHECK_WORK_PER_NUMBER: u64 = 20;
+/// The checker follows each sink's potential along every arc of the chains that the LP passes over.
+pub(crate) const CHAINS_CHECK_WORK_PER_EDGE: u64 = 1_200;
 /// A bound that is only to be shown is checked after so many times that work, so that showing costs a few percent.
 pub(crate) const WORK_PER_CHECKED_BOUND: f64 = 32.0;
 /// Notes are condensed once they hold this many numbers. Tests have small graphs, and must get there too.

@@ -6,7 +6,9 @@
 
 mod common;
 
-use common::{Ends, LIMIT, bounds, cover, grid, hubs_and_towns, hypercube, priced_cover, tangle};
+use common::{
+    Ends, LIMIT, bounds, cover, grid, hubs_and_towns, hypercube, priced_cover, streets_with_rims, tangle,
+};
 use gridwise_steiner::{Assurance, Settings, Technique};
 use oracle::Case;
 use rand::seq::{IndexedRandom, SliceRandom, index::sample};
@@ -239,4 +241,11 @@ fn hubs_and_towns_with_a_few_direct_links() {
         let options = Options { threads: 1, seed, time_limit: Some(TIME_LIMIT) };
         bounds(&file, settings, &options).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
+}
+
+#[test]
+fn streets_that_many_rims_cut() {
+    all_runs_agree(|random| {
+        streets_with_rims(random.random_range(9..30), random.random_range(15..60), random)
+    });
 }

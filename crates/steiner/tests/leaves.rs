@@ -133,3 +133,21 @@ fn larger_cities_have_one_optimum_under_any_mix() {
         }
     }
 }
+
+/// The LP's cuts skip along chains, its steps keep their order, and most groups have no row.
+#[test]
+fn the_lp_on_chains_finds_the_optimum_and_the_checker_follows_it() {
+    use Technique::{CutLp, Diving, FeedRows, Heuristics, Probing, ZeroHalf};
+    for seed in 0..400 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let extras = [Probing, ZeroHalf, Heuristics, Diving].into_iter().filter(|_| random.random());
+        let settings = only(&Vec::from_iter(extras.chain([CutLp, FeedRows, Technique::Leaves])));
+        let case =
+            common::streets_with_rims(4 + seed as usize % 9, if seed % 2 == 0 { 7 } else { 30 }, random);
+        let expected = match case.terminals.len() {
+            ..=8 => case.optimum().unwrap(),
+            _ => optimum(&case, Settings::default().without([FeedRows]), seed),
+        };
+        assert_eq!(optimum(&case, settings.with_assurance(Assurance::Verify), seed), expected, "seed {seed}");
+    }
+}

@@ -57,6 +57,11 @@ pub(crate) trait Searcher: Send {
     /// Adds to a copy of the root's notes whatever they lack to show its bound. The last jump was to the root.
     fn note_root_bound(&self, _notes: &Notes, _stop: &dyn Fn() -> bool) {}
 
+    /// About the work of making and checking those notes, where that is far more than a pass over the graph.
+    fn root_bound_work(&self) -> u64 {
+        0
+    }
+
     /// All work so far, in the units of [`crate::effort::Effort`].
     fn work(&self) -> u64;
 }
@@ -74,7 +79,7 @@ impl Engine {
             Self::Parents => Self::Flow.guess(size) * (GUESS_PARENTS_DENSITY * vertices / edges).powi(2),
             Self::Stars => GUESS_STARS * edges,
             Self::Flow => GUESS_FLOW[0] * (terminals + GUESS_FLOW[1]) * (vertices + edges / GUESS_FLOW[2]),
-            Self::Cuts => GUESS_CUTS * edges,
+            Self::Cuts => GUESS_CUTS * edges * size.plain_share(),
             Self::Ascent => GUESS_ASCENT * edges,
         }
     }

@@ -3,7 +3,7 @@
 use crate::Technique;
 use crate::effort::Effort;
 use crate::heuristic::{self, weighting::Weighting};
-use crate::part::Part;
+use crate::part::{Part, Size};
 use crate::tuning::{
     WEIGHTING_HEAD_START, WEIGHTING_PATIENCE, WEIGHTING_SHARES, WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK,
 };
@@ -57,6 +57,10 @@ impl Improver {
     fn run(&mut self, part: &Part, budget: u64, context: &mut dyn Context) -> bool {
         let (graph, uses) = (&part.graph, |technique| part.settings.uses(technique));
         if !uses(Technique::Heuristics) || !uses(Technique::Weighting) || graph.terminals().len() < 2 {
+            return false;
+        }
+        // Moving one vertex at a time gets nowhere along a street with many sites' rims on it.
+        if self.search.is_none() && Size::of(graph).plain_share() < 0.5 {
             return false;
         }
         let search = self.search.get_or_insert_with(|| {

@@ -4,6 +4,7 @@ mod insertion;
 mod key_moves;
 mod mergeable_heap;
 pub(crate) mod shortest_paths;
+pub(crate) mod tips;
 mod tree;
 mod voronoi;
 pub mod weighting;

@@ -1,10 +1,11 @@
 //! The LP of one node, and the rounds that tighten it.
 
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::inequalities::Inequalities;
-use super::row::{Kind, Row, reduced_costs, violated_at_vertices};
+use super::row::{Kind, Row, reduced_costs, tight_along_chains, violated_at_vertices};
 use super::witness::witness;
 use super::{ascent, separate, tour, zero_half};
 use crate::bound::arc;
@@ -13,9 +14,10 @@ use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::tuning::{
-    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT, LEAST_CREEP, LP_EDGES_PER_THREAD,
-    LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, LP_SMALL_CREEP, LP_SMALL_SHORTFALL,
-    MOST_CREEP, ROW_MOST_IDLE_ROUNDS, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+    COLD_TYPICAL_DUAL, CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT, LEAST_CREEP,
+    LP_EDGES_PER_THREAD, LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, LP_RULING_OUT_GAP,
+    LP_SMALL_CREEP, LP_SMALL_SHORTFALL, MOST_CREEP, ROW_MOST_IDLE_ROUNDS, SPARE_MARGIN, SPARE_SHORTFALLS,
+    SPARE_TESTS_SHORTFALL, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
 };
 use proof::format::Dual;
 use rand::{Rng, SeedableRng};
@@ -43,12 +45,14 @@ struct Violated {
 #[derive(Clone)]
 pub struct CutLp {
     pub digraph: Digraph,
+    /// If most sinks are leaves.
+    chains: Option<std::sync::Arc<Chains>>,
     pub rows: Vec<Row>,
     /// One for each arc.
     pub values: Vec<f64>,
     pub rounds: u32,
     /// By how much the last cuts were violated, for each sink.
-    shortfall: f64,
+    pub shortfall: f64,
     /// A guess at the LP's optimum. Errors in the values and in the duals multiply in it, so it settles long
     /// before the bound does.
     pub saddle_value: f64,
@@ -59,6 +63,8 @@ pub struct CutLp {
     steps: Steps,
     inequalities: Inequalities,
     feeds: bool,
+    /// The gap when it last looked for arcs to rule out.
+    last_gap: f64,
     creep: f64,
     random: Pcg64Mcg,
 }
@@ -66,7 +72,13 @@ pub struct CutLp {
 impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
     pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
-        let rows = ascent::first_cuts(&digraph, effort);
+        let chains =
+            (2 * digraph.leaves().count() > digraph.sinks.len()).then(|| Chains::new(&digraph, feeds));
+        let rows = if chains.as_ref().is_some_and(Chains::are_long) {
+            vec![]
+        } else {
+            ascent::first_cuts(&digraph, effort)
+        };
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
         let mean_length =
@@ -75,6 +87,7 @@ impl CutLp {
         let random = Pcg64Mcg::seed_from_u64(digraph.root.into());
         Self {
             digraph,
+            chains: chains.map(Into::into),
             rows,
             values,
             rounds: 0,
@@ -85,6 +98,7 @@ impl CutLp {
             steps,
             inequalities: Inequalities::default(),
             feeds,
+            last_gap: f64::INFINITY,
             creep,
             random,
         }
@@ -93,7 +107,13 @@ impl CutLp {
     /// Takes a good tree as the first guess at the values.
     pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
         let gap = tree.cost as f64 - self.digraph.tolls() - self.rows.iter().map(|row| row.dual).sum::<f64>();
-        self.steps.expect_gap(gap / self.digraph.sinks.len() as f64);
+        self.steps.expect_gap(
+            gap / self.digraph.sinks.len() as f64
+                * if self.rows.is_empty() { COLD_TYPICAL_DUAL } else { 1.0 },
+        );
+        if self.rows.is_empty() {
+            return;
+        }
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
         let mut stack = vec![self.digraph.root];
@@ -113,6 +133,7 @@ impl CutLp {
         let (digraph, values) = (self.digraph.clone(), self.values.clone());
         Self {
             digraph,
+            chains: self.chains.clone(),
             rows: vec![],
             values,
             steps: self.steps.clone(),
@@ -135,6 +156,7 @@ impl CutLp {
             self.rows.push(Row::new(Kind::Cut(vertex), self.digraph.incoming(vertex).map(|link| link.1), []));
         }
         (self.wants_zero_half, self.separated) = (false, None);
+        self.last_gap = f64::INFINITY;
         self.steps.loosen();
     }
 
@@ -142,7 +164,11 @@ impl CutLp {
         if arcs.is_empty() {
             return;
         }
-        for arc in arcs {
+        let after = |arc: Arc| self.chains.as_ref().map_or(&[][..], |chains| chains.around(arc).1);
+        for arc in arcs.iter().flat_map(|&arc| [arc].into_iter().chain(after(arc).iter().copied())) {
+            if !self.digraph.alive[arc as usize] {
+                continue;
+            }
             (self.digraph.alive[arc as usize], self.values[arc as usize]) = (false, 0.0);
         }
         let (alive, digraph, rows) = (&self.digraph.alive.clone(), &mut self.digraph, &mut self.rows);
@@ -174,6 +200,9 @@ impl CutLp {
             );
             self.inequalities = told;
             violated.into_iter().for_each(|violated| self.add(violated));
+            if self.is_time_to_rule_out(&dual, dearest) {
+                self.last_gap = dearest as f64 - dual.estimate();
+            }
             self.kill(dear?, effort);
             Some(dual)
         })?;
@@ -187,14 +216,24 @@ impl CutLp {
 
     /// For a copy of the notes that [`CutLp::evaluate`] has had.
     pub fn note_dual(&self, graph: &Graph, dearest: Cost, notes: &Notes, effort: &mut Effort) {
-        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
+        let dual = ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest);
         notes.dual(|| self.witness(graph, &dual, &mut self.inequalities.clone(), effort));
     }
 
     fn witness(&self, graph: &Graph, dual: &ExactDual, told: &mut Inequalities, effort: &mut Effort) -> Dual {
         let mut witness = witness(graph, &self.digraph, &self.rows, dual, effort);
-        told.price(graph, &self.digraph, &self.rows, &dual.multipliers, &mut witness);
+        told.price(
+            graph,
+            (&self.digraph, self.chains.as_deref()),
+            &self.rows,
+            &dual.multipliers,
+            &mut witness,
+        );
         witness
+    }
+
+    fn is_time_to_rule_out(&self, dual: &ExactDual, dearest: Cost) -> bool {
+        dearest as f64 - dual.estimate() <= LP_RULING_OUT_GAP * self.last_gap
     }
 
     /// With the arcs that it rules out, unless it rules out all.
@@ -207,8 +246,15 @@ impl CutLp {
         effort: &mut Effort,
     ) -> (ExactDual, Option<Vec<Arc>>) {
         effort.spend(4 * self.size() as u64 + 150 * self.digraph.edge_count() as u64);
-        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
-        let mut dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
+        let dual = ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest);
+        let look = |room, effort: &mut Effort| {
+            if self.is_time_to_rule_out(&dual, dearest) {
+                dual.dear_arcs(&self.digraph, room, effort)
+            } else {
+                vec![]
+            }
+        };
+        let mut dear = dual.room(dearest).map(|room| look(room, effort));
         let fewest = LP_FEWEST_RULED_OUT * self.digraph.edge_count() as f64;
         dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
@@ -231,7 +277,14 @@ impl CutLp {
             effort.spend(passes);
             let other_work = (self.separated.take().unwrap_or(0) + passes)
                 * if self.has_its_cuts() { LP_LATE_STEPS } else { 1 };
-            self.steps.run(&self.digraph, &mut self.rows, &mut self.values, self.creep, other_work, effort);
+            self.steps.run(
+                (&self.digraph, self.chains.as_deref()),
+                &mut self.rows,
+                &mut self.values,
+                self.creep,
+                other_work,
+                effort,
+            );
             self.saddle_value = self.lagrangian(effort);
         });
     }
@@ -243,12 +296,30 @@ impl CutLp {
             let before = effort.spent();
             let cuts = self.violated_cuts(random, effort);
             let shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>();
-            (cuts, shortfall / self.digraph.sinks.len() as f64, effort.spent() - before)
+            let sinks = self
+                .rows
+                .iter()
+                .chain(&cuts)
+                .filter_map(|row| if let Kind::Cut(sink) = row.kind { Some(sink) } else { None });
+            let sinks = if self.has_long_chains() {
+                rustc_hash::FxHashSet::from_iter(sinks).len().max(1)
+            } else {
+                self.digraph.sinks.len()
+            };
+            (cuts, shortfall / sinks as f64, effort.spent() - before)
         };
         let others = |effort: &mut Effort| {
             effort.beside(
                 |effort| self.zero_half_cuts(other_random, effort),
-                |_| violated_at_vertices(&self.digraph, &self.values, self.feeds, self.creep / 8.0),
+                |_| {
+                    violated_at_vertices(
+                        &self.digraph,
+                        self.chains.as_deref(),
+                        &self.values,
+                        self.feeds,
+                        self.creep / 8.0,
+                    )
+                },
             )
         };
         let ((cuts, shortfall, work), (zero_half, at_vertices)) = effort.beside(cuts, others);
@@ -263,14 +334,27 @@ impl CutLp {
         self.rows.extend([zero_half, cuts, at_vertices].into_iter().flatten());
     }
 
-    fn violated_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
-        let order = |_: &mut Effort| {
-            let length = |value: &f64| (random.random_range(500.0..1500.0) / (value + 0.02)) as u64;
-            tour::order(&self.digraph, &self.values.iter().map(length).collect::<Vec<_>>())
-        };
-        if 2 * self.digraph.leaves().count() > self.digraph.sinks.len() {
-            tour::violated_cuts(&self.digraph, &self.values, order, self.creep, effort)
+    fn violated_cuts(&self, random: &mut Pcg64Mcg, effort: &mut Effort) -> Vec<Row> {
+        let Self { digraph, rows, values, creep, .. } = self;
+        if let Some(chains) = &self.chains {
+            let enough_for_spare =
+                1.0 - (SPARE_MARGIN * self.shortfall).clamp(SPARE_SHORTFALLS[0], SPARE_SHORTFALLS[1]);
+            tour::Tour {
+                digraph,
+                chains,
+                rows,
+                values,
+                creep: *creep,
+                enough_for_spare,
+                tested_share: (SPARE_TESTS_SHORTFALL / self.shortfall.abs()).min(1.0),
+            }
+            .violated_cuts(random, effort)
         } else {
+            let order = |_: &mut Effort| {
+                let lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();
+                let is_sink = |&vertex: &Vertex| digraph.required[vertex as usize] && vertex != digraph.root;
+                Vec::from_iter(tour::walk(digraph, &lengths).0.into_iter().filter(is_sink))
+            };
             let (sinks, capacities) = effort.beside(order, |_| Vec::from_iter(self.capacities()));
             let enough = 1.0 - self.creep.max(1e-5);
             separate::violated_cuts(&self.digraph, capacities.into_iter(), enough, &sinks, effort)
@@ -299,7 +383,13 @@ impl CutLp {
             return vec![];
         }
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
-        let tight = violated_at_vertices(&self.digraph, &self.values, self.feeds, -ZERO_HALF_TIGHT_SLACK);
+        let chains = self.chains.as_deref();
+        let mut tight =
+            violated_at_vertices(&self.digraph, chains, &self.values, self.feeds, -ZERO_HALF_TIGHT_SLACK);
+        if let Some(chains) = chains {
+            let rows = self.rows.iter().chain(&tight);
+            tight.extend(tight_along_chains(chains, rows, &self.values, ZERO_HALF_TIGHT_SLACK));
+        }
         let others = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
         effort.spend(60 * tight.len() as u64);
         let is_plain = |row: &&Row| !matches!(row.kind, Kind::Rounded(_));
@@ -366,6 +456,10 @@ impl CutLp {
     /// Whether further cuts are unlikely to raise the bound much.
     pub fn has_its_cuts(&self) -> bool {
         self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
+    }
+
+    pub fn has_long_chains(&self) -> bool {
+        self.chains.as_ref().is_some_and(|chains| chains.are_long())
     }
 
     /// The number of nonzeros.

@@ -1,5 +1,6 @@
 //! The bound, recomputed in integers from the LP's suggestion (rule 6), and what it rules out.
 
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::bound::Direction;
@@ -18,12 +19,20 @@ pub struct ExactDual {
     pub multipliers: Vec<u64>,
     /// What entering a vertex costs, where that is not nothing.
     pub entries: Vec<(Vertex, i64)>,
+    /// The prices of the feeds along chains, which are no rows.
+    pub feeds: Vec<(Arc, u64)>,
 }
 
 impl ExactDual {
     /// Any multipliers give a valid bound: a tree enters each sink once and each other vertex at most
     /// once, so it pays at least for the cheapest way in, even if that is now negative.
-    pub fn new(graph: &Graph, digraph: &Digraph, rows: &[Row], cutoff: Cost) -> Self {
+    pub(super) fn new(
+        graph: &Graph,
+        digraph: &Digraph,
+        chains: Option<&Chains>,
+        rows: &[Row],
+        cutoff: Cost,
+    ) -> Self {
         let shift = cutoff.leading_zeros().saturating_sub(4).min(24);
         // The duals can run away. A witness holds each sink's total in 64 bits, so the bound may use no more.
         let mut room = vec![u64::MAX; graph.vertex_count()];
@@ -46,6 +55,11 @@ impl ExactDual {
             row.plus().iter().for_each(|&arc| left[arc as usize] -= multiplier);
             row.minus().iter().for_each(|&arc| left[arc as usize] += multiplier);
         }
+        let mut feeds = vec![];
+        chains
+            .into_iter()
+            .flat_map(Chains::long_ones)
+            .for_each(|arcs| pass_on(arcs, &digraph.alive, &mut left, &mut feeds));
         let mut reduced = vec![u64::MAX; left.len()];
         let mut entries = Vec::new();
         for vertex in digraph.vertices() {
@@ -56,7 +70,7 @@ impl ExactDual {
             entries.extend((entry != 0).then(|| (vertex, entry.max(i64::MIN.into()) as i64)));
             arcs().for_each(|arc| reduced[arc] = (left[arc] - entry).try_into().unwrap_or(u64::MAX));
         }
-        Self { shift, scaled_bound, reduced, multipliers, entries }
+        Self { shift, scaled_bound, reduced, multipliers, entries, feeds }
     }
 
     pub fn bound(&self) -> Cost {
@@ -90,5 +104,27 @@ impl ExactDual {
             }
         }
         dear
+    }
+}
+
+/// Lets what is `left` of a chain's earlier arcs make up for its later ones. What they do not need stays where it is,
+/// and so rules out more.
+fn pass_on(arcs: &[Arc], alive: &[bool], left: &mut [i128], feeds: &mut Vec<(Arc, u64)>) {
+    let arcs = &arcs[..arcs.iter().take_while(|&&arc| alive[arc as usize]).count()];
+    if arcs.iter().all(|&arc| left[arc as usize] >= 0) {
+        return;
+    }
+    let (first, mut spare) = (feeds.len(), 0);
+    for &arc in arcs {
+        feeds.push((arc, spare));
+        spare = (i128::from(spare) + left[arc as usize]).clamp(0, u64::MAX.into()) as u64;
+    }
+    let mut passed = 0;
+    for (arc, price) in feeds[first..].iter_mut().rev() {
+        let left = &mut left[*arc as usize];
+        *left -= i128::from(passed);
+        *price = (-*left).clamp(0, (*price).into()) as u64;
+        *left += i128::from(*price);
+        passed = *price;
     }
 }

@@ -7,7 +7,9 @@
 //! so the duals leave some reduced cost on the idle arcs. That rules more of them out, and keeps noise in the
 //! duals from making them negative, which would come off the bound.
 
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
+use super::falling::{Member, Variables};
 use super::places::{PLACES, Places};
 use super::row::Row;
 use super::shard::{Board, Shard};
@@ -57,14 +59,14 @@ impl Steps {
     /// Improves `values` and the rows' duals. Values below `thin` get the discount.
     pub fn run(
         &mut self,
-        digraph: &Digraph,
+        (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &mut [Row],
         values: &mut [f64],
         thin: f64,
         other_work: u64,
         effort: &mut Effort,
     ) {
-        let (mut shards, owners) = self.shards(digraph, rows, values, thin, effort);
+        let (mut shards, owners, costs) = self.shards((digraph, chains), rows, values, thin, effort);
         if effort.interrupted() {
             return;
         }
@@ -90,6 +92,7 @@ impl Steps {
                 (*dual, dual_squares) = ((*dual + change).max(0.0), dual_squares + square);
             }
         }
+        chains.into_iter().for_each(|chains| Variables::spread(chains, &costs, values));
         if primal_squares > 0.0 && dual_squares > 0.0 {
             let correction =
                 (DUAL_SHARE_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
@@ -143,16 +146,16 @@ impl Steps {
         columns
     }
 
-    /// Also returns, for each arc, the shard whose copy of it counts.
+    /// Also returns, for each arc, the shard whose copy of it counts, and the cost of its variable.
     /// The steps satisfy the condition of Pock and Chambolle 2011 for any positive weights.
     fn shards(
         &self,
-        digraph: &Digraph,
+        (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &[Row],
         values: &[f64],
         thin: f64,
         effort: &mut Effort,
-    ) -> (Vec<Shard>, Vec<u16>) {
+    ) -> (Vec<Shard>, Vec<u16>, Vec<f64>) {
         let Digraph { costs, alive, .. } = digraph;
         let regions = self.regions(digraph, rows, effort.threads());
         let sum_up = |region: &Vec<u32>, _: &mut Effort| {
@@ -166,21 +169,38 @@ impl Steps {
                     (Column { paid: column.paid + paid, load: column.load + load }, index);
             }
         }
-        let cost = |arc: usize| costs[arc / 2] as f64;
+        let mut costs: Vec<f64> = costs.iter().flat_map(|&cost| [cost as f64; 2]).collect();
+        let variables =
+            chains.map(|chains| Variables::new(chains, |arc| columns[arc].load > 0.0, &mut costs));
+        let (variables, cost) = (variables.unwrap_or_default(), |arc: usize| costs[arc]);
         let hopeless = |arc: usize| {
-            values[arc] < 1e-6 && cost(arc) - columns[arc].paid > HOPELESS_ARC_FACTOR * cost(arc)
+            values[arc] < 1e-6
+                && cost(arc) - columns[arc].paid > HOPELESS_ARC_FACTOR * cost(arc)
+                && variables.beside(arc as Arc).is_empty()
         };
         // An arc that costs nothing stays at 1.
         let plays: Vec<bool> =
-            (0..values.len()).map(|arc| alive[arc] && costs[arc / 2] > 0 && !hopeless(arc)).collect();
+            (0..values.len()).map(|arc| alive[arc] && cost(arc) > 0.0 && !hopeless(arc)).collect();
         let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
         let build = |(index, region): (usize, &Vec<u32>), _: &mut Effort| {
             let is_stray = |&arc: &usize| values[arc] > 0.0 && plays[arc] && columns[arc].load == 0.0;
             let strays =
                 (0..if index == 0 { values.len() } else { 0 }).filter(is_stray).map(|arc| arc as Arc);
-            let mut shard = Shard::new(rows, region, &plays, &Vec::from_iter(strays));
+            let (mut shard, lines) = Shard::new(rows, region, &plays, &variables, &Vec::from_iter(strays));
+            let step = |arc: usize| {
+                arc_weight(arc) / (columns[arc].load + 1e-3 * self.typical_dual) / self.dual_share
+            };
+            let member = |arc: usize| Member {
+                line: lines[arc],
+                anchor: values[arc],
+                weight: 1.0 / step(arc),
+                discount: ARC_DISCOUNT * cost(arc),
+            };
             for (line, arc) in shard.arcs.iter().map(|&arc| arc as usize).enumerate() {
-                let step = arc_weight(arc) / (columns[arc].load + 1e-3 * self.typical_dual) / self.dual_share;
+                let (step, chain) = (step(arc), variables.beside(arc as Arc));
+                if chain.first() == Some(&(arc as Arc)) {
+                    shard.falling.add_chain(chain.iter().map(|&arc| member(arc as usize)), thin);
+                }
                 shard.primal.set(line, cost(arc) - columns[arc].paid, step, values[arc]);
                 shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * cost(arc), thin);
             }
@@ -196,6 +216,6 @@ impl Steps {
             }
             shard
         };
-        (effort.share(regions.iter().enumerate(), build), owners)
+        (effort.share(regions.iter().enumerate(), build), owners, costs)
     }
 }

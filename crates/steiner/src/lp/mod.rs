@@ -1,13 +1,16 @@
 //! The directed-cut LP (Wong 1984; Koch and Martin 1998), solved by a first-order method.
 //!
-//! A [`CutLp`] starts from the cuts of a dual ascent. Each round takes some gradient steps, recomputes
+//! A [`CutLp`] starts from the cuts of a dual ascent, or from none if the graph is mostly long [`chains`]. Each round takes some gradient steps, recomputes
 //! the bound in integers, rules out dear arcs and adds violated rows. No round solves the LP to the end.
 
 mod ascent;
+mod carry;
+mod chains;
 mod cut_lp;
 mod differences;
 pub mod digraph;
 mod exact_dual;
+mod falling;
 mod gradient;
 mod inequalities;
 mod matrix;

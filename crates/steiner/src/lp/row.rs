@@ -1,6 +1,7 @@
 //! The rows of the LP. Each holds for every tree that points away from the root and whose leaves are
 //! terminals of the graph or were branched in.
 
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use crate::graph::Vertex;
 use search::{Cost, mix};
@@ -13,6 +14,8 @@ pub enum Kind {
     Balance(Vertex),
     /// This arc's tail is entered from somewhere other than its head.
     Feed(Arc),
+    /// Of two arcs of a chain, the first is used if the second is: a sum of feeds. It is only ever part of a rounded row.
+    Falls(Arc, Arc),
     /// At most one arc enters this vertex.
     Single(Vertex),
     /// A rounded sum of other rows, with this right-hand side. An arc may be listed several times.
@@ -82,7 +85,7 @@ impl Row {
     pub fn least(&self) -> i32 {
         match self.kind {
             Kind::Cut(_) => 1,
-            Kind::Balance(_) | Kind::Feed(_) => 0,
+            Kind::Balance(_) | Kind::Feed(_) | Kind::Falls(..) => 0,
             Kind::Single(_) => -1,
             Kind::Rounded(least) => least,
         }
@@ -117,9 +120,19 @@ pub(super) fn reduced_costs(costs: &[Cost], rows: &[Row]) -> Vec<f64> {
 /// The rows about single vertices in use that `values` violates by more than `margin`, which may be negative.
 ///
 /// None limits the arcs into a leaf: its free ones all stay at 1, which spares the LP the choice among them.
-pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: bool, margin: f64) -> Vec<Row> {
+pub(super) fn violated_at_vertices(
+    digraph: &Digraph,
+    chains: Option<&Chains>,
+    values: &[f64],
+    feeds: bool,
+    margin: f64,
+) -> Vec<Row> {
     let mut rows = vec![];
-    for vertex in digraph.vertices().filter(|&vertex| vertex != digraph.root && !digraph.is_leaf(vertex)) {
+    let is_junction =
+        |vertex| chains.map_or(!digraph.is_leaf(vertex), |chains| chains.junction(vertex).is_some());
+    // A branch can end just inside a chain for next to nothing.
+    let starts_chain = |arc: Arc| chains.is_some_and(|chains| !chains.around(arc).1.is_empty());
+    for vertex in digraph.vertices().filter(|&vertex| vertex != digraph.root && is_junction(vertex)) {
         let entering = || digraph.incoming(vertex).map(|link| link.1);
         let leaving = || digraph.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
@@ -130,7 +143,7 @@ pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: boo
         if inflow > 1.0 + margin {
             rows.push(Row::new(Kind::Single(vertex), [], entering()));
         }
-        if inflow > outflow + margin && !digraph.required[vertex as usize] {
+        if inflow > outflow + margin && !digraph.required[vertex as usize] && !leaving().any(starts_chain) {
             rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
         }
         let onward = digraph.outgoing(vertex).filter(|link| !digraph.is_leaf(link.0)).map(|link| link.1);
@@ -139,4 +152,25 @@ pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: boo
         }
     }
     rows
+}
+
+/// For each two arcs of a chain that follow each other in these `rows`, and whose values are in use and within `margin`.
+pub(super) fn tight_along_chains<'a>(
+    chains: &Chains,
+    rows: impl Iterator<Item = &'a Row>,
+    values: &[f64],
+    margin: f64,
+) -> Vec<Row> {
+    let (mut is_in_a_row, mut tight) = (vec![false; values.len()], vec![]);
+    rows.flat_map(Row::arcs).for_each(|&arc| is_in_a_row[arc as usize] = true);
+    for arcs in chains.long_ones() {
+        let used = arcs.iter().copied().take_while(|&arc| values[arc as usize] > margin);
+        let mut used = used.filter(|&arc| is_in_a_row[arc as usize]).peekable();
+        while let Some((first, &second)) = used.next().zip(used.peek()) {
+            if values[first as usize] < values[second as usize] + margin {
+                tight.push(Row::new(Kind::Falls(first, second), [first], [second]));
+            }
+        }
+    }
+    tight
 }

@@ -5,6 +5,7 @@
 
 use super::differences::Differences;
 use super::digraph::Arc;
+use super::falling::{Falling, Variables};
 use super::matrix::{Matrix, SignedVector};
 use super::row::Row;
 use super::side::Side;
@@ -19,6 +20,7 @@ pub(super) struct Shard {
     pub rows: Vec<u32>,
     pub primal: Side,
     pub dual: Side,
+    pub falling: Falling,
     by_arc: Matrix,
     by_row: Matrix,
     /// A row, and the row whose product is added to its own.
@@ -37,15 +39,27 @@ pub(super) struct Board([Vec<AtomicU32>; 2]);
 
 impl Shard {
     /// Takes the rows with these `indices`, their arcs that `play`, and some `further` arcs that are in no row.
-    pub fn new(all: &[Row], indices: &[u32], plays: &[bool], further: &[Arc]) -> Self {
+    /// It holds all the variables of a chain, or none. Also returns each arc's line.
+    pub fn new(
+        all: &[Row],
+        indices: &[u32],
+        plays: &[bool],
+        variables: &Variables,
+        further: &[Arc],
+    ) -> (Self, Vec<u32>) {
         let differences =
             Differences::new(&Vec::from_iter(indices.iter().map(|&row| &all[row as usize])), plays);
-        let (mut lengths, mut arcs) = (vec![0; plays.len()], further.to_vec());
+        let (mut lengths, mut arcs) = (vec![0u32; plays.len()], further.to_vec());
         for &(arc, _) in differences.entries() {
-            arcs.extend((lengths[arc as usize] == 0).then_some(arc));
+            if lengths[arc as usize] == 0 {
+                let first = arcs.len();
+                arcs.extend(variables.beside(arc));
+                arcs.extend((arcs.len() == first).then_some(arc));
+                arcs[first..].iter().for_each(|&arc| lengths[arc as usize] = 1);
+            }
             lengths[arc as usize] += 1;
         }
-        let (arc_lengths, arcs) = by_length(&arcs, |arc| lengths[arc as usize]);
+        let (arc_lengths, arcs) = by_length(&arcs, |arc| lengths[arc as usize].saturating_sub(1));
         let (row_lengths, rows) = by_length(&Vec::from_iter(0..indices.len() as u32), |row| {
             differences.of(row as usize).len() as u32
         });
@@ -68,7 +82,8 @@ impl Shard {
             by_length(&Vec::from_iter(0..links.len() as u32), |link| depths[links[link as usize].0 as usize])
                 .1;
         let link = |&link: &u32| links[link as usize];
-        Self {
+        let shard = Self {
+            falling: Falling::default(),
             links: order
                 .iter()
                 .map(link)
@@ -85,13 +100,16 @@ impl Shard {
             posted: vec![],
             first_post: 0,
             read: vec![],
-        }
+        };
+        (shard, arc_lines)
     }
 
     /// Of one iteration.
     pub fn work(&self) -> u64 {
         let entries = self.by_arc.size() + self.by_row.size();
-        ((entries + 3 * (self.arcs.len() + self.rows.len())) / 2 + 2 * self.links.len()) as u64
+        ((entries + 3 * (self.arcs.len() + self.rows.len())) / 2
+            + 2 * self.links.len()
+            + 4 * self.falling.len()) as u64
     }
 
     pub fn iterate(&mut self, iteration: usize, is_last: bool, board: &Board) {
@@ -101,6 +119,7 @@ impl Shard {
         for &(line, post) in &self.read {
             products[line as usize] += f32::from_bits(old[post as usize].load(Relaxed));
         }
+        self.falling.project(&mut self.primal, products);
         pulp::Arch::new().dispatch(
             #[inline(always)]
             || {
@@ -118,6 +137,9 @@ impl Shard {
         self.by_arc.multiply(&self.row_moves, products);
         for (post, &line) in new[self.first_post..].iter().zip(&self.posted) {
             post.store(products[line as usize].to_bits(), Relaxed);
+        }
+        if is_last {
+            self.falling.release(&mut self.primal);
         }
     }
 }

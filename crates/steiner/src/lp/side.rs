@@ -50,6 +50,20 @@ impl Side {
             (single(damping * (value + push) - value), single(damping));
     }
 
+    /// A line's place, and its slope there.
+    #[inline(always)]
+    pub fn state(&self, line: usize, products: &[f32]) -> (f64, f64) {
+        let slope = f64::from(self.slope.as_flattened()[line]) + f64::from(products[line]);
+        (self.current.as_flattened()[line].into(), slope)
+    }
+
+    /// An arc's next step is to end at this change.
+    #[inline(always)]
+    pub fn pin(&mut self, line: usize, change: f64) {
+        self.lowest.as_flattened_mut()[line] = single(change);
+        self.limits[line / LANES].highest[line % LANES] = single(change);
+    }
+
     /// Steps against the slope, and replaces the `products` by what the other side is to see. That is the
     /// reflected point on the primal side, and the next iterate on the dual side.
     #[inline(always)]

@@ -158,7 +158,7 @@ fn shards_take_the_steps_that_one_thread_would() {
         let CutLp { digraph, mut rows, mut values, .. } = relaxation.clone();
         pool(threads).unwrap().install(|| {
             let effort = &mut Effort::new(u64::MAX, &|| false);
-            Steps::new(&rows).run(&digraph, &mut rows, &mut values, 0.01, 0, effort);
+            Steps::new(&rows).run((&digraph, None), &mut rows, &mut values, 0.01, 0, effort);
             (values, effort.spent())
         })
     });

@@ -1,288 +1,182 @@
-//! Finds violated cuts by carrying one unit of flow from sink to sink.
+//! The order in which one unit of flow is carried from sink to sink, and the sinks that can be passed over.
 //!
-//! A leaf that has been served cannot become a source, as other sinks do in [`super::separate`], since nothing
-//! flows out of it. A maximum flow for each would then have to come all the way from the root. But any preflow is as
-//! good a start as none. So the unit that reached one leaf is left at its neighbours, and the next sink, which is
-//! close by, draws on that.
+//! Where sites have a long reach, most are served by cable that is laid for others, and never need a row. Such a
+//! *spare* group is only tested. Neighbours are mostly missed together, and serving the farthest mostly serves the
+//! rest, so only the farthest few get cuts.
 
-use super::digraph::{Arc, Digraph};
+use super::carry::Flow;
+use super::chains::{Chain, Chains, Inlet};
+use super::digraph::Digraph;
 use super::row::{Kind, Row};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{TOUR_MOST_CUTS_PER_SINK, TOUR_STRETCHES_PER_THREAD};
-use std::ops::Range;
+use crate::tuning::{SPARE_MOST_PER_CHAIN, TOUR_STRETCHES_PER_THREAD};
+use rand::Rng;
+use std::cmp::Reverse;
 
-/// Flows are integers, in units of this share of a tree.
-const WHOLE: i32 = 1 << 20;
 /// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
 /// It can hide only cuts that are violated by less than the rest.
-const NEARLY_WHOLE: i32 = WHOLE / 10 * 9;
+pub(super) const NEARLY_WHOLE: f64 = 0.9;
 
-/// An arc into a vertex. Leaves have none, and are in none.
-#[derive(Clone, Copy)]
-struct Link {
-    tail: Vertex,
-    arc: Arc,
-    residual: i32,
-    /// Where its reverse is.
-    twin: u32,
+pub(super) struct Tour<'a> {
+    pub digraph: &'a Digraph,
+    pub chains: &'a Chains,
+    pub rows: &'a [Row],
+    pub values: &'a [f64],
+    /// Added to every arc, which favours cuts of few arcs.
+    pub creep: f64,
+    /// A spare group is missed if less than this can reach it.
+    pub enough_for_spare: f64,
+    /// Of the spare groups that need a flow to tell.
+    pub tested_share: f64,
 }
 
-/// A vertex from which flow enters the present sink.
-#[derive(Clone)]
-struct Inlet {
-    vertex: Vertex,
-    /// `None` if it is the sink itself.
-    arc: Option<Arc>,
-    capacity: i32,
+struct Stop {
+    sink: Vertex,
+    is_spare: bool,
+    rank: u32,
+    /// The junction that serving it is likely to make a source.
+    source: Option<Vertex>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct State {
-    /// Its place in the latest search that reached it. Places are never used twice.
-    place: u64,
-    excess: i32,
-    /// What it may still send to the present sink.
-    room: i32,
-    is_source: bool,
-}
-
-#[derive(Clone)]
-struct Flow<'a> {
-    digraph: &'a Digraph,
-    first: Vec<u32>,
-    links: Vec<Link>,
-    states: Vec<State>,
-    /// The vertices that can still send flow to the sink, nearest first.
-    reached: Vec<Vertex>,
-    first_place: u64,
-    inlets: Vec<Inlet>,
-    arrived: i32,
-    /// The links that were given more capacity to find the next nested cut.
-    widened: Vec<usize>,
-    work: u64,
-}
-
-/// The sinks in the order of a walk round a tree of shortest paths.
-pub fn order(digraph: &Digraph, lengths: &[u64]) -> Vec<Vertex> {
+/// The vertices in the order of a walk round a tree of shortest paths, and their depths in it.
+/// Those that it cannot reach come last.
+pub(super) fn walk(digraph: &Digraph, lengths: &[u64]) -> (Vec<Vertex>, Vec<u64>) {
     let depth = digraph.distances(&[digraph.root], Direction::Along, lengths, u64::MAX);
-    let (mut stack, mut seen, mut sinks) = (vec![digraph.root], vec![false; depth.len()], vec![]);
+    let (mut stack, mut seen, mut walk) = (vec![digraph.root], vec![false; depth.len()], vec![]);
+    seen[digraph.root as usize] = true;
     while let Some(tail) = stack.pop() {
-        sinks.extend((digraph.required[tail as usize] && tail != digraph.root).then_some(tail));
+        walk.push(tail);
         for (head, arc) in digraph.outgoing(tail) {
             let is_shortest = depth[tail as usize] + lengths[arc as usize] == depth[head as usize];
             if is_shortest && !std::mem::replace(&mut seen[head as usize], true) {
-                if digraph.is_leaf(head) { &mut sinks } else { &mut stack }.push(head);
+                if digraph.is_leaf(head) { &mut walk } else { &mut stack }.push(head);
             }
         }
     }
-    sinks.extend(digraph.sinks.iter().filter(|&&sink| !seen[sink as usize]));
-    sinks
+    walk.extend(digraph.vertices().filter(|&vertex| !seen[vertex as usize]));
+    (walk, depth)
 }
 
-/// Shares so many sinks among threads.
-fn stretches(sinks: usize, threads: usize) -> impl Iterator<Item = Range<usize>> {
-    let count = if threads == 1 { 1 } else { sinks.min(TOUR_STRETCHES_PER_THREAD * threads) };
-    (0..count).map(move |index| index * sinks / count..(index + 1) * sinks / count)
+/// Of an arc in a walk, which is to follow the values, and to differ from round to round.
+pub(super) fn length(value: f64, random: &mut impl Rng) -> u64 {
+    (random.random_range(500.0..1500.0) / (value + 0.02)) as u64
 }
 
-/// The cuts that are violated even with `creep` added to every arc, which favours cuts of few arcs.
-pub fn violated_cuts(
-    digraph: &Digraph,
-    values: &[f64],
-    sinks: impl FnOnce(&mut Effort) -> Vec<Vertex>,
-    creep: f64,
-    effort: &mut Effort,
-) -> Vec<Row> {
-    let units = |share: f64| (share * f64::from(WHOLE)) as i32;
-    let capacity =
-        |arc: Arc| if digraph.alive[arc as usize] { units(values[arc as usize] + creep) } else { 0 };
-    let (sinks, empty) = effort.beside(sinks, |_| Flow::new(digraph, capacity));
-    effort.spend(20 * digraph.edge_count() as u64);
-    let found = effort.share(stretches(sinks.len(), effort.threads()), |stretch, effort| {
-        let (mut flow, mut rows) = (empty.clone(), vec![]);
-        flow.pass_over(&sinks[..stretch.start], values);
-        for &sink in &sinks[stretch] {
-            if digraph.is_leaf(sink) {
-                let inlet = |(vertex, arc)| Inlet { vertex, arc: Some(arc), capacity: capacity(arc) };
-                flow.inlets.extend(digraph.incoming(sink).map(inlet));
-            } else {
-                flow.inlets.push(Inlet { vertex: sink, arc: None, capacity: WHOLE });
-            }
-            rows.extend(flow.serve(sink, units(1.0 - creep.max(1e-5))));
-            if !effort.spend(std::mem::take(&mut flow.work)) {
-                break;
-            }
-        }
-        rows
-    });
-    found.into_iter().flatten().collect()
-}
-
-impl<'a> Flow<'a> {
-    fn new(digraph: &'a Digraph, capacity: impl Fn(Arc) -> i32) -> Self {
-        let (mut first, mut links, mut slots) = (vec![0], Vec::new(), vec![0; digraph.alive.len()]);
-        for head in digraph.vertices() {
-            for &(tail, arc) in digraph.links(head) {
-                if !digraph.is_leaf(head) && !digraph.is_leaf(tail) {
-                    slots[arc as usize] = links.len() as u32;
-                    links.push(Link { tail, arc, residual: capacity(arc), twin: 0 });
+impl Tour<'_> {
+    pub fn violated_cuts(&self, random: &mut (impl Rng + Send), effort: &mut Effort) -> Vec<Row> {
+        let Self { digraph, chains, values, creep, .. } = *self;
+        let (stops, empty) =
+            effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep));
+        effort.spend(40 * chains.count() as u64 + 10 * digraph.edge_count() as u64);
+        let count = if effort.threads() == 1 { 1 } else { TOUR_STRETCHES_PER_THREAD * effort.threads() };
+        let stretches =
+            (0..count).map(|index| index * stops.len() / count..(index + 1) * stops.len() / count);
+        let found = effort.share(stretches.filter(|stretch| !stretch.is_empty()), |stretch, effort| {
+            let (mut flow, mut rows, mut missed) = (empty.clone(), vec![], vec![]);
+            stops[..stretch.start]
+                .iter()
+                .filter_map(|stop| stop.source)
+                .for_each(|source| flow.make_source(source));
+            for &Stop { sink, is_spare, .. } in &stops[stretch] {
+                match is_spare {
+                    true => missed.extend(flow.test(sink, self.enough_for_spare)),
+                    false => rows.extend(flow.serve(sink, 1.0 - creep.max(1e-5))),
+                }
+                if !effort.spend(flow.take_work()) {
+                    break;
                 }
             }
-            first.push(links.len() as u32);
-        }
-        links.iter_mut().for_each(|link| link.twin = slots[link.arc as usize ^ 1]);
-        let mut states = vec![State::default(); digraph.vertex_count()];
-        states[digraph.root as usize].is_source = true;
-        let (reached, inlets, widened) = Default::default();
-        Self { digraph, first, links, states, reached, first_place: 1, inlets, arrived: 0, widened, work: 0 }
+            (rows, missed)
+        });
+        let (rows, missed): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        rows.into_iter().flatten().chain(self.farthest(missed.into_iter().flatten().collect())).collect()
     }
 
-    /// Makes the sources that serving the `earlier` sinks is likely to have left, as far as the next flow can tell.
-    fn pass_over(&mut self, earlier: &[Vertex], values: &[f64]) {
-        let (digraph, mut found) = (self.digraph, 0);
-        earlier.iter().for_each(|&sink| self.states[sink as usize].is_source = true);
-        for &leaf in earlier.iter().rev().filter(|&&sink| digraph.is_leaf(sink)) {
-            let inflow = |vertex| digraph.incoming(vertex).map(|link| values[link.1 as usize]).sum::<f64>();
-            let sends_all = |&(vertex, arc): &(Vertex, Arc)| {
-                inflow(vertex).min(values[arc as usize]) * f64::from(WHOLE) >= NEARLY_WHOLE.into()
+    fn stops(&self, random: &mut impl Rng) -> Vec<Stop> {
+        let Self { digraph, chains, values, .. } = *self;
+        let junctions = &chains.junctions;
+        let lasts = || (0..chains.count() as Chain).map(|chain| chains.last(chain) as usize);
+        let lengths =
+            lasts().map(|arc| length(values[arc], random) << if digraph.alive[arc] { 0 } else { 16 });
+        let (walk, depths) = walk(junctions, &Vec::from_iter(lengths));
+        let (mut ranks, mut inflows) = (vec![0; walk.len()], vec![1.0; walk.len()]);
+        for (rank, &junction) in (0..).zip(&walk).skip(1) {
+            ranks[junction as usize] = rank;
+            inflows[junction as usize] =
+                junctions.incoming(junction).map(|link| values[chains.last(link.1) as usize]).sum();
+        }
+        let mut has_rows = vec![false; digraph.vertex_count()];
+        for row in self.rows {
+            if let Kind::Cut(sink) = row.kind {
+                has_rows[sink as usize] = true;
+            }
+        }
+        let value = |inlet: &Inlet| inlet.arc.map_or(1.0, |arc| values[arc as usize]);
+        let stop = |&sink: &Vertex| {
+            let inlets = chains.inlets(digraph, sink);
+            let is_spare =
+                !has_rows[sink as usize] && inlets.len() > 1 && digraph.is_leaf(sink) && chains.are_long();
+            let passes =
+                |inlet: &&Inlet, least: f64| value(inlet).min(inflows[inlet.junction as usize]) >= least;
+            // Sites that the root serves for their prizes are no neighbours for that.
+            let depth = |inlet: &&Inlet| {
+                let last = (1000.0 / (value(inlet) + 0.02)) as u64;
+                (inlet.junction == junctions.root, depths[inlet.junction as usize].saturating_add(last))
             };
-            if let Some((vertex, _)) = digraph.incoming(leaf).find(sends_all) {
-                (self.states[vertex as usize].is_source, found) = (true, found + 1);
-            }
-        }
-        self.work += 100 * found;
+            let rank =
+                inlets.iter().min_by_key(depth).map_or(u32::MAX, |inlet| ranks[inlet.junction as usize]);
+            let whole = inlets.iter().find(|inlet| passes(inlet, NEARLY_WHOLE)).map(|inlet| inlet.junction);
+            let source = chains.junction(sink).or(whole);
+            let is_served = is_spare && inlets.iter().any(|inlet| passes(&inlet, self.enough_for_spare));
+            (!is_served).then_some(Stop { sink, is_spare, rank, source })
+        };
+        let mut stops: Vec<_> = digraph.sinks.iter().filter_map(stop).collect();
+        // These need no test.
+        let is_far_off = |stop: &mut Stop| {
+            stop.is_spare
+                && chains.inlets(digraph, stop.sink).iter().map(value).sum::<f64>() < self.enough_for_spare
+        };
+        let far_off = Vec::from_iter(
+            stops.extract_if(.., is_far_off).map(|stop| (stop.sink, Stop { is_spare: false, ..stop })),
+        );
+        stops.retain(|stop| !stop.is_spare || random.random_bool(self.tested_share));
+        stops.extend(self.farthest(far_off));
+        stops.sort_by_key(|stop| stop.rank);
+        stops
     }
 
-    fn slots(&self, head: Vertex) -> Range<usize> {
-        self.first[head as usize] as usize..self.first[head as usize + 1] as usize
-    }
-
-    fn is_reached(&self, vertex: Vertex) -> bool {
-        self.states[vertex as usize].place >= self.first_place
-    }
-
-    fn serve(&mut self, sink: Vertex, enough: i32) -> Vec<Row> {
-        self.inlets.iter().for_each(|inlet| self.states[inlet.vertex as usize].room = inlet.capacity);
-        self.arrived = 0;
-        let mut rows = vec![];
-        while self.arrived < enough && rows.len() < TOUR_MOST_CUTS_PER_SINK {
-            if self.search() {
-                self.sweep();
-            } else {
-                rows.push(Row::new(Kind::Cut(sink), self.widen_cut(), []));
-            }
+    /// Of the missed groups that lie along one chain, keeps only the few that are farthest from the LP's tree.
+    fn farthest<T>(&self, mut missed: Vec<(Vertex, T)>) -> Vec<T> {
+        let Self { digraph, chains, values, .. } = *self;
+        if missed.len() > 1 {
+            let unpaid = |arcs: &[u32]| {
+                let unpaid =
+                    |&arc: &u32| digraph.costs[arc as usize / 2] as f64 * (1.0 - values[arc as usize]);
+                arcs.iter().map(unpaid).sum::<f64>() as u64
+            };
+            let lengths: Vec<u64> =
+                (0..chains.count() as Chain).map(|chain| unpaid(chains.arcs_of(chain))).collect();
+            let depths =
+                chains.junctions.distances(&[chains.junctions.root], Direction::Along, &lengths, u64::MAX);
+            let depth = |inlet: &Inlet| {
+                let arcs =
+                    inlet.chain.and(inlet.arc).map_or(inlet.arc.as_slice(), |arc| chains.around(arc).0);
+                depths[inlet.junction as usize].saturating_add(unpaid(arcs))
+            };
+            missed.sort_by_cached_key(|&(sink, _)| {
+                Reverse(chains.inlets(digraph, sink).iter().map(depth).min())
+            });
         }
-        // A widened arc keeps what its flow needs, so that later sinks do not find the same cut.
-        for slot in self.widened.drain(..) {
-            self.links[slot].residual = (self.links[slot].residual - WHOLE).max(0);
-        }
-        let mut missing = if self.arrived < enough { WHOLE - self.arrived } else { 0 };
-        for inlet in self.inlets.drain(..) {
-            let state = &mut self.states[inlet.vertex as usize];
-            let taken = inlet.capacity - std::mem::take(&mut state.room);
-            state.excess = state.excess.saturating_add(taken + std::mem::take(&mut missing));
-            state.is_source |= taken >= NEARLY_WHOLE && rows.is_empty();
-        }
-        self.states[sink as usize].is_source = true;
-        rows
-    }
-
-    /// Returns the arcs into the sink and what the last search reached.
-    fn widen_cut(&mut self) -> Vec<Arc> {
-        let mut arcs = Vec::new();
-        for index in 0..self.reached.len() {
-            for slot in self.slots(self.reached[index]) {
-                let Link { tail, arc, .. } = self.links[slot];
-                if !self.is_reached(tail) && self.digraph.alive[arc as usize] {
-                    self.links[slot].residual += WHOLE;
-                    self.widened.push(slot);
-                    arcs.push(arc);
-                }
-            }
-        }
-        for inlet in &mut self.inlets {
-            let state = &mut self.states[inlet.vertex as usize];
-            if state.place < self.first_place {
-                (inlet.capacity, state.room) = (inlet.capacity + WHOLE, state.room + WHOLE);
-                arcs.extend(inlet.arc);
-            }
-        }
-        arcs
-    }
-
-    /// Searches against the residual arcs until half the missing flow is in reach. False if none is.
-    fn search(&mut self) -> bool {
-        self.first_place += self.reached.len() as u64;
-        self.reached.clear();
-        let (wanted, mut scanned, mut found) = (i64::from(WHOLE - self.arrived) / 2, 0, 0);
-        for index in 0..self.inlets.len() {
-            let vertex = self.inlets[index].vertex;
-            let state = &mut self.states[vertex as usize];
-            if state.room > 0 {
-                state.excess = if state.is_source { WHOLE } else { state.excess };
-                found += i64::from(state.excess.min(state.room));
-                self.reach(vertex);
-            }
-        }
-        self.work += 5 * self.inlets.len() as u64;
-        while scanned < self.reached.len() && found < wanted {
-            let head = self.reached[scanned];
-            scanned += 1;
-            self.work += 10 + 5 * self.slots(head).len() as u64;
-            for slot in self.slots(head) {
-                let Link { tail, residual, .. } = self.links[slot];
-                if residual == 0 || self.is_reached(tail) {
-                    continue;
-                }
-                let State { is_source, excess, .. } = self.states[tail as usize];
-                if is_source {
-                    self.push(slot, head, residual.min(WHOLE));
-                    found += i64::from(residual);
-                } else {
-                    self.reach(tail);
-                    found += i64::from(excess.min(residual));
-                }
-            }
-        }
-        found > 0
-    }
-
-    fn reach(&mut self, vertex: Vertex) {
-        self.states[vertex as usize].place = self.first_place + self.reached.len() as u64;
-        self.reached.push(vertex);
-    }
-
-    /// Pushes all excess back along the order of the search.
-    fn sweep(&mut self) {
-        for index in (0..self.reached.len()).rev() {
-            let tail = self.reached[index];
-            let State { place, mut excess, room, .. } = self.states[tail as usize];
-            if excess == 0 {
-                continue;
-            }
-            let taken = excess.min(room);
-            self.states[tail as usize].room -= taken;
-            self.arrived = self.arrived.saturating_add(taken);
-            excess -= taken;
-            for slot in self.slots(tail) {
-                let Link { tail: head, twin, .. } = self.links[slot];
-                if (self.first_place..place).contains(&self.states[head as usize].place) {
-                    let amount = excess.min(self.links[twin as usize].residual);
-                    self.push(twin as usize, head, amount);
-                    excess -= amount;
-                }
-            }
-            self.states[tail as usize].excess = excess;
-        }
-    }
-
-    fn push(&mut self, slot: usize, head: Vertex, amount: i32) {
-        let twin = self.links[slot].twin as usize;
-        self.links[slot].residual -= amount;
-        self.links[twin].residual += amount;
-        let excess = &mut self.states[head as usize].excess;
-        *excess = excess.saturating_add(amount);
+        let mut taken = vec![0u8; chains.count()];
+        missed.retain(|&(sink, _)| {
+            let inlets = chains.inlets(digraph, sink);
+            let own = || inlets.iter().filter_map(|inlet| inlet.chain);
+            let is_apart = own().all(|chain| taken[chain as usize] < SPARE_MOST_PER_CHAIN);
+            own().filter(|_| is_apart).for_each(|chain| taken[chain as usize] += 1);
+            is_apart
+        });
+        missed.into_iter().map(|(_, row)| row).collect()
     }
 }

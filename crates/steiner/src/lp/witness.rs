@@ -26,7 +26,7 @@ pub(super) fn witness(
             Kind::Cut(sink) => cuts.push((sink, price, row.plus())),
             Kind::Balance(vertex) => dual.balances.push((vertex, price)),
             Kind::Feed(arc) => dual.feeds.push((ends_of(graph, arc), price)),
-            Kind::Single(_) | Kind::Rounded(_) => {}
+            Kind::Single(_) | Kind::Falls(..) | Kind::Rounded(_) => {}
         }
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);
@@ -36,6 +36,9 @@ pub(super) fn witness(
         sinks.iter().map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
     });
     dual.layers = layers.into_iter().flatten().collect();
+    dual.feeds.extend(
+        exact.feeds.iter().filter(|feed| feed.1 > 0).map(|&(arc, price)| (ends_of(graph, arc), price)),
+    );
     dual.tolls = exact.entries.clone();
     dual
 }

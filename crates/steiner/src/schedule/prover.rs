@@ -52,9 +52,10 @@ impl Prover {
             ),
             Self::Treewidth => (settings.uses(Technique::Treewidth), GUESS_TREEWIDTH * edges),
             Self::Regions => (settings.uses(Technique::Regions), GUESS_REGIONS * edges),
-            Self::Search(engine) => {
-                (engine.is_allowed(size, settings), engine.guess(size) + SEARCH_WAIT_PER_EDGE * edges)
-            }
+            Self::Search(engine) => (
+                engine.is_allowed(size, settings),
+                engine.guess(size) + SEARCH_WAIT_PER_EDGE * edges * size.plain_share(),
+            ),
         };
         if is_allowed { work } else { f64::INFINITY }
     }

@@ -181,7 +181,7 @@ impl Race {
         if is_waiting && !prover.may_win(&self.part, stop) {
             self.states[index] = State::Out { work: 0 };
         } else if matches!(prover, Prover::Search(_))
-            && let work @ 1.. = self.improve_cutoff(prover, stop) + self.ascend(stop)
+            && let work @ 1.. = self.improve_cutoff(prover, stop) + self.ascend(prover, stop)
         {
             return (work, None);
         } else if is_waiting {
@@ -238,8 +238,9 @@ impl Race {
     }
 
     /// A search is judged against the best bound, and this one shows up a bound that does not suit the graph.
-    fn ascend(&mut self, stop: &dyn Fn() -> bool) -> u64 {
-        if std::mem::replace(&mut self.has_ascended, true) {
+    /// The cut LP needs no such help.
+    fn ascend(&mut self, next: Prover, stop: &dyn Fn() -> bool) -> u64 {
+        if next == Prover::Search(Engine::Cuts) || std::mem::replace(&mut self.has_ascended, true) {
             return 0;
         }
         let graph = self.part.graph();

@@ -146,7 +146,8 @@ impl Method for Search {
             self.searcher.note_root_bound(&notes, stop);
             notes
         });
-        Some(Witness { bound: self.bound, work: CHECK_WORK_PER_NUMBER * root.size_from(0).1 as u64, notes })
+        let work = CHECK_WORK_PER_NUMBER * root.size_from(0).1 as u64 + self.searcher.root_bound_work();
+        Some(Witness { bound: self.bound, work, notes })
     }
 
     fn pruning(&self) -> Option<&Pruning> {

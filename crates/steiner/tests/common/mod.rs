@@ -125,3 +125,33 @@ pub fn hubs_and_towns(random: &mut Random) -> Case {
     }
     Case { vertices: (hubs + towns) as usize, edges, terminals: (hubs..hubs + towns).collect(), decimals: 0 }
 }
+
+/// A grid of streets, each cut wherever it comes within reach of a site. A few sites pay for their drops.
+pub fn streets_with_rims(corners: usize, sites: usize, random: &mut Random) -> Case {
+    let mut streets: Vec<Vec<usize>> = grid(corners, random).into_iter().map(|(a, b)| vec![a, b]).collect();
+    let (mut vertices, mut edges, spread) = (corners + sites, vec![], *[1, 4, 100].choose(random).unwrap());
+    for site in corners..corners + sites {
+        let (first, has_drops) = (random.random_range(0..streets.len()), random.random_ratio(1, 12));
+        for _ in 0..random.random_range(2..=7) {
+            let street = (first + random.random_range(0..14)) % streets.len();
+            let place = random.random_range(1..streets[street].len());
+            streets[street].insert(place, vertices);
+            edges.push((site, vertices, 1_000_000 + if has_drops { random.random_range(0..50) } else { 0 }));
+            vertices += 1;
+        }
+    }
+    for street in streets {
+        let length = 60 / (street.len() as u64 - 1).min(60);
+        edges.extend(
+            street.windows(2).map(|ends| (ends[0], ends[1], length + random.random_range(0..spread))),
+        );
+    }
+    let edges = edges.into_iter().map(|(a, b, cost)| (a as u32, b as u32, cost)).collect();
+    let exchange = random.random_bool(0.5).then_some(0);
+    Case {
+        vertices,
+        edges,
+        terminals: (corners as u32..(corners + sites) as u32).chain(exchange).collect(),
+        decimals: 0,
+    }
+}

@@ -10,6 +10,7 @@ use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::heuristic::Tree;
 use crate::part::Part;
+use crate::tuning::CHAINS_CHECK_WORK_PER_EDGE;
 use search::{Context, Cost, Decision, Expansion};
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -97,6 +98,12 @@ impl Searcher for CutCursor {
 
     fn useful_edges(&self) -> Vec<bool> {
         (0..self.part.graph().edges().len()).map(|edge| self.search.digraph().edge_alive(edge)).collect()
+    }
+
+    fn root_bound_work(&self) -> u64 {
+        u64::from(self.search.has_long_chains())
+            * CHAINS_CHECK_WORK_PER_EDGE
+            * self.part.graph().edges().len() as u64
     }
 
     fn note_root_bound(&self, notes: &Notes, stop: &dyn Fn() -> bool) {

@@ -90,6 +90,10 @@ impl BranchAndCut {
         self.path.iter_mut().for_each(|top| top.probed = None);
     }
 
+    pub fn has_long_chains(&self) -> bool {
+        self.path.first().is_some_and(|top| top.relaxation.has_long_chains())
+    }
+
     /// What is left of the graph at a node that has been expanded.
     pub fn digraph(&self) -> &Digraph {
         &self.path[self.path.len() - 1].relaxation.digraph
@@ -155,6 +159,8 @@ impl BranchAndCut {
         let narrowest = graph.terminals().iter().min_by_key(|&&terminal| graph.neighbours(terminal).len());
         let root = match narrowest {
             Some(&leaf) if inner.is_empty() => leaf,
+            // An ascent is slow among many leaves, and says little of the LP there.
+            _ if leaves.count() > inner.len() => inner[0],
             _ => best_dual(graph, &inner, effort).root,
         };
         Digraph::new(graph, root).with_leaves(graph, leaves)
@@ -204,6 +210,14 @@ impl BranchAndCut {
         let Some(dual) = relaxation.evaluate(graph, dearest, &self.notes, effort) else {
             return ControlFlow::Break(Some(Expansion::Closed));
         };
+        tracing::trace!(
+            round = relaxation.rounds,
+            edges = relaxation.digraph.edge_count(),
+            size = relaxation.size(),
+            shortfall = relaxation.shortfall as f32,
+            gap = (dearest as f64 - relaxation.saddle_value) as f32,
+            lag = (relaxation.saddle_value - dual.estimate()) as f32,
+        );
         held.raise_bound(dual.bound().next_multiple_of(self.divisor));
         if effort.interrupted() {
             return ControlFlow::Break(None);
@@ -218,6 +232,7 @@ impl BranchAndCut {
         }
         let is_stuck = convergence.stuck(dearest);
         if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))
+            && !self.rounding.is_diving()
             && let Some(first) = probing::first_candidate(relaxation)
             && (is_stuck || first.is_fractional())
         {

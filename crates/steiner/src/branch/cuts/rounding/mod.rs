@@ -1,0 +1,158 @@
+//! Good trees from the LP's values. Each way to find one runs when the LP's own work has earned it.
+
+mod dive;
+mod paths;
+mod support;
+
+use super::Incumbent;
+use crate::Settings;
+use crate::effort::Effort;
+use crate::graph::Graph;
+use crate::heuristic::Tree;
+use crate::lp::CutLp;
+use crate::nested::NewSolver;
+use crate::share::{Background, lock};
+use dive::Dive;
+use paths::Paths;
+use search::Cost;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use support::Support;
+
+pub struct Rounding {
+    paths: Turns<Paths>,
+    dive: Turns<Dive>,
+    support: Turns<Support>,
+    /// With threads to spare, the LP waits for none of them. One that is still busy misses a round.
+    beside: Option<(Arc<Graph>, Found)>,
+}
+
+trait Heuristic: Copy + Send + 'static {
+    /// Whether it reads more of the LP than its values.
+    const NEEDS_ROWS: bool = false;
+
+    fn is_due(&self, input: Input, cutoff: Cost) -> bool;
+
+    fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort);
+}
+
+#[derive(Clone, Copy)]
+struct Input<'a> {
+    graph: &'a Graph,
+    relaxation: &'a CutLp,
+    /// The LP's work since the heuristic last began.
+    earned: u64,
+    /// If it has a thread of its own.
+    stop: Option<&'a AtomicBool>,
+}
+
+struct Turns<H> {
+    heuristic: H,
+    earned: u64,
+    running: Option<Background<H>>,
+}
+
+/// The best tree and the cutoff.
+#[derive(Clone)]
+struct Found(Arc<Mutex<(Tree, Cost)>>);
+
+impl Rounding {
+    pub fn new(settings: Settings, solver: NewSolver) -> Self {
+        Self {
+            paths: Turns::new(Paths::new(settings)),
+            dive: Turns::new(Dive::new(settings)),
+            support: Turns::new(Support::new(settings, solver)),
+            beside: None,
+        }
+    }
+
+    /// To be called after each round of the LP, with the work that it took.
+    pub fn run(
+        &mut self,
+        graph: &Graph,
+        relaxation: &CutLp,
+        work: u64,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) {
+        if relaxation.threads(effort) > 1 && self.beside.is_none() {
+            self.beside =
+                Some((graph.clone().into(), Found(Arc::new(Mutex::new((held.tree(), held.cutoff()))))));
+        }
+        self.beside.iter().for_each(|(_, found)| found.exchange(held));
+        let (input, beside) = (Input { graph, relaxation, earned: work, stop: None }, self.beside.as_ref());
+        self.paths.take(input, beside, held, effort);
+        self.dive.take(input, beside, held, effort);
+        self.support.take(input, beside, held, effort);
+    }
+
+    /// Whether the gap may be about to shrink by much.
+    pub fn is_diving(&self) -> bool {
+        self.dive.running.is_some()
+    }
+}
+
+impl<H: Heuristic> Turns<H> {
+    fn new(heuristic: H) -> Self {
+        Self { heuristic, earned: 0, running: None }
+    }
+
+    fn take(
+        &mut self,
+        input: Input,
+        beside: Option<&(Arc<Graph>, Found)>,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) {
+        self.earned += input.earned;
+        let input = Input { earned: self.earned, ..input };
+        if !Background::is_over(&mut self.running, &mut self.heuristic)
+            || !self.heuristic.is_due(input, held.cutoff())
+        {
+            return;
+        }
+        let earned = std::mem::take(&mut self.earned);
+        let Some((graph, mut found)) = beside.cloned() else {
+            return self.heuristic.run(input, held, effort);
+        };
+        let relaxation =
+            if H::NEEDS_ROWS { input.relaxation.clone() } else { input.relaxation.without_rows() };
+        let (mut heuristic, threads) = (self.heuristic, effort.threads().div_ceil(4));
+        self.running = Some(Background::start(move |stop| {
+            let input = Input { graph: &graph, relaxation: &relaxation, earned, stop: Some(stop) };
+            let stopped = || stop.load(Ordering::Relaxed);
+            heuristic.run(input, &mut found, &mut Effort::new(u64::MAX, &stopped).on_threads(threads));
+            heuristic
+        }));
+    }
+}
+
+impl Found {
+    fn exchange(&self, held: &mut dyn Incumbent) {
+        let (tree, cutoff) = &mut *lock(&self.0);
+        if *cutoff < held.cutoff() {
+            held.offer(tree.clone());
+        } else if held.cutoff() < *cutoff {
+            (*tree, *cutoff) = (held.tree(), held.cutoff());
+        }
+    }
+}
+
+impl Incumbent for Found {
+    fn cutoff(&self) -> Cost {
+        lock(&self.0).1
+    }
+
+    fn tree(&self) -> Tree {
+        lock(&self.0).0.clone()
+    }
+
+    fn offer(&mut self, tree: Tree) {
+        let (best, cutoff) = &mut *lock(&self.0);
+        if tree.cost < *cutoff {
+            (*cutoff, *best) = (tree.cost, tree);
+        }
+    }
+
+    fn raise_bound(&mut self, _: Cost) {}
+}

@@ -1,0 +1,69 @@
+//! A shortest-path tree that follows the LP's values, and now and then local search. With many terminals it is close,
+//! but wrong somewhere.
+
+use super::{Heuristic, Incumbent, Input};
+use crate::effort::Effort;
+use crate::graph::Graph;
+use crate::heuristic::{self, Tree, shortest_paths};
+use crate::lp::CutLp;
+use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SHORTEST_PATHS_WORK_PER_EDGE};
+use crate::{Settings, Technique};
+use search::Cost;
+
+#[derive(Clone, Copy)]
+pub(super) struct Paths {
+    settings: Settings,
+    calls: usize,
+    next_local_search: usize,
+    /// The local searches in a row that ended far from the best tree.
+    misses: usize,
+}
+
+impl Paths {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, calls: 0, next_local_search: 2, misses: 0 }
+    }
+}
+
+impl Heuristic for Paths {
+    /// A round takes so little on some graphs that it cannot afford this each time.
+    fn is_due(&self, input: Input, _: Cost) -> bool {
+        input.earned >= LP_WORK_PER_ROUNDING * SHORTEST_PATHS_WORK_PER_EDGE * input.graph.edges().len() as u64
+    }
+
+    fn run(&mut self, Input { graph, relaxation, .. }: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
+        self.calls += 1;
+        let Some(mut tree) = follow_values(graph, relaxation, self.calls, effort) else { return };
+        // Every corner that holds a site ends a key path, so there is nothing to exchange along a chain.
+        let may_gain = self.settings.uses(Technique::Heuristics) && !relaxation.has_long_chains();
+        if may_gain && self.calls >= self.next_local_search {
+            effort.spend(LOCAL_SEARCH_WORK_PER_EDGE * graph.edges().len() as u64);
+            tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
+            // A tree that is twice as far from the LP as the best one says that the next will be no good either.
+            let is_far = tree.cost as f64 + relaxation.saddle_value > 2.0 * held.cutoff() as f64;
+            self.misses = if is_far { self.misses + 1 } else { 0 };
+            self.next_local_search = self.calls + 2 + self.misses;
+        }
+        held.offer(tree);
+    }
+}
+
+/// A shortest-path tree in which an edge is the cheaper the more the LP uses it.
+pub(super) fn follow_values(
+    graph: &Graph,
+    relaxation: &CutLp,
+    turn: usize,
+    effort: &mut Effort,
+) -> Option<Tree> {
+    effort.spend(SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64);
+    let CutLp { values, digraph, .. } = relaxation;
+    let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
+    let tree = shortest_paths::construct(graph, start, |tail, next| {
+        if digraph.is_leaf(tail) {
+            return next.cost.saturating_mul(1024);
+        }
+        let used = values[2 * next.edge as usize] + values[2 * next.edge as usize + 1];
+        (digraph.costs[next.edge as usize] as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
+    })?;
+    Some(if digraph.leaves().count() > 0 { heuristic::tips::trim(graph, tree) } else { tree })
+}

@@ -1,0 +1,298 @@
+//! Finds violated cuts by carrying one unit of flow from sink to sink, over the junctions.
+//!
+//! A leaf that has been served cannot become a source, as other sinks do in [`super::separate`], since nothing
+//! flows out of it. A maximum flow for each would then have to come all the way from the root. But any preflow is as
+//! good a start as none. So the unit that reached one leaf is left at its neighbours, and the next sink, which is
+//! close by, draws on that.
+
+use super::chains::{Chain, Chains};
+use super::digraph::{Arc, Digraph};
+use super::row::{Kind, Row};
+use super::tour::NEARLY_WHOLE;
+use crate::graph::Vertex;
+use crate::tuning::{SPARE_JUNCTIONS_PER_INLET, TOUR_MOST_CUTS_PER_SINK};
+use std::ops::Range;
+
+/// Flows are integers, in units of this share of a tree.
+const WHOLE: i32 = 1 << 20;
+
+fn units(share: f64) -> i32 {
+    (share * f64::from(WHOLE)) as i32
+}
+
+/// A chain into a junction.
+#[derive(Clone, Copy)]
+struct Link {
+    tail: Vertex,
+    /// The arc at which a cut crosses it, unless it is dead, or is cut in two for the present sink.
+    arc: Option<Arc>,
+    residual: i32,
+    /// Where its reverse is.
+    twin: u32,
+}
+
+/// A junction from which flow enters the present sink.
+#[derive(Clone)]
+struct Inlet {
+    vertex: Vertex,
+    arc: Option<Arc>,
+    capacity: i32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    /// Its place in the latest search that reached it. Places are never used twice.
+    place: u64,
+    excess: i32,
+    /// What it may still send to the present sink.
+    room: i64,
+    is_source: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Flow<'a> {
+    digraph: &'a Digraph,
+    chains: &'a Chains,
+    values: &'a [f64],
+    creep: f64,
+    first: std::sync::Arc<[u32]>,
+    /// Where each chain is among the links.
+    slots: std::sync::Arc<[u32]>,
+    links: Vec<Link>,
+    states: Vec<State>,
+    /// The vertices that can still send flow to the sink, nearest first.
+    reached: Vec<Vertex>,
+    first_place: u64,
+    inlets: Vec<Inlet>,
+    /// The links along which the present sink is served, as they were.
+    parted: Vec<(usize, Link)>,
+    arrived: i32,
+    /// The links that were given more capacity to find the next nested cut.
+    widened: Vec<usize>,
+    work: u64,
+}
+
+impl<'a> Flow<'a> {
+    pub fn new(digraph: &'a Digraph, chains: &'a Chains, values: &'a [f64], creep: f64) -> Self {
+        let (junctions, mut first, mut slots) = (&chains.junctions, vec![0], vec![0; chains.count()]);
+        let ways = || junctions.vertices().flat_map(|head| junctions.links(head));
+        (0..).zip(ways()).for_each(|(slot, &(_, chain))| slots[chain as usize] = slot);
+        junctions
+            .vertices()
+            .for_each(|head| first.push(first[head as usize] + junctions.links(head).len() as u32));
+        let link = |&(tail, chain): &(Vertex, Chain)| {
+            let arc = Some(chains.last(chain)).filter(|&arc| digraph.alive[arc as usize]);
+            let residual = arc.map_or(0, |arc| units(values[arc as usize] + creep));
+            Link { tail, arc, residual, twin: slots[chain as usize ^ 1] }
+        };
+        let (links, mut states) =
+            (ways().map(link).collect(), vec![State::default(); junctions.vertex_count()]);
+        states[junctions.root as usize].is_source = true;
+        let (first, slots, (reached, inlets, parted, widened)) =
+            (first.into(), slots.into(), Default::default());
+        Self {
+            digraph,
+            chains,
+            values,
+            creep,
+            first,
+            slots,
+            links,
+            states,
+            reached,
+            first_place: 1,
+            inlets,
+            parted,
+            arrived: 0,
+            widened,
+            work: 0,
+        }
+    }
+
+    pub fn make_source(&mut self, junction: Vertex) {
+        self.states[junction as usize].is_source = true;
+    }
+
+    pub fn take_work(&mut self) -> u64 {
+        std::mem::take(&mut self.work)
+    }
+
+    /// The nested cuts that let less than `enough` through.
+    pub fn serve(&mut self, sink: Vertex, enough: f64) -> Vec<Row> {
+        self.open(sink);
+        let mut rows = vec![];
+        while rows.len() < TOUR_MOST_CUTS_PER_SINK && self.fill(enough, usize::MAX) {
+            rows.push(self.cut(sink));
+            self.widen();
+        }
+        // A widened arc keeps what its flow needs, so that later sinks do not find the same cut.
+        for slot in self.widened.drain(..) {
+            self.links[slot].residual = (self.links[slot].residual - WHOLE).max(0);
+        }
+        let missing = if self.arrived < units(enough) { WHOLE - self.arrived } else { 0 };
+        self.close(missing, rows.is_empty());
+        self.chains.junction(sink).into_iter().for_each(|junction| self.make_source(junction));
+        rows
+    }
+
+    /// The first of those cuts. Later sinks may find the same.
+    pub fn test(&mut self, sink: Vertex, enough: f64) -> Option<(Vertex, Row)> {
+        self.open(sink);
+        let cut =
+            self.fill(enough, SPARE_JUNCTIONS_PER_INLET * self.inlets.len()).then(|| (sink, self.cut(sink)));
+        self.close(0, true);
+        cut
+    }
+
+    /// A chain that serves the sink is as if cut in two there, so all that could go on along it goes to the sink.
+    fn open(&mut self, sink: Vertex) {
+        let Self { digraph, chains, values, creep, .. } = *self;
+        let capacity =
+            |arc: Arc| if digraph.alive[arc as usize] { units(values[arc as usize] + creep) } else { 0 };
+        for inlet in chains.inlets(digraph, sink).iter() {
+            let mut room = inlet.arc.map_or(WHOLE, capacity);
+            if let Some(chain) = inlet.chain {
+                let slot = self.slots[chain as usize] as usize;
+                let link = self.links[slot];
+                room = (room - capacity(chains.last(chain))).max(0) + link.residual;
+                self.parted.push((slot, link));
+                self.links[slot] = Link { arc: None, residual: 0, ..link };
+            }
+            let arc = inlet.arc.filter(|&arc| digraph.alive[arc as usize]);
+            self.inlets.push(Inlet { vertex: inlet.junction, arc, capacity: room });
+            self.states[inlet.junction as usize].room += i64::from(room);
+        }
+        self.work += 30 * self.inlets.len() as u64;
+        self.arrived = 0;
+    }
+
+    /// What the sink has taken goes back to where it came from.
+    fn close(&mut self, mut missing: i32, makes_sources: bool) {
+        self.parted.drain(..).for_each(|(slot, link)| self.links[slot] = link);
+        self.inlets
+            .iter()
+            .for_each(|inlet| self.states[inlet.vertex as usize].room -= i64::from(inlet.capacity));
+        for inlet in self.inlets.drain(..) {
+            let state = &mut self.states[inlet.vertex as usize];
+            let taken = (-std::mem::take(&mut state.room)).min(i32::MAX.into()) as i32;
+            state.excess = state.excess.saturating_add(taken).saturating_add(std::mem::take(&mut missing));
+            state.is_source |= taken >= units(NEARLY_WHOLE) && makes_sources;
+        }
+    }
+
+    /// Whether less than `enough` can arrive, as a search of at most so many junctions shows. That has stopped at a cut.
+    fn fill(&mut self, enough: f64, most: usize) -> bool {
+        while self.arrived < units(enough) && self.search(most) {
+            self.sweep();
+        }
+        self.arrived < units(enough) && self.reached.len() <= most
+    }
+
+    fn slots(&self, head: Vertex) -> Range<usize> {
+        self.first[head as usize] as usize..self.first[head as usize + 1] as usize
+    }
+
+    fn is_reached(&self, vertex: Vertex) -> bool {
+        self.states[vertex as usize].place >= self.first_place
+    }
+
+    /// The links into what the last search reached.
+    fn crossing(&self) -> impl Iterator<Item = usize> {
+        let crosses =
+            |&slot: &usize| self.links[slot].arc.is_some() && !self.is_reached(self.links[slot].tail);
+        self.reached.iter().flat_map(|&head| self.slots(head)).filter(crosses)
+    }
+
+    fn cut(&self, sink: Vertex) -> Row {
+        let inlets = self.inlets.iter().filter(|inlet| !self.is_reached(inlet.vertex));
+        let arcs = self.crossing().map(|slot| self.links[slot].arc).chain(inlets.map(|inlet| inlet.arc));
+        Row::new(Kind::Cut(sink), arcs.flatten(), [])
+    }
+
+    fn widen(&mut self) {
+        for slot in Vec::from_iter(self.crossing()) {
+            self.links[slot].residual += WHOLE;
+            self.widened.push(slot);
+        }
+        for inlet in self.inlets.iter_mut().filter(|inlet| inlet.arc.is_some()) {
+            let state = &mut self.states[inlet.vertex as usize];
+            if state.place < self.first_place {
+                (inlet.capacity, state.room) = (inlet.capacity + WHOLE, state.room + i64::from(WHOLE));
+            }
+        }
+    }
+
+    /// Searches against the residual arcs until half the missing flow is in reach. False if none is.
+    fn search(&mut self, most: usize) -> bool {
+        self.first_place += self.reached.len() as u64;
+        self.reached.clear();
+        let (wanted, mut scanned, mut found) = (i64::from(WHOLE - self.arrived) / 2, 0, 0);
+        for index in 0..self.inlets.len() {
+            let vertex = self.inlets[index].vertex;
+            let state = &mut self.states[vertex as usize];
+            if state.room > 0 && state.place < self.first_place {
+                state.excess = if state.is_source { WHOLE } else { state.excess };
+                found += state.room.min(state.excess.into());
+                self.reach(vertex);
+            }
+        }
+        self.work += 5 * self.inlets.len() as u64;
+        while scanned < self.reached.len() && found < wanted && self.reached.len() <= most {
+            let head = self.reached[scanned];
+            scanned += 1;
+            self.work += 10 + 5 * self.slots(head).len() as u64;
+            for slot in self.slots(head) {
+                let Link { tail, residual, .. } = self.links[slot];
+                if residual == 0 || self.is_reached(tail) {
+                    continue;
+                }
+                let State { is_source, excess, .. } = self.states[tail as usize];
+                if is_source {
+                    self.push(slot, head, residual.min(WHOLE));
+                    found += i64::from(residual);
+                } else {
+                    self.reach(tail);
+                    found += i64::from(excess.min(residual));
+                }
+            }
+        }
+        found > 0
+    }
+
+    fn reach(&mut self, vertex: Vertex) {
+        self.states[vertex as usize].place = self.first_place + self.reached.len() as u64;
+        self.reached.push(vertex);
+    }
+
+    /// Pushes all excess back along the order of the search.
+    fn sweep(&mut self) {
+        for index in (0..self.reached.len()).rev() {
+            let tail = self.reached[index];
+            let State { place, mut excess, room, .. } = self.states[tail as usize];
+            if excess == 0 {
+                continue;
+            }
+            let taken = room.min(excess.into()) as i32;
+            self.states[tail as usize].room -= i64::from(taken);
+            self.arrived = self.arrived.saturating_add(taken);
+            excess -= taken;
+            for slot in self.slots(tail) {
+                let Link { tail: head, twin, .. } = self.links[slot];
+                if (self.first_place..place).contains(&self.states[head as usize].place) {
+                    let amount = excess.min(self.links[twin as usize].residual);
+                    self.push(twin as usize, head, amount);
+                    excess -= amount;
+                }
+            }
+            self.states[tail as usize].excess = excess;
+        }
+    }
+
+    fn push(&mut self, slot: usize, head: Vertex, amount: i32) {
+        let twin = self.links[slot].twin as usize;
+        self.links[slot].residual -= amount;
+        self.links[twin].residual += amount;
+        let excess = &mut self.states[head as usize].excess;
+        *excess = excess.saturating_add(amount);
+    }
+}

@@ -1,0 +1,172 @@
+//! The graph as junctions, and the chains of edges between them.
+//!
+//! Where sites have a long reach, each cuts the streets on its rim, and those points are nine vertices in ten. A tree
+//! goes some way into a chain from either end, so its values can only fall along the chain. The LP has that built in,
+//! and needs no rows for it: a cut crosses a chain at its last arc, or else where it first serves the cut's sink.
+//! So flows can run on the junctions alone, and an arc that is in no row needs no variable.
+
+use super::digraph::{Arc, Digraph};
+use crate::graph::{Edge, Graph, Vertex};
+use std::borrow::Cow;
+use std::ops::Range;
+
+const NOWHERE: u32 = u32::MAX;
+
+/// An arc between junctions. Its reverse is `chain ^ 1`.
+pub(super) type Chain = u32;
+
+pub(super) struct Chains {
+    /// Its arcs are the chains. It has no leaves, and nothing is ever ruled out in it.
+    pub junctions: Digraph,
+    /// The arcs of all chains, each from its tail to its head, and where each chain's begin.
+    arcs: Vec<Arc>,
+    starts: Vec<u32>,
+    tails: Vec<Vertex>,
+    /// For each arc, its chain and its place in `arcs`.
+    homes: Vec<(Chain, u32)>,
+    /// For each vertex, its number as a junction.
+    numbers: Vec<Vertex>,
+    /// Those of each leaf, and where each vertex's begin.
+    inlets: Vec<Inlet>,
+    first_inlets: Vec<u32>,
+}
+
+/// A way from a junction to a sink that passes no other junction.
+#[derive(Clone, Copy)]
+pub(super) struct Inlet {
+    pub junction: Vertex,
+    /// The arc on which the tree serves the sink. `None` if the junction is the sink.
+    pub arc: Option<Arc>,
+    /// The chain of that arc, unless it is the leaf's own.
+    pub chain: Option<Chain>,
+}
+
+impl Chains {
+    /// Unless `may_join`, every edge is a chain of its own.
+    pub fn new(digraph: &Digraph, may_join: bool) -> Self {
+        let is_inner = |vertex: Vertex| {
+            let (leaves, ways): (Vec<_>, Vec<_>) =
+                digraph.links(vertex).iter().partition(|link| digraph.is_leaf(link.0));
+            let is_free = |&(_, arc): &(Vertex, Arc)| digraph.costs[arc as usize / 2] == 0;
+            !digraph.required[vertex as usize]
+                && ways.len() == 2
+                && ways.iter().all(|way: &(Vertex, Arc)| way.0 != digraph.root)
+                && !leaves.is_empty()
+                && leaves.iter().all(is_free)
+        };
+        let is_junction = |vertex| !(digraph.is_leaf(vertex) || may_join && is_inner(vertex));
+        let mut own = Self::between(digraph, digraph.vertices().map(is_junction).collect());
+        for vertex in digraph.vertices() {
+            let ways = digraph.incoming(vertex).filter(|_| digraph.is_leaf(vertex));
+            own.inlets.extend(own.inlets_by(digraph, ways.map(|(tail, arc)| (tail, Some(arc)))));
+            own.first_inlets.push(own.inlets.len() as u32);
+        }
+        own
+    }
+
+    fn between(digraph: &Digraph, mut is_junction: Vec<bool>) -> Self {
+        let ways = |vertex: Vertex| digraph.links(vertex).iter().filter(|link| !digraph.is_leaf(link.0));
+        let vertices: Vec<Vertex> =
+            digraph.vertices().filter(|&vertex| is_junction[vertex as usize]).collect();
+        let mut numbers = vec![NOWHERE; is_junction.len()];
+        (0..).zip(&vertices).for_each(|(number, &vertex)| numbers[vertex as usize] = number);
+        let mut homes = vec![(NOWHERE, 0); digraph.alive.len()];
+        let (mut arcs, mut starts, mut tails, mut edges, mut loops) =
+            (vec![], vec![0], vec![], vec![], vec![]);
+        for (start, &first) in vertices.iter().flat_map(|&start| ways(start).map(move |way| (start, way))) {
+            if homes[first.1 as usize].0 != NOWHERE {
+                continue;
+            }
+            let (begun, (mut head, mut back)) = (arcs.len(), first);
+            arcs.push(back ^ 1);
+            while let Some(&next) = ways(head).find(|way| way.1 != back ^ 1 && !is_junction[head as usize]) {
+                (head, back) = next;
+                arcs.push(back ^ 1);
+            }
+            let length = arcs.len() - begun;
+            (0..length).rev().for_each(|step| arcs.push(arcs[begun + step] ^ 1));
+            for place in begun..arcs.len() {
+                homes[arcs[place] as usize] =
+                    ((tails.len() + (place - begun) / length) as Chain, place as u32);
+            }
+            let ends = [start, head].map(|end| numbers[end as usize]);
+            loops.extend((head == start).then_some(first.0));
+            starts.extend([begun + length, arcs.len()].map(|end| end as u32));
+            tails.extend(ends);
+            edges.push(Edge { ends, cost: 0 });
+        }
+        if !loops.is_empty() {
+            loops.into_iter().for_each(|vertex| is_junction[vertex as usize] = true);
+            return Self::between(digraph, is_junction);
+        }
+        let root = numbers[digraph.root as usize];
+        let junctions = Digraph::new(&Graph::new(vertices.len(), edges, vec![root]), root);
+        Self { junctions, arcs, starts, tails, homes, numbers, inlets: vec![], first_inlets: vec![0] }
+    }
+
+    /// For a sink that is served at these vertices, by these arcs if they are junctions.
+    fn inlets_by(&self, digraph: &Digraph, ways: impl Iterator<Item = (Vertex, Option<Arc>)>) -> Vec<Inlet> {
+        let (mut inlets, mut along) = (vec![], vec![]);
+        for (vertex, arc) in ways {
+            match self.junction(vertex) {
+                Some(junction) => inlets.push(Inlet { junction, arc, chain: None }),
+                None => along.extend(digraph.links(vertex).iter().map(|link| self.homes[link.1 as usize])),
+            }
+        }
+        along.sort_unstable();
+        along.dedup_by_key(|&mut (chain, _)| chain);
+        inlets.extend(along.into_iter().filter(|home| home.0 != NOWHERE).map(|(chain, place)| Inlet {
+            junction: self.tails[chain as usize],
+            arc: Some(self.arcs[place as usize]),
+            chain: Some(chain),
+        }));
+        inlets
+    }
+
+    pub fn inlets(&self, digraph: &Digraph, sink: Vertex) -> Cow<'_, [Inlet]> {
+        match digraph.is_leaf(sink) {
+            true => self.inlets[span(&self.first_inlets, sink)].into(),
+            false => self.inlets_by(digraph, [(sink, None)].into_iter()).into(),
+        }
+    }
+
+    pub fn junction(&self, vertex: Vertex) -> Option<Vertex> {
+        Some(self.numbers[vertex as usize]).filter(|&number| number != NOWHERE)
+    }
+
+    pub fn count(&self) -> usize {
+        self.tails.len()
+    }
+
+    /// Whether most arcs are within chains.
+    pub fn are_long(&self) -> bool {
+        self.arcs.len() > 2 * self.count()
+    }
+
+    /// Those of several arcs.
+    pub fn long_ones(&self) -> impl Iterator<Item = &[Arc]> {
+        (0..self.count() as Chain).map(|chain| self.arcs_of(chain)).filter(|arcs| arcs.len() > 1)
+    }
+
+    pub fn arcs_of(&self, chain: Chain) -> &[Arc] {
+        &self.arcs[span(&self.starts, chain)]
+    }
+
+    pub fn last(&self, chain: Chain) -> Arc {
+        self.arcs[span(&self.starts, chain).end - 1]
+    }
+
+    /// The arcs of its chain up to this one, and those after it.
+    pub fn around(&self, arc: Arc) -> (&[Arc], &[Arc]) {
+        match self.homes[arc as usize] {
+            (NOWHERE, _) => (&[], &[]),
+            (chain, place) => {
+                self.arcs_of(chain).split_at((place + 1 - self.starts[chain as usize]) as usize)
+            }
+        }
+    }
+}
+
+fn span(starts: &[u32], index: u32) -> Range<usize> {
+    starts[index as usize] as usize..starts[index as usize + 1] as usize
+}
