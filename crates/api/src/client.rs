@@ -8,10 +8,12 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -24,6 +26,10 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// The slowest that a file may be sent, checked and copied to a second site.
 const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
+/// The same for the rest of a batch, which keeps the links full.
+const SLOWEST_BATCH_BYTES_PER_SECOND: f64 = 1_000_000.0;
+/// During a long call a peer is asked this often whether it is there, since a power cut closes no connection.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: u64 = 2 << 20;
 
 #[derive(Clone)]
@@ -33,6 +39,7 @@ pub struct Client {
     /// The peer that answered last.
     favourite: Arc<AtomicUsize>,
     patience: Duration,
+    batch_time: Duration,
 }
 
 impl Client {
@@ -43,6 +50,7 @@ impl Client {
             connections: Arc::new(Connections::new(credential)?),
             favourite: Arc::default(),
             patience: Duration::from_secs(10),
+            batch_time: Duration::ZERO,
         })
     }
 
@@ -50,6 +58,12 @@ impl Client {
     #[must_use]
     pub fn patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// For files that are submitted at once and come to so many bytes, since each may wait behind the others.
+    #[must_use]
+    pub fn for_batch(self, bytes: usize) -> Self {
+        Self { batch_time: Duration::from_secs_f64(bytes as f64 / SLOWEST_BATCH_BYTES_PER_SECOND), ..self }
     }
 
     pub async fn ticket(&self) -> Result<String, Error> {
@@ -62,8 +76,9 @@ impl Client {
         if parameters.ticket.is_none() {
             parameters.ticket = Some(self.ticket().await?);
         }
-        let expected = Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
         let target = format!("/v1/jobs?{}", query(&parameters)?);
+        let expected =
+            self.batch_time + Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
         self.json(Call { method: Method::POST, target, body: file.0.clone(), is_packed: true, expected })
             .await
     }
@@ -133,6 +148,7 @@ impl Client {
             connections: self.connections.clone(),
             favourite: Arc::default(),
             patience: Duration::ZERO,
+            batch_time: Duration::ZERO,
         }
     }
 
@@ -199,7 +215,24 @@ impl Client {
 
     async fn attempt(&self, index: usize, call: &Call) -> (usize, Result<Bytes, Error>) {
         let reply = timeout(call.expected + GIVE_UP_AFTER, self.connections.send(&self.peers[index], call));
-        (index, reply.await.unwrap_or_else(|_| Err(ErrorKind::Unavailable.because("no reply in time"))))
+        let reply = match select(pin!(reply), pin!(self.until_silent(index, call))).await {
+            Either::Left((reply, _)) => reply.ok(),
+            Either::Right(_) => None,
+        };
+        (index, reply.unwrap_or_else(|| Err(ErrorKind::Unavailable.because("no reply in time"))))
+    }
+
+    async fn until_silent(&self, index: usize, during: &Call) {
+        if during.expected <= GIVE_UP_AFTER {
+            return std::future::pending().await;
+        }
+        let probe = call(Method::GET, "/healthz".into());
+        loop {
+            sleep(PROBE_EVERY).await;
+            if timeout(GIVE_UP_AFTER / 2, self.connections.send(&self.peers[index], &probe)).await.is_err() {
+                return;
+            }
+        }
     }
 }
 

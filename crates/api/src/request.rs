@@ -132,7 +132,8 @@ impl Upload {
         if file.len() > MAX_FILE_BYTES {
             return Err(Self::too_large());
         }
-        let packed = zstd::bulk::compress(file, 3).map_err(|error| ErrorKind::Unavailable.because(error))?;
+        // Columns of numbers have few repeats to find, so the fastest level also packs them best.
+        let packed = zstd::bulk::compress(file, 1).map_err(|error| ErrorKind::Unavailable.because(error))?;
         Ok(Self(packed.into()))
     }
 

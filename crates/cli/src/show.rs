@@ -44,7 +44,8 @@ pub fn summary(answer: &Answer) -> String {
         parts.extend(answer.gap.map(|gap| format!("gap {}", percent(gap))));
     }
     if !answer.status.is_proved() && answer.share_done > 0.0 {
-        parts.push(format!("about {:.0}% done", (answer.share_done * 100.0).floor()));
+        let stage = if answer.nodes == 0 { "root" } else { "search" };
+        parts.push(format!("{stage} about {:.0}% done", (answer.share_done * 100.0).floor()));
     }
     parts.extend(answer.time_left.map(|left| match [left.least, left.most].map(span) {
         [least, most] if least == most => format!("{most} left"),

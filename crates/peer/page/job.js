@@ -158,7 +158,7 @@ function showFigures(job) {
     "#gap": format.gap(answer?.gap),
     "#elapsed": answer ? format.duration(answer.seconds) : "–",
     "#nodes": answer ? format.count(answer.nodes, "search node") : "",
-    "#share-text": `About ${Math.min(99, Math.floor(100 * answer?.share_done))}% done`,
+    "#share-text": `${answer?.nodes ? "Search" : "Root"} about ${Math.min(99, Math.floor(100 * answer?.share_done))}% done`,
     "#time-left": format.timeLeft(job.time_left),
   };
   for (const [selector, text] of Object.entries(texts)) write(find(selector), text);

@@ -6,7 +6,7 @@ use crate::lock;
 use crate::memory::{MIB, Memory, Room};
 use crate::proofs::gap_file;
 use api::{ErrorKind, Upload};
-use protocol::Digest;
+use protocol::{Digest, Needs};
 use search::{Failure, Instance};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
@@ -36,6 +36,10 @@ pub fn bytes_to_read(packed: &[u8]) -> Result<u64, api::Error> {
     Ok(packed.len() as u64 + steiner::Instance::bytes_to_parse(size.bytes, size.lines))
 }
 
+fn key(packed: &[u8], settings: &JobSettings) -> Result<(Digest, Settings), api::Error> {
+    Ok((Digest::of(packed), settings.solver().map_err(|failure| ErrorKind::BadInput.because(failure))?))
+}
+
 impl Library {
     pub fn new(memory: Arc<Memory>) -> Self {
         Self { memory, parsed: Mutex::default() }
@@ -46,19 +50,47 @@ impl Library {
     }
 
     pub fn open(&self, packed: &[u8], settings: &JobSettings) -> Result<Loaded, api::Error> {
-        let bad_input = |failure: Failure| ErrorKind::BadInput.because(failure);
-        let key = (Digest::of(packed), settings.solver().map_err(bad_input)?);
-        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.instance.upgrade())?;
-        if let Some(instance) = lock(&self.parsed).iter().find_map(known) {
-            return Ok(Loaded::Steiner(instance));
+        self.open_known(packed, None, settings)
+    }
+
+    /// Knowing the [`bytes_to_read`] saves unpacking the file twice.
+    fn open_known(
+        &self,
+        packed: &[u8],
+        bytes: Option<u64>,
+        settings: &JobSettings,
+    ) -> Result<Loaded, api::Error> {
+        match self.find(key(packed, settings)?) {
+            Some(loaded) => Ok(loaded),
+            None => {
+                Ok(self.read(packed, bytes.map_or_else(|| bytes_to_read(packed), Ok)?, settings, |_| ())?.0)
+            }
         }
-        let bytes = bytes_to_read(packed)?;
-        let _room = self.room(bytes)?;
-        let loaded = Loaded::parse(&Upload::unpack(packed)?, key.1).map_err(bad_input)?;
+    }
+
+    /// The same for a caller that knows the [`bytes_to_read`], and wants a `look` at the text.
+    pub fn read<T>(
+        &self,
+        packed: &[u8],
+        bytes: u64,
+        settings: &JobSettings,
+        look: impl FnOnce(&[u8]) -> T,
+    ) -> Result<(Loaded, T), api::Error> {
+        let (key, _room) = (key(packed, settings)?, self.room(bytes)?);
+        let text = Upload::unpack(packed)?;
+        if let Some(loaded) = self.find(key) {
+            return Ok((loaded, look(&text)));
+        }
+        let loaded = Loaded::parse(&text, key.1).map_err(|failure| ErrorKind::BadInput.because(failure))?;
         if let Loaded::Steiner(instance) = &loaded {
             self.add(Parsed { key, bytes, instance: Arc::downgrade(instance), kept: Some(instance.clone()) });
         }
-        Ok(loaded)
+        Ok((loaded, look(&text)))
+    }
+
+    fn find(&self, key: (Digest, Settings)) -> Option<Loaded> {
+        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.instance.upgrade())?;
+        lock(&self.parsed).iter().find_map(known).map(Loaded::Steiner)
     }
 
     /// The file as text, with room for so many times its size.
@@ -91,10 +123,11 @@ impl Library {
 }
 
 impl protocol::Loader for Library {
-    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
+    fn load(&self, file: &[u8], settings: &str, needs: Needs) -> Result<Option<Arc<dyn Instance>>, Failure> {
         let settings = JobSettings::decode(settings)?;
         let (gaps, original) = settings.gaps_of.as_ref().and_then(|_| gap_file::split(file)).unzip();
-        match self.open(original.unwrap_or(file), &settings) {
+        let known = Some(u64::from(needs.to_read) * MIB).filter(|&bytes| bytes > MIB && gaps.is_none());
+        match self.open_known(original.unwrap_or(file), known, &settings) {
             Ok(loaded) => Ok(Some(match gaps {
                 Some(gaps) => gaps.in_place_of(loaded.instance()),
                 None => loaded.instance(),

@@ -10,7 +10,7 @@ use crate::overlay::Overlay;
 use crate::requests::Requests;
 use crate::schedule::Schedule;
 use crate::spread::catch_up::{NotReady, Passes, Readiness};
-use crate::spread::{Spread, send_solution};
+use crate::spread::{Spread, send_solution, takes_ends_on_trust};
 use crate::truth::{Job, Jobs, Search, job_sample};
 use crate::{
     BlobId, Bytes, Census, Config, Effect, Event, Identity, JobId, JobSample, KeepersView, Key, MemberView,
@@ -373,7 +373,7 @@ impl Peer {
     }
 
     fn receive_about_job(&mut self, from: PeerId, body: Body) {
-        let Self { out, jobs, spread: Spread { files, stopped, .. }, .. } = self;
+        let Self { out, jobs, overlay, spread: Spread { files, stopped, .. }, .. } = self;
         let Some(job) = body.job().and_then(|job| jobs.wake(job)) else { return };
         match body {
             Body::WantChunk { blob, index, .. } => files.serve_chunk(from, job, blob, index, out),
@@ -384,6 +384,9 @@ impl Peer {
             Body::WantSolution(id) => send_solution(from, id, job, out),
             Body::Kept(_, ledgers) => stopped.on_ledgers(from, ledgers, job, files, out),
             Body::WantKept(_) => stopped.on_asked(from, job, out),
+            Body::Verdict(_, verdict) if verdict.end.is_some() && takes_ends_on_trust(overlay) => {
+                job.merge_on_trust(&verdict, out)
+            }
             Body::Verdict(_, verdict) => _ = job.merge(&verdict, out),
             Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict().clone())),
             Body::Vote(vote) => self.answers.on_vote(from, &vote, job, out),

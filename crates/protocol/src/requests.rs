@@ -213,7 +213,12 @@ fn admit<'a>(
     if is_new && jobs.is_full() {
         return Err(Reply::Refused("the fleet holds too many jobs: forget some old ones".into()));
     }
-    let deadline = out.now() + out.timing.request + out.timing.transfer_per_mib() * (spec.file.length >> 20);
+    // It shares the slow links with the other files that clients are waiting for here.
+    let others = jobs.running().filter(|job| answers.waiters(job.id) > 0 && !job.acknowledged.is_any());
+    let ahead: u32 = others.map(|job| job.spec.file.length >> 20).sum();
+    let transfer = out.timing.transfer_per_mib() * (spec.file.length >> 20)
+        + out.timing.batch_transfer_per_mib() * ahead;
+    let deadline = out.now() + out.timing.request + transfer;
     let Some(job) = jobs.learn(spec, out) else {
         return Err(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
     };

@@ -11,6 +11,7 @@ use indicatif::MultiProgress;
 use maps::Atlas;
 use peer::loader::fall_back_on_start;
 use search::local::{Options, Outcome, Progress, Run};
+use search::outlook::Share;
 use search::{ArchiveError, Failure, Solution};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::path::{Path, PathBuf};
@@ -228,7 +229,7 @@ impl Job {
         match outcome {
             Outcome::Optimal { best, nodes } => {
                 let progress =
-                    Progress { best: Some(best.cost), lower_bound: best.cost, nodes, forecast: None };
+                    Progress { best: Some(best.cost), lower_bound: best.cost, nodes, ..Progress::default() };
                 self.with_tree(self.answer(Status::Optimal, progress), &best)
             }
             Outcome::Stopped { best, lower_bound, nodes } => {
@@ -256,6 +257,7 @@ impl Job {
 
     fn answer(&self, status: Status, progress: Progress) -> Answer {
         let units = self.input.loaded.units();
+        let gap = progress.best.map(|cost| units.gap(cost, progress.lower_bound));
         Answer {
             job: self.id.clone(),
             name: self.input.name.clone(),
@@ -267,10 +269,11 @@ impl Job {
             edges: None,
             nodes: progress.nodes,
             seconds: self.saves.elapsed().as_micros() as f64 / 1e6,
-            gap: progress.best.map(|cost| units.gap(cost, progress.lower_bound)),
-            share_done: match progress.forecast {
+            gap,
+            share_done: match progress.nodes {
                 _ if status.is_proved() => 1.0,
-                forecast => forecast.map_or(0.0, |forecast| forecast.share_done(progress.nodes)),
+                0 => gap.map_or(0.0, Share::of_root),
+                _ => progress.share.done(),
             },
             time_left: None,
             priority: 0,

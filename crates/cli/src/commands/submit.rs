@@ -4,7 +4,7 @@ use crate::progress::Line;
 use crate::remote::{Remote, Session};
 use crate::{seen, show};
 use anyhow::{Context, Result};
-use api::{Answer, Assurance, SubmitParameters, Upload};
+use api::{Answer, Assurance, Client, SubmitParameters, Upload};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use indicatif::MultiProgress;
@@ -13,9 +13,9 @@ use rayon::prelude::*;
 use std::path::PathBuf;
 use tokio::sync::Semaphore;
 
-/// Files are uploaded while those that are not yet acknowledged come to less than this, which a slow link carries
-/// in two seconds. Each counts as a sixteenth of it at least.
-const BYTES_AT_ONCE: u32 = 8 << 20;
+/// Files are uploaded while those that are not yet acknowledged come to less than this. Work on a job starts at its
+/// upload, so a whole quarter should fit. Each counts as a 256th of it at least.
+const BYTES_AT_ONCE: u32 = 256 << 20;
 
 /// Hand instances to a fleet
 ///
@@ -61,11 +61,13 @@ pub fn run(args: Args) -> Result<Exit> {
     let Some(submissions) = read_all(&args)? else { return Ok(Exit::BadInput) };
     args.remote.session(async |session| {
         let (screen, uploads) = (MultiProgress::new(), Semaphore::new(BYTES_AT_ONCE as usize));
+        let bytes: usize = submissions.iter().map(|job| job.file.0.len()).sum();
+        let client = session.client.clone().for_batch(bytes.min(BYTES_AT_ONCE as usize));
         let lines: Vec<_> = submissions.iter().map(|job| Line::new(&screen, &job.name)).collect();
         let jobs = submissions
             .into_iter()
             .zip(&lines)
-            .map(|(job, line)| see_through(&args, session, &uploads, job, line));
+            .map(|(job, line)| see_through(&args, session, (&client, &uploads), job, line));
         let mut jobs: FuturesOrdered<_> = jobs.collect();
 
         let (mut answers, mut exit) = (Vec::new(), Exit::Done);
@@ -108,7 +110,7 @@ fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
 async fn see_through(
     args: &Args,
     session: &Session,
-    uploads: &Semaphore,
+    (client, uploads): (&Client, &Semaphore),
     job: Submission,
     line: &Line,
 ) -> Result<Answer> {
@@ -123,8 +125,8 @@ async fn see_through(
         assurance: Some(args.settings().assurance),
     };
     let turn =
-        uploads.acquire_many((job.file.0.len() as u32).clamp(BYTES_AT_ONCE / 16, BYTES_AT_ONCE)).await?;
-    let answer = session.client.submit(&parameters, &job.file).await.context(job.name.clone())?;
+        uploads.acquire_many((job.file.0.len() as u32).clamp(BYTES_AT_ONCE / 256, BYTES_AT_ONCE)).await?;
+    let answer = client.submit(&parameters, &job.file).await.context(job.name.clone())?;
     drop((turn, job.file));
     seen::remember(&answer);
     if !args.wait {

@@ -5,6 +5,7 @@ use crate::loader::{JobSettings, fall_back_on_start};
 use api::{Answer, Edges, ErrorKind, Rounded, TimeLeft};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
+use search::outlook::Share;
 
 pub async fn view(state: &State, request: Request) -> Outcome<JobView> {
     match state.ask(request).await? {
@@ -31,6 +32,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     let settings = settings(&view.options).unwrap_or_default();
     let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
     let until_limit = view.options.time_limit.map(|limit| limit.saturating_sub(view.elapsed).as_secs_f64());
+    let gap = cost.map(|cost| units.gap(cost, view.lower_bound));
     let mut answer = Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
@@ -41,8 +43,8 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         edges: None,
         nodes: view.nodes,
         seconds: view.elapsed.as_micros() as f64 / 1e6,
-        gap: cost.map(|cost| units.gap(cost, view.lower_bound)),
-        share_done: view.share_done,
+        gap,
+        share_done: if view.nodes == 0 { gap.map_or(0.0, Share::of_root) } else { view.share_done },
         time_left: TimeLeft::new(view.seconds_left, until_limit).filter(|_| !status(view.status).has_ended()),
         priority: view.options.priority,
         acknowledged: Some(match view.acknowledged {

@@ -90,19 +90,19 @@ impl Draft {
             if file.len() > protocol::MAX_BLOB_BYTES {
                 return Err(Upload::too_large());
             }
-            let to_read = mebibytes(bytes_to_read(&file)?);
+            let bytes = bytes_to_read(&file)?;
+            let to_read = mebibytes(bytes);
             if to_read > largest {
                 return Err(ErrorKind::TooLarge.because(format!(
                     "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
                 )));
             }
-            let loaded = library.open(&file, &settings)?;
+            let (loaded, notes) = library.read(&file, bytes, &settings, maps::brief_notes)?;
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.
             if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
                 return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
             }
             loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
-            let notes = maps::brief_notes(&library.unpack(&file, 1)?.0);
             options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
             let settings = JobSettings {
                 assurance: loaded.assurance(settings.assurance),

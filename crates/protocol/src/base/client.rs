@@ -131,7 +131,7 @@ pub struct JobView {
     pub lower_bound: Cost,
     /// The size of the search tree so far, without repeated work.
     pub nodes: u64,
-    /// An estimate. It is 0 until there is a forecast.
+    /// An estimate, of the search. It is 0 until there is a forecast.
     pub share_done: f64,
     /// The least and the most that the search will probably take, whatever its time limit.
     pub seconds_left: Option<[f64; 2]>,

@@ -1,14 +1,14 @@
 //! Decoding that is too slow for the protocol's thread.
 
 use crate::base::activity::Activity;
-use crate::{Assignment, BlobId, Bytes, JobId};
+use crate::{Assignment, BlobId, Bytes, JobId, Needs};
 use search::{Failure, Instance, Plan, Round};
 use std::sync::Arc;
 
 /// Turns a submitted file into an instance. It is the only place where the host says what problems exist.
 pub trait Loader {
     /// `None` if there is no memory for it now.
-    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure>;
+    fn load(&self, file: &[u8], settings: &str, needs: Needs) -> Result<Option<Arc<dyn Instance>>, Failure>;
 }
 
 pub struct Load {
@@ -17,7 +17,7 @@ pub struct Load {
 }
 
 pub(crate) enum Input {
-    File { bytes: Bytes, settings: String },
+    File { bytes: Bytes, settings: String, needs: Needs },
     Plan { id: BlobId, bytes: Bytes, instance: Arc<dyn Instance> },
     Round { id: BlobId, bytes: Bytes, instance: Arc<dyn Instance> },
 }
@@ -40,7 +40,9 @@ impl Load {
 
     pub fn run(&self, loader: &dyn Loader) -> LoadResult {
         let output = match &self.input {
-            Input::File { bytes, settings } => loader.load(bytes, settings).map(Output::Instance),
+            Input::File { bytes, settings, needs } => {
+                loader.load(bytes, settings, *needs).map(Output::Instance)
+            }
             Input::Plan { id, bytes, instance } => {
                 instance.open(bytes).map(|plan| Output::Plan(*id, bytes.clone(), plan))
             }

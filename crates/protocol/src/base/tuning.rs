@@ -97,10 +97,16 @@ in_beats! {
     second_copy = 1 / 50;
     /// A generous time for a MiB to cross a slow link.
     transfer_per_mib = 1;
+    /// The same for one of a batch, which keeps the link full.
+    batch_transfer_per_mib = 1 / 2;
     /// A chunk is asked for elsewhere after this. Sooner would only lengthen a slow link's queue.
     chunk_timeout = 2;
     /// Other peers give their first gateway this head start on a blob from abroad, so that it crosses once.
     gateway_head_start = 1;
+    /// And their feeders this one, which is time for a large blob to come down the last few levels of the tree.
+    feeder_head_start = 2;
+    /// A blob that another site fetches first gives way to this site's own share for this long, which is a quarter's worth.
+    second_crossing = 60;
     /// Between requests for a stopped job's ledgers. Nobody is waiting for them.
     stopped_ledgers_gap = 1;
 
@@ -165,6 +171,8 @@ in_beats! {
     race_wait = 1 / 5;
     /// No peer parses a file for a round that is younger than this, since the holder's own threads may soon be done.
     round_wait = 1 / 4;
+    /// A new presolve that finds every thread here busy waits this long for an idle peer to fetch its file and steal it.
+    wait_for_thief = 8;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
@@ -288,8 +296,6 @@ pub const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
 pub const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
 /// What a chunk in flight counts for, however small it is.
 pub const LEAST_CHUNK_BYTES: usize = 4 << 10;
-/// How much the order of a batch differs from site to site, so that each file soon has a second site.
-pub const STAGGER: u32 = 2;
 /// Of one download. One is used at a time.
 pub const MOST_SOURCES: usize = 8;
 /// Every event walks the active downloads. Beyond this many, those that only make a copy are put aside.

@@ -146,6 +146,11 @@ impl Member {
         self.heard
     }
 
+    /// A hint, some seconds old.
+    pub fn is_idle(&self) -> bool {
+        self.busy < self.threads
+    }
+
     pub fn capacity(&self) -> Capacity {
         (self.memory, self.incarnation)
     }

@@ -140,7 +140,7 @@ impl Schedule {
         victim.push_new_plans(pool, jobs, overlay, out);
         thief.take_early_gifts(pool, jobs, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
-        pool.schedule(jobs, out);
+        pool.schedule(jobs, overlay, out);
         victim.serve(pool, jobs, out);
         sharing::make_way_for_challenger(pool, jobs, overlay, out);
         // Threads that are still free look for work elsewhere, and do spare work while they wait.

@@ -34,7 +34,9 @@ pub fn make_way_for_challenger(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overl
 
 fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
     let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !pool.holds(job.id)).collect();
-    let Some(&job) = lacking.choose(&mut out.rng) else { return };
+    // A round is soon over, so it cannot wait for the luck of the draw.
+    let round = lacking.iter().find(|job| job.hints.runs_tiles && job.open_round().is_some());
+    let Some(&job) = round.or_else(|| lacking.choose(&mut out.rng)) else { return };
     // Only the poorest job held here counts, or every peer would come to hold every job.
     let Some(&held) = held_by_wealth(pool, jobs, out).first() else { return };
     let (mine, theirs) = (held.holders(out) as f64, job.holders(out) as f64);

@@ -29,11 +29,7 @@ fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> b
     if let Some(job) = jobs.get(job).filter(|job| pool.queue.has_tiles(job)) {
         return steal.ready.contains(&(job.id, job.stage()));
     }
-    // A presolve that moved on while its file was being parsed would have every idle peer parse it in turn.
-    let is_being_parsed =
-        |job: &Job| job.is_ready() && job.file.instance().is_none() && !job.file.lacks_memory();
-    is_wanted(steal, job, jobs)
-        && jobs.get(job).is_some_and(|job| !is_being_parsed(job) && !pool.is_kept_from_thieves(job, out))
+    is_wanted(steal, job, jobs) && jobs.get(job).is_some_and(|job| !pool.is_kept_from_thieves(job, out))
 }
 
 fn is_hopeless(steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {

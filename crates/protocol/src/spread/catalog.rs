@@ -4,14 +4,15 @@
 //! Every beat also carries a digest of all summaries, and where two differ, [passes](crate::spread::catch_up) repair that.
 
 use super::digests::Digests;
+use super::download::fed;
 use crate::base::codec;
 use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::LARGEST_BATCH;
+use crate::base::tuning::{CHUNK_BYTES, LARGEST_BATCH};
 use crate::base::verdict::Mark;
 use crate::base::version::{SHOWN_BOUNDS, Since};
 use crate::overlay::Overlay;
-use crate::truth::{Job, Jobs, Search};
+use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,11 +80,19 @@ impl Catalog {
         let untold = std::mem::take(&mut self.untold);
         let gap = out.timing.announcement_gap() * untold.len() as u32;
         self.next_batch = out.now() + gap.min(out.timing.longest_announcement_gap());
-        let (mut for_parents, mut for_others) = (Vec::new(), Vec::new());
+        let (mut for_parents, mut for_others, mut for_fed) = (Vec::new(), Vec::new(), Vec::new());
         for id in untold {
             let Some((job, entry)) = jobs.get(id).zip(self.entries.get_mut(&id)) else { continue };
             let is_first = !std::mem::replace(&mut entry.spec_was_sent, true);
             for_others.push(summary(job, is_first, out));
+            let blobs = job
+                .offer()
+                .map(|offer| offer.id)
+                .into_iter()
+                .chain(job.file.is_held().then_some(job.spec.file));
+            if blobs.map(|blob| blob.length as usize).max() > Some(CHUNK_BYTES) {
+                for_fed.push(summary(job, true, out));
+            }
             if entry.from_above != entry.state {
                 for_parents.push(summary(job, is_first, out));
             }
@@ -92,6 +101,9 @@ impl Catalog {
             overlay.links().partition(|&peer| overlay.is_parent(peer, out));
         send_summaries(&others, for_others, out);
         send_summaries(&parents, for_parents, out);
+        let unlinked: Vec<_> =
+            fed(overlay, out).into_iter().filter(|&peer| !overlay.is_linked(peer)).collect();
+        send_summaries(&unlinked, for_fed, out);
     }
 
     /// The summary for a peer that asks. An old job whose verdict is on its way would look as if it were running.
@@ -102,12 +114,17 @@ impl Catalog {
     }
 
     /// Asks for a neighbour's greater verdict, once it could be verified. Returns whether that is still to do.
-    pub(super) fn fetch_verdict(&mut self, job: &mut Job, out: &mut Outbox) -> bool {
+    pub(super) fn fetch_verdict(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
         let mine = job.verdict().mark();
         job.hints.ended_at.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = job.hints.ended_at else { return false };
-        if theirs.is_cheaper_than(mine) && job.file.instance().is_none() && !job.file.lacks_memory() {
-            job.file.need_instance(out);
+        let is_trusted = takes_ends_on_trust(overlay);
+        let is_ready =
+            job.file.instance().is_some() || job.file.lacks_memory() || (is_trusted && job.file.is_held());
+        if theirs.is_cheaper_than(mine) && !is_ready {
+            if !is_trusted {
+                job.file.need_instance(out);
+            }
             out.timer(out.timing.moment());
             return job.file.is_held();
         }
@@ -119,6 +136,11 @@ impl Catalog {
         }
         true
     }
+}
+
+/// Gateways verify every verdict, and so do keepers that are polled. The rest parse no file for a job that has ended.
+pub fn takes_ends_on_trust(overlay: &Overlay) -> bool {
+    overlay.gateway_since().is_none()
 }
 
 /// Whether a peer in that state has something of the job that this one has yet to fetch.
@@ -142,7 +164,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         spec: with_spec.then(|| job.spec.clone()),
         elapsed: job.elapsed(out),
         has_file: job.file.is_held(),
-        plan: job.offered().map(Search::offer),
+        plan: job.offer(),
         kept: job.kept.offer(),
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
         ended: mark.end.map(|_| if out.version() >= SHOWN_BOUNDS { mark } else { mark.without_bound() }),

@@ -2,14 +2,16 @@
 //!
 //! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
 //! Less than the link's bandwidth times its delay is ever in flight, so no queue builds up in front of
-//! solutions. Each site takes a batch in an order of its own, so a file soon has a second site, and the third
-//! can fetch it from there.
+//! solutions. The other sites each take their own share of a batch first, and the rest from each other. So a
+//! batch leaves its site over all links at once.
+//!
+//! Within a site blobs flow down a binary tree of the peers' ranks, so that nobody sends more than two copies. The
+//! overlay's parents have many children, and are asked only if a peer's **feeder** in that tree sends nothing.
 
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, LEAST_CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
-    STAGGER,
 };
 use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
@@ -21,6 +23,31 @@ pub struct Downloads {
     active: BTreeMap<(JobId, BlobId), Download>,
     /// Every event walks the active ones, and a peer with an empty disk wants the file of every old job at once.
     put_aside: BTreeMap<(JobId, BlobId), Download>,
+    feeder: Option<PeerId>,
+    /// When a chunk last came from it.
+    fed: Time,
+}
+
+/// Who waits for a blob. Earlier ones are fetched first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// A running job's file, or its plan.
+    Work,
+    /// It would save work after a death, or let this peer help.
+    Draft,
+    /// A stopped job's plan. No feeder is going to offer this or the next.
+    Progress,
+    /// It only makes one more copy of an old job's file.
+    Copy,
+}
+
+pub fn feeder(overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
+    overlay.usable(out.me().site).get(overlay.place().checked_sub(1)? / 2).copied()
+}
+
+/// The peers whose feeder this one is.
+pub fn fed(overlay: &Overlay, out: &Outbox) -> Vec<PeerId> {
+    overlay.usable(out.me().site).iter().copied().skip(2 * overlay.place() + 1).take(2).collect()
 }
 
 struct Download {
@@ -30,8 +57,8 @@ struct Download {
     waiting_since: Time,
     /// When the chunks in flight will have been silent for too long.
     stalls_at: Time,
-    /// It only makes one more copy of an old job's file.
-    can_wait: bool,
+    offered: Time,
+    need: Need,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -65,7 +92,7 @@ impl Downloads {
     pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
         let is_put_aside = self.put_aside.contains_key(&(job, blob));
         let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
-        let download = downloads.entry((job, blob)).or_insert_with(|| Download::new(job, blob, out));
+        let download = downloads.entry((job, blob)).or_insert_with(|| Download::new(job, blob, source, out));
         if source != out.me() && !download.sources.contains(&source) {
             download.sources.truncate(MOST_SOURCES - 1);
             download.sources.push_back(source);
@@ -76,13 +103,13 @@ impl Downloads {
         self.active.get(&(job, blob)).is_some_and(|download| !download.sources.is_empty())
     }
 
-    pub fn set_can_wait(&mut self, job: JobId, blob: BlobId, can_wait: bool) {
+    pub fn set_need(&mut self, job: JobId, blob: BlobId, need: Need) {
         let key = (job, blob);
         let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };
         let is_put_aside =
-            can_wait && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
+            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
         let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
-        downloads.insert(key, Download { can_wait, ..download });
+        downloads.insert(key, Download { need, ..download });
     }
 
     pub fn cancel(&mut self, job: JobId, blob: BlobId) {
@@ -106,7 +133,10 @@ impl Downloads {
         let download = self.active.get_mut(&(job, blob)).filter(|download| index < download.next)?;
         if bytes.len() <= CHUNK_BYTES {
             download.stalls_at = out.timer(out.timing.retry());
-            download.in_flight.remove(&index);
+            let asked = download.in_flight.remove(&index);
+            if asked.is_some_and(|(source, _)| Some(source) == self.feeder) {
+                self.fed = out.now();
+            }
             download.lost.retain(|&lost| lost != index);
             download.chunks.insert(index, bytes);
         }
@@ -123,18 +153,18 @@ impl Downloads {
     pub fn advance(&mut self, is_cache_full: bool, overlay: &Overlay, out: &mut Outbox) {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
+        self.feeder = feeder(overlay, out);
         let mut in_flight = BTreeMap::<Site, usize>::new();
         for (&(_, blob), download) in &self.active {
             for (source, _) in download.in_flight.values() {
                 *in_flight.entry(source.site).or_default() += chunk_weight(blob);
             }
         }
-        // Old jobs' files come last.
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.retain(|(_, download)| !(is_cache_full && download.can_wait && download.next == 0));
-        queue.sort_by_key(|(_, download)| (download.can_wait, download.due));
+        queue.retain(|(_, download)| !(is_cache_full && download.need == Need::Copy && download.next == 0));
+        queue.sort_by_key(|(_, download)| (download.need, download.due));
         for (&(job, blob), download) in queue {
-            let Some(source) = download.source(blob, overlay, out) else { continue };
+            let Some(source) = download.source(blob, self.fed, overlay, out) else { continue };
             let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
             while *bytes < if abroad { IN_FLIGHT_ABROAD } else { IN_FLIGHT_AT_HOME }
                 && let Some(index) = download.next_chunk(blob)
@@ -173,13 +203,19 @@ impl Downloads {
 }
 
 impl Download {
-    fn new(job: JobId, blob: BlobId, out: &Outbox) -> Self {
-        let stagger = (u32::from(job.0[5]) + u32::from(out.me().site)) % u32::from(out.config().sites);
-        // A small blob overtakes a large one, but a stream of them does not starve it.
-        let due = out.now() + transfer_time(blob, out) * (1 + stagger * STAGGER);
+    fn new(job: JobId, blob: BlobId, source: PeerId, out: &Outbox) -> Self {
+        let (me, sites) = (out.me().site, u32::from(out.config().sites));
+        let turn = (u32::from(me) + sites - u32::from(source.site)) % sites;
+        let is_first = turn == 0 || turn == 1 + u32::from(job.0[5]) % (sites - 1) || chunk_count(blob) == 1;
+        // A small blob overtakes a large one, but a stream of them does not starve it. Those that another site takes
+        // first come in the opposite order, so that a site which runs out of its own begins with the other's last.
+        let time = transfer_time(blob, out);
+        let due = out.now()
+            + if is_first { time } else { out.timing.second_crossing().saturating_sub(time).max(time) };
         let (sources, chunks, in_flight, lost) = Default::default();
         let (waiting_since, stalls_at) = (out.now(), out.now());
-        Self { due, waiting_since, stalls_at, can_wait: false, sources, chunks, in_flight, next: 0, lost }
+        let (offered, need) = (out.now(), Need::Work);
+        Self { due, waiting_since, stalls_at, offered, need, sources, chunks, in_flight, next: 0, lost }
     }
 
     /// Another source at home is cheap to try. Across a slow link, asking again would lengthen a queue.
@@ -197,14 +233,25 @@ impl Download {
         self.lost.extend(owed.map(|(index, _)| index));
     }
 
-    fn source(&self, blob: BlobId, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
+    fn source(&self, blob: BlobId, fed: Time, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
         let first = *self.sources.front()?;
-        if let Some(&at_home) = self.sources.iter().find(|&&source| !out.is_abroad(source)) {
-            return Some(at_home);
-        }
         let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
-        let may_cross = at_once
-            || out.is_due(self.waiting_since + out.timing.gateway_head_start() + transfer_time(blob, out));
+        let at_home: Vec<_> = self.sources.iter().copied().filter(|&source| !out.is_abroad(source)).collect();
+        if let Some(&any) = at_home.first() {
+            // A new blob climbs the overlay to the top of the tree.
+            let is_below = |peer| overlay.is_linked(peer) && !overlay.is_parent(peer, out);
+            let on_its_way =
+                at_home.iter().copied().find(|&peer| Some(peer) == feeder(overlay, out) || is_below(peer));
+            let is_overdue =
+                |out: &mut Outbox| out.is_due(self.offered.max(fed) + out.timing.feeder_head_start());
+            return match on_its_way {
+                _ if at_once || self.need >= Need::Progress => Some(any),
+                None => is_overdue(out).then_some(any),
+                source => source,
+            };
+        }
+        let head_start = out.timing.gateway_head_start() + transfer_time(blob, out);
+        let may_cross = at_once || out.is_due(self.waiting_since.max(fed) + head_start);
         // The site that offered it first is likely to have the rest of a batch to send.
         let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
         may_cross.then_some(third_site.unwrap_or(first))
@@ -261,7 +308,7 @@ mod tests {
         let blob = BlobId::of(&[]);
         for job in (0..1000u32).map(|number| crate::Digest::of(&number.to_le_bytes())) {
             downloads.offer(job, blob, PeerId::for_test(0, 1), &out);
-            downloads.set_can_wait(job, blob, true);
+            downloads.set_need(job, blob, Need::Copy);
         }
         for _ in 0..1000 {
             downloads.advance(false, &Overlay::default(), &mut out);

@@ -1,10 +1,10 @@
 //! Which of a job's files this peer fetches and how soon, and how it serves those that it has.
 
-use super::download::Downloads;
+use super::download::{Downloads, Need};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_CHUNKS_OWED;
 use crate::overlay::Overlay;
-use crate::truth::{Job, Search};
+use crate::truth::Job;
 use crate::{BlobId, JobId, PeerId, Time};
 use std::collections::BTreeMap;
 
@@ -41,8 +41,7 @@ impl Files {
             }
             job.file.bytes()
         } else {
-            let searched = job.plans.latest().filter(|search| search.offer().id == blob);
-            searched.map(Search::plan_bytes).or(job.kept.plan(blob, out))
+            job.plans.bytes_of(blob).or(job.kept.plan(blob, out))
         };
         if let Some(bytes) = bytes {
             Downloads::serve(to, job.id, blob, index, bytes, out);
@@ -72,7 +71,15 @@ impl Files {
             self.awaited_until.remove(&job.id);
         }
         job.hints.is_history = job.hints.ended_at.is_some() && !job.file.is_held() && !is_awaited;
-        self.downloads.set_can_wait(job.id, job.spec.file, job.hints.is_history);
+        self.downloads.set_need(
+            job.id,
+            job.spec.file,
+            if job.hints.is_history { Need::Copy } else { Need::Work },
+        );
+        let draft = job.plans.missing().filter(|_| !job.plans.awaits_search()).map(|id| (id, Need::Draft));
+        if let Some((plan, need)) = draft.or(job.kept.wanted_plan().map(|id| (id, Need::Progress))) {
+            self.downloads.set_need(job.id, plan, need);
+        }
         if job.file.is_held() || is_forgotten {
             self.downloads.cancel(job.id, job.spec.file);
         }

@@ -10,6 +10,7 @@ use crate::base::claims::WireLease;
 use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS};
+use crate::base::version::Since;
 use crate::overlay::{Audience, Overlay};
 use crate::truth::{Job, Jobs, Search};
 use crate::{Digest, JobId, PeerId, Time};
@@ -154,6 +155,10 @@ impl Gossip {
         let plan =
             job.stage().filter(|&plan| Some(plan) == gossip.plan || is_planted(Flaw::GossipCrossesPlans))?;
         job.hints.note_forecast(gossip.forecast);
+        match (gossip.share.0, gossip.forecast) {
+            (Some(share), _) => job.hints.share.merge(share),
+            (None, forecast) => forecast.into_iter().for_each(|forecast| job.hints.share.advance(forecast)),
+        }
         match scope {
             Scope::Whole => job.plans.shared_mut()?.set_totals(Totals::default()),
             Scope::Sample(totals) => {
@@ -209,6 +214,7 @@ fn blank(job: &Job, scope: Scope) -> JobGossip {
         presolve_claims,
         parts,
         forecast: job.hints.forecast(),
+        share: Since(Some(job.hints.share)),
     }
 }
 

@@ -21,6 +21,7 @@ mod results;
 mod solutions;
 mod stopped;
 
+pub use catalog::takes_ends_on_trust;
 pub use digests::Difference;
 pub use files::Files;
 pub use gossip::tell_all;
@@ -105,6 +106,6 @@ impl Spread {
         results::send_results(job, overlay, out);
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);
-        is_waiting | self.catalog.fetch_verdict(job, out)
+        is_waiting | self.catalog.fetch_verdict(job, overlay, out)
     }
 }

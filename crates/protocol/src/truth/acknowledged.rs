@@ -15,6 +15,10 @@ impl Acknowledgement {
         self.greatest = self.greatest.filter(|known| !mark.covers(*known)).or(Some(mark));
     }
 
+    pub fn is_any(&self) -> bool {
+        self.greatest.is_some()
+    }
+
     pub fn covers(&self, mark: Mark) -> bool {
         self.greatest.is_some_and(|known| known.covers(mark))
     }

@@ -8,6 +8,7 @@ use crate::base::priority::PriorityChange;
 use crate::base::record::seal;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
+use crate::base::version::Since;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub struct JobRecord {
     pub verdict: Verdict,
     pub settled: bool,
     pub priority: Option<PriorityChange>,
+    /// Set if the verdict's solutions may have been taken on another peer's word.
+    pub unread: Since<10, ()>,
 }
 
 /// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
@@ -101,6 +104,7 @@ pub(super) struct Contents<'a> {
     pub job: JobId,
     pub spec: &'a Spec,
     pub verdict: &'a Verdict,
+    pub is_unread: bool,
     pub settled: bool,
     pub priority: Option<PriorityChange>,
     pub elapsed: Duration,
@@ -167,14 +171,17 @@ impl Disk {
 
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, settled, priority, elapsed, file, search, kept } = contents;
+        let Contents { job, spec, verdict, is_unread, settled, priority, elapsed, file, search, kept } =
+            contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
             "a record never goes back (rule 9)"
         );
 
-        let record = || seal(&JobRecord { spec: spec.clone(), verdict: verdict.clone(), settled, priority });
+        let unread = Since(is_unread.then_some(()));
+        let record =
+            || seal(&JobRecord { spec: spec.clone(), verdict: verdict.clone(), settled, priority, unread });
         let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);

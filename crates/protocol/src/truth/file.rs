@@ -205,7 +205,11 @@ impl File {
             && self.no_memory_until.is_none_or(|until| out.is_due(until))
         {
             self.loading = true;
-            let input = Input::File { bytes: bytes.clone(), settings: options.settings.clone() };
+            let input = Input::File {
+                bytes: bytes.clone(),
+                settings: options.settings.clone(),
+                needs: options.needs,
+            };
             out.emit(Effect::Load(Load { job, input }));
         }
         self.answer_requests(options, out);

@@ -6,7 +6,7 @@ use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
 use crate::{BlobId, PeerId, Time};
-use search::outlook::Forecast;
+use search::outlook::{Forecast, Share};
 use std::collections::BTreeMap;
 
 pub struct Hints {
@@ -15,6 +15,7 @@ pub struct Hints {
     round: Option<BlobId>,
     watched_since: Time,
     forecast: Option<Forecast>,
+    pub share: Share,
     is_plan_new: bool,
     is_urgent: bool,
     is_disturbed: bool,
@@ -57,6 +58,7 @@ impl Hints {
             round: None,
             watched_since: out.now(),
             forecast: None,
+            share: Share::default(),
             is_plan_new: false,
             is_urgent: false,
             is_disturbed: false,
@@ -77,7 +79,7 @@ impl Hints {
         self.claims = (0..parts).map(|part| (Some(part), Claims::default())).collect();
         (self.watched_since, self.heuristic_rounds) = (out.now(), 0);
         self.second_copies.clear();
-        (self.is_plan_new, self.forecast) = (true, None);
+        (self.is_plan_new, self.forecast, self.share) = (true, None, self.share.for_next_plan());
         self.hurry();
     }
 

@@ -13,6 +13,7 @@ use super::plans::Plans;
 use super::{Admission, Checkpoint, JobRecord, SavePoint, Search};
 use crate::base::activity::Activity;
 use crate::base::load::Output;
+use crate::base::message::PlanOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::unseal;
@@ -36,6 +37,8 @@ pub struct Job {
     pub acknowledged: Acknowledgement,
     pub hints: Hints,
     verdict: Verdict,
+    /// Its solutions may have been taken on another peer's word.
+    is_unread: bool,
     priority_change: Option<PriorityChange>,
     /// The greatest that this peer has heard of. The verdict takes it in only when someone will look.
     bound: Cost,
@@ -57,6 +60,7 @@ impl Job {
             acknowledged: Acknowledgement::default(),
             hints: Hints::new(out),
             verdict: Verdict::default(),
+            is_unread: false,
             priority_change: None,
             bound: 0,
             submitted: out.now(),
@@ -88,6 +92,11 @@ impl Job {
     /// The search or the draft that neighbours may count on. A draft can outlive every copy of its file, and is then of no use.
     pub fn offered(&self) -> Option<&Search> {
         self.search().or(self.plans.latest().filter(|_| self.file.is_held()))
+    }
+
+    /// The greatest plan or draft that can be fetched from here.
+    pub fn offer(&self) -> Option<PlanOffer> {
+        self.plans.unopened().filter(|_| self.file.is_held()).or(self.offered().map(Search::offer))
     }
 
     /// The plan's parts. While there is no plan, `None` for the presolve, and the tiles' part if it is in a round.
@@ -269,12 +278,32 @@ impl Job {
 
     /// Merges a verdict, and returns whether all of it could be verified.
     pub fn merge(&mut self, other: &Verdict, out: &mut Outbox) -> bool {
+        self.merge_or_trust(other, self.file.lacks_memory(), out)
+    }
+
+    /// It is verified only if the file is parsed already.
+    pub fn merge_on_trust(&mut self, other: &Verdict, out: &mut Outbox) {
+        self.merge_or_trust(other, true, out);
+    }
+
+    /// The best whole solution, for a worker to prune with (rule 2).
+    pub fn verified_best(&self) -> Option<&Arc<Solution>> {
+        let is_valid = |best: &Solution| {
+            self.file.instance().is_some_and(|it| it.cost_of(&best.bytes) == Some(best.cost))
+        };
+        self.verdict.best.as_ref().filter(|best| !self.is_unread || is_valid(best))
+    }
+
+    fn merge_or_trust(&mut self, other: &Verdict, may_trust: bool, out: &mut Outbox) -> bool {
         if self.is_running() && other.end.is_some() {
             self.assemble_best(out);
         }
         let before = self.verdict.mark();
         match self.file.instance().map(|instance| &**instance) {
-            None if self.file.lacks_memory() => self.verdict.merge_unread(other),
+            None if may_trust => {
+                self.is_unread |= other.mark().is_cheaper_than(before);
+                self.verdict.merge_unread(other)
+            }
             instance => self.verdict.merge(other, instance),
         }
         let after = self.verdict.mark();
@@ -377,6 +406,7 @@ impl Job {
             return;
         }
         if theirs.is_cheaper_than(mine) {
+            self.is_unread |= predecessor.is_unread;
             self.verdict.merge_unread(&Verdict { end: None, ..predecessor.verdict.clone() });
         }
         self.take_bound_of(theirs);
@@ -419,8 +449,10 @@ impl Job {
         let is_sound =
             |JobRecord { spec, .. }: &_| Key::Job(spec.id()) == key && spec.is_valid(out.config().sites);
         let record = unseal(bytes).filter(is_sound)?;
-        let (disk, JobRecord { spec, verdict, settled, priority }) = (Disk::with_record(&record), record);
+        let (disk, JobRecord { spec, verdict, settled, priority, unread }) =
+            (Disk::with_record(&record), record);
         let mut job = Self { file: File::new(true), verdict, disk, ..Self::new(spec, out) };
+        job.is_unread = unread.0.is_some();
         job.priority_change = priority;
         if settled {
             job.acknowledged.raise(job.verdict.mark());
@@ -462,6 +494,7 @@ impl Job {
             priority: self.priority_change,
             spec: &self.spec,
             verdict: &self.verdict,
+            is_unread: self.is_unread,
             file: &self.file,
             search: self.plans.search_to_save(),
             kept: &mut self.kept,

@@ -81,6 +81,18 @@ impl Plans {
         self.latest.as_ref()
     }
 
+    /// A plan that has come and is not open yet. It is passed on meanwhile, or peers would parse the file one after another.
+    pub(super) fn unopened(&self) -> Option<PlanOffer> {
+        self.wanted
+            .map(|(offer, _)| offer)
+            .filter(|offer| self.bytes.as_ref().is_some_and(|(id, _)| *id == offer.id))
+    }
+
+    pub fn bytes_of(&self, plan: BlobId) -> Option<&Bytes> {
+        let latest = self.latest().filter(|latest| latest.offer().id == plan).map(Search::plan_bytes);
+        latest.or(self.bytes.as_ref().filter(|(id, _)| *id == plan).map(|(_, bytes)| bytes))
+    }
+
     /// Whether what is on its way is to be searched.
     pub fn awaits_search(&self) -> bool {
         self.wanted.map_or(self.is_awaited(), |(wanted, _)| !wanted.is_draft())

@@ -8,8 +8,8 @@ use search::Standing;
 use search::flaws::{Flaw, is_planted};
 
 pub fn job_sample(job: &Job, out: &Outbox) -> JobSample {
-    let Standing { upper_bound, lower_bound, nodes } = job.standing();
-    let share_done = job.hints.forecast().map_or(0.0, |forecast| forecast.share_done(nodes));
+    let Standing { upper_bound, lower_bound, .. } = job.standing();
+    let share_done = job.hints.share.done();
     let costs = job.search().map(|_| upper_bound).into_iter();
     let cost = costs.chain(job.verdict().best.as_ref().map(|best| best.cost)).min();
     JobSample { elapsed: job.elapsed(out), cost, lower_bound, share_done }
@@ -38,7 +38,7 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         acknowledged,
         lower_bound: lower_bound.min(cost),
         nodes: nodes.max(proved.into()),
-        share_done: if proved { 1.0 } else { forecast.map_or(0.0, |forecast| forecast.share_done(nodes)) },
+        share_done: if proved { 1.0 } else { job.hints.share.done() },
         seconds_left: forecast.and_then(|forecast| forecast.seconds_left(nodes)),
         elapsed: job.elapsed(out),
         last_plan: shown.end.as_ref().and_then(|end| end.plan),

@@ -10,7 +10,7 @@ pub use checkpoint::Checkpoint;
 pub(crate) use presolving::presolve;
 pub use proving::{certify, fill_gaps, search_gaps};
 
-use crate::outlook::Forecast;
+use crate::outlook::{Forecast, Share};
 use crate::{Archive, Context, Cost, Failure, Instance, Ledger, Plan, Presolved, Solution};
 use contest::Contest;
 use pool::Pool;
@@ -45,6 +45,7 @@ pub struct Progress {
     pub lower_bound: Cost,
     pub nodes: u64,
     pub forecast: Option<Forecast>,
+    pub share: Share,
 }
 
 #[derive(Clone, Debug)]
@@ -167,6 +168,7 @@ impl<'a> Run<'a> {
     fn adopt(&self, bytes: Vec<u8>, is_whole: bool) -> Result<Arc<Searching<'a>>, Failure> {
         let plan = self.instance.open(&bytes)?;
         let pool = Pool::new(self.new_ledgers(&*plan), self.archive);
+        *lock(&pool.share) = self.progress().share.for_next_plan();
         self.searching().inspect(|old| self.take_up(old));
         (&mut &*self).raise_bound(self.progress().lower_bound);
         match &mut *lock(&self.presolved) {
@@ -268,6 +270,7 @@ impl<'a> Run<'a> {
             best,
             lower_bound: standing.lower_bound.max(early.bound).min(best.unwrap_or(Cost::MAX)),
             nodes: standing.nodes,
+            share: searching.as_ref().map(|searching| *lock(&searching.pool.share)).unwrap_or_default(),
             forecast: searching.and_then(|searching| searching.pool.forecast()),
         }
     }

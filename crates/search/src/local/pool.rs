@@ -1,7 +1,7 @@
 //! Threads that share the open nodes of a plan.
 
 use super::{lock, spawn};
-use crate::outlook::{Allowance, Forecast, Outlook, SHARE};
+use crate::outlook::{Allowance, Forecast, Outlook, SHARE, Share};
 use crate::{
     Archive, Code, Context, Cost, Cursor, Failure, Ledger, Plan, Solution, Standing, Step, Trie, Walk,
 };
@@ -32,6 +32,7 @@ pub struct Pool<'a> {
     /// With when the search began, and its threads. Any thread gives it a turn.
     outlook: Mutex<Option<(Outlook, Instant, usize)>>,
     forecast: Mutex<Option<Forecast>>,
+    pub share: Mutex<Share>,
 }
 
 /// Other work, for which a thread puts its walk back now and then.
@@ -95,6 +96,7 @@ impl<'a> Pool<'a> {
             work_arrived: Condvar::new(),
             outlook: Mutex::default(),
             forecast: Mutex::default(),
+            share: Mutex::default(),
         }
     }
 
@@ -243,6 +245,7 @@ impl<'a> Pool<'a> {
         let findings = outlook.end(began.elapsed());
         findings.solutions.iter().for_each(|(part, solution)| self.parts[*part as usize].offer(solution));
         findings.bounds.iter().for_each(|(part, trie)| self.parts[*part as usize].raise_bounds(trie));
+        findings.forecast.into_iter().for_each(|forecast| lock(&self.share).advance(forecast));
         let mut forecast = lock(&self.forecast);
         *forecast = findings.forecast.or(*forecast);
     }

@@ -6,9 +6,11 @@
 
 mod forecast;
 mod lift;
+mod share;
 mod survey;
 
 pub use forecast::Forecast;
+pub use share::Share;
 
 use crate::estimate::held::Held;
 use crate::{Context, Cost, Cursor, Ledger, Solution, Trie};

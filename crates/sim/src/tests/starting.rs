@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::world::{Damage, Sighting};
-use protocol::{Key, Note};
+use protocol::{Key, Note, Reply};
 use std::time::Duration;
 
 #[test]
@@ -19,6 +19,33 @@ fn each_file_of_a_batch_enters_each_site_about_once() {
     let crossed = fleet.chunks().filter(|&(from, to)| site(from) != site(to)).count();
     let least = 2 * FILES * CHUNKS;
     assert!((least..least * 11 / 10).contains(&crossed), "{crossed} chunks crossed, and {least} had to");
+}
+
+#[test]
+fn a_quarter_leaves_over_both_links_and_few_peers_parse_or_copy_much() {
+    // 64 MiB, which take 11 s on one link. The 21 gateways and keepers parse every file. Each presolve takes 5 s, and leaves nothing to search.
+    let sizes = (0..32).map(|index| [1, 1, 2, 4][index % 4] << 20);
+    let subjects = sizes.map(|bytes| job(1, bytes)).map(|mut subject| {
+        subject.slow_presolve(50, 50);
+        subject.without_parts()
+    });
+    let mut fleet = Stage::new(3, 20, Duration::from_millis(100), subjects.collect());
+    fleet.submit(fleet.ranked[19], 0..32);
+    let start = fleet.world.now();
+    fleet.wait(16.0);
+    let last = |which: fn(&Sighting) -> bool| {
+        let times = fleet.log.iter().filter(|(_, at, sighting)| *at == fleet.ranked[19] && which(sighting));
+        let times: Vec<_> = times.map(|(time, ..)| (*time - start).as_secs_f64()).collect();
+        assert_eq!(times.len(), 32);
+        times[31]
+    };
+    let accepted = last(|sighting| matches!(sighting, Sighting::Replied(0..32, Reply::Job(_))));
+    let ended = last(|sighting| matches!(sighting, Sighting::Noted(Note::Ended { .. })));
+    let parses: usize = fleet.world.machines.iter().map(|machine| machine.parses).sum();
+    let copies = |machine: &usize| fleet.chunks().filter(|(from, _)| from == machine).count() as f64 / 2048.0;
+    let most_copies = fleet.ranked.iter().map(copies).fold(0.0, f64::max);
+    println!("accepted {accepted:.1} s, ended {ended:.1} s, {parses} parses, {most_copies:.1} copies");
+    assert!(accepted < 9.0 && ended < 14.0 && parses < 32 * 30 && most_copies < 5.0);
 }
 
 #[test]

@@ -181,6 +181,14 @@ impl Subject {
         Self { presolve: Course::Delayed { steps, slice: steps, rise: 1 }, ..self }
     }
 
+    /// For a synthetic tree: presolve finds the optimum, as it does on most maps.
+    #[cfg(test)]
+    pub fn without_parts(self) -> Self {
+        let Kind::Synthetic { tree, .. } = self.kind else { return self };
+        let instance = Arc::new(shrinking::SolvedByPresolve(tree));
+        Self { instance, kind: Kind::Plain, ..self }
+    }
+
     /// Each takes as long as a node.
     pub fn presolve_steps(&self) -> u64 {
         if let Course::Delayed { steps, .. } = self.presolve { steps.into() } else { self.tiles() }
@@ -323,7 +331,12 @@ impl Library {
 
 /// A job's settings are the number of its subject.
 impl Loader for Library {
-    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
+    fn load(
+        &self,
+        file: &[u8],
+        settings: &str,
+        _: protocol::Needs,
+    ) -> Result<Option<Arc<dyn Instance>>, Failure> {
         let is_intact =
             |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
         let subject = settings.parse().ok().filter(is_intact);

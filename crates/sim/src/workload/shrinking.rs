@@ -43,3 +43,35 @@ impl Challenger for Countdown {
         })
     }
 }
+
+/// A tree that presolve shrinks to nothing.
+#[derive(Clone, Copy)]
+pub(super) struct SolvedByPresolve(pub Synthetic);
+
+impl Instance for SolvedByPresolve {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        Instance::cost_of(&self.0, solution)
+    }
+
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        self.0.presolver(seed)
+    }
+
+    fn open(&self, _: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
+        Ok(Arc::new(*self))
+    }
+}
+
+impl Plan for SolvedByPresolve {
+    fn parts(&self) -> &[Arc<dyn search::Problem>] {
+        &[]
+    }
+
+    fn fixed_cost(&self) -> Cost {
+        Synthetic::OPTIMUM
+    }
+
+    fn assemble(&self, _: &[&[u8]]) -> Vec<u8> {
+        Synthetic::OPTIMUM.to_le_bytes().into()
+    }
+}

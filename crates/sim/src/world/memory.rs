@@ -24,9 +24,14 @@ struct Counting<'a> {
 }
 
 impl Loader for Counting<'_> {
-    fn load(&self, file: &[u8], settings: &str) -> Result<Option<Arc<dyn Instance>>, Failure> {
+    fn load(
+        &self,
+        file: &[u8],
+        settings: &str,
+        needs: protocol::Needs,
+    ) -> Result<Option<Arc<dyn Instance>>, Failure> {
         self.parses.set(self.parses.get() + usize::from(self.has_room));
-        if self.has_room { self.library.load(file, settings) } else { Ok(None) }
+        if self.has_room { self.library.load(file, settings, needs) } else { Ok(None) }
     }
 }
 

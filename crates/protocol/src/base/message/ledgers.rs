@@ -2,8 +2,9 @@
 
 use crate::base::claims::WireLease;
 use crate::base::tuning::CLAIM_BYTES;
+use crate::base::version::Since;
 use crate::{Digest, JobId};
-use search::outlook::Forecast;
+use search::outlook::{Forecast, Share};
 use search::{Cost, Ledger, Trie};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -28,6 +29,7 @@ pub struct JobGossip {
     pub presolve_claims: Vec<WireLease>,
     pub parts: Vec<PartGossip>,
     pub forecast: Option<Forecast>,
+    pub share: Since<10, Share>,
 }
 
 /// How much of its ledgers and claims the sender has put in.

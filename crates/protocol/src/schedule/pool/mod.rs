@@ -35,6 +35,8 @@ pub struct Pool {
     pub reserve: Queue,
     /// Gifts that may still be on their way. Their thieves cannot answer a roll call for them yet, so this peer does.
     given: Vec<(Gift, Time)>,
+    /// The queued presolves that will begin once their files are parsed.
+    next: Vec<JobId>,
     workers: Workers,
     presolves: Presolves,
     challenges: Challenges,
@@ -112,7 +114,11 @@ impl Pool {
 
     /// Whether its presolve is better off waiting here.
     pub fn is_kept_from_thieves(&self, job: &Job, out: &Outbox) -> bool {
-        job.is_ready() && job.search().is_none() && self.presolves.is_warm(job.id, &self.workers, out)
+        // One that moved on while its file was being parsed would have every idle peer parse it in turn.
+        let is_being_parsed =
+            self.next.contains(&job.id) && job.file.instance().is_none() && !job.file.lacks_memory();
+        let is_warm = self.presolves.is_warm(job.id, &self.workers, out);
+        job.is_ready() && job.search().is_none() && (is_being_parsed || is_warm)
     }
 
     /// Whether presolves that it holds leave no room for this one. Two such peers would steal it from each other without end.

@@ -223,5 +223,6 @@ impl Pool {
         }
         findings.bounds.iter().for_each(|(part, trie)| job.add_progress(*part, trie, search::Cost::MAX, out));
         job.hints.note_forecast(findings.forecast);
+        findings.forecast.into_iter().for_each(|forecast| job.hints.share.advance(forecast));
     }
 }

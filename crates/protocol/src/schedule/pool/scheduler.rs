@@ -14,7 +14,7 @@ use crate::base::task::Work;
 use crate::base::tuning::{HEURISTIC_ROUNDS, MOST_SLICES};
 use crate::overlay::Overlay;
 use crate::schedule::queue::End;
-use crate::truth::{Job, Jobs};
+use crate::truth::{Admission, Job, Jobs};
 use crate::{JobId, Order, Time, Timing};
 use rand::Rng;
 use search::{Code, Seat};
@@ -52,7 +52,7 @@ impl Slot {
 
 impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
-    pub fn schedule(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+    pub fn schedule(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
             && let Some(job) = jobs.wake(job)
@@ -69,6 +69,7 @@ impl Pool {
             wanted -= 1;
         }
         self.challenge(jobs, out);
+        self.next = self.next_to_begin(jobs, overlay, out);
     }
 
     /// The most deserving job that a worker can start on.
@@ -243,7 +244,10 @@ impl Pool {
         self.help_with_a_round(jobs, overlay, out);
         let racing = self.race(idle_since, jobs, overlay, out);
         // All that has decided which jobs are worth their memory.
-        admit_jobs(|job| self.has_use_for(job, racing == Some(job.id)), jobs, out);
+        let is_next = |job| racing == Some(job) || (self.next.contains(&job) && self.queue.len_of(job) > 0);
+        // A leaf that only presolves has no thread for a search, and parsing would slow it down.
+        let may_search = !overlay.is_leaf() || self.has_thread_beside_presolves(out) || out.threads() == 0;
+        admit_jobs(|job| self.has_use_for(job, is_next(job.id), may_search), jobs, out);
     }
 
     fn improve(&mut self, job: &mut Job, out: &mut Outbox) {
@@ -266,10 +270,9 @@ impl Pool {
 
     /// A peer that presolves is on another job's critical path, and opens only the rounds whose tiles it holds.
     fn help_with_a_round(&self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let presolves = self.workers.count(|slot| matches!(slot.task, Task::Presolve { .. }));
         let open = jobs.running().filter(|job| {
             job.plans.round().is_some()
-                && presolves < out.threads()
+                && self.has_thread_beside_presolves(out)
                 && job.trie(Some(0)).is_some_and(|tiles| !tiles.is_finished())
                 && job.is_worth_asking_about()
                 && self.has_memory_for(job, jobs, out)
@@ -310,14 +313,40 @@ impl Pool {
         Some(id)
     }
 
+    fn has_thread_beside_presolves(&self, out: &Outbox) -> bool {
+        self.workers.count(|slot| matches!(slot.task, Task::Presolve { .. })) < out.threads()
+    }
+
+    /// The queued presolves whose files are worth parsing: one for each free thread. With none free, one may take turns
+    /// with the others, unless an idle peer is likely to steal it. So a batch is not parsed by all who pass it on.
+    fn next_to_begin(&self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> Vec<JobId> {
+        let queued =
+            self.queue.jobs().filter(|&job| !self.presolves.is_paused(job)).filter_map(|job| jobs.get(job));
+        let mut queued: Vec<&Job> = queued.filter(|job| job.search().is_none() && job.is_ready()).collect();
+        queued.sort_by_key(|job| {
+            (job.file.instance().is_none(), job.fit.admission != Admission::Admitted, job.submitted())
+        });
+        let free = self.free_threads(out);
+        if free == 0
+            && !queued.is_empty()
+            && overlay
+                .roster
+                .present(out.me().site, out)
+                .any(|member| member.peer != out.me() && member.is_idle())
+        {
+            queued.retain(|job| out.is_due(job.submitted() + out.timing.wait_for_thief()));
+        }
+        queued.into_iter().take(free.max(1)).map(|job| job.id).collect()
+    }
+
     /// Whether there is work on it here, or its ledgers pass through here (rule 2).
-    fn has_use_for(&self, job: &Job, is_raced: bool) -> bool {
-        let has_work = is_raced
-            || job.hints.runs_tiles
-            || self.presolves.is_paused(job.id)
-            || self.queue.len_of(job.id) > 0;
+    fn has_use_for(&self, job: &Job, is_next: bool, may_search: bool) -> bool {
+        let is_waiting = self.queue.len_of(job.id) > 0 && !job.is_ready();
+        let has_work = is_next || is_waiting || job.hints.runs_tiles || self.presolves.is_paused(job.id);
         job.search().is_some()
-            || (job.fit.suits_peers_like_this() && job.plans.awaits_search())
+            || (job.fit.suits_peers_like_this()
+                && job.plans.awaits_search()
+                && (may_search || self.holds(job.id)))
             || (job.fit.suits_this_peer() && has_work)
             || self.workers.any(|slot| slot.job == job.id)
     }

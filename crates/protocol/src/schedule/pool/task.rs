@@ -81,9 +81,9 @@ impl Told {
             self.results += news.len();
             orders.push(Order::Results(round, news.to_vec()));
         }
-        if let Some(best) = job.verdict().best.as_ref().filter(|best| best.cost < self.cost) {
-            self.cost = best.cost;
-            orders.push(Order::Solution(best.clone()));
+        if job.verdict().mark().cost < self.cost {
+            self.cost = job.verdict().mark().cost;
+            orders.extend(job.verified_best().cloned().map(Order::Solution));
         }
         orders
     }
