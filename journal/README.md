@@ -94,6 +94,7 @@ Read these five first:
 | [reach-and-revenue](reach-and-revenue.md) | Sites that are served from afar, or only if they pay |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
+| [tiles](tiles.md) | A root is divided by place, and shared by the code that shares subtrees |
 | [time-left](time-left.md) | The time left, from samples of what is open |
 | [lower-bound](lower-bound.md) | A lower bound that moves, and a gap that prunes |
 

@@ -48,6 +48,10 @@ On 6,000-town maps that were not among those trees, scored at even steps after t
 **So the target is nearly met from a few million nodes up, at about 8 times in 10, and missed below that.** The few ranges that the shortest searches show are mostly too low. A search
 with dear nodes may show none: i640-313 did not, in 8 minutes and 78,000 nodes. The share done can be far off early: the fleet's said 61% after 4 s, and 14% after 7.
 
+**The share that is shown** (`search/outlook/share.rs`). It used to be the latest forecast's, and on hc9p it read 59%, 4%, 75% and 24%. A lucky probe, or a better tree that
+throws the samples away, moves a forecast by a factor of 30. Showing the highest so far would have left it at 59% for most of the search. So a forecast now sets only the pace: the nodes since
+the last one use up their part of what it says is left. The range for the time still follows the forecast. At the root nothing forecasts, so the share counts the gap's orders of magnitude, down to a millionth.
+
 **A wrong turn.** At first a forecast was made only from six probes or more. When a new probe then showed a leaf to be far larger, and so the sum unsure, the old and too low
 forecast stayed up. Now the unsure one replaces it, and hides the range.
 

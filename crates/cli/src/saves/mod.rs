@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 /// Between saves lies a tenth of the time so far, within these limits. A shorter solve writes nothing.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A draft is itself some seconds old when it is made.
+const LONGEST_PAUSE_AT_ROOT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Saving {
@@ -158,7 +160,8 @@ impl Saves {
             say(format!("cannot save the run (see --save-dir): {error:#}"));
         }
         self.is_failing = outcome.is_err();
-        self.due = Instant::now() + (self.started.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let longest = if run.progress().nodes == 0 { LONGEST_PAUSE_AT_ROOT } else { LONGEST_PAUSE };
+        self.due = Instant::now() + (self.started.elapsed() / 10).clamp(SHORTEST_PAUSE, longest);
     }
 
     /// Makes the folder if there is none yet, or if someone has deleted it.

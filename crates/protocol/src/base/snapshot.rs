@@ -106,7 +106,7 @@ mod tests {
         }
         let best = Arc::new(Solution { cost, bytes: vec![work] });
         Snapshot {
-            plan: PlanOffer { work, id: BlobId::of(plan) },
+            plan: PlanOffer { work, id: BlobId::of(plan), serial: Default::default() },
             parts: vec![(best, trie.to_bytes().into())],
             results: Since(None),
         }

@@ -192,7 +192,10 @@ mod tests {
         let (mut jobs, mut out, blob) = (Jobs::default(), Outbox::for_test(0, 0), BlobId::of(&[]));
         let ticket = Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() };
         let job = jobs.learn(Spec { ticket, options: Default::default(), file: blob }, &mut out).unwrap();
-        let kept = Some(KeptOffer { plan: PlanOffer { work: 0, id: blob }, fingerprint: 1 });
+        let kept = Some(KeptOffer {
+            plan: PlanOffer { work: 0, id: blob, serial: Default::default() },
+            fingerprint: 1,
+        });
         let ended = Some(Mark { end: Some(EndKind::Cancelled), ..Mark::of_cost(7) });
         let without_file = JobState { kept, ended, ..JobState::default() };
         assert!(!lacks(job, without_file));

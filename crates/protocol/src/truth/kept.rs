@@ -222,7 +222,12 @@ mod tests {
 
     #[test]
     fn ledgers_whose_plan_is_lost_give_way_to_those_of_a_lesser_plan() {
-        let ledgers = |work: u8| Snapshot::of(PlanOffer { work, id: BlobId::of(&[work]) }, [].into_iter());
+        let ledgers = |work: u8| {
+            Snapshot::of(
+                PlanOffer { work, id: BlobId::of(&[work]), serial: Default::default() },
+                [].into_iter(),
+            )
+        };
         let mut kept = Kept { stage: Stage::InMemory, ..Kept::default() };
         assert!(kept.on_ledgers(ledgers(2)) && kept.on_ledgers(ledgers(1)));
         assert_eq!(kept.wanted_plan(), Some(ledgers(1).plan.id));

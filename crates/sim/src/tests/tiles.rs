@@ -49,6 +49,12 @@ fn short_rounds_follow_each_other_without_a_pause() {
 }
 
 #[test]
+fn the_three_hundredth_round_is_shared_like_the_first() {
+    let [few, many] = [100, 300].map(|rounds| tiled(1, 4, 12, rounds).0.seconds_to_optimum());
+    assert!(many < 3.1 * few);
+}
+
+#[test]
 fn a_death_within_a_round_costs_no_finished_tile() {
     // Six peers take 100 s, and after half of that five take 60 s more.
     for victim in [0, 1, 2] {

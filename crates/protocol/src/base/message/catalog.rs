@@ -55,11 +55,19 @@ pub struct PlanOffer {
     /// replaced. So that one cannot catch up while the news is on its way.
     pub work: u8,
     pub id: BlobId,
+    /// Counts on where the ranks of drafts end, since a long root makes thousands.
+    pub serial: Since<10, u32>,
 }
 
 impl PlanOffer {
     pub fn draft(id: BlobId, after: Option<Self>) -> Self {
-        Self::ranked(after.map_or(i8::MIN, |last| last.rank().saturating_add(1).min(-1)), id)
+        match after {
+            Some(last) if last.rank() >= -1 => Self {
+                serial: Since(Some(last.serial.0.unwrap_or(0).saturating_add(1))),
+                ..Self::ranked(-1, id)
+            },
+            _ => Self::ranked(after.map_or(i8::MIN, |last| last.rank() + 1), id),
+        }
     }
 
     pub fn searched(id: BlobId, after: Option<Self>) -> Self {
@@ -76,7 +84,7 @@ impl PlanOffer {
     }
 
     fn ranked(rank: i8, id: BlobId) -> Self {
-        Self { work: rank.cast_unsigned(), id }
+        Self { work: rank.cast_unsigned(), id, serial: Since(None) }
     }
 
     fn rank(self) -> i8 {
@@ -86,7 +94,7 @@ impl PlanOffer {
 
 impl Ord for PlanOffer {
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.rank(), self.id).cmp(&(other.rank(), other.id))
+        (self.rank(), self.serial.0, self.id).cmp(&(other.rank(), other.serial.0, other.id))
     }
 }
 
