@@ -51,6 +51,10 @@ impl Gossip {
             if on_beat {
                 job.hints.leaves_at_work.retain(|&leaf, _| overlay.is_own_leaf(leaf));
             }
+            // Its helpers must know who holds the presolve, and news comes down slowly.
+            if job.hints.take_is_round_new() {
+                self.0.insert(job.id, Cadence { hurry: [true; AUDIENCES.len()], ..Cadence::default() });
+            }
             if job.hints.take_urgency() {
                 let hurry = &mut self.0.entry(job.id).or_default().hurry;
                 (hurry[Audience::Parents as usize], hurry[Audience::Abroad as usize]) = (true, true);

@@ -17,6 +17,7 @@ pub struct Hints {
     forecast: Option<Forecast>,
     pub share: Share,
     is_plan_new: bool,
+    is_round_new: bool,
     is_urgent: bool,
     is_disturbed: bool,
     /// When a worker here last started on it. Zero if none has.
@@ -60,6 +61,7 @@ impl Hints {
             forecast: None,
             share: Share::default(),
             is_plan_new: false,
+            is_round_new: false,
             is_urgent: false,
             is_disturbed: false,
             last_served: Time::ZERO,
@@ -88,7 +90,7 @@ impl Hints {
         if std::mem::replace(&mut self.round, round) != round {
             self.claims.remove(&Some(0));
             self.claims.extend(round.map(|_| (Some(0), Claims::default())));
-            (self.watched_since, self.results_sent) = (out.now(), None);
+            (self.watched_since, self.results_sent, self.is_round_new) = (out.now(), None, round.is_some());
         }
     }
 
@@ -143,6 +145,11 @@ impl Hints {
     /// True once for each plan.
     pub fn take_is_plan_new(&mut self) -> bool {
         std::mem::take(&mut self.is_plan_new)
+    }
+
+    /// True once for each round.
+    pub fn take_is_round_new(&mut self) -> bool {
+        std::mem::take(&mut self.is_round_new)
     }
 
     /// Has this peer's news sent on without waiting for the beat.

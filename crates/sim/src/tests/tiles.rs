@@ -36,8 +36,8 @@ impl Stage {
 
 #[test]
 fn a_fleet_shares_a_round() {
-    // One thread takes 120 s. The largest fleet takes 3.2 or 4.2, by whether the last results catch a beat.
-    for (peers_per_site, most) in [(1, 45.0), (8, 8.0), (40, 4.5)] {
+    // One thread takes 120 s.
+    for (peers_per_site, most) in [(1, 45.0), (8, 8.0), (40, 4.0)] {
         assert!(tiled(3, peers_per_site, 1200, 1).0.seconds_to_optimum() < most);
     }
 }

@@ -15,7 +15,7 @@ use crate::base::tuning::{HEURISTIC_ROUNDS, MOST_SLICES};
 use crate::overlay::Overlay;
 use crate::schedule::queue::End;
 use crate::truth::{Admission, Job, Jobs};
-use crate::{JobId, Order, Time, Timing};
+use crate::{JobId, Order, PeerId, Time, Timing};
 use rand::Rng;
 use search::{Code, Seat};
 use std::time::Duration;
@@ -327,13 +327,9 @@ impl Pool {
             (job.file.instance().is_none(), job.fit.admission != Admission::Admitted, job.submitted())
         });
         let free = self.free_threads(out);
-        if free == 0
-            && !queued.is_empty()
-            && overlay
-                .roster
-                .present(out.me().site, out)
-                .any(|member| member.peer != out.me() && member.is_idle())
-        {
+        let is_idle =
+            |&peer: &PeerId| peer != out.me() && overlay.roster.get(peer).is_some_and(|it| it.is_idle());
+        if free == 0 && !queued.is_empty() && overlay.usable(out.me().site).iter().any(is_idle) {
             queued.retain(|job| out.is_due(job.submitted() + out.timing.wait_for_thief()));
         }
         queued.into_iter().take(free.max(1)).map(|job| job.id).collect()
