@@ -48,6 +48,7 @@ fn for_step(step: &Step) -> u64 {
         }
         Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
         Step::Leaves(leaves) => for_leaves(leaves),
+        Step::Root(rooting) => for_leaves(&rooting.leaves) + for_leaves(std::slice::from_ref(&rooting.hub)),
         // These visit only the vertices that they list, and their edges.
         Step::Delete { .. }
         | Step::Bypass { .. }

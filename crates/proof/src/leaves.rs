@@ -12,13 +12,14 @@ use std::collections::BinaryHeap;
 
 type Costs = FxHashMap<Vertex, Cost>;
 
-/// Leaves in a row that have the same centre share one search from it.
-pub(crate) fn check(graph: &Graph, leaves: &[Leaf]) -> Checked {
+/// Only edges to the vertices that `count` are considered. Leaves in a row that have the same centre share one search from it.
+pub(crate) fn check(graph: &Graph, leaves: &[Leaf], counts: impl Fn(Vertex) -> bool) -> Checked {
     let mut search: Option<Search> = None;
     for leaf in leaves {
         ensure!(graph.is_terminal(leaf.terminal), "vertex {} is no terminal", leaf.terminal);
         // Only between two of these is a cheap walk still to be shown.
         let mut open = graph.links(leaf.terminal).to_vec();
+        open.retain(|&(vertex, _)| counts(vertex));
         for &centre in &leaf.centres {
             search.take_if(|search| search.centre != centre);
             let search = search.get_or_insert_with(|| Search::new(centre));

@@ -73,6 +73,17 @@ impl Graph {
         Self::new(self.vertex_count(), edges, self.terminals.clone())
     }
 
+    /// The same, but each vertex lists only these of its neighbours, in their order.
+    pub(crate) fn with_links(&self, is_kept: impl Fn(Vertex, &Neighbour) -> bool) -> Self {
+        let (mut first, mut neighbours) = (vec![0], Vec::new());
+        for vertex in 0..self.vertex_count() as Vertex {
+            neighbours.extend(self.neighbours(vertex).iter().filter(|link| is_kept(vertex, link)));
+            first.push(neighbours.len() as u32);
+        }
+        let (terminals, is_terminal) = (self.terminals.clone(), self.is_terminal.clone());
+        Self { edges: self.edges.clone(), terminals, is_terminal, first, neighbours }
+    }
+
     pub fn vertex_count(&self) -> usize {
         self.is_terminal.len()
     }

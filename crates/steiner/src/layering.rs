@@ -6,7 +6,7 @@ const LAYERS: &[&str] = &[
     // Tools
     "tuning", "bits", "disjoint_sets", "partition", "share", "effort", "aside",
     // Graphs, trees and files
-    "graph", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "start", "leaves",
+    "graph", "hub", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "start", "leaves",
     // Bounds, and their witnesses
     "evidence", "bound", "lp",
     // The methods

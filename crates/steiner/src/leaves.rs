@@ -88,6 +88,13 @@ impl Leaves {
         leaves
     }
 
+    /// Shows that no optimum has two of these links of a terminal.
+    pub(crate) fn at_most_one_of(graph: &Graph, terminal: Vertex, links: &[Neighbour]) -> Option<Leaf> {
+        let mut search = Search::new(graph);
+        let most = LEAF_TEST_MOST_PASSES * (40 * graph.vertex_count() + 4 * graph.edges().len()) as u64;
+        search.has_detours(links, most).then_some(Leaf { terminal, centres: search.centres })
+    }
+
     pub fn count(&self) -> usize {
         self.witnesses.len()
     }

@@ -20,6 +20,7 @@ mod formats;
 mod frontier;
 pub mod graph;
 pub mod heuristic;
+mod hub;
 mod instance;
 #[cfg(test)]
 mod layering;

@@ -104,6 +104,8 @@ techniques! {
     Clusters = "clusters",
     /// Rounding the LP's values a little at a time, in all places at once.
     Diving = "diving",
+    /// Ruling out the places at which a plan with no root could start.
+    Rooting = "rooting",
 }
 
 /// How much evidence comes with an answer.

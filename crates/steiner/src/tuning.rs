@@ -44,6 +44,8 @@ pub(crate) const MOST_PARTS: usize = 256;
 
 /// For each reduction, its work for each edge and the share of the edges that it removes.
 pub(crate) const GUESS_CHEAP: (f64, f64) = (300.0, 0.5);
+/// It costs next to nothing where there is no hub, and where there is one it gives the first bound.
+pub(crate) const GUESS_PRIZES: (f64, f64) = (250.0, 0.5);
 pub(crate) const GUESS_DOMINANCE: (f64, f64) = (1_500.0, 0.05);
 pub(crate) const GUESS_LIGHT: (f64, f64) = (1_500.0, 0.1);
 pub(crate) const GUESS_SHALLOW: (f64, f64) = (5_000.0, 0.1);
@@ -592,3 +594,20 @@ pub(crate) const NUMBERS_PER_FRAGMENT: usize = 1 << 21;
 pub(crate) const FRAGMENT_NEW_PER_REPEATED: usize = 8;
 /// A certificate states this many times the work that it took to check, since another checker's may differ.
 pub(crate) const STATED_WORK_MARGIN: u64 = 2;
+
+// ---- prizes
+
+/// A hub's neighbour is taken for a site if its cheapest edge costs so many times what most lines do.
+pub(crate) const SITE_LEAST_TOLL: u64 = 4;
+
+/// With fewer sites than this share of the terminals, the graph is as good as plain.
+pub(crate) const HUB_MOST_TERMINALS_PER_SITE: usize = 64;
+
+/// Each step by which an ascent makes a hanging hub's places dearer is so many times the last.
+pub(crate) const HANGING_STEP_GROWTH: u64 = 4;
+
+/// An ascent leaves out the arcs from a terminal that cost so many times what most lines do.
+pub(crate) const HOPELESS_TOLL: u64 = 128;
+
+/// A group's cut takes in no more than this many vertices that it encloses.
+pub(crate) const GROUP_MOST_ENCLOSED: usize = 2048;

@@ -96,6 +96,24 @@ pub enum Step {
     Sides(#[serde(with = "items")] Vec<Side>),
     /// Moves every edge that leaves these vertices to the first of them.
     Gather { vertices: Vec<Vertex> },
+    /// Deletes a hub's edges to the places at which no tree below the cap can start.
+    Root(Box<Rooting>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rooting {
+    pub cap: Cost,
+    /// Shows that the hub has at most one edge to its *places*: the neighbours that are not among the leaves.
+    pub hub: Leaf,
+    /// A leaf that follows the hub, if it has a cheapest edge to each place that stays.
+    pub anchor: Vertex,
+    #[serde(with = "items")]
+    pub leaves: Vec<Leaf>,
+    #[serde(with = "items")]
+    pub layers: Vec<Layer>,
+    /// All the places, and those whose edges stay.
+    pub order: Vec<Vertex>,
+    pub kept: Vec<Vertex>,
 }
 
 /// A terminal with at most one edge in any optimal tree. The distances from these of its neighbours show that.

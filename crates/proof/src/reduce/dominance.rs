@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 impl Piece {
     pub(super) fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
-        leaves::check(&self.graph, leaves)?;
+        leaves::check(&self.graph, leaves, |_| true)?;
         self.leaves.extend(leaves.iter().map(|leaf| leaf.terminal));
         Ok(())
     }

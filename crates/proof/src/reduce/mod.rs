@@ -4,6 +4,7 @@ mod cases;
 mod clusters;
 mod dominance;
 mod profits;
+mod rooting;
 mod sides;
 mod survey;
 mod walks;
@@ -228,6 +229,7 @@ impl Piece {
                     conclusion: None,
                 }))));
             }
+            Step::Root(rooting) => self.root(*rooting).map_err(|why| why.at("rooting"))?,
             Step::Sides(sides) => {
                 return self.keep_forests(&sides).map(Sequel::Lemma).map_err(|why| why.at("keeping forests"));
             }

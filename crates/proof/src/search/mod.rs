@@ -8,6 +8,7 @@ mod cover;
 mod coverage;
 mod detours;
 mod dual;
+mod first_place;
 mod inequalities;
 mod known;
 mod node;
@@ -16,6 +17,7 @@ mod residual;
 
 pub use coverage::Coverage;
 pub(crate) use detours::Detours;
+pub(crate) use first_place::bounds_by_first_place;
 
 use crate::argument::{self, Follow};
 use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move, Played};
@@ -316,7 +318,7 @@ impl Search {
 
     fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
         self.is_leaf.resize(self.problem.is_terminal.len(), false);
-        leaves::check(self.problem.graph(), leaves)?;
+        leaves::check(self.problem.graph(), leaves, |_| true)?;
         leaves.iter().for_each(|leaf| self.is_leaf[leaf.terminal as usize] = true);
         Ok(())
     }

@@ -2,10 +2,12 @@
 //! Pajor, Uchoa and Werneck (2018).
 
 use super::arc;
+use super::sites::{self, Component, Sites};
 use crate::effort::Effort;
 use crate::evidence::{Notes, Raises};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
-use crate::heuristic::{Tree, shortest_paths};
+use crate::heuristic::{self, Tree, shortest_paths};
+use crate::hub::Hub;
 use crate::share::workers_for;
 use crate::tuning::ASCENT_ROOTS_TRIED;
 use crate::tuning::{ASCENT_EDGES_PER_POLL, ASCENT_MOST_TURNS_PER_POLL, ASCENT_SCANS_PER_ARC};
@@ -43,9 +45,11 @@ pub fn noted_dual_ascent(
 /// A shortest-path tree that prefers the arcs which `dual` has paid for.
 pub fn follow_dual(graph: &Graph, dual: &Dual) -> Option<Tree> {
     let tolls = shortest_paths::tolls(graph);
-    shortest_paths::construct(graph, dual.root, |tail, next| {
+    // What has not been paid for leads to sites that do not pay, which must not bend the ways to those that do.
+    let weight = if Hub::of(graph).is_some() { 1 << 12 } else { 16 };
+    heuristic::grow(graph, dual.root, |tail, next| {
         (next.cost - tolls[next.vertex as usize])
-            .saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(16))
+            .saturating_add(dual.reduced[arc(next.edge, tail, next.vertex)].saturating_mul(weight))
     })
 }
 
@@ -80,49 +84,32 @@ fn arc_costs(graph: &Graph) -> Vec<Cost> {
 }
 
 /// The same, with these costs for the arcs.
-pub(super) fn ascend_from(
+pub(crate) fn ascend_from(
     costs: Vec<Cost>,
     graph: &Graph,
     root: Vertex,
     stop: &dyn Fn() -> bool,
     notes: &Notes,
 ) -> Option<Dual> {
-    let mut ascent = Ascent::new(graph, root, costs);
-    ascent.raises = notes.are_wanted().then(Raises::default);
-    let others = graph.terminals().iter().filter(|&&terminal| terminal != root);
-    let mut queue: BinaryHeap<_> =
-        others.map(|&terminal| Reverse((graph.neighbours(terminal).len(), terminal))).collect();
-    let turns_per_poll =
-        (ASCENT_EDGES_PER_POLL / (graph.edges().len() + 1)).clamp(1, ASCENT_MOST_TURNS_PER_POLL);
-    let mut turns_left = turns_per_poll;
-    while let Some(Reverse((_, terminal))) = queue.pop() {
-        turns_left -= 1;
-        if turns_left == 0 {
-            if stop() {
-                break;
-            }
-            turns_left = turns_per_poll;
-        }
-        // A little slack saves rebuilding the component for every raise.
-        let limit = queue.peek().map_or(usize::MAX, |&Reverse((size, _))| size + size / 4);
-        match ascent.grow(terminal, limit) {
-            Growth::Joined => ascent.active[terminal as usize] = false,
-            Growth::Paused(size) => queue.push(Reverse((size, terminal))),
-            Growth::TooDear => break,
-            Growth::Isolated => {
-                notes.cut_off(root);
-                return None;
-            }
+    if let Some(hub) = Hub::at(graph, root) {
+        let ways = sites::ways(graph, &hub, &costs);
+        let mut ascent = Ascent::new(&ways, root, costs.clone(), notes);
+        let (sites, tolls) = Sites::new(graph, &ways, &hub, &mut ascent.dual.reduced, &mut ascent.raises);
+        (ascent.sites, ascent.dual.bound) = (Some(sites), tolls);
+        // It fails if it needs an arc that it has left out.
+        if let Some(dual) = ascent.run(stop, notes) {
+            return Some(dual);
         }
     }
-    if let Some(raises) = ascent.raises {
-        notes.dual(|| raises.into_dual(root, graph.vertex_count()));
+    let dual = Ascent::new(graph, root, costs, notes).run(stop, notes);
+    if dual.is_none() {
+        notes.cut_off(root);
     }
-    Some(ascent.dual)
+    dual
 }
 
 enum Growth {
-    /// The root or another active terminal reaches this one.
+    /// The root or another active terminal reaches this one, or it waits for a site.
     Joined,
     /// The cut has this many arcs, which is over the limit.
     Paused(usize),
@@ -143,6 +130,10 @@ struct Sighting {
 }
 
 impl Sighting {
+    fn is_inside(&self, visit: u32) -> bool {
+        self.visit == visit && self.arcs == 0
+    }
+
     /// Puts the vertex inside, and returns how many arcs that takes out of the cut.
     fn take_arcs(&mut self) -> usize {
         std::mem::take(&mut self.arcs) as usize
@@ -154,6 +145,9 @@ struct Ascent<'a> {
     dual: Dual,
     /// The root, and the terminals that still have cuts to raise.
     active: Vec<bool>,
+    sites: Option<Sites<'a>>,
+    /// The component, if there are sites.
+    members: Vec<Vertex>,
     /// How much the current turn has raised.
     level: Cost,
     visit: u32,
@@ -172,12 +166,14 @@ struct Ascent<'a> {
 }
 
 impl<'a> Ascent<'a> {
-    fn new(graph: &'a Graph, root: Vertex, reduced: Vec<Cost>) -> Self {
+    fn new(graph: &'a Graph, root: Vertex, reduced: Vec<Cost>, notes: &Notes) -> Self {
         let vertices = graph.vertex_count();
         Self {
             graph,
             dual: Dual { root, bound: 0, reduced, work: 0 },
             active: (0..vertices as Vertex).map(|vertex| graph.is_terminal(vertex)).collect(),
+            sites: None,
+            members: Vec::new(),
             level: 0,
             sightings: vec![Sighting::default(); vertices],
             frontier: Vec::new(),
@@ -187,8 +183,61 @@ impl<'a> Ascent<'a> {
             cut_size: 0,
             heap: BinaryHeap::new(),
             queued: 0,
-            raises: None,
+            raises: notes.are_wanted().then(Raises::default),
         }
+    }
+
+    /// `None` if a terminal is out of reach.
+    fn run(mut self, stop: &dyn Fn() -> bool, notes: &Notes) -> Option<Dual> {
+        let (graph, root) = (self.graph, self.dual.root);
+        let entry = |terminal: Vertex| Reverse((graph.neighbours(terminal).len(), terminal));
+        let mut queue: BinaryHeap<_> =
+            graph.terminals().iter().copied().filter(|&terminal| terminal != root).map(entry).collect();
+        let turns_per_poll =
+            (ASCENT_EDGES_PER_POLL / (graph.edges().len() + 1)).clamp(1, ASCENT_MOST_TURNS_PER_POLL);
+        for turn in 1.. {
+            if let Some(sites) = self.sites.as_mut().filter(|_| queue.is_empty()) {
+                let Dual { bound, reduced, .. } = &mut self.dual;
+                queue.extend(sites.stragglers(bound, reduced, &mut self.active).into_iter().map(entry));
+            }
+            let Some(Reverse((_, terminal))) = queue.pop().filter(|_| turn % turns_per_poll > 0 || !stop())
+            else {
+                break;
+            };
+            // A little slack saves rebuilding the component for every raise.
+            let limit = queue.peek().map_or(usize::MAX, |&Reverse((size, _))| size + size / 4);
+            let standing = self.standing(terminal);
+            match self.grow(terminal, limit) {
+                Growth::Joined => self.active[terminal as usize] = false,
+                Growth::Paused(size) => queue.push(Reverse((size, terminal))),
+                Growth::TooDear => break,
+                Growth::Isolated => return None,
+            }
+            if self.standing(terminal) > standing
+                && let Some(sites) = &mut self.sites
+            {
+                let has = &|vertex: Vertex| self.sightings[vertex as usize].is_inside(self.visit);
+                let woken = sites
+                    .release(terminal, Component { reduced: &self.dual.reduced, active: &self.active, has });
+                woken.iter().for_each(|&site| self.active[site as usize] = true);
+                queue.extend(woken.into_iter().map(entry));
+            }
+        }
+        self.dual.work += self.sites.as_ref().map_or(0, |sites| sites.work);
+        let finish = |sites: Sites| sites.finish(graph, &mut self.dual.bound, &mut self.dual.reduced);
+        let hanging = self.sites.map(finish).transpose().ok()?.flatten();
+        if let Some(raises) = self.raises {
+            notes.dual(|| {
+                let mut dual = raises.into_dual(root, graph.vertex_count());
+                dual.layers.extend(hanging);
+                dual
+            });
+        }
+        Some(self.dual)
+    }
+
+    fn standing(&self, terminal: Vertex) -> Option<usize> {
+        self.sites.as_ref()?.standing(terminal, &self.dual.reduced)
     }
 
     /// Raises the cuts around `terminal` for as long as they have at most `limit` arcs.
@@ -224,8 +273,10 @@ impl<'a> Ascent<'a> {
         self.frontier.clear();
         self.heap.clear();
         self.pending.clear();
-        self.sightings[terminal as usize] = Sighting { visit: self.visit, arcs: 0, level: 0 };
-        self.pending.push(terminal);
+        self.pending.extend(self.sites.iter().flat_map(|sites| sites.inside(terminal)).chain([&terminal]));
+        for &vertex in &self.pending {
+            self.sightings[vertex as usize] = Sighting { visit: self.visit, arcs: 0, level: 0 };
+        }
     }
 
     /// Adds all that reaches the pending vertices at no cost. True if that includes another active vertex.
@@ -233,6 +284,17 @@ impl<'a> Ascent<'a> {
         while let Some(head) = self.pending.pop() {
             if head != terminal && self.active[head as usize] {
                 return true;
+            }
+            if let Some(sites) = &mut self.sites {
+                let has = &|vertex: Vertex| self.sightings[vertex as usize].is_inside(self.visit);
+                if sites.waits(
+                    terminal,
+                    head,
+                    Component { reduced: &self.dual.reduced, active: &self.active, has },
+                ) {
+                    return true;
+                }
+                self.members.push(head);
             }
             self.raises.iter_mut().for_each(|raises| raises.absorb(head));
             self.dual.work += 10 + 5 * self.graph.neighbours(head).len() as u64;
@@ -255,7 +317,11 @@ impl<'a> Ascent<'a> {
                     self.cut.push((arc as u32, tail, self.level));
                     // Whatever comes to reach another terminal passes one of its neighbours.
                     let is_enclosed = || sighting.arcs as usize == self.graph.neighbours(tail).len();
-                    if self.active[tail as usize] && is_enclosed() && tail != self.dual.root {
+                    if self.active[tail as usize]
+                        && is_enclosed()
+                        && tail != self.dual.root
+                        && self.sites.is_none()
+                    {
                         return true;
                     }
                 }
@@ -315,6 +381,11 @@ impl<'a> Ascent<'a> {
             }
         }
         self.cut.clear();
+        if let Some(sites) = &mut self.sites {
+            for member in self.members.drain(..) {
+                sites.loads[member as usize] += self.level - self.sightings[member as usize].level;
+            }
+        }
     }
 }
 
@@ -335,7 +406,7 @@ mod tests {
                 .filter(|ends| ends[1] < 10_000)
                 .map(|ends| Edge { ends, cost: random.random_range(1..3_000) });
             let graph = Graph::new(10_000, edges.collect(), vec![0, 5_050]);
-            let mut ascent = Ascent::new(&graph, 0, arc_costs(&graph));
+            let mut ascent = Ascent::new(&graph, 0, arc_costs(&graph), &Notes::default());
             assert!(matches!(ascent.grow(5_050, usize::MAX), Growth::Joined));
             assert!(ascent.queued > 0);
             let free = |tail, next: &crate::graph::Neighbour| {

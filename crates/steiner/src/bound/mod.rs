@@ -12,6 +12,7 @@ pub(crate) mod parents;
 mod prices;
 pub mod reduced_cost;
 pub(crate) mod relaxation;
+mod sites;
 pub(crate) mod star;
 pub(crate) mod subgraph;
 

@@ -1,5 +1,6 @@
 //! Ways to find good trees quickly. They prove nothing.
 
+mod branches;
 mod insertion;
 mod key_moves;
 mod mergeable_heap;
@@ -9,18 +10,21 @@ mod tree;
 mod voronoi;
 pub mod weighting;
 
-use crate::graph::{Graph, TOO_DEAR};
+use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
+use crate::hub::Hub;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use search::Cost;
 pub use tree::Tree;
 
 #[derive(Clone, Copy)]
 enum Moves {
+    Branches,
     KeyPaths,
     Insertions,
 }
 
-const MOVES: [Moves; 2] = [Moves::KeyPaths, Moves::Insertions];
+const MOVES: [Moves; 3] = [Moves::Branches, Moves::KeyPaths, Moves::Insertions];
 
 /// About the work of a search for shortest paths, which counts none itself.
 pub(crate) fn pass_work(graph: &Graph) -> u64 {
@@ -55,6 +59,7 @@ pub fn one_round(graph: &Graph, tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
 fn improve(graph: &Graph, tree: &Tree, moves: Moves, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let changed = match moves {
         _ if tree.edges.is_empty() || tree.cost == TOO_DEAR => None,
+        Moves::Branches => Hub::of(graph).and_then(|hub| branches::improve(graph, &hub, tree)),
         Moves::KeyPaths => key_moves::improve(graph, tree, stop),
         Moves::Insertions => insertion::improve(graph, tree),
     };
@@ -78,10 +83,29 @@ pub(crate) fn mended(graph: &Graph, chosen: &[bool]) -> Option<Tree> {
 /// A shortest-path tree that prefers the edges between these vertices.
 pub(crate) fn follow_vertices(graph: &Graph, inside: &[bool]) -> Option<Tree> {
     let tolls = shortest_paths::tolls(graph);
-    shortest_paths::construct(graph, graph.terminals()[0], |tail, next| {
+    // A toll on the way out of a terminal is as dear as ever.
+    let has_tolls = Hub::of(graph).is_some();
+    grow(graph, graph.terminals()[0], |tail, next| {
         let length = next.cost - tolls[next.vertex as usize];
-        if inside[tail as usize] && inside[next.vertex as usize] { length / 16 } else { length }
+        let toll = if has_tolls { tolls[tail as usize].min(length) } else { 0 };
+        if inside[tail as usize] && inside[next.vertex as usize] {
+            toll + (length - toll) / 16
+        } else {
+            length
+        }
     })
+}
+
+/// A shortest-path tree under these lengths. If there is a hub, it grows from that, and keeps only what pays.
+pub(crate) fn grow(
+    graph: &Graph,
+    start: Vertex,
+    length: impl Fn(Vertex, &Neighbour) -> Cost,
+) -> Option<Tree> {
+    match Hub::of(graph) {
+        Some(hub) => branches::grow(graph, &hub, length),
+        None => shortest_paths::construct(graph, start, length),
+    }
 }
 
 /// One locally optimal tree, grown from a random terminal under randomly perturbed costs.

@@ -20,8 +20,14 @@ pub fn tolls(graph: &Graph) -> Vec<Cost> {
 /// `length` gives the length of the arc from a vertex to its neighbour, and need not be its cost.
 /// Returns `None` if a terminal is out of reach.
 pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbour) -> Cost) -> Option<Tree> {
+    Tree::spanning(graph, &paths(graph, start, length)?.vertices(graph))
+}
+
+/// The same tree as it was grown.
+pub fn paths(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbour) -> Cost) -> Option<Tree> {
+    let mut edges = Vec::new();
     let mut distance = vec![Cost::MAX; graph.vertex_count()];
-    let mut previous = vec![start; graph.vertex_count()];
+    let mut previous = vec![(start, 0); graph.vertex_count()];
     let mut inside = vec![false; graph.vertex_count()];
     let mut missing = graph.terminals().len() - usize::from(graph.is_terminal(start));
     let mut queue = Frontier::new([start]);
@@ -38,7 +44,8 @@ pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbou
                 inside[vertex as usize] = true;
                 distance[vertex as usize] = 0;
                 queue.push(0, vertex);
-                vertex = previous[vertex as usize];
+                edges.push(previous[vertex as usize].1);
+                vertex = previous[vertex as usize].0;
             }
             continue;
         }
@@ -46,10 +53,10 @@ pub fn construct(graph: &Graph, start: Vertex, length: impl Fn(Vertex, &Neighbou
             let through = reached.saturating_add(length(vertex, next)).min(Cost::MAX - 1);
             if through < distance[next.vertex as usize] {
                 distance[next.vertex as usize] = through;
-                previous[next.vertex as usize] = vertex;
+                previous[next.vertex as usize] = (vertex, next.edge);
                 queue.push(through, next.vertex);
             }
         }
     }
-    Tree::spanning(graph, &inside)
+    Some(Tree::new(graph, edges))
 }

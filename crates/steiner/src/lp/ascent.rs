@@ -2,9 +2,12 @@
 
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
+use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::effort::Effort;
+use crate::evidence::Notes;
 use crate::graph::Vertex;
 use crate::tuning::WARM_CUTS_MOST_ARCS;
+use proof::format::Layer;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -22,6 +25,13 @@ struct Ascent<'a> {
 }
 
 pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
+    // Sites need more care than this ascent takes.
+    if let Some(graph) = &digraph.with_prizes {
+        let notes = Notes::new(true);
+        let dual = noted_dual_ascent(graph, digraph.root, &|| effort.interrupted(), &notes);
+        effort.spend(dual.map_or(0, |dual| dual.work));
+        return cuts_of(digraph, &notes.layers_from(digraph.root).unwrap_or_default(), effort);
+    }
     let unpaid = digraph.costs.iter().flat_map(|&cost| [cost; 2]).collect();
     let (active, visited) = (digraph.required.clone(), vec![0; digraph.vertex_count()]);
     let mut ascent =
@@ -46,6 +56,31 @@ pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
             entries += ascent.cut.len();
             let Some(row) = ascent.raise(sink) else { break };
             rows.push(row);
+        }
+    }
+    rows
+}
+
+/// The cuts of an ascent that has been made already, as its layers record them.
+fn cuts_of(digraph: &Digraph, layers: &[Layer], effort: &mut Effort) -> Vec<Row> {
+    let (mut rows, mut entries, mut layer_of) = (Vec::new(), 0, vec![usize::MAX; digraph.vertex_count()]);
+    for (index, Layer { sink, levels, vertices }) in layers.iter().enumerate() {
+        let (mut cut, mut vertices) = (Vec::new(), vertices.iter());
+        for (level, &(potential, count)) in levels.iter().enumerate() {
+            for &vertex in vertices.by_ref().take(count as usize) {
+                layer_of[vertex as usize] = index;
+                cut.extend(digraph.incoming(vertex));
+            }
+            cut.retain(|link| layer_of[link.0 as usize] != index);
+            let toll = if level == 0 && count == 1 { digraph.leaves().toll(*sink) } else { 0 };
+            let mut row = Row::new(Kind::Cut(*sink), cut.iter().map(|link| link.1), []);
+            row.dual =
+                (potential - levels.get(level + 1).map_or(0, |next| next.0)).saturating_sub(toll) as f64;
+            rows.extend((row.dual > 0.0).then_some(row));
+            entries += cut.len();
+            if !effort.spend(100 + 6 * (cut.len() + count as usize) as u64) || entries > WARM_CUTS_MOST_ARCS {
+                return rows;
+            }
         }
     }
     rows

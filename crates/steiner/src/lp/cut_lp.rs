@@ -351,7 +351,12 @@ impl CutLp {
             .violated_cuts(random, effort)
         } else {
             let order = |_: &mut Effort| {
-                let lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();
+                let mut lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();
+                // Sites that the root serves for their prizes are no neighbours for that.
+                let prizes = digraph.outgoing(digraph.root).filter(|link| digraph.required[link.0 as usize]);
+                prizes
+                    .filter(|_| digraph.with_prizes.is_some())
+                    .for_each(|(_, arc)| lengths[arc as usize] <<= 30);
                 let is_sink = |&vertex: &Vertex| digraph.required[vertex as usize] && vertex != digraph.root;
                 Vec::from_iter(tour::walk(digraph, &lengths).0.into_iter().filter(is_sink))
             };
@@ -367,7 +372,7 @@ impl CutLp {
         let costs = &self.digraph.costs;
         self.values.iter().zip(reduced_costs(costs, &self.rows)).enumerate().map(
             move |(arc, (value, reduced))| {
-                let dearness = reduced / (CREEP_REACH * costs[arc / 2].max(1) as f64);
+                let dearness = reduced / (CREEP_REACH * self.digraph.sizes[arc / 2].max(1) as f64);
                 value + CREEP_PEAK * self.creep * (1.0 - dearness).clamp(0.0, 1.0)
             },
         )

@@ -2,6 +2,7 @@
 
 use crate::bound::{Direction, arc};
 use crate::graph::{Graph, Vertex};
+use crate::hub::Hub;
 use crate::leaves::Leaves;
 use search::Cost;
 use std::cmp::Reverse;
@@ -20,6 +21,10 @@ pub struct Digraph {
     pub alive: Vec<bool>,
     /// What each edge costs beyond the toll of a leaf.
     pub costs: std::sync::Arc<[Cost]>,
+    /// The same without any other toll. Steps and tolerances go by these.
+    pub sizes: std::sync::Arc<[Cost]>,
+    /// The graph, if the root is its hub.
+    pub with_prizes: Option<std::sync::Arc<Graph>>,
     leaves: std::sync::Arc<Leaves>,
     first: Vec<u32>,
     /// For each vertex, `(neighbour, arc from it)`, as long as either direction is alive.
@@ -41,12 +46,15 @@ impl Digraph {
             alive[arc(next.edge, next.vertex, root)] = false;
         }
         let sinks = graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
+        let costs: std::sync::Arc<[Cost]> = graph.edges().iter().map(|edge| edge.cost).collect();
         Self {
             root,
             sinks,
             required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(),
             alive,
-            costs: graph.edges().iter().map(|edge| edge.cost).collect(),
+            sizes: costs.clone(),
+            with_prizes: None,
+            costs,
             leaves: Leaves::none(graph).into(),
             first,
             links,
@@ -65,7 +73,10 @@ impl Digraph {
             }
         }
         self.compact();
-        Self { costs: costs.into(), leaves: leaves.into(), ..self }
+        let hub = Hub::of(graph).filter(|hub| hub.vertex == self.root);
+        let with_prizes = hub.as_ref().map(|_| graph.clone().into());
+        let sizes = hub.map_or_else(|| costs.clone(), |hub| hub.sizes(graph, &costs)).into();
+        Self { costs: costs.into(), sizes, with_prizes, leaves: leaves.into(), ..self }
     }
 
     /// For distances between any two vertices.

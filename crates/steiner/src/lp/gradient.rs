@@ -156,7 +156,7 @@ impl Steps {
         thin: f64,
         effort: &mut Effort,
     ) -> (Vec<Shard>, Vec<u16>, Vec<f64>) {
-        let Digraph { costs, alive, .. } = digraph;
+        let Digraph { costs, sizes, alive, .. } = digraph;
         let regions = self.regions(digraph, rows, effort.threads());
         let sum_up = |region: &Vec<u32>, _: &mut Effort| {
             self.columns(region.iter().map(|&row| &rows[row as usize]), values.len())
@@ -173,9 +173,10 @@ impl Steps {
         let variables =
             chains.map(|chains| Variables::new(chains, |arc| columns[arc].load > 0.0, &mut costs));
         let (variables, cost) = (variables.unwrap_or_default(), |arc: usize| costs[arc]);
+        let size = |arc: usize| cost(arc) - (digraph.costs[arc / 2] - sizes[arc / 2]) as f64;
         let hopeless = |arc: usize| {
             values[arc] < 1e-6
-                && cost(arc) - columns[arc].paid > HOPELESS_ARC_FACTOR * cost(arc)
+                && cost(arc) - columns[arc].paid > HOPELESS_ARC_FACTOR * size(arc)
                 && variables.beside(arc as Arc).is_empty()
         };
         // An arc that costs nothing stays at 1.
@@ -194,7 +195,7 @@ impl Steps {
                 line: lines[arc],
                 anchor: values[arc],
                 weight: 1.0 / step(arc),
-                discount: ARC_DISCOUNT * cost(arc),
+                discount: ARC_DISCOUNT * size(arc),
             };
             for (line, arc) in shard.arcs.iter().map(|&arc| arc as usize).enumerate() {
                 let (step, chain) = (step(arc), variables.beside(arc as Arc));
@@ -202,7 +203,7 @@ impl Steps {
                     shard.falling.add_chain(chain.iter().map(|&arc| member(arc as usize)), thin);
                 }
                 shard.primal.set(line, cost(arc) - columns[arc].paid, step, values[arc]);
-                shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * cost(arc), thin);
+                shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * size(arc), thin);
             }
             for (line, row) in shard.rows.iter().map(|&row| &rows[row as usize]).enumerate() {
                 let add = |(sum, load): (f64, f64), &arc: &Arc| {

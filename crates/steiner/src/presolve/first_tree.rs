@@ -41,5 +41,5 @@ fn rounds(graph: &Graph) -> usize {
 
 fn construct(graph: &Graph) -> Option<Tree> {
     let (start, tolls) = (*graph.terminals().first()?, shortest_paths::tolls(graph));
-    shortest_paths::construct(graph, start, |_, next| next.cost - tolls[next.vertex as usize])
+    heuristic::grow(graph, start, |_, next| next.cost - tolls[next.vertex as usize])
 }

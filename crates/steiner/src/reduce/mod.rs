@@ -16,6 +16,7 @@ mod piece;
 mod profit;
 mod reduction;
 mod root_bounds;
+mod rooting;
 mod short_links;
 mod sides;
 mod split;

@@ -3,7 +3,8 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, dominance, root_bounds, short_links, sides};
+use super::{Run, bottleneck, degree, dominance, root_bounds, rooting, short_links, sides};
+use crate::hub::Hub;
 use crate::separator::SideSize;
 use crate::tuning::PASS_WORK_PER_EDGE;
 use crate::{Settings, Technique};
@@ -12,6 +13,8 @@ use crate::{Settings, Technique};
 pub(crate) enum Reduction {
     /// Tests that take about one pass over the edges.
     Cheap,
+    /// Bounds and heuristics, where there is a hub. No test by distances can tell what does not pay.
+    Prizes,
     /// Comparing the neighbourhoods of vertices.
     Dominance,
     /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
@@ -35,8 +38,9 @@ const MEDIUM_SIDES: SideSize = SideSize { least_edges: 48, edges: 512, cases: 52
 const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
 
 impl Reduction {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Cheap,
+        Self::Prizes,
         Self::Dominance,
         Self::Light,
         Self::Shallow,
@@ -63,6 +67,7 @@ impl Reduction {
     pub fn is_allowed(self, settings: Settings) -> bool {
         match self {
             Self::Cheap => true,
+            Self::Prizes => settings.uses(Technique::RootBounds),
             Self::Dominance => settings.uses(Technique::Dominance),
             Self::Light | Self::Shallow => settings.uses(Technique::Distances),
             Self::Deep => settings.uses(Technique::Distances) || settings.uses(Technique::RootBounds),
@@ -75,6 +80,7 @@ impl Reduction {
         match self {
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
+            Self::Prizes => prizes(piece, run),
             Self::Light => extend(piece, None, LIGHT, run),
             Self::Shallow => extend(piece, None, SHALLOW, run),
             Self::Deep => {
@@ -121,6 +127,20 @@ pub(super) fn apply(
             degree::reduce(network, run);
         }
     }
+}
+
+fn prizes(piece: &mut Piece, run: Run) {
+    let network = &piece.network;
+    let sites = |at| network.links(at).iter().filter(|link| network.is_terminal(link.vertex)).count();
+    let most = network.terminals().map(sites).max().unwrap_or(0);
+    if !Hub::are_enough(most, network.terminal_count()) || Hub::of(&piece.network.snapshot()).is_none() {
+        return;
+    }
+    if run.settings.uses(Technique::Rooting) {
+        rooting::reduce(piece, run);
+    }
+    root_bounds::reduce(piece, run);
+    apply(&mut piece.network, run, Technique::Degree, degree::reduce);
 }
 
 fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {

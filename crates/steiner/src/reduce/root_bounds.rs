@@ -9,6 +9,7 @@ use crate::bound::dual_ascent::follow_dual;
 use crate::bound::{dual_ascent::noted_dual_ascent, reduced_cost::Detours};
 use crate::graph::EdgeId;
 use crate::heuristic::{local_search, local_search_work, pass_work};
+use crate::hub;
 use crate::tuning::ASCENT_ROOTS_PER_PASS;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
@@ -17,10 +18,11 @@ use rayon::prelude::*;
 pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
     let (graph, mut tree) = piece.snapshot()?;
     let stop = || run.stopped();
-    let roots: Vec<_> = graph.terminals().choose_multiple(&mut piece.random, ASCENT_ROOTS_PER_PASS).collect();
+    let roots: Vec<_> =
+        hub::roots(&graph).choose_multiple(&mut piece.random, ASCENT_ROOTS_PER_PASS).copied().collect();
     let notes = piece.network.trail.notes();
     let duals: Vec<_> =
-        roots.into_par_iter().filter_map(|&root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();
+        roots.into_par_iter().filter_map(|root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();
     run.count(duals.iter().map(|dual| dual.work + pass_work(&graph)).sum());
     if run.stopped() {
         return None;
@@ -32,6 +34,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
         piece.adopt(&graph, &tree);
     }
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
+    tracing::trace!(bound, cutoff = tree.cost, "ascended");
     piece.raise_bound(bound);
     if bound >= piece.cutoff(&tree) {
         let verdict = piece.settle(&tree, &notes, run);

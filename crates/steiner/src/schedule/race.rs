@@ -244,7 +244,7 @@ impl Race {
             return 0;
         }
         let graph = self.part.graph();
-        let dual = dual_ascent(graph, graph.terminals()[0], stop).expect("a piece is connected");
+        let dual = dual_ascent(graph, crate::hub::roots(graph)[0], stop).expect("a piece is connected");
         self.held.context(stop).raise_bound(dual.bound);
         dual.work
     }

@@ -48,7 +48,7 @@ impl Showing {
             None if !self.has_ascended && 2 * known < gap.bound && is_due(gap.cutoff / 2 + 1, 0) => {
                 self.has_ascended = true;
                 let notes = Notes::new(true);
-                noted_dual_ascent(graph, graph.terminals()[0], stop, &notes);
+                noted_dual_ascent(graph, crate::hub::roots(graph)[0], stop, &notes);
                 notes
             }
             None => return None,

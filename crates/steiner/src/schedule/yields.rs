@@ -2,7 +2,7 @@
 
 use crate::reduce::Reduction;
 use crate::tuning::{
-    FRESH_REDUCTION_RATE, GUESS_CHEAP, GUESS_DEEP, GUESS_DOMINANCE, GUESS_LIGHT, GUESS_SHALLOW,
+    FRESH_REDUCTION_RATE, GUESS_CHEAP, GUESS_DEEP, GUESS_DOMINANCE, GUESS_LIGHT, GUESS_PRIZES, GUESS_SHALLOW,
     GUESS_SMALL_SIDES, NEXT_SCALE_LEAST_HOPE, NEXT_SCALE_WORK,
 };
 
@@ -67,6 +67,7 @@ impl Yield {
 fn guess(reduction: Reduction) -> (f64, f64) {
     match reduction {
         Reduction::Cheap => GUESS_CHEAP,
+        Reduction::Prizes => GUESS_PRIZES,
         Reduction::Dominance => GUESS_DOMINANCE,
         Reduction::Light => GUESS_LIGHT,
         Reduction::Shallow => GUESS_SHALLOW,

@@ -104,6 +104,13 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
         Step::Trim { anchor, .. } if random.random() => *anchor = vertex(random),
         Step::Trim { inner, .. } => mutate_list(inner, random),
         Step::Survey => *step = false_step(random),
+        Step::Root(rooting) => match random.random_range(0..5) {
+            0 => inflate(&mut rooting.cap, random),
+            1 => rooting.anchor = vertex(random),
+            2 => mutate_list(&mut rooting.order, random),
+            3 => mutate_leaves(&mut rooting.leaves, random),
+            _ => mutate_list(&mut rooting.kept, random),
+        },
         Step::Sides(sides) => match (random.random_range(0..6), sides.choose_mut(random)) {
             (0, Some(side)) => disorder(&mut side.kept, random),
             (1, Some(side)) => {

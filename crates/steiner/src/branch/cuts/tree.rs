@@ -12,6 +12,7 @@ use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::hub::Hub;
 use crate::leaves::Leaves;
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
@@ -154,6 +155,9 @@ impl BranchAndCut {
             Leaves::none(graph)
         };
         effort.spend(leaves.work);
+        if let Some(hub) = Hub::of(graph) {
+            return Digraph::new(graph, hub.vertex).with_leaves(graph, leaves);
+        }
         let inner: Vec<_> =
             graph.terminals().iter().copied().filter(|&terminal| !leaves.has(terminal)).collect();
         let narrowest = graph.terminals().iter().min_by_key(|&&terminal| graph.neighbours(terminal).len());

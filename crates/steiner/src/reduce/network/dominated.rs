@@ -2,7 +2,7 @@
 
 use super::{Network, Wire};
 use crate::graph::{Neighbour, Vertex};
-use proof::format::Step;
+use proof::format::{Rooting, Step};
 
 impl Network {
     /// `gone` must have a cheapest edge to each of `kept`'s neighbours. Each edge of `kept` then stands for both.
@@ -27,6 +27,25 @@ impl Network {
             inner: inner.iter().map(|link| link.vertex).collect(),
         });
         inner.iter().for_each(|link| _ = self.detach(link.edge));
+    }
+
+    /// The hub keeps its edges to leaves and to these places, which are sorted. So does the anchor, if it can follow.
+    pub fn keep_places(
+        &mut self,
+        [hub, anchor]: [Vertex; 2],
+        kept: &[Vertex],
+        is_leaf: impl Fn(Vertex) -> bool,
+        witness: impl FnOnce(&[Vertex]) -> Rooting,
+    ) {
+        self.trail.take(|| Step::Root(witness(kept).into()));
+        let cheapest = self.links(anchor).iter().map(|link| link.cost).min();
+        let follows =
+            kept.iter().all(|&place| self.link_between(anchor, place).map(|link| link.cost) == cheapest);
+        let mut needless =
+            Vec::from_iter(self.links(hub).iter().filter(|link| !is_leaf(link.vertex)).copied());
+        needless.extend(self.links(anchor).iter().filter(|link| follows && link.vertex != hub));
+        needless.retain(|link| kept.binary_search(&link.vertex).is_err());
+        needless.into_iter().for_each(|link| _ = self.detach(link.edge));
     }
 
     /// Deletes a non-terminal whose edges `by` can take over.

@@ -1,0 +1,44 @@
+//! Lets one site raise the cuts that many share, in a dual ascent with prizes.
+//!
+//! A terminal stops for good once another reaches it. A site is reached by none, and one that is near may yet be served
+//! by the hub, so each would grow through the whole map by itself (as in Leitner, Ljubić, Luipersbeck and Sinnl 2018).
+//! Here a site *waits* for another once its component holds all the ways into that site that are paid for. That lasts
+//! until the site has paid for another, such as its prize. Then one of those that waited takes over.
+
+use crate::graph::Vertex;
+
+pub(super) struct Waiting {
+    /// For each site that is growing, those that wait for it.
+    lists: Vec<Vec<Vertex>>,
+}
+
+impl Waiting {
+    pub fn new(vertices: usize) -> Self {
+        Self { lists: vec![Vec::new(); vertices] }
+    }
+
+    /// `terminal` has stopped growing, and all that waited for it now wait for `site` too.
+    pub fn join(&mut self, terminal: Vertex, site: Vertex) {
+        let mut own = std::mem::take(&mut self.lists[terminal as usize]);
+        let list = &mut self.lists[site as usize];
+        if own.len() > list.len() {
+            std::mem::swap(&mut own, list);
+        }
+        list.extend(own);
+        list.push(terminal);
+    }
+
+    pub fn is_awaited(&self, site: Vertex) -> bool {
+        !self.lists[site as usize].is_empty()
+    }
+
+    /// Returns those that must grow again. If one is a site whose component was the same as this one's, the others
+    /// wait for that.
+    pub fn release(&mut self, site: Vertex, is_heir: impl Fn(Vertex) -> bool) -> Vec<Vertex> {
+        let mut list = std::mem::take(&mut self.lists[site as usize]);
+        let Some(place) = list.iter().rposition(|&other| is_heir(other)) else { return list };
+        let heir = list.swap_remove(place);
+        self.lists[heir as usize] = list;
+        vec![heir]
+    }
+}

@@ -1,0 +1,174 @@
+//! Finds where a plan with no root can be rooted.
+//!
+//! The hub may hang from any *place* of the plan, so put the places in some order, and let it hang from the first that
+//! the plan has. A place is then needless if a plan that starts there, and so has none of the earlier ones, is too dear.
+//! One dual shows that for all: it is grown towards one site, and what it leaves of a prize is lost with the site's places.
+
+use super::Run;
+use super::piece::Piece;
+use crate::bound::arc;
+use crate::bound::dual_ascent::{Dual, ascend_from, follow_dual};
+use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
+use crate::heuristic::{self, Tree};
+use crate::hub::Hub;
+use crate::leaves::Leaves;
+use proof::format::Rooting;
+use search::Cost;
+use std::cmp::Reverse;
+
+pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<()> {
+    let (graph, tree) = piece.snapshot()?;
+    let (hub, stop) = (Hub::of(&graph).filter(|hub| hub.hangs)?, &|| run.stopped());
+    let leaves = Leaves::find(&graph, stop).without(hub.vertex);
+    let places: Vec<_> =
+        graph.neighbours(hub.vertex).iter().filter(|link| !leaves.has(link.vertex)).copied().collect();
+    let toll =
+        places.get(1).map(|link| link.cost).filter(|&toll| places.iter().all(|link| link.cost == toll))?;
+    let is_anchor = |&&at: &&Vertex| leaves.has(at) && !hub.is_site(at);
+    let anchor = *graph.terminals().iter().filter(is_anchor).max_by_key(|&&at| graph.neighbours(at).len())?;
+    let hanging = Leaves::at_most_one_of(&graph, hub.vertex, &places)?;
+
+    let tree = heuristic::local_search(&graph, tree, stop);
+    let first = first_places(&graph, &hub, &tree, &places);
+    let mut costs: Vec<_> = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
+    let others = places.iter().filter(|link| !first.contains(&link.vertex));
+    others.for_each(|link| costs[arc(link.edge, hub.vertex, link.vertex)] = TOO_DEAR);
+    let notes = piece.network.trail.notes();
+    let dual = ascend_from(costs.clone(), &graph, hub.vertex, stop, &notes)?;
+    let guided = follow_dual(&graph, &dual).map(|tree| heuristic::local_search(&graph, tree, stop));
+    let tree = guided.filter(|guided| guided.cost < tree.cost).unwrap_or(tree);
+    piece.adopt(&graph, &tree);
+    run.count(leaves.work + dual.work + 2 * heuristic::local_search_work(&graph));
+
+    let cap = tree.cost.min(piece.upper_bound() + 1);
+    let shortfall = |link: &Neighbour| {
+        let arc = arc(link.edge, hub.vertex, link.vertex);
+        i128::from(cap) - i128::from(dual.bound + dual.reduced[arc] + toll) + i128::from(costs[arc])
+    };
+    let mut peeling =
+        Peeling::new(&graph, &dual, &leaves, places.iter().map(|link| (shortfall(link), link.vertex)));
+    // The tree itself must stay.
+    peeling.keep(first_places(&graph, &hub, &tree, &places));
+    let (order, kept) = peeling.finish(&hub);
+    tracing::trace!(places = places.len(), kept = kept.len(), gap = cap - dual.bound.min(cap), "rooted");
+    let rooting = |kept: &[Vertex]| Rooting {
+        cap,
+        hub: hanging,
+        anchor,
+        leaves: leaves.witnesses().to_vec(),
+        layers: notes.layers_from(hub.vertex).unwrap_or_default(),
+        order,
+        kept: kept.to_vec(),
+    };
+    piece.network.trail.follow(crate::Technique::Rooting);
+    piece.network.keep_places([hub.vertex, anchor], &kept, |vertex| leaves.has(vertex), rooting);
+    Some(())
+}
+
+/// The places of the site that gains most from the tree, or else the one that the hub hangs from.
+fn first_places(graph: &Graph, hub: &Hub, tree: &Tree, places: &[Neighbour]) -> Vec<Vertex> {
+    let (links, mut is_place) = (tree.as_graph(graph), vec![false; graph.vertex_count()]);
+    places.iter().for_each(|link| is_place[link.vertex as usize] = true);
+    let gain = |prize: &Neighbour| {
+        let drop = links.neighbours(prize.vertex).iter().find(|drop| is_place[drop.vertex as usize])?;
+        Some((prize.cost.checked_sub(drop.cost)?, prize.vertex))
+    };
+    let ways = hub
+        .prizes(graph)
+        .filter_map(gain)
+        .max()
+        .map_or(links.neighbours(hub.vertex), |(_, site)| graph.neighbours(site));
+    ways.iter().map(|link| link.vertex).filter(|&vertex| is_place[vertex as usize]).collect()
+}
+
+/// Takes the places away one by one.
+struct Peeling<'a> {
+    graph: &'a Graph,
+    dual: &'a Dual,
+    /// By how much the bound for a plan that starts at each falls short of the cap, most first.
+    shortfalls: Vec<(i128, Vertex)>,
+    is_left: Vec<bool>,
+    is_gone: Vec<bool>,
+    /// For each leaf, the reduced costs and the tails of the arcs that may still enter it, dearest first.
+    ways: Vec<Vec<(Cost, Vertex)>>,
+    /// What the cheapest of those add to the bound.
+    loss: i128,
+    order: Vec<Vertex>,
+    kept: Vec<Vertex>,
+}
+
+impl<'a> Peeling<'a> {
+    fn new(
+        graph: &'a Graph,
+        dual: &'a Dual,
+        leaves: &Leaves,
+        places: impl Iterator<Item = (i128, Vertex)>,
+    ) -> Self {
+        let mut shortfalls: Vec<_> = places.collect();
+        shortfalls.sort_unstable_by_key(|&place| Reverse(place));
+        let mut is_left = vec![false; graph.vertex_count()];
+        shortfalls.iter().for_each(|&(_, place)| is_left[place as usize] = true);
+        let ways_into = |leaf: Vertex| {
+            let way = |link: &Neighbour| (dual.reduced[arc(link.edge, link.vertex, leaf)], link.vertex);
+            let mut ways: Vec<_> =
+                graph.neighbours(leaf).iter().filter(|_| leaves.has(leaf)).map(way).collect();
+            ways.sort_unstable_by_key(|&way| Reverse(way));
+            ways
+        };
+        let ways: Vec<_> = (0..graph.vertex_count() as Vertex).map(ways_into).collect();
+        let loss = ways.iter().filter_map(|ways| ways.last()).map(|&(cost, _)| i128::from(cost)).sum();
+        Self {
+            graph,
+            dual,
+            shortfalls,
+            is_gone: vec![false; is_left.len()],
+            is_left,
+            ways,
+            loss,
+            order: Vec::new(),
+            kept: Vec::new(),
+        }
+    }
+
+    fn keep(&mut self, places: impl IntoIterator<Item = Vertex>) {
+        for place in places {
+            if self.take(place) {
+                self.kept.push(place);
+            }
+        }
+    }
+
+    /// False if it is no place, or is gone.
+    fn take(&mut self, place: Vertex) -> bool {
+        if !std::mem::take(&mut self.is_left[place as usize]) {
+            return false;
+        }
+        self.order.push(place);
+        self.is_gone[place as usize] = true;
+        for link in self.graph.neighbours(place) {
+            let ways = &mut self.ways[link.vertex as usize];
+            while let Some((cost, _)) = ways.pop_if(|(_, tail)| self.is_gone[*tail as usize]) {
+                self.loss += i128::from(ways.last().map_or(cost + TOO_DEAR, |way| way.0)) - i128::from(cost);
+            }
+        }
+        true
+    }
+
+    /// Whenever no place can be ruled out, it keeps those of the site with most to lose. Returns the order, and them.
+    fn finish(mut self, hub: &Hub) -> (Vec<Vertex>, Vec<Vertex>) {
+        let mut sites: Vec<_> = hub.prizes(self.graph).collect();
+        sites.sort_unstable_by_key(|link| self.dual.reduced[arc(link.edge, hub.vertex, link.vertex)]);
+        while let Some(&(shortfall, place)) = self.shortfalls.last() {
+            if shortfall <= self.loss || !self.is_left[place as usize] {
+                self.take(place);
+                self.shortfalls.pop();
+            } else if let Some(site) = sites.pop() {
+                self.keep(self.graph.neighbours(site.vertex).iter().map(|link| link.vertex));
+            } else {
+                self.keep([place]);
+            }
+        }
+        self.kept.sort_unstable();
+        (self.order, self.kept)
+    }
+}
