@@ -114,3 +114,4 @@
 | Two torn disks outvoted the one keeper with a verdict, while it was out of reach | sim: `damaged_disks_do_not_take_a_read_back_while_the_one_keeper_that_knows_better_is_out_of_reach` | A damaged disk is a lost one |
 | For one beat after a restart a peer spoke the previous version, and so dropped a lower bound | sim: seeds 2969 and 4745, before the detector was merged (`never_worse`) | It leaves its own remembered entry out |
 | Two halves of a fleet never met. Only a first gateway looked for lost members, and a new one had never heard of them | sim: `promises_hold_under_faults_when_peers_differ_in_memory`, seed 23 | Any peer calls a seed that it has lost |
+| A test was wrong. The only peer with the memory ran a round's tiles for over a minute, and that counted as a stall | sim: seed 1359 (`no_subtree_lost`) | A tile counts as a node does. The deadline for the whole job is as before |

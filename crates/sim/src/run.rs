@@ -12,7 +12,7 @@ use protocol::{Key, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// In the calm phase, some new node is searched at least this often. It is promise 5's minute, and an operator's
+/// In the calm phase, some node is searched, or some tile run, at least this often. It is promise 5's minute, and an operator's
 /// recovery must fit in it too.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 /// Busy clients may hand a job over late. It still gets time for a recovery, and for them to ask for the answer.
@@ -346,6 +346,7 @@ impl<'a> Run<'a> {
         self.checks.sighting(machine, sighting, &self.clients.jobs, &self.world)?;
         match sighting {
             Sighting::Searched { time, .. } if !time.is_zero() => self.last_search = self.world.now(),
+            Sighting::RanTile => self.last_search = self.world.now(),
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
             Sighting::Replied(operator::REQUEST, _) => self.operator.is_waiting = false,
             Sighting::Replied(id, reply) => {
