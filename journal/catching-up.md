@@ -43,6 +43,14 @@ Not built:
   needs pages so that it can set the pace.
 - **A log with a cursor for each neighbour** needs no digests, but old and torn disks (rule 7) make a cursor lie.
 
+## One comparison
+
+A [handover](keepers.md) had a set of jobs and a comparison of its own, by 64 buckets. Both now use `base/job_set.rs`, to which a bucket is four spans of ids. The handover
+still has its own two messages. Sending passes instead would cost a second round trip for over 64 jobs, and a peer of version 9 could not answer them with what its disk holds.
+
+`spread/stopped.rs` looks like a third comparison, but only fetches the ledgers that a pass has found to differ. It keeps a table of which neighbour offers what, so that a relay merges all its
+leaves in one beat. With one source at a time, as for verdicts, that would take a beat for each leaf, and each would fetch the result again after every one. That was reasoned, and not built.
+
 ## What "ready" means
 
 A pass that ends says what its source had and this peer lacked, and how many nodes each running search had finished. That is a

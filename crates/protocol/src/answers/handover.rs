@@ -7,10 +7,11 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
-use super::inventory::{Inventory, bucket};
+use super::surveys::{Bucket, differing, digests};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Buckets, Page, Survey};
+use crate::base::job_set::JobSet;
+use crate::base::message::{Buckets, Page, Span, Survey};
 use crate::base::verdict::Mark;
 use crate::{JobId, PeerId, Process};
 use search::Cost;
@@ -25,7 +26,7 @@ pub struct Handover {
     /// Set for an operator's recovery: these are all that is left, and no quorum is needed.
     survivors: Option<Vec<Process>>,
     /// The most that any sealed disk holds of each job, and who has its best solution.
-    wanted: Inventory,
+    wanted: JobSet<Mark>,
     holders: BTreeMap<JobId, PeerId>,
     /// Of what was wanted when this phase began.
     digests: BTreeMap<u8, u64>,
@@ -56,14 +57,14 @@ pub struct Trust {
 
 impl Handover {
     /// `round` is random. `own` is what the disk of the peer `me` holds, which spares the others listing the same.
-    pub fn new(target: Epoch, epochs: &Epochs, me: PeerId, own: Inventory, round: u64) -> Self {
+    pub fn new(target: Epoch, epochs: &Epochs, me: PeerId, own: JobSet<Mark>, round: u64) -> Self {
         Self {
             round,
             earlier: epochs.before(&target),
             target,
             survivors: None,
-            holders: own.marks().map(|(job, _)| (job, me)).collect(),
-            digests: own.digests(),
+            holders: own.within(Span::ALL).map(|(job, _)| (job, me)).collect(),
+            digests: digests(&own),
             wanted: own,
             done: BTreeMap::new(),
             alike: BTreeMap::new(),
@@ -146,21 +147,24 @@ impl Handover {
         if self.is_sealing() {
             *self.alike.entry(process).or_default() |= page.same;
             for &(job, mark) in &page.marks {
-                if self.wanted.raise(job, mark) {
+                let before = self.wanted.get(job).unwrap_or(mark);
+                self.wanted.set(job, Some(before.join(mark)));
+                if mark.is_cheaper_than(before) || before.join(mark) == mark {
                     self.holders.insert(job, from);
                 }
             }
         } else {
-            let held: Inventory = page.marks.iter().copied().collect();
-            let is_lacking = |&(job, mark): &(JobId, Mark)| {
-                page.listed & bucket(job) != 0 && !held.get(job).is_some_and(|held| held.covers(mark))
-            };
-            let lacking: BTreeMap<_, _> =
-                self.wanted.marks().filter(is_lacking).map(|(job, _)| (job, held.get(job))).collect();
-            lacking.keys().for_each(|&job| finished &= !bucket(job));
+            let held: BTreeMap<JobId, Mark> = page.marks.iter().copied().collect();
+            let listed = Bucket::all().filter(|bucket| bucket.is_in(page.listed));
+            let lacking = listed.flat_map(|bucket| self.wanted.within(bucket)).filter_map(|(job, wanted)| {
+                let held = held.get(&job).copied();
+                held.is_none_or(|held| !held.covers(wanted)).then_some((job, held))
+            });
+            let lacking: BTreeMap<_, _> = lacking.collect();
+            lacking.keys().for_each(|&job| finished &= !Bucket::of(job).bit());
             let shortfall = self.shortfalls.entry(process).or_default();
             shortfall.listed = (shortfall.listed | page.listed) & !finished;
-            shortfall.jobs.retain(|&job, _| (page.same | page.listed) & bucket(job) == 0);
+            shortfall.jobs.retain(|&job, _| !Bucket::of(job).is_in(page.same | page.listed));
             shortfall.jobs.extend(lacking);
         }
         let done = self.done.entry(process).or_default();
@@ -175,9 +179,8 @@ impl Handover {
         }
         if self.is_sealing() {
             self.trust = Some(self.seal(is_given_up)?);
-            let own = std::mem::replace(&mut self.digests, self.wanted.digests());
-            let raised = self.digests.iter().filter(|&(index, digest)| own.get(index) != Some(digest));
-            let raised: Buckets = raised.map(|(index, _)| 1 << index).sum();
+            let raised = differing(&self.wanted, Buckets::MAX, &self.digests);
+            self.digests = digests(&self.wanted);
             self.done = std::mem::take(&mut self.alike);
             self.done.values_mut().for_each(|done| *done &= !raised);
             self.round = self.round.wrapping_add(1);
@@ -186,24 +189,20 @@ impl Handover {
     }
 
     fn is_filled(&self) -> bool {
-        let is_done_with =
-            |keeper: &Process, bucket| self.done.get(keeper).is_some_and(|done| done & bucket != 0);
-        let has_shown = |keeper: &Process, job, wanted| {
-            self.shortfalls.get(keeper).is_some_and(|Shortfall { listed, jobs }| {
-                listed & bucket(job) != 0
-                    && jobs.get(&job).is_none_or(|held| held.is_some_and(|held| held.covers(wanted)))
-            })
-        };
-        let is_listed =
-            |keeper: &Process, bucket| self.shortfalls.get(keeper).is_some_and(|it| it.listed & bucket != 0);
-        (0..Buckets::BITS).map(|index| 1 << index).all(|one| {
-            let is_stored = |(job, wanted)| {
-                self.target.is_quorum(|keeper| is_done_with(keeper, one) || has_shown(keeper, job, wanted))
+        Bucket::all().all(|bucket| {
+            let is_done = |keeper: &Process| self.done.get(keeper).is_some_and(|&done| bucket.is_in(done));
+            let shortfall =
+                |keeper: &Process| self.shortfalls.get(keeper).filter(|it| bucket.is_in(it.listed));
+            let is_stored = |(job, wanted): (JobId, Mark)| {
+                let has_it = |it: &Shortfall| {
+                    it.jobs.get(&job).is_none_or(|held| held.is_some_and(|held| held.covers(wanted)))
+                };
+                self.target.is_quorum(|keeper| is_done(keeper) || shortfall(keeper).is_some_and(has_it))
             };
             // A quorum must have synced the proposal, even if there is no job.
-            self.target.is_quorum(|keeper| is_done_with(keeper, one))
-                || (self.target.is_quorum(|keeper| is_done_with(keeper, one) || is_listed(keeper, one))
-                    && self.wanted.marks().filter(|&(job, _)| bucket(job) == one).all(is_stored))
+            self.target.is_quorum(is_done)
+                || (self.target.is_quorum(|keeper| is_done(keeper) || shortfall(keeper).is_some())
+                    && self.wanted.within(bucket).all(is_stored))
         })
     }
 
@@ -293,7 +292,7 @@ mod tests {
         let target = live.next(live.foundings() | lost.foundings(), survivors.clone()).recovered();
         let mut epochs = Epochs::with_installed(live.clone());
         epochs.merge(&Epochs::with_pending(target.clone()));
-        let recovery = Handover::new(target.clone(), &epochs, survivors[0].peer, Inventory::default(), 0)
+        let recovery = Handover::new(target.clone(), &epochs, survivors[0].peer, JobSet::default(), 0)
             .with_survivors(survivors.clone());
         epochs.merge(&Epochs::with_installed(target.next(live.foundings().clone(), survivors)));
         assert!(recovery.fits(&epochs));

@@ -11,7 +11,6 @@
 mod attendance;
 mod founders;
 mod handover;
-mod inventory;
 mod keepers;
 #[cfg(test)]
 mod model;
@@ -20,6 +19,7 @@ mod recovery;
 mod refusal;
 mod register;
 mod succession;
+mod surveys;
 mod upkeep;
 
 pub use register::Waiter;
@@ -31,10 +31,10 @@ use crate::spread::Files;
 use crate::truth::{Job, Jobs};
 use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
 use founders::Founders;
-use inventory::Surveys;
 use keepers::Keepers;
 use register::Register;
 use std::collections::{BTreeMap, BTreeSet};
+use surveys::Surveys;
 use upkeep::Upkeep;
 
 pub struct Answers {

@@ -5,10 +5,10 @@
 
 use super::attendance::Attendance;
 use super::handover::{Handover, can_seal, has_disk, is_displaced};
-use super::inventory::Inventory;
 use super::keepers::Keepers;
 use super::recovery::Operators;
 use super::succession::{choose, next_epoch};
+use super::surveys::on_disk;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
@@ -226,8 +226,7 @@ impl Upkeep {
 impl Progress {
     fn new(target: Epoch, keepers: &mut Keepers, jobs: &Jobs, out: &mut Outbox) -> Self {
         keepers.learn(&Epochs::with_pending(target.clone()), out);
-        let handover =
-            Handover::new(target, keepers.epochs(), out.me(), Inventory::of_disk(jobs), out.rng.random());
+        let handover = Handover::new(target, keepers.epochs(), out.me(), on_disk(jobs), out.rng.random());
         Self { handover, last_step: out.now(), next_send: out.now() }
     }
 

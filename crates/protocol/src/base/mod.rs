@@ -10,6 +10,7 @@ pub mod config;
 pub mod epoch;
 pub mod epochs;
 pub mod host;
+pub mod job_set;
 pub mod load;
 pub mod message;
 pub mod names;

@@ -318,7 +318,7 @@ pub const MOST_EPOCHS: usize = 256;
 pub const MOST_ASKERS: usize = 1024;
 /// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.
 pub const STAND_INS: usize = 3;
-/// A page of an inventory ends with the bucket that takes it past this many marks.
+/// A page of a survey ends with the bucket that takes it past this many marks.
 pub const PAGE_MARKS: usize = 1024;
 /// Each rival proposer has one. The rest ask again.
 pub const MOST_WAITING_SURVEYS: usize = 64;

@@ -3,9 +3,9 @@
 //! A peer sends its neighbours a summary whenever its copy of a job changes, and they ask for what they lack.
 //! Every beat also carries a digest of all summaries, and where two differ, [passes](crate::spread::catch_up) repair that.
 
-use super::digests::Digests;
 use super::download::fed;
 use crate::base::codec;
+use crate::base::job_set::JobSet;
 use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CHUNK_BYTES, LARGEST_BATCH};
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub struct Catalog {
     entries: BTreeMap<JobId, Entry>,
-    digests: Digests,
+    digests: JobSet<Fingerprint>,
     untold: BTreeSet<JobId>,
     next_batch: Time,
 }
@@ -43,7 +43,7 @@ impl Catalog {
         self.digests.total()
     }
 
-    pub(super) fn digests(&self) -> &Digests {
+    pub(super) fn digests(&self) -> &JobSet<Fingerprint> {
         &self.digests
     }
 
@@ -66,7 +66,7 @@ impl Catalog {
         if entry.state.replace(state) == Some(state) {
             return;
         }
-        self.digests.set(job.id, Fingerprint::of(&codec::encode(&(job.id, state))));
+        self.digests.set(job.id, Some(Fingerprint::of(&codec::encode(&(job.id, state)))));
         if state != JobState::default() && !was_old_news {
             self.untold.insert(job.id);
         }

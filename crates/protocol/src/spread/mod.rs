@@ -12,7 +12,6 @@ use stopped::Stopped;
 
 mod catalog;
 pub mod catch_up;
-mod digests;
 mod download;
 mod excerpts;
 mod files;
@@ -22,7 +21,6 @@ mod solutions;
 mod stopped;
 
 pub use catalog::takes_ends_on_trust;
-pub use digests::Difference;
 pub use files::Files;
 pub use gossip::tell_all;
 pub use solutions::{flood_solution, send_solution};

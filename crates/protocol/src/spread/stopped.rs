@@ -1,6 +1,7 @@
 //! How the progress of a stopped job becomes the same on every disk.
 //!
-//! A peer whose neighbour shows another fingerprint reads its own copy, merges the neighbour's, and writes the result.
+//! The catalog finds where neighbours differ, and this only fetches. A peer whose neighbour's summary shows another
+//! fingerprint reads its own copy, merges the neighbour's, and writes the result.
 //! So the last seconds of work, both sides of a partition and a wiped disk all end in one copy, and then nothing is sent.
 
 use super::Files;

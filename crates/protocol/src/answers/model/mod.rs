@@ -11,10 +11,11 @@
 mod properties;
 
 use super::handover::Handover;
-use super::inventory::Inventory;
 use super::poll::Poll;
+use super::surveys::page;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
+use crate::base::job_set::JobSet;
 use crate::base::message::Vote;
 use crate::base::verdict::Verdict;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
@@ -277,9 +278,8 @@ impl Fleet {
         let handover = Arc::make_mut(gateway.handover.as_mut()?);
         let survey = handover.survey(machine.process.peer, &gateway.epochs)?;
         learn(&mut machine.epochs, &survey.epochs);
-        let inventory: Inventory =
-            machine.has_solution.then(|| (JOB, self.solved.mark())).into_iter().collect();
-        let page = inventory.page(&survey, machine.process, &machine.epochs);
+        let held: JobSet<_> = machine.has_solution.then(|| (JOB, self.solved.mark())).into_iter().collect();
+        let page = page(&held, &survey, machine.process, &machine.epochs);
         page.epochs.iter().for_each(|epochs| learn(&mut gateway.epochs, epochs));
         handover.on_page(machine.process.peer, &page);
         // Unless disks are slow, a page that leaves something to ask again is as good as none.
@@ -308,7 +308,7 @@ impl Gateway {
     /// A round is never used twice, so none needs telling apart here.
     fn begin(&mut self, target: Epoch) {
         let me = PeerId::for_test(0, u16::MAX);
-        self.handover = Some(Handover::new(target, &self.epochs, me, Inventory::default(), 0).into());
+        self.handover = Some(Handover::new(target, &self.epochs, me, JobSet::default(), 0).into());
     }
 
     fn advance(&mut self, gives_up: bool, machines: &[Machine]) {

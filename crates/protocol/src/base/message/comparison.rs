@@ -57,9 +57,21 @@ impl Reach {
     }
 }
 
-/// The digest of one job's summary, or the exclusive or of several.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The digest of one job's summary or verdict, or the exclusive or of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 8]);
+
+impl From<u64> for Fingerprint {
+    fn from(number: u64) -> Self {
+        Self(number.to_le_bytes())
+    }
+}
+
+impl From<Fingerprint> for u64 {
+    fn from(fingerprint: Fingerprint) -> Self {
+        Self::from_le_bytes(fingerprint.0)
+    }
+}
 
 impl Fingerprint {
     pub fn of(bytes: &[u8]) -> Self {

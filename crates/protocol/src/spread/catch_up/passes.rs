@@ -3,12 +3,13 @@
 //! It begins when a beat shows another catalog, narrows the difference down by spans of ids, and then asks for a page
 //! at a time. The peer that lacks something sets the pace, so nothing is sent again while it is still being fetched.
 
+use crate::base::job_set::Difference;
 use crate::base::message::{Body, Comparison, Completeness, Differences, JobState, Reach, Source, Span};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
 use crate::overlay::Overlay;
+use crate::spread::Spread;
 use crate::spread::catalog::{Catalog, lacks};
-use crate::spread::{Difference, Spread};
 use crate::truth::Jobs;
 use crate::{JobId, PeerId, Time};
 use rand::Rng;
