@@ -47,6 +47,8 @@ Read these five first:
 | [root-threads](root-threads.md) | How the cut LP and the program over subsets use a machine's threads |
 | [presolve-threads](presolve-threads.md) | What presolve shares among threads, and what stays serial |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
+| [full-components](full-components.md) | Listing the full components leaves one edge in fifty of a raster, and never ends on roads |
+| [virtual-edges](virtual-edges.md) | Edges at the LP's prices make it end, and make up the LP's gap place by place |
 | [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |
 | [separators](separators.md) | Coupled districts cost the sum of their searches, and small sides shrink to their optima |
 | [clusters](clusters.md) | A flat-rate district needs no cases: its roads can all start at one of its towns |

@@ -49,6 +49,7 @@ fn for_step(step: &Step) -> u64 {
         Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
         Step::Leaves(leaves) => for_leaves(leaves),
         Step::Root(rooting) => for_leaves(&rooting.leaves) + for_leaves(std::slice::from_ref(&rooting.hub)),
+        Step::Keep(listing) => for_work(listing.work),
         // These visit only the vertices that they list, and their edges.
         Step::Delete { .. }
         | Step::Bypass { .. }
@@ -56,6 +57,7 @@ fn for_step(step: &Step) -> u64 {
         | Step::Merge { .. }
         | Step::Trim { .. }
         | Step::Dominate { .. }
+        | Step::Add(_)
         | Step::Renumber { .. }
         | Step::Detach { .. } => 0,
     }
@@ -67,8 +69,12 @@ fn for_argument(argument: &Argument) -> u64 {
         Method::Tables { regions, .. } => regions.iter().map(for_region).sum(),
         Method::AllSubsets | Method::Subsets { .. } | Method::Checked(..) => 0,
     };
+    for_work(argument.work) + inner
+}
+
+fn for_work(work: u64) -> u64 {
     // No record pays for that much, and no record's sum of them overflows.
-    BYTES_PER_PASS + (argument.work / WORK_PER_BYTE).min(1 << 35) + inner
+    BYTES_PER_PASS + (work / WORK_PER_BYTE).min(1 << 35)
 }
 
 fn for_region(region: &Region) -> u64 {

@@ -28,6 +28,7 @@ mod sites;
 mod stop;
 mod units;
 
+pub use argument::components::measure_listing;
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};
 pub use fingerprint::Fingerprint;

@@ -1,6 +1,9 @@
 //! Arguments against brute force. A blind witness seldom gets far here, so the attacker works out the best that is
 //! true, and then claims a little more or keeps a little less.
 
+mod common;
+
+use common::{optimum, tiny_graph};
 use gridwise_proof::format::{Argument, Ends, Literal, Merging, Method, Move, Region, Run, Side, Step};
 use gridwise_proof::reduce::{Piece, Sequel};
 use gridwise_proof::{Cost, MAX_COST, Vertex};
@@ -10,29 +13,6 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// With many ties. At times it has free edges, or falls apart.
-fn tiny_graph(random: &mut Random, most_vertices: u32) -> Graph {
-    let vertices = random.random_range(4..=most_vertices);
-    let (least, spread) = (*[0, 1, 1, 1, 1, 5].choose(random).unwrap(), random.random_range(0..9));
-    let first = if random.random_ratio(1, 20) { 2 } else { 1 };
-    let edges = (first..random.random_range(vertices..2 * vertices + 2)).map(|index| {
-        let from = if index < vertices { index } else { random.random_range(1..vertices) };
-        ([from, random.random_range(from.saturating_sub(4)..from)], least + random.random_range(0..=spread))
-    });
-    let edges: Vec<_> = edges.collect();
-    let count = random.random_range(2..=vertices.min(7));
-    let terminals = (0..vertices).choose_multiple(random, count as usize);
-    Graph::simplified(vertices as usize, edges.into_iter(), terminals.into_iter())
-}
-
-/// [`MAX_COST`] if there is no tree.
-fn optimum(graph: &Graph) -> Cost {
-    let edges = graph.edges().map(|([a, b], cost)| (a, b, cost)).collect();
-    let terminals: Vec<_> = graph.terminals().collect();
-    let case = oracle::Case { vertices: graph.vertex_count(), edges, terminals, decimals: 0 };
-    if case.terminals.is_empty() { 0 } else { case.optimum().unwrap_or(MAX_COST) }
-}
 
 fn argument(bound: Cost, method: Method) -> Argument {
     Argument { bound, work: u64::MAX, method }

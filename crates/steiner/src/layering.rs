@@ -8,9 +8,9 @@ const LAYERS: &[&str] = &[
     // Graphs, trees and files
     "graph", "hub", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "start", "leaves",
     // Bounds, and their witnesses
-    "evidence", "bound", "lp",
+    "evidence", "bound", "lp", "components",
     // The methods
-    "nested", "part", "method", "exact", "separator", "branch", "blueprint", "reduce",
+    "nested", "part", "method", "exact", "separator", "virtual_edges", "branch", "blueprint", "reduce",
     // What runs them
     "schedule", "presolve", "plan", "instance", "formats",
 ];

@@ -10,6 +10,7 @@ mod blueprint;
 mod bottlenecks;
 pub mod bound;
 pub mod branch;
+mod components;
 mod disjoint_sets;
 pub mod effort;
 mod evidence;
@@ -39,6 +40,7 @@ pub mod settings;
 mod share;
 mod start;
 mod tuning;
+mod virtual_edges;
 
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};

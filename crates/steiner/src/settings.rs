@@ -106,6 +106,10 @@ techniques! {
     Diving = "diving",
     /// Ruling out the places at which a plan with no root could start.
     Rooting = "rooting",
+    /// Keeping only the edges of the full components that an optimal tree may have.
+    Components = "components",
+    /// Adding edges between terminals at the LP's prices, so that few full components are left to choose from.
+    VirtualEdges = "virtual-edges",
 }
 
 /// How much evidence comes with an answer.

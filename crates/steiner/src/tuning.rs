@@ -47,6 +47,9 @@ pub(crate) const GUESS_CHEAP: (f64, f64) = (300.0, 0.5);
 /// It costs next to nothing where there is no hub, and where there is one it gives the first bound.
 pub(crate) const GUESS_PRIZES: (f64, f64) = (250.0, 0.5);
 pub(crate) const GUESS_DOMINANCE: (f64, f64) = (1_500.0, 0.05);
+/// The listing counts each vertex as so many edges.
+pub(crate) const GUESS_COMPONENTS: (f64, f64) = (600.0, 0.25);
+pub(crate) const LISTING_EDGES_PER_VERTEX: usize = 10;
 pub(crate) const GUESS_LIGHT: (f64, f64) = (1_500.0, 0.1);
 pub(crate) const GUESS_SHALLOW: (f64, f64) = (5_000.0, 0.1);
 pub(crate) const GUESS_DEEP: (f64, f64) = (15_000.0, 0.1);
@@ -54,6 +57,10 @@ pub(crate) const GUESS_SMALL_SIDES: (f64, f64) = (15_500.0, 0.1);
 /// For each edge, the work of the program over subsets: a constant, and so much for each cube of the terminals.
 pub(crate) const GUESS_SUBSETS: [f64; 2] = [2_000.0, 0.3];
 pub(crate) const GUESS_TREEWIDTH: f64 = 70_000.0;
+/// The work of the virtual edges' listings for each edge, and that of their LP and solvers for each terminal.
+pub(crate) const GUESS_VIRTUAL_EDGES: [f64; 2] = [12_000.0, 700_000.0];
+/// A listing leaves several edges for each terminal, so it can shrink only a graph that has at least this many.
+pub(crate) const VIRTUAL_LEAST_EDGES_PER_TERMINAL: usize = 10;
 /// Each case costs a root of its own, so regions wait until the roots have failed.
 pub(crate) const GUESS_REGIONS: f64 = 300_000.0;
 /// For each edge, the work of a bound's root. The cover's is also for each vertex that a terminal has.
@@ -133,6 +140,43 @@ pub(crate) const EXTENSION_ITEMS_PER_ROUND: usize = 128;
 /// For every so many tests in a row that fail, one more item is skipped between two that are tried.
 pub(crate) const EXTENSION_FAILURES_PER_SKIP: usize = 200;
 pub(crate) const EXTENSION_MOST_SKIPPED: usize = 15;
+
+// ---- listing full components
+
+/// The sets that a thread takes at a time.
+pub(crate) const LISTING_SETS_PER_TASK: usize = 128;
+/// The work of settling a label, and of trying each edge from there.
+pub(crate) const LISTING_WORK_PER_LABEL: u64 = 80;
+pub(crate) const LISTING_WORK_PER_NEIGHBOUR: u64 = 8;
+/// The work for each label of a set's halves.
+pub(crate) const LISTING_WORK_PER_HALF_LABEL: u64 = 8;
+/// The work of comparing two labels at a vertex, of the first such comparison for two sets, and of filing a split.
+pub(crate) const LISTING_WORK_PER_MEETING: u64 = 3;
+pub(crate) const LISTING_WORK_PER_PARTNER: u64 = 20;
+pub(crate) const LISTING_WORK_PER_SPLIT: u64 = 300;
+/// A listing that ends has up to this much more labels of size 2 than of size 1. Roads have twice as many.
+pub(crate) const LISTING_FIRST_GROWTH: f64 = 0.6;
+/// What is left of that for each further size.
+pub(crate) const LISTING_GROWTH_DECAY: f64 = 0.35;
+/// The most work of a listing, in searches for shortest paths. It bounds its memory too.
+pub(crate) const LISTING_MOST_PASSES: u64 = 100;
+
+// ---- virtual edges
+
+/// The LP gets the components whose subtrees have up to so many terminals. Their union holds most larger ones too.
+pub(crate) const VIRTUAL_SAMPLE_SIZE: usize = 3;
+/// Each size may have this many times the labels of the one before. Roads and grids have about 2, and where there
+/// are 3 or more the extended reductions do better.
+pub(crate) const VIRTUAL_MOST_GROWTH: f64 = 2.6;
+/// The LP is ended once its value is known to within this share, which is well below the first margin.
+pub(crate) const VIRTUAL_LP_ERROR: f64 = 2e-4;
+pub(crate) const VIRTUAL_LP_MOST_ROUNDS: u32 = 30;
+/// What a virtual edge costs beyond its price at first, as a share of the mean price.
+pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.003;
+/// The margin of one that an optimum has used is doubled, and gains this.
+pub(crate) const VIRTUAL_LEAST_RAISE: f64 = 0.05;
+/// The most work of one of its listings, in searches for shortest paths.
+pub(crate) const VIRTUAL_MOST_PASSES: u64 = 300;
 
 // ---- the scheduler: the race between methods
 

@@ -17,6 +17,7 @@ const REDUCTIONS: &[Technique] = &[
     Technique::Dominance,
     Technique::Distances,
     Technique::RootBounds,
+    Technique::Components,
     Technique::Sides,
 ];
 

@@ -1,6 +1,7 @@
 //! Arguments that a graph has no tree below a bound. Each stands by itself, so one can hold others.
 
 mod all_subsets;
+pub(crate) mod components;
 mod crew;
 mod crossing;
 mod region;

@@ -98,6 +98,10 @@ pub enum Step {
     Gather { vertices: Vec<Vertex> },
     /// Deletes a hub's edges to the places at which no tree below the cap can start.
     Root(Box<Rooting>),
+    /// Deletes all but the listing's edges.
+    Keep(Listing),
+    /// Adds edges, or makes them cheaper. That can only lower the optimum.
+    Add(Vec<(Ends, Cost)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +118,17 @@ pub struct Rooting {
     /// All the places, and those whose edges stay.
     pub order: Vec<Vertex>,
     pub kept: Vec<Vertex>,
+}
+
+/// Some edges that hold a cheapest tree for each full component that an optimal tree may have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// How many bits of noise each cost gains, to break ties.
+    pub shift: u32,
+    /// Sorted, each with its lower end first.
+    pub kept: Vec<Ends>,
+    /// The most that listing the components may take, as [`crate::measure_listing`] counts it.
+    pub work: u64,
 }
 
 /// A terminal with at most one edge in any optimal tree. The distances from these of its neighbours show that.

@@ -9,8 +9,8 @@ mod sides;
 mod survey;
 mod walks;
 
-use crate::argument::OpenSide;
-use crate::format::{Case, Cases, Ends, Move, Noise, PieceId, Run, Step};
+use crate::argument::{OpenSide, components};
+use crate::format::{Case, Cases, Ends, Listing, Move, Noise, PieceId, Run, Step};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Detours, Problem, Search};
 use crate::stop::{NEVER, Stop, go_on};
@@ -51,6 +51,8 @@ pub struct Lemma(Claim);
 enum Claim {
     Bound(Bounding),
     Sides(Vec<OpenSide>),
+    /// On the graph as it was.
+    Listing(Graph, Listing),
 }
 
 struct Bounding {
@@ -233,6 +235,20 @@ impl Piece {
             Step::Sides(sides) => {
                 return self.keep_forests(&sides).map(Sequel::Lemma).map_err(|why| why.at("keeping forests"));
             }
+            Step::Keep(listing) => {
+                let kept = components::kept_graph(&self.graph, &listing).map_err(|why| why.at("keeping"))?;
+                let whole = std::mem::replace(&mut self.graph, kept);
+                return Ok(Sequel::Lemma(Lemma(Claim::Listing(whole, listing))));
+            }
+            Step::Add(edges) => {
+                for ([a, b], cost) in edges {
+                    ensure!(
+                        a != b && (a.max(b) as usize) < self.graph.vertex_count(),
+                        "no such edge can be added"
+                    );
+                    self.graph.offer([a, b], cost)?;
+                }
+            }
         }
         Ok(Sequel::Nothing)
     }
@@ -369,6 +385,9 @@ impl Lemma {
         match self.0 {
             Claim::Bound(bounding) => bounding.check(stop).map(drop),
             Claim::Sides(sides) => sides.iter().try_for_each(|side| side.check(follow, stop)),
+            Claim::Listing(graph, listing) => {
+                components::check(&graph, &listing, stop).map_err(|why| why.at("listing components"))
+            }
         }
     }
 }

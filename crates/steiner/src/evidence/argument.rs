@@ -2,9 +2,9 @@
 
 use super::{Derivation, Notes, Trail};
 use crate::Assurance;
-use crate::graph::Graph;
+use crate::graph::{Edge, Graph};
 use crate::tuning::STATED_WORK_MARGIN;
-use proof::format::{Argument, Dual, Method, Move, Run, Step};
+use proof::format::{Argument, Dual, Listing, Method, Move, Run, Step};
 use proof::reduce::Piece;
 use proof::{Receipts, Stop};
 use search::Cost;
@@ -35,6 +35,29 @@ pub(super) fn state_work(moves: &mut [Move], piece: &Piece, stop: Stop) {
             Arc::make_mut(argument).work = STATED_WORK_MARGIN * proof::measure(argument, &graph, stop);
         }
     }
+}
+
+/// The notes of a listing on the graph with more edges. `rest` is about the edges that it has kept.
+pub(crate) fn relaxation(
+    graph: &Graph,
+    added: &[Edge],
+    (mut listing, rest): (Listing, Argument),
+    assurance: Assurance,
+    stop: Stop,
+) -> Notes {
+    let notes = Notes::new(assurance != Assurance::Plain);
+    notes.solve(|| {
+        if assurance == Assurance::Certify {
+            let edges = [graph.edges(), added].concat();
+            let relaxed = simplified(&Graph::new(graph.vertex_count(), edges, graph.terminals().into()));
+            listing.work = STATED_WORK_MARGIN * proof::measure_listing(&listing, &relaxed, stop);
+        }
+        let (bound, add) = (rest.bound, Step::Add(added.iter().map(|edge| (edge.ends, edge.cost)).collect()));
+        let close = Step::Close { cap: bound, moves: vec![Move::Solve(rest.into())] };
+        let steps = vec![add, Step::Keep(listing), close];
+        Argument { bound, work: 0, method: Method::Steps(vec![Run { piece: 0, steps }]) }
+    });
+    notes
 }
 
 /// For a bound of 0.

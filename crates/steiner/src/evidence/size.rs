@@ -32,6 +32,8 @@ pub(super) fn numbers_of_step(step: &Step) -> usize {
                 cases.list.len() + cases.walks.iter().map(|walk| walk.vertices.len()).sum::<usize>()
             }
             Step::Sides(sides) => sides.iter().map(|side| numbers_of_region(&side.region)).sum(),
+            Step::Keep(listing) => 2 * listing.kept.len(),
+            Step::Add(edges) => 3 * edges.len(),
             _ => 0,
         }
 }

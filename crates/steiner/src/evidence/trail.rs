@@ -10,8 +10,8 @@ use super::walks::Walker;
 use super::{Derivation, Notes, crossing, failure, problem_of};
 use crate::Technique;
 use crate::graph::{Graph, Vertex};
-use crate::tuning::NUMBERS_PER_RECORD;
-use proof::format::{Cases, Ends, Ground, Leaf, PieceId, Side, Step, Walk};
+use crate::tuning::{NUMBERS_PER_RECORD, STATED_WORK_MARGIN};
+use proof::format::{Cases, Ends, Ground, Leaf, Listing, PieceId, Side, Step, Walk};
 use proof::reduce::{Piece, Sequel};
 use proof::{NEVER, Rejection, Stop};
 use search::{Cost, Failure};
@@ -208,6 +208,17 @@ impl Trail {
     /// Makes what has been checked so far count in [`super::checked_bound`].
     pub fn post(&self) {
         self.0.iter().for_each(|log| log.derivation.post(&log.piece));
+    }
+
+    /// Only the listing's edges stay. If it is stopped or rejected, nothing has changed.
+    pub fn keep(&mut self, mut listing: Listing, stop: Stop) -> Result<(), Failure> {
+        let step = |log: &mut Log| {
+            if log.derivation.keeps_steps {
+                listing.work = STATED_WORK_MARGIN * proof::measure_listing(&listing, log.piece.graph(), stop);
+            }
+            Step::Keep(listing)
+        };
+        self.try_step(step, stop)
     }
 
     /// The piece's number, if `graph` is what is left of it.

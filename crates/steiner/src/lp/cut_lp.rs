@@ -263,6 +263,12 @@ impl CutLp {
         (dual, dear)
     }
 
+    /// A guess at the bound, and the dual behind it. Nothing is ruled out.
+    pub(crate) fn peek(&self, graph: &Graph, dearest: Cost) -> (f64, impl FnOnce(&mut Effort) -> Dual) {
+        let dual = ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest);
+        (dual.estimate(), move |effort: &mut Effort| witness(graph, &self.digraph, &self.rows, &dual, effort))
+    }
+
     /// Adds violated rows, and takes one run of gradient steps.
     pub fn improve(&mut self, effort: &mut Effort) {
         effort.on_at_most(self.threads(effort), |effort| {

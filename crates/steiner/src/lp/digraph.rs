@@ -19,6 +19,8 @@ pub struct Digraph {
     /// The root and the sinks.
     pub required: Vec<bool>,
     pub alive: Vec<bool>,
+    /// Whether full components may share arcs and vertices. The dual then prices each of them by itself.
+    pub allows_overlaps: bool,
     /// What each edge costs beyond the toll of a leaf.
     pub costs: std::sync::Arc<[Cost]>,
     /// The same without any other toll. Steps and tolerances go by these.
@@ -52,6 +54,7 @@ impl Digraph {
             sinks,
             required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(),
             alive,
+            allows_overlaps: false,
             sizes: costs.clone(),
             with_prizes: None,
             costs,
@@ -84,6 +87,16 @@ impl Digraph {
     pub fn with_arcs_into_root(mut self) -> Self {
         self.alive.fill(true);
         self
+    }
+
+    #[must_use]
+    pub fn with_overlaps(self) -> Self {
+        Self { allows_overlaps: true, ..self }
+    }
+
+    /// No optimum has an arc twice, so that limit is never priced.
+    pub fn highest_value(&self) -> f64 {
+        if self.allows_overlaps { 2.0 } else { 1.0 }
     }
 
     pub fn is_leaf(&self, vertex: Vertex) -> bool {

@@ -85,7 +85,8 @@ impl Steps {
                 shard.arcs.iter().enumerate().filter(|&(_, &arc)| owners[arc as usize] == index)
             {
                 let (value, (change, square)) = (&mut values[arc as usize], shard.primal.change(line));
-                (*value, primal_squares) = ((*value + change).clamp(0.0, 1.0), primal_squares + square);
+                (*value, primal_squares) =
+                    ((*value + change).clamp(0.0, digraph.highest_value()), primal_squares + square);
             }
             for (line, &row) in shard.rows.iter().enumerate() {
                 let (dual, (change, square)) = (&mut rows[row as usize].dual, shard.dual.change(line));
@@ -203,7 +204,8 @@ impl Steps {
                     shard.falling.add_chain(chain.iter().map(|&arc| member(arc as usize)), thin);
                 }
                 shard.primal.set(line, cost(arc) - columns[arc].paid, step, values[arc]);
-                shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * size(arc), thin);
+                let push = step * ARC_DISCOUNT * size(arc);
+                shard.primal.set_arc(line, values[arc], push, thin, digraph.highest_value());
             }
             for (line, row) in shard.rows.iter().map(|&row| &rows[row as usize]).enumerate() {
                 let add = |(sum, load): (f64, f64), &arc: &Arc| {

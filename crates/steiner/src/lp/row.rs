@@ -140,7 +140,7 @@ pub(super) fn violated_at_vertices(
         if inflow + outflow <= margin.abs() {
             continue;
         }
-        if inflow > 1.0 + margin {
+        if inflow > 1.0 + margin && !digraph.allows_overlaps {
             rows.push(Row::new(Kind::Single(vertex), [], entering()));
         }
         if inflow > outflow + margin && !digraph.required[vertex as usize] && !leaving().any(starts_chain) {

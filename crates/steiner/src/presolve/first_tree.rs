@@ -29,14 +29,10 @@ pub(super) fn find(
     Some(tree.vertices(graph))
 }
 
-/// On one thread, the rounds delay the proof.
+/// On one thread, the rounds delay the proof, and the first gains most.
 fn rounds(graph: &Graph) -> usize {
     let affordable = graph.edges().len() / (FIRST_TREE_EDGES_PER_TERMINAL * graph.terminals().len());
-    if rayon::current_num_threads() > 1 {
-        FIRST_TREE_MOST_ROUNDS
-    } else {
-        affordable.min(FIRST_TREE_MOST_ROUNDS)
-    }
+    if rayon::current_num_threads() > 1 { FIRST_TREE_MOST_ROUNDS } else { affordable.min(1) }
 }
 
 fn construct(graph: &Graph) -> Option<Tree> {

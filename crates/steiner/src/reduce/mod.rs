@@ -4,6 +4,7 @@
 
 mod bottleneck;
 mod clusters;
+mod components;
 mod degree;
 mod distances;
 mod dominance;

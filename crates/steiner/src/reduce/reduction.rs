@@ -3,10 +3,11 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, degree, dominance, root_bounds, rooting, short_links, sides};
+use super::{Run, bottleneck, components, degree, dominance, root_bounds, rooting, short_links, sides};
 use crate::hub::Hub;
+use crate::part::Size;
 use crate::separator::SideSize;
-use crate::tuning::PASS_WORK_PER_EDGE;
+use crate::tuning::{LISTING_EDGES_PER_VERTEX, PASS_WORK_PER_EDGE};
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +27,8 @@ pub(crate) enum Reduction {
     SmallSides,
     MediumSides,
     LargeSides,
+    /// Listing the full components.
+    Components,
 }
 
 const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4 };
@@ -38,7 +41,7 @@ const MEDIUM_SIDES: SideSize = SideSize { least_edges: 48, edges: 512, cases: 52
 const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
 
 impl Reduction {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Cheap,
         Self::Prizes,
         Self::Dominance,
@@ -48,7 +51,13 @@ impl Reduction {
         Self::SmallSides,
         Self::MediumSides,
         Self::LargeSides,
+        Self::Components,
     ];
+
+    /// What its work goes by, in edges.
+    pub fn load(self, size: Size) -> usize {
+        size.edges + if self == Self::Components { LISTING_EDGES_PER_VERTEX * size.vertices } else { 0 }
+    }
 
     /// Whether it runs beside a race, and ends that only if it finds enough.
     pub fn looks_first(self) -> bool {
@@ -68,6 +77,7 @@ impl Reduction {
         match self {
             Self::Cheap => true,
             Self::Prizes => settings.uses(Technique::RootBounds),
+            Self::Components => settings.uses(Technique::Components),
             Self::Dominance => settings.uses(Technique::Dominance),
             Self::Light | Self::Shallow => settings.uses(Technique::Distances),
             Self::Deep => settings.uses(Technique::Distances) || settings.uses(Technique::RootBounds),
@@ -81,6 +91,7 @@ impl Reduction {
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
             Self::Prizes => prizes(piece, run),
+            Self::Components => apply(&mut piece.network, run, Technique::Components, components::reduce),
             Self::Light => extend(piece, None, LIGHT, run),
             Self::Shallow => extend(piece, None, SHALLOW, run),
             Self::Deep => {

@@ -61,7 +61,7 @@ fn forecast_of(reduction: Reduction, known: Yield, size: Size, race: Option<&Rac
     let known = pruned
         .filter(|_| reduction == Reduction::Deep)
         .map_or(known, |pruned| known.after_stronger_bound(pruned));
-    (known.work(size.edges) + race.map_or(0, Race::work) as f64)
+    (known.work(reduction.load(size)) + race.map_or(0, Race::work) as f64)
         / known.share(pruned.unwrap_or(0.0))
         / size.plain_share().powi(2)
 }

@@ -60,7 +60,7 @@ impl Forecasts {
         Self { knows_first_tree: true, ..known.map_or_else(Self::guess, |(known, _)| known) }
     }
 
-    /// A reduction has removed this share of so many edges.
+    /// A reduction has removed this share of the edges, under a load of so many.
     pub fn record(&mut self, reduction: Reduction, work: u64, edges: usize, removed: f64) {
         self.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
         if let Some(larger) = reduction.larger() {

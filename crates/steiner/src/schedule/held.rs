@@ -6,7 +6,7 @@ use search::{Context, Cost, Solution};
 use std::sync::Arc;
 
 #[derive(Clone)]
-pub(super) struct Held {
+pub(crate) struct Held {
     best: Arc<Solution>,
     gap: Gap,
 }

@@ -18,6 +18,8 @@ mod yields;
 
 pub(crate) use choice::Sharing;
 pub(crate) use forecasts::LongSearch;
+#[cfg(test)]
+pub(crate) use held::Held;
 pub(crate) use solver::new_solver;
 
 use crate::blueprint::PartBlueprint;
@@ -205,12 +207,13 @@ impl Scheduled {
             return;
         }
         let (edges, before) = (self.piece.network.edge_count(), run.work());
+        let load = reduction.load(self.piece.network.size());
         let run = Run { race_work: self.race_work(), ..run };
         reduction.run(&mut self.piece, run);
         let (work, removed) =
             (run.work() - before, 1.0 - self.piece.network.edge_count() as f64 / edges as f64);
         tracing::trace!(?reduction, patience = run.patience, work, edges, removed);
-        self.forecasts.record(reduction, work, edges, removed);
+        self.forecasts.record(reduction, work, load, removed);
         if self.piece.network.edge_count() != edges {
             self.leave_race();
         }

@@ -10,6 +10,7 @@ use crate::exact::{AllSubsets, Subsets, Treewidth};
 use crate::part::{Part, Size};
 use crate::separator::Regions;
 use crate::tuning::{GUESS_REGIONS, GUESS_SUBSETS, GUESS_TREEWIDTH, SEARCH_WAIT_PER_EDGE};
+use crate::virtual_edges::VirtualEdges;
 use crate::{Settings, Technique};
 use std::sync::Arc;
 
@@ -20,10 +21,11 @@ pub(super) enum Prover {
     Treewidth,
     Regions,
     Search(Engine),
+    VirtualEdges,
 }
 
 impl Prover {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::AllSubsets,
         Self::Subsets,
         Self::Treewidth,
@@ -34,6 +36,7 @@ impl Prover {
         Self::Search(Engine::Flow),
         Self::Search(Engine::Cuts),
         Self::Search(Engine::Ascent),
+        Self::VirtualEdges,
     ];
 
     /// Infinite if it is switched off, or would not fit in memory.
@@ -52,6 +55,10 @@ impl Prover {
             ),
             Self::Treewidth => (settings.uses(Technique::Treewidth), GUESS_TREEWIDTH * edges),
             Self::Regions => (settings.uses(Technique::Regions), GUESS_REGIONS * edges),
+            Self::VirtualEdges => (
+                settings.uses(Technique::VirtualEdges) && VirtualEdges::fits(size),
+                VirtualEdges::guess(size) / size.plain_share().powi(2),
+            ),
             Self::Search(engine) => (
                 engine.is_allowed(size, settings),
                 engine.guess(size) + SEARCH_WAIT_PER_EDGE * edges * size.plain_share(),
@@ -66,6 +73,7 @@ impl Prover {
             Self::Subsets => Technique::Subsets,
             Self::Treewidth => Technique::Treewidth,
             Self::Regions => Technique::Regions,
+            Self::VirtualEdges => Technique::VirtualEdges,
             Self::Search(engine) => engine.technique(),
         }
     }
@@ -80,6 +88,7 @@ impl Prover {
             Self::AllSubsets => State::Program(Box::new(AllSubsets::new(part))),
             Self::Subsets => State::Program(Box::new(Subsets::new(part))),
             Self::Treewidth => State::Program(Box::new(Treewidth::new(part))),
+            Self::VirtualEdges => State::Program(Box::new(VirtualEdges::new(part))),
             Self::Regions => {
                 Regions::new(part).map_or(State::Out { work: 0 }, |own| State::Program(Box::new(own)))
             }

@@ -2,8 +2,8 @@
 
 use crate::reduce::Reduction;
 use crate::tuning::{
-    FRESH_REDUCTION_RATE, GUESS_CHEAP, GUESS_DEEP, GUESS_DOMINANCE, GUESS_LIGHT, GUESS_PRIZES, GUESS_SHALLOW,
-    GUESS_SMALL_SIDES, NEXT_SCALE_LEAST_HOPE, NEXT_SCALE_WORK,
+    FRESH_REDUCTION_RATE, GUESS_CHEAP, GUESS_COMPONENTS, GUESS_DEEP, GUESS_DOMINANCE, GUESS_LIGHT,
+    GUESS_PRIZES, GUESS_SHALLOW, GUESS_SMALL_SIDES, NEXT_SCALE_LEAST_HOPE, NEXT_SCALE_WORK,
 };
 
 /// What a reduction did when it last ran on a piece.
@@ -69,6 +69,7 @@ fn guess(reduction: Reduction) -> (f64, f64) {
         Reduction::Cheap => GUESS_CHEAP,
         Reduction::Prizes => GUESS_PRIZES,
         Reduction::Dominance => GUESS_DOMINANCE,
+        Reduction::Components => GUESS_COMPONENTS,
         Reduction::Light => GUESS_LIGHT,
         Reduction::Shallow => GUESS_SHALLOW,
         Reduction::Deep => GUESS_DEEP,

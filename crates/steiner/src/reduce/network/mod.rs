@@ -201,6 +201,16 @@ impl Network {
         }
     }
 
+    /// Deletes all but these sorted edges, which hold an optimum. The trail has been told.
+    pub fn keep_edges(&mut self, kept: &[EdgeId]) {
+        let mut kept = kept.iter().peekable();
+        for edge in 0..self.edge_limit() as EdgeId {
+            if kept.next_if_eq(&&edge).is_none() {
+                self.detach(edge);
+            }
+        }
+    }
+
     /// Deletes edges that lead to no terminal, and meet the rest only at `gate`.
     pub fn delete_block(&mut self, gate: Vertex, edges: &[EdgeId]) {
         self.trail.detach(gate, ends_of(&self.wires, edges));

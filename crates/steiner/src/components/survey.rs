@@ -1,0 +1,130 @@
+//! What a listing starts from: costs with their ties broken, and the bottlenecks between terminals.
+
+use crate::bottlenecks::Bottlenecks;
+use crate::disjoint_sets::DisjointSets;
+use crate::frontier::Frontier;
+use crate::graph::{Edge, Graph, TOO_DEAR, Vertex, capped_sum};
+use search::Cost;
+
+/// Where a terminal is in the line of [`Bottlenecks`].
+pub(super) type Place = u32;
+
+const NOWHERE: Place = Place::MAX;
+
+pub(super) struct Survey {
+    /// Each cost has `shift` more bits, with noise in them that no tree has a whole unit of.
+    pub graph: Graph,
+    pub shift: u32,
+    bottlenecks: Bottlenecks,
+    places: Vec<Place>,
+    /// By place.
+    pub terminals: Vec<Vertex>,
+    /// Each vertex's distance from its nearest terminal, and the lowest such terminal.
+    pub nearest: Vec<(Cost, Vertex)>,
+}
+
+impl Survey {
+    pub fn new(plain: &Graph) -> Option<Self> {
+        let total = capped_sum(plain.edges().iter().map(|edge| edge.cost + 1));
+        let shift = (TOO_DEAR / 4).checked_div(total)?.checked_ilog2()?;
+        let choices = ((1 << shift) / plain.vertex_count() as Cost).max(1);
+        let noisy = |edge: &Edge| Edge { cost: (edge.cost << shift) + noise(edge.ends, choices), ..*edge };
+        let graph = Graph::new(
+            plain.vertex_count(),
+            plain.edges().iter().map(noisy).collect(),
+            plain.terminals().into(),
+        );
+        let nearest = nearest_terminals(&graph);
+        let joins = spanning_paths(&graph, &nearest);
+        let members = || graph.terminals().iter().copied();
+        let bottlenecks = Bottlenecks::new(graph.vertex_count(), members(), joins.into_iter());
+        let (mut places, mut terminals) = (vec![NOWHERE; graph.vertex_count()], Vec::from_iter(members()));
+        for terminal in members() {
+            places[terminal as usize] = bottlenecks.place(terminal);
+            terminals[bottlenecks.place(terminal) as usize] = terminal;
+        }
+        Some(Self { graph, shift, bottlenecks, places, terminals, nearest })
+    }
+
+    #[inline]
+    pub fn place_of(&self, vertex: Vertex) -> Option<Place> {
+        Some(self.places[vertex as usize]).filter(|&place| place != NOWHERE)
+    }
+
+    /// The least bottleneck from a terminal to one of the sorted members. It is 0 only for a member.
+    #[inline]
+    pub fn bottleneck_to(&self, members: &[Place], terminal: Place) -> Cost {
+        let after = members.iter().filter(|&&member| member < terminal).count();
+        let beside = &members[after.saturating_sub(1)..members.len().min(after + 1)];
+        beside
+            .iter()
+            .map(|&member| self.bottlenecks.between_places(member, terminal))
+            .fold(Cost::MAX, Cost::min)
+    }
+
+    /// The minimum spanning tree of the sorted members, by bottlenecks.
+    pub fn spanning_cost(&self, members: &[Place]) -> Cost {
+        members.windows(2).map(|pair| self.bottlenecks.between_places(pair[0], pair[1])).sum()
+    }
+}
+
+/// The bottlenecks from terminals to one set at a time, each worked out once.
+pub(super) struct ToSet {
+    turn: u64,
+    known: Vec<(u64, Cost)>,
+}
+
+impl ToSet {
+    pub fn new(terminals: usize) -> Self {
+        Self { turn: 1, known: vec![(0, 0); terminals] }
+    }
+
+    pub fn forget(&mut self) {
+        self.turn += 1;
+    }
+
+    #[inline]
+    pub fn get(&mut self, survey: &Survey, members: &[Place], terminal: Place) -> Cost {
+        let known = &mut self.known[terminal as usize];
+        if known.0 != self.turn {
+            *known = (self.turn, survey.bottleneck_to(members, terminal));
+        }
+        known.1
+    }
+}
+
+/// One of so many choices, as `docs/arguments.md` defines it.
+fn noise([a, b]: [Vertex; 2], choices: Cost) -> Cost {
+    let name = u64::from(a.min(b)) << 32 | u64::from(a.max(b));
+    let bits = (0..2).fold(name, |bits, _| (bits ^ bits >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93));
+    ((u128::from(bits) * u128::from(choices)) >> 64) as Cost
+}
+
+fn nearest_terminals(graph: &Graph) -> Vec<(Cost, Vertex)> {
+    let mut nearest = vec![(Cost::MAX, NOWHERE); graph.vertex_count()];
+    graph.terminals().iter().for_each(|&terminal| nearest[terminal as usize] = (0, terminal));
+    let mut queue = Frontier::new(graph.terminals().iter().copied());
+    while let Some((reached, vertex)) = queue.pop() {
+        let (distance, terminal) = nearest[vertex as usize];
+        for next in graph.neighbours(vertex).iter().take_while(|_| distance == reached) {
+            if (reached + next.cost, terminal) < nearest[next.vertex as usize] {
+                nearest[next.vertex as usize] = (reached + next.cost, terminal);
+                queue.push(reached + next.cost, next.vertex);
+            }
+        }
+    }
+    nearest
+}
+
+/// A minimum spanning tree of the terminals' distances, shortest first (Mehlhorn 1988).
+fn spanning_paths(graph: &Graph, nearest: &[(Cost, Vertex)]) -> Vec<Edge> {
+    let path = |edge: &Edge| {
+        let [(near, from), (far, to)] = edge.ends.map(|end| nearest[end as usize]);
+        (from != to).then(|| Edge { ends: [from, to], cost: near + edge.cost + far })
+    };
+    let mut paths: Vec<_> = graph.edges().iter().filter_map(path).collect();
+    paths.sort_unstable_by_key(|path| path.cost);
+    let mut sets = DisjointSets::new(graph.vertex_count());
+    paths.retain(|path| sets.join(path.ends));
+    paths
+}
