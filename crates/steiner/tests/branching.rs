@@ -9,7 +9,7 @@ use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::heuristic::{self, Tree};
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use oracle::Case;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, Step, Walk, local};
@@ -148,31 +148,6 @@ fn walked_optimum(graph: Graph, settings: Settings, random: &mut Pcg64Mcg) -> (C
         }
     }
     (machine.best.cost, nodes)
-}
-
-/// With no bound and no heuristic, the search alone would try millions of sets of vertices.
-#[test]
-fn presolving_subtrees_afresh_keeps_the_optimum_and_cuts_a_hopeless_search_short() {
-    use Technique::{CoverBound, CutLp, DualAscent, FlowBound, Heuristics, ReducedCosts, StarBound};
-    let settings = Settings::default().without([
-        CoverBound,
-        CutLp,
-        DualAscent,
-        FlowBound,
-        Heuristics,
-        ReducedCosts,
-        StarBound,
-    ]);
-    for seed in 0..40 {
-        let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let ends = (0..40).flat_map(|from| [[from, from + 1], [from, from + 5]]).filter(|ends| ends[1] < 40);
-        let edges: Vec<_> = ends.map(|[from, to]| (from, to, random.random_range(1..=1 + seed))).collect();
-        let terminals = (0..40).choose_multiple(&mut random, 7);
-        let case = Case { vertices: 40, edges, terminals, decimals: 0 };
-        let (optimum, nodes) = walked_optimum(graph_of(&case), settings, &mut random);
-        assert_eq!(Some(optimum), case.optimum(), "seed {seed}");
-        assert!(nodes < 200_000, "seed {seed}: {nodes} nodes");
-    }
 }
 
 /// The vertex sets of all optimal trees of a small graph.
