@@ -19,7 +19,7 @@ The solver keeps its own bounds, to steer by.
 ## When to check
 
 A pruning step is checked anyway, and its bound comes free. A race's bound rises at every turn, and checking each would cost as much as the turns of a cheap bound.
-So a check waits until the race has done 32 times its work, less in proportion to the share of the gap that it would close (`race/showing.rs`). The first good bound is checked at once, and the tail costs about 3%.
+So a check waits until the race has done 32 times its work, less in proportion to the share of the gap that it would close (`race/showing.rs`). The first good bound is checked at once, and by that count the tail costs 3%.
 The witness goes into a copy of the notes, so the search and the certificate are the same as without it.
 
 ## What the two shared

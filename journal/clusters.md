@@ -26,6 +26,12 @@ CPU seconds on one thread, verified, with a limit of 15 s. The machine was busy.
 | Eight maps of `scripts/districts.py metro`, with 265 to 370 towns in the district | Four unproved, and 2.5 to 5.3 | 0.4 to 3.2 |
 | `fibre`, shifted mean | 1.61 | 1.61 |
 
-## What it cannot do
+## Where a junction is on the rim
 
-The rim must be of terminals. If a junction with roads leading away has two edges to the district that are cheaper than its bottleneck, the district stays with regions.
+The rim must be of terminals. A junction that has roads and also serves two towns at the flat rate bars the split, and presolve again leaves 20 to 60 vertices around the district. We made twelve such maps, with 3 to 20 of those junctions, and four were unproved in 12 s.
+Regions saw no gain in cutting off 3% of the edges. Sides would not look at so few edges for so many cases, or threw their result away as too small.
+
+Both count edges, and these few hold most of the gap. So the *outskirts* of a core of cheap edges are now always a side (`separator/outskirts.rs`), and what is found there is always kept. Eleven of the twelve then take 0.4 to 2.7 s.
+
+In the twelfth, two forests are within a hub's price of each other, so both stay, with three junctions. Forcing the cover's search on it is no cure: its bound there is 6% short.
+A single terminal, with an edge to each forest's hub, could stand for them, and the cover would price that exactly. That needs a new rule, and was not built.

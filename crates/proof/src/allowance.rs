@@ -43,9 +43,12 @@ fn for_step(step: &Step) -> u64 {
         Step::Sides(sides) => {
             BYTES_PER_PASS + sides.iter().map(|side| BYTES_PER_SIDE + for_region(&side.region)).sum::<u64>()
         }
-        Step::Gather { .. } | Step::Survey | Step::Perturb { .. } | Step::Profits(_) | Step::Price { .. } => {
-            BYTES_PER_PASS
-        }
+        Step::Gather { .. }
+        | Step::Continue { .. }
+        | Step::Survey
+        | Step::Perturb { .. }
+        | Step::Profits(_)
+        | Step::Price { .. } => BYTES_PER_PASS,
         Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
         Step::Leaves(leaves) => for_leaves(leaves),
         Step::Root(rooting) => for_leaves(&rooting.leaves) + for_leaves(std::slice::from_ref(&rooting.hub)),

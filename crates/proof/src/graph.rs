@@ -4,6 +4,9 @@ use crate::rejection::{ensure, rejection};
 use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 
+/// So many are read as quickly as it can be seen whether another vertex has fewer.
+const FEW_LINKS: usize = 8;
+
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
     /// Where each vertex's links are. A vertex that outgrows its room moves to the end.
@@ -117,10 +120,10 @@ impl Graph {
             return Ok(true);
         };
         // Two hubs with many neighbours in common are asked for their edge again and again.
-        self.swap(end, slot, 0);
-        let rival = self.links(end)[0].1;
+        let slot = if slot as usize >= FEW_LINKS { self.move_to_front(end, slot) } else { slot };
+        let rival = self.links(end)[slot as usize].1;
         if cost < rival {
-            self.detach(end, 0);
+            self.detach(end, slot);
             self.attach(ends, cost);
         }
         Ok(cost < rival)
@@ -159,10 +162,15 @@ impl Graph {
         }
     }
 
-    /// The end with fewer edges, and the edge's slot among its links.
+    /// An end with few edges, and the edge's slot among its links. Each look at another vertex may miss the cache.
     fn find(&self, [a, b]: Ends) -> Option<(Vertex, u32)> {
-        let (from, to) = if self.links(a).len() <= self.links(b).len() { (a, b) } else { (b, a) };
-        Some((from, self.links(from).iter().position(|&(next, _)| next == to)? as u32))
+        let own = self.links(a);
+        let (from, links, to) = if own.len() <= FEW_LINKS || own.len() <= self.links(b).len() {
+            (a, own, b)
+        } else {
+            (b, self.links(b), a)
+        };
+        Some((from, links.iter().position(|&(next, _)| next == to)? as u32))
     }
 
     fn place(&self, vertex: Vertex, slot: u32) -> usize {
@@ -190,18 +198,25 @@ impl Graph {
         let (link, twin) = (self.links[self.place(vertex, slot)], self.twins[self.place(vertex, slot)]);
         for (end, slot) in [(vertex, slot), (link.0, twin)] {
             self.spans[end as usize].length -= 1;
-            self.swap(end, slot, self.spans[end as usize].length);
+            let [gap, last] = [slot, self.spans[end as usize].length].map(|slot| self.place(end, slot));
+            if gap != last {
+                (self.links[gap], self.twins[gap]) = (self.links[last], self.twins[last]);
+                let far = self.place(self.links[gap].0, self.twins[gap]);
+                self.twins[far] = slot;
+            }
         }
         link
     }
 
-    fn swap(&mut self, vertex: Vertex, first: u32, second: u32) {
-        let [a, b] = [first, second].map(|slot| self.place(vertex, slot));
+    /// Returns the link's new slot.
+    fn move_to_front(&mut self, vertex: Vertex, slot: u32) -> u32 {
+        let [a, b] = [0, slot].map(|slot| self.place(vertex, slot));
         self.links.swap(a, b);
         self.twins.swap(a, b);
-        for (place, slot) in [(a, first), (b, second)] {
+        for (place, slot) in [(a, 0), (b, slot)] {
             let far = self.place(self.links[place].0, self.twins[place]);
             self.twins[far] = slot;
         }
+        0
     }
 }

@@ -266,15 +266,15 @@ fn number(word: &str) -> Checked<Number<'_>> {
     let exponent: i32 = exponent.parse().map_err(|_| malformed())?;
     let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-    let digits = [whole, fraction].concat();
-    if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_digit()) {
+    let digits = || whole.bytes().chain(fraction.bytes());
+    if digits().next().is_none() || !digits().all(|digit| digit.is_ascii_digit()) {
         return Err(malformed());
     }
-    match digits.trim_end_matches('0') {
-        "" => Ok(("", 0)),
+    match digits().rev().position(|digit| digit != b'0') {
+        None => Ok(("", 0)),
         _ if mantissa.starts_with('-') => Err(malformed()),
-        kept => {
-            let power = i64::from(exponent) + whole.len() as i64 - kept.len() as i64;
+        Some(zeros) => {
+            let power = i64::from(exponent) + zeros as i64 - fraction.len() as i64;
             Ok((unsigned.trim_end_matches(['0', '.']), power))
         }
     }

@@ -222,6 +222,7 @@ impl Dice<'_> {
                     (self.0.random_range(0..7), self.0.random_range(0..3) * self.0.random_range(0..200));
                 Step::Perturb { shift, noise: Noise { seed: self.0.random(), most, is_favoured: Vec::new() } }
             }
+            11 if self.0.random_ratio(1, 8) => Step::Continue { piece },
             11 if self.0.random() => Step::Detach { piece, gate: vertex, vertices: self.subset(vertex) },
             11 => {
                 let mut vertices = self.subset(vertex);
@@ -267,12 +268,14 @@ fn no_step_that_passes_raises_the_optimum() {
             *passed.entry(std::mem::discriminant(&step)).or_insert(0) += 1;
             // Slack would hide later errors, and so would a cap that the optimum has reached.
             if bound < truth || pieces[index].summary().cap <= truth {
-                pieces.truncate(pieces.len() - usize::from(matches!(step, Step::Detach { .. })));
+                pieces.truncate(
+                    pieces.len() - usize::from(matches!(step, Step::Detach { .. } | Step::Continue { .. })),
+                );
                 pieces[index] = before;
             }
         }
     }
-    assert!(passed.len() == 11 && passed.values().all(|&count| count > 1000), "{passed:?}");
+    assert!(passed.len() == 12 && passed.values().all(|&count| count > 1000), "{passed:?}");
 }
 
 #[test]

@@ -232,8 +232,8 @@ pub(crate) const BORDER_BEAM: usize = 16;
 pub(crate) const BORDER_FORESIGHT: f64 = 2.0;
 /// That search is given up once it has cost so much, for each unit of weight of the best order so far.
 pub(crate) const BORDER_WORK_PER_WEIGHT: f64 = 0.25;
-/// Between the joins of one elimination, there may be this many times as many partitions as are needed.
-pub(crate) const TREEWIDTH_SLACK: usize = 8;
+/// Within an elimination, the partitions that are not needed may make about this many pairs for each that is.
+pub(crate) const TREEWIDTH_SLACK: usize = 64;
 /// One join may make no more partitions than this.
 pub(crate) const TREEWIDTH_MOST_STATES: usize = 1 << 20;
 
@@ -264,6 +264,8 @@ pub(crate) const JOIN_WORK_PER_PAIR: u64 = 40;
 pub(crate) const CASE_SAMPLES_TRIED: usize = 4;
 /// The work of looking up the bound that a region's other cases imply for one.
 pub(crate) const IMPLIED_BOUND_WORK: u64 = 120;
+/// The way out of a core costs over this many times as much as any edge that holds it together.
+pub(crate) const OUTSKIRTS_LEAST_STEP: u64 = 2;
 /// A ball that shows no side rules out as centres the nearest of its vertices, one in this many.
 pub(crate) const SIDE_CENTRES_SKIPPED: usize = 16;
 

@@ -102,6 +102,8 @@ pub enum Step {
     Keep(Listing),
     /// Adds edges, or makes them cheaper. That can only lower the optimum.
     Add(Vec<(Ends, Cost)>),
+    /// Moves all that is left to a new piece, with the same numbers. A cap on that one leaves the earlier ones alone.
+    Continue { piece: PieceId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -205,6 +205,10 @@ impl Piece {
                 let detached = self.detach(piece, gate, &vertices).map_err(|why| why.at("detaching"))?;
                 return Ok(Sequel::Detached(Box::new(detached)));
             }
+            Step::Continue { piece } => {
+                let graph = std::mem::take(&mut self.graph);
+                return Ok(Sequel::Detached(Box::new(self.child(piece, graph)?)));
+            }
             Step::Prune { cap, moves, edges, terminals } => {
                 let (problem, before) = (self.limit_to(cap), (self.whole, self.summary));
                 for &edge in &edges {
@@ -337,7 +341,6 @@ impl Piece {
     }
 
     fn detach(&mut self, id: PieceId, gate: Vertex, vertices: &[Vertex]) -> Checked<Self> {
-        ensure!(id > self.id, "the new piece's number is too low");
         let place = vertices.iter().position(|&vertex| vertex == gate);
         let place = place.ok_or_else(|| rejection!("the gate is not listed"))?;
         let mut graph = self.graph.extract(vertices, Some(gate))?;
@@ -349,6 +352,11 @@ impl Piece {
             self.graph.isolate(vertex);
             self.graph.set_terminal(vertex, false);
         }
+        self.child(id, graph)
+    }
+
+    fn child(&mut self, id: PieceId, graph: Graph) -> Checked<Self> {
+        ensure!(id > self.id, "the new piece's number is too low");
         let piece = Self::new(id, Some(self.id), graph);
         self.detached.extend((piece.graph.terminal_count() > 1).then_some(piece.whole));
         Ok(piece)

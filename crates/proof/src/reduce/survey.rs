@@ -7,8 +7,8 @@ use crate::rejection::ensure;
 use crate::search::Detours;
 use crate::sets::Sets;
 use crate::{Checked, Cost, Vertex};
+use radix_heap::RadixHeapMap;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 /// It lasts only while edges are deleted and vertices bypassed, so its terminals are the piece's.
 #[derive(Clone)]
@@ -27,13 +27,19 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn new(graph: &Graph) -> Checked<Self> {
-        ensure!(graph.edges().all(|(_, cost)| cost > 0), "an edge costs nothing");
-        let nearest = nearest_terminals(graph);
-        let crossing = |([a, b], cost): ([Vertex; 2], Cost)| {
-            let ((near, from), (far, to)) = (nearest[a as usize]?, nearest[b as usize]?);
-            (from != to).then_some((near.checked_add(far)?.checked_add(cost)?, from, to))
-        };
-        let mut spanning: Vec<_> = graph.edges().filter_map(crossing).collect();
+        let (nearest, mut spanning, mut is_free) = (nearest_terminals(graph), Vec::new(), false);
+        for (vertex, &(near, from)) in (0..).zip(&nearest) {
+            for &(next, cost) in graph.links(vertex) {
+                let (far, to) = nearest[next as usize];
+                is_free |= cost == 0;
+                if from < to
+                    && let Some(length) = near.checked_add(far).and_then(|both| both.checked_add(cost))
+                {
+                    spanning.push((length, from, to));
+                }
+            }
+        }
+        ensure!(!is_free, "an edge costs nothing");
         spanning.sort_unstable_by_key(|&(length, ..)| length);
         let mut joins = Sets::new(graph.vertex_count());
         spanning.retain(|&(length, from, to)| joins.join(from, to, length));
@@ -41,23 +47,21 @@ impl Survey {
     }
 }
 
-fn nearest_terminals(graph: &Graph) -> Vec<Option<(Cost, Vertex)>> {
-    let mut nearest = vec![None; graph.vertex_count()];
-    let mut queue = BinaryHeap::new();
+/// With its distance, which is `Cost::MAX` if there is none.
+fn nearest_terminals(graph: &Graph) -> Vec<(Cost, Vertex)> {
+    let mut nearest = vec![(Cost::MAX, Vertex::MAX); graph.vertex_count()];
+    let mut queue = RadixHeapMap::new();
     for terminal in graph.terminals() {
-        nearest[terminal as usize] = Some((0, terminal));
-        queue.push(Reverse((0, terminal)));
+        nearest[terminal as usize] = (0, terminal);
+        queue.push(Reverse(0), terminal);
     }
-    while let Some(Reverse((reached, vertex))) = queue.pop() {
-        let Some((_, terminal)) = nearest[vertex as usize].filter(|&(best, _)| best == reached) else {
-            continue;
-        };
-        for &(next, cost) in graph.links(vertex) {
-            if let Some(distance) = Cost::checked_add(reached, cost)
-                && nearest[next as usize].is_none_or(|(best, _)| distance < best)
-            {
-                nearest[next as usize] = Some((distance, terminal));
-                queue.push(Reverse((distance, next)));
+    while let Some((Reverse(reached), vertex)) = queue.pop() {
+        let (best, terminal) = nearest[vertex as usize];
+        for &(next, cost) in graph.links(vertex).iter().take_while(|_| best == reached) {
+            let distance = Cost::saturating_add(reached, cost);
+            if distance < nearest[next as usize].0 {
+                nearest[next as usize] = (distance, terminal);
+                queue.push(Reverse(distance), next);
             }
         }
     }

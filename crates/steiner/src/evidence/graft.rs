@@ -24,7 +24,7 @@ impl Evidence {
             if let Record::Reductions { piece, steps } = &mut record {
                 *piece = renamed(*piece);
                 for step in steps {
-                    if let Step::Detach { piece, .. } = step {
+                    if let Step::Detach { piece, .. } | Step::Continue { piece } = step {
                         *piece = renamed(*piece);
                     }
                 }

@@ -146,10 +146,18 @@ impl Trail {
     /// Hands over the edges, which meet the rest only at `gate`, to a new trail.
     /// It numbers the vertices in the order in which they first appear among them.
     pub fn detach(&mut self, gate: Vertex, edges: impl Iterator<Item = Ends>) -> Self {
+        self.branch_off(|piece| Step::Detach { piece, gate, vertices: in_order(edges) })
+    }
+
+    /// Goes on as a new piece. It must, once others are detached, since a bound on this one would cap those too.
+    pub fn go_on_alone(&mut self) {
+        *self = self.branch_off(|piece| Step::Continue { piece });
+    }
+
+    fn branch_off(&mut self, step: impl FnOnce(PieceId) -> Step) -> Self {
         let mut trail = Self(None);
         self.with_log(|log| {
-            let step = Step::Detach { piece: log.derivation.next_piece(), gate, vertices: in_order(edges) };
-            let Some(piece) = log.take(step)? else { return Ok(()) };
+            let Some(piece) = log.take(step(log.derivation.next_piece()))? else { return Ok(()) };
             if piece.graph().terminal_count() > 1 {
                 // The step that makes a piece must be filed before the piece's own.
                 log.flush();

@@ -38,7 +38,7 @@ const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9
 /// Behind four, five and six terminals.
 const SMALL_SIDES: SideSize = SideSize { least_edges: 16, edges: 128, cases: 15 };
 const MEDIUM_SIDES: SideSize = SideSize { least_edges: 48, edges: 512, cases: 52 };
-const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
+pub(super) const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
 
 impl Reduction {
     pub const ALL: [Self; 10] = [

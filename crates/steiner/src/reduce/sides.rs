@@ -5,13 +5,13 @@
 
 use super::Run;
 use super::piece::Piece;
-use super::reduction::apply;
+use super::reduction::{LARGE_SIDES, apply};
 use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, Vertex};
 use crate::heuristic::pass_work;
-use crate::separator::{Side, SideSize, sides};
+use crate::separator::{Side, SideSize, sides, sides_around_core};
 use crate::share::share_out;
 use crate::tuning::{SIDE_ALLOWANCE, SIDE_EAGERNESS};
 use std::hash::BuildHasher;
@@ -20,14 +20,19 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
     let Some((graph, tree)) = piece.snapshot() else { return };
     let stopped = || run.stopped();
     let effort = &mut Effort::new(u64::MAX, &stopped);
-    let mut sides = sides(&graph, size, &mut piece.random, effort);
-    run.count(effort.spent() + 2 * pass_work(&graph));
     let network = &piece.network;
     let fingerprint = |side: &Side| {
         let origins = side.edges().iter().filter_map(|&edge| Some(network.edge(edge)?.origin));
         origins.map(|origin| rustc_hash::FxBuildHasher.hash_one(origin)).fold(0, u64::wrapping_add)
     };
-    sides.retain(|side| !piece.spent_sides.contains(&fingerprint(side)));
+    let is_new = |side: &Side| !piece.spent_sides.contains(&fingerprint(side));
+    let mut outskirts = sides_around_core(&graph, LARGE_SIDES.within(graph.edges().len()));
+    outskirts.retain(is_new);
+    let mut others = sides(&graph, size, &outskirts, &mut piece.random, effort);
+    others.retain(is_new);
+    run.count(effort.spent() + 3 * pass_work(&graph));
+    let around_core = outskirts.len();
+    let sides: Vec<_> = outskirts.into_iter().chain(others).collect();
     if sides.is_empty() {
         return;
     }
@@ -52,7 +57,9 @@ pub(super) fn reduce(piece: &mut Piece, size: SideSize, run: Run) {
         needed.extend(edges.iter().filter(|&&edge| uses[edge as usize] == forests.len()));
     }
     let saving = run.patience * (needless.len() + needed.len()) as f64 / graph.edges().len() as f64;
-    if run.race_work.is_some_and(|lost| SIDE_EAGERNESS * saving <= lost as f64) {
+    // What the outskirts cost a search has little to do with the number of their edges.
+    let frees_core = saving > 0.0 && solved[..around_core].iter().any(Option::is_some);
+    if !frees_core && run.race_work.is_some_and(|lost| SIDE_EAGERNESS * saving <= lost as f64) {
         return;
     }
     piece.spent_sides.extend(solved.iter().flatten().map(|&(fingerprint, ..)| fingerprint));

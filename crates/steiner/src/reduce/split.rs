@@ -28,17 +28,15 @@ pub(super) fn split(network: &mut Network) -> Option<Vec<Network>> {
         }
     }
     // The last block holds the root, and is most often nearly all of the network.
-    // But in a proof, a bound on a piece also caps the pieces that were taken from it earlier.
-    let may_stay = !network.trail.notes().are_wanted() || needed.len() == 1;
-    let (_, last) =
-        needed.pop_if(|(_, last)| may_stay && 2 * last.len() >= network.edge_count()).unwrap_or_default();
+    let (_, last) = needed.pop_if(|(_, last)| 2 * last.len() >= network.edge_count()).unwrap_or_default();
     let mut numbering = Vec::new();
     let copy = |(top, edges): &(Vertex, Vec<EdgeId>)| network.copy_block(*top, edges, &mut numbering);
     let copies: Vec<_> = needed.iter().map(copy).collect();
     if last.is_empty() && !copies.is_empty() {
         network.keep_only(&[]);
-    } else {
+    } else if !copies.is_empty() {
         needed.iter().for_each(|(top, edges)| network.forget_block(*top, edges));
+        network.trail.go_on_alone();
     }
     (!copies.is_empty()).then_some(copies)
 }

@@ -3,7 +3,7 @@
 //! What a tree does in a `region` depends only on how the rest of it crosses the region's boundary. Each of those
 //! `crossings` is a case, and a `table` has what is known of them. `cuts` finds separators, for two uses:
 //! `regions` proves an optimum by cutting the graph into `halves`, whose tables `joins` puts together, and
-//! a `side` is a small region of which presolve keeps only what an optimum `needs`.
+//! a `side` is a small region of which presolve keeps only what an optimum `needs`. The `outskirts` are sides too.
 
 mod crossings;
 mod cuts;
@@ -12,10 +12,11 @@ pub(crate) mod districts;
 mod halves;
 mod joins;
 mod needs;
+mod outskirts;
 mod region;
 mod regions;
 mod side;
 mod table;
 
 pub(crate) use regions::Regions;
-pub(crate) use side::{Side, SideSize, sides};
+pub(crate) use side::{Side, SideSize, sides, sides_around_core};

@@ -3,6 +3,7 @@
 use super::crossings::{self, MOST_WIDTH};
 use super::cuts::{Flow, Seed};
 use super::needs::Needs;
+use super::outskirts::outskirts;
 use super::region::Region;
 use super::table::Table;
 use crate::Settings;
@@ -42,12 +43,19 @@ pub(crate) struct SolvedSide {
     needed: Vec<Partition>,
 }
 
-/// Sides that share no edge. Each is cut off from the rim of a ball around some terminal.
-pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort: &mut Effort) -> Vec<Side> {
+/// Sides that share no edge, with each other or with those that are `taken`. Each is cut off from the rim of a ball around some terminal.
+pub(crate) fn sides(
+    graph: &Graph,
+    size: SideSize,
+    taken: &[Side],
+    random: &mut impl Rng,
+    effort: &mut Effort,
+) -> Vec<Side> {
     let width = (0..=MOST_WIDTH).rfind(|&width| crossings::count(width, 0) <= size.cases).unwrap_or(0);
     let (mut flow, mut is_met) = (Flow::new(graph), vec![false; graph.vertex_count()]);
     let (mut is_tried, mut is_taken) = (is_met.clone(), vec![false; graph.edges().len()]);
     let (mut centres, mut sides) = (graph.terminals().to_vec(), Vec::new());
+    taken.iter().flat_map(Side::edges).for_each(|&edge| is_taken[edge as usize] = true);
     centres.shuffle(random);
     for centre in centres {
         if is_tried[centre as usize] || !effort.spend(20 * size.edges as u64 + std::mem::take(&mut flow.work))
@@ -72,6 +80,12 @@ pub(crate) fn sides(graph: &Graph, size: SideSize, random: &mut impl Rng, effort
         sides.extend(side);
     }
     sides
+}
+
+/// The parts of the [`outskirts`] that have few enough cases. They share no edge.
+pub(crate) fn sides_around_core(graph: &Graph, size: SideSize) -> Vec<Side> {
+    let size = SideSize { least_edges: 0, ..size };
+    outskirts(graph, size.edges).into_iter().filter_map(|edges| Side::new(graph, edges, size)).collect()
 }
 
 /// Breadth first, the vertices that have about `edges` edges in all, and their other neighbours.

@@ -106,6 +106,7 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
         Step::Keep(listing) if random.random() => disorder(&mut listing.kept, random),
         Step::Keep(listing) => listing.shift = random.random_range(0..70),
         Step::Add(edges) => edges.iter_mut().for_each(|edge| inflate(&mut edge.1, random)),
+        Step::Continue { piece } => *piece = random.random_range(0..9),
         Step::Survey => *step = false_step(random),
         Step::Root(rooting) => match random.random_range(0..5) {
             0 => inflate(&mut rooting.cap, random),

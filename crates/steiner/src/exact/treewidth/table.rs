@@ -44,10 +44,10 @@ pub fn eliminate(inputs: &[Input], effort: &mut Effort) -> Option<Output> {
     let (last, earlier) = inputs.split_last()?;
     let mut stages = vec![vec![State { partition: Partition::default(), cost: 0, from: [0; 2] }]];
     let mut scope = 0;
-    for input in earlier {
+    for (input, next) in earlier.iter().zip(&inputs[1..]) {
         let joined = join(stages.last()?, scope & input.scope, &input.table, Some, effort)?;
-        // Thinning is quicker once the place is gone, so until then it only keeps the states from running away.
-        stages.push(represent(joined, TREEWIDTH_SLACK, effort)?);
+        // Thinning is quicker once the place is gone, so it waits unless each state would make many pairs.
+        stages.push(represent(joined, (TREEWIDTH_SLACK / next.table.len().max(1)).max(1), effort)?);
         scope |= input.scope;
     }
     let before = stages.last()?;
