@@ -46,8 +46,8 @@ def expect_drawn(page, pane, colour):
 def test_a_plan_along_roads_is_drawn_extended_and_compared(page):
     upload(page, **FILES, sites=("q1.csv", SITES))
     expect(page.locator("#map-caption")).to_contain_text("2 of 2 sites served, 1 cable")
-    expect(page.locator("#bill tr").last).to_have_text("total74674,625.35")
-    expect_drawn(page, "ground", ROAD)
+    expect(page.locator("#bill tr.total")).to_have_text("total74674,625.35")
+    expect_drawn(page, "roads", ROAD)
     expect_drawn(page, "overlay", NEW)
     west = page.locator(".town-label", has_text="West").bounding_box()
     page.mouse.move(west["x"] + 100, west["y"])
@@ -62,7 +62,7 @@ def test_a_plan_along_roads_is_drawn_extended_and_compared(page):
     assert sqlite3.connect(plan).execute("SELECT class FROM cables").fetchall() == [("primary",)]
 
     page.click("#new-job")
-    page.fill("[name=reach]", "46.25")
+    page.fill("#upload [name=reach]", "46.25")
     more = ("q2.csv", SITES + b"c,East,48,9.02")
     upload(page, **FILES, sites=more, existing=("q1.gpkg", plan.read_bytes()))
     expect(page.locator("#map-caption")).to_contain_text("3 of 3 sites served")

@@ -7,6 +7,7 @@ import signal
 import networkx as nx
 import osmnx
 import pytest
+from conftest import gridwise as command
 from test_python_client import WEIGHTS, cost, exactly, hard_case, random_case
 
 import gridwise
@@ -87,6 +88,37 @@ def on(request):
         return gridwise.Local(threads=1)
     lab = request.getfixturevalue("lab")
     return gridwise.Fleet(lab.client, lab.apis)
+
+
+def test_a_study_of_a_graph_proves_what_each_change_costs(on, tmp_path):
+    graph = nx.cycle_graph("abcd")
+    graph.add_edge("b", "e")
+    nx.set_edge_attributes(graph, dict(zip(map(tuple, ["ab", "bc", "cd", "da", "be"]), [10, 11, 12, 20, 40.5])), "weight")
+    study = gridwise.Study(graph, "acd", prizes={"e": 30}, on=on)
+    assert (study.plan.spent, study.plan.revenue_forgone, study.plan.sites_served) == (32, 30, 3)
+    banned, forced = study.what_if(ban=[("a", "d")]), study.what_if("via e", force=[("e", "b")])
+    assert (banned.cost_change, banned.proved, banned.tree.has_edge("a", "d")) == (1, True, False)
+    assert (forced.cost_change, forced.revenue_won, forced.tree.size("weight")) == (11.5, 30, 73.5)
+    assert study.what_if(revenue_factor=2).sites_served == 4
+    assert study.what_if(tariffs={("a", "d"): 2}, sites={"c": "skip"}).spent == 2
+    with pytest.raises(gridwise.Infeasible, match="from 'd'"):
+        study.what_if(ban=[("a", "d"), ("c", "d")])
+    assert [row["cost"] for row in study.table()] == [62, 63, 73.5, 73.5, 32]
+    study.plot(tmp_path / "plot.svg")
+    assert "3: via e" in (tmp_path / "plot.svg").read_text()
+
+
+def test_a_study_of_an_imported_file_changes_a_tariff_and_the_reach(tmp_path):
+    line = '{"type": "LineString", "coordinates": [[9, 48], [9.01, 48]]}'
+    (tmp_path / "roads.json").write_text(f'{{"features": [{{"geometry": {line}, "properties": {{"class": "lane"}}}}]}}')
+    (tmp_path / "sites.csv").write_text("id,lat,lon\na,48,9\nb,48,9.01\n")
+    command("import", "--roads", tmp_path / "roads.json", "--sites", tmp_path / "sites.csv", "-o", tmp_path / "q3.stp")
+    study = gridwise.Study(tmp_path / "q3.stp")
+    assert float(study.what_if(tariffs={"lane": 3}).cost_change) == pytest.approx(2 * 746.25, abs=0.02)
+    near = study.what_if(reach=100)
+    assert float(near.cost_change) == pytest.approx(-200, abs=0.02)
+    study.draw(near, tmp_path / "both.geojson")
+    assert (tmp_path / "both.geojson").read_text().count('"change":"dropped"') == 2
 
 
 def test_progress_is_told_while_it_runs_and_at_the_end(on):

@@ -1,7 +1,10 @@
 // Requests to the peer that served the page.
 
 const TOKEN = "gridwise-token";
-const EXACT_KEYS = new Set(["cost", "lower_bound", "cost_change", "revenue"]);
+const EXACT_KEYS = new Set([
+  ...["cost", "lower_bound", "cost_change"],
+  ...["spent", "per_site_served", "revenue", "revenue_won", "revenue_forgone"],
+]);
 
 export const isSignedIn = () => sessionStorage.getItem(TOKEN) !== null;
 export const signOut = () => sessionStorage.removeItem(TOKEN);

@@ -8,6 +8,7 @@ export const LOOKS = {
   finding: "Finding",
   unserved: "Not served",
   served: null,
+  exchange: "Exchange",
   existing: "Existing cable",
   kept: "Kept",
   dropped: "Dropped",
@@ -20,11 +21,12 @@ const SITE_STATUSES = {
   left_out: "left out",
 };
 
-export function look({ kind, change, status, serve, served }) {
+export function look({ kind, change, status, serve, served, source }) {
   if (!kind) return "finding";
   if (kind === "cable") return change ?? status ?? "new";
   if (change && change !== "kept") return change;
-  if (kind === "town") return serve ? "served" : "junction";
+  if (source === true) return "exchange";
+  if (kind === "town") return !serve ? "junction" : status === "does_not_pay" ? "unserved" : "served";
   return served ? "served" : "unserved";
 }
 
@@ -33,11 +35,11 @@ export function describe(facts) {
   if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
   if (facts.kind !== "cable") {
     const revenue = facts.revenue != null && `revenue ${number(facts.revenue)}`;
-    return join(facts.name, facts.change, SITE_STATUSES[facts.status], revenue);
+    return join(facts.name, facts.site && facts.site !== facts.name && `id ${facts.site}`, facts.source === true && "exchange", facts.change, SITE_STATUSES[facts.status], revenue);
   }
   const where = facts.class ? join(facts.name, facts.class, facts.crosses && `across a ${facts.crosses}`) : `${facts.from_name} to ${facts.to_name}`;
   const length = facts.metres != null ? `${number(facts.metres)} m` : facts.km != null && `${facts.km} km`;
-  return `${where}: ${join(facts.change, facts.status, length, `cost ${number(facts.cost)}`)}`;
+  return `${where}: ${join(facts.change, (facts.class || facts.status === "existing") && facts.status, length, `cost ${number(facts.cost)}`)}`;
 }
 
 export function summarise(plan) {
@@ -48,5 +50,7 @@ export function summarise(plan) {
     plan.geographic ? "town" : "terminal",
   );
   const served = `${number(those(({ served }) => served))} of ${count(sites, "site")} served`;
-  return `${sites ? served : `${wanted} to serve`}, ${count(cables, "cable")}.`;
+  const paying = those(({ status }) => status === "served");
+  const towns = plan.bill.some((row) => row.revenue != null) ? `${number(paying)} of ${wanted} served` : `${wanted} to serve`;
+  return `${sites ? served : towns}, ${count(cables, "cable")}.`;
 }

@@ -40,6 +40,8 @@ export const hasEnded = (answer) => !!answer && !isSearching(answer);
 export const number = (value) =>
   `${value ?? "–"}`.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"));
 
+export const signed = (change) => (`${change}`.startsWith("-") ? `−${number(`${change}`.slice(1))}` : `+${number(change)}`);
+
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 
 /** Rounded up, so that an open gap never reads as none. */

@@ -2,7 +2,8 @@
 
 import * as api from "./api.js";
 
-const ROAD_FILES = ["roads", "sites", "tariffs", "existing", "avoid", "barriers"];
+const ROAD_FILES = ["roads", "sites", "tariffs", "barriers"];
+const SHARED_FILES = ["existing", "avoid"];
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "prj", "cpg"];
 /** Parts of a Shapefile that hold nothing new. */
@@ -39,7 +40,7 @@ async function layer(fields, name) {
 async function imported(fields, name, layers, options) {
   const shared = ["crs", "attribution", "decimal_mark"].map((key) => [key, fields[key].value || undefined]);
   const request = { name, ...Object.fromEntries(shared), ...options };
-  for (const each of layers) request[each] = await layer(fields, each);
+  for (const each of [...layers, ...SHARED_FILES]) request[each] = await layer(fields, each);
   const body = JSON.stringify(request);
   const { file, obstacle } = await api.json("import", { method: "POST", body, seconds: 600 });
   if (obstacle) throw new Error(obstacle);
@@ -57,10 +58,11 @@ export async function importAll(fields) {
   }
   if (chosen("routes") && !chosen("towns")) throw new Error("Routes need their towns.");
   if (chosen("towns")) {
-    const options = { junctions: fields.junctions.checked };
+    const options = { junctions: fields.junctions.checked, price_per_km: +fields.price_per_km.value || undefined };
     instances.push(await imported(fields, stem(chosen("towns")), ["towns", "routes"], options));
   }
   const unused = ROAD_NUMBERS.find((name) => fields[name].value && !chosen("roads"));
   if (unused) throw new Error(`The ${unused.replace("_", " ")} is only for a plan along roads.`);
+  if (SHARED_FILES.some(chosen) && instances.length === 0) throw new Error("Choose roads and sites, or towns.");
   return instances;
 }

@@ -6,6 +6,8 @@ import { element, find, mirror, save, write } from "./dom.js";
 import * as format from "./format.js";
 import { clearPlan, explainNoPlan, isOfRoads, showLayer, showPlan, showRoads } from "./map.js";
 import { showBill, showChanges } from "./tables.js";
+import { origin, showVariants } from "./variants.js";
+import { offerChanges, parents } from "./whatif.js";
 
 const planAs = (format) => (job) => `watch/${job}/plan?format=${format}`;
 
@@ -34,6 +36,8 @@ let visits = 0;
 /** The shown job's, once it has come. */
 let plan = null;
 let changes = null;
+/** Whether a variant has yet to be set beside the job that it was made of. */
+let awaitsParent = false;
 
 const [compareWith, wantsFindings] = [find("#compare-with"), find("#findings")];
 const priority = find("#set-priority");
@@ -94,15 +98,21 @@ const followChanges = follower(
 );
 
 function showTable() {
+  const hasBill = !!plan && (plan.geographic || plan.bill.some((row) => row.revenue != null));
   if (changes) showChanges(changes);
-  else showBill(plan && isOfRoads(plan) ? plan.bill : []);
+  else showBill(hasBill ? plan.bill : []);
+  find("[data-download='bill.csv']").hidden = !hasBill;
+  offerChanges(shown, plan, !!plan && isOfRoads(plan));
   for (const part of document.querySelectorAll(".of-roads")) part.hidden = !plan || !isOfRoads(plan);
   find("#compare").hidden = !plan?.geographic;
 }
 
 /** The choice stays with its job as the list changes. */
-function offerComparisons(others) {
-  const chosen = compareWith.value;
+function offerComparisons(own, others) {
+  const isParent = ({ job, name }) => (parents.has(own.job) ? job === parents.get(own.job) : name === origin(own));
+  const parent = awaitsParent && others.find((other) => isParent(other) && other.answer?.cost != null);
+  if (parent) awaitsParent = false;
+  const chosen = parent ? parent.job : compareWith.value;
   const choices = [{ job: "", name: "No other job" }, ...others.filter((job) => job.answer?.cost != null)];
   mirror(
     compareWith,
@@ -125,22 +135,26 @@ export function showJob(job, jobs, absence) {
     write(find("#job-error"), "");
     showTimeline([]);
     clearPlan();
-    [plan, changes, compareWith.value] = [null, null, ""];
+    [plan, changes, compareWith.value, awaitsParent] = [null, null, "", true];
     showTable();
     explainNoPlan(job ? "Drawing the map…" : absence);
   }
   shown = job;
   find("#job").hidden = !job;
+  showVariants(job, jobs);
   if (!job) return;
   showFigures(job);
   if (!job.answer) return;
   followTimeline(job.job, `${visits} ${job.answer.seconds} ${job.answer.status}`);
   followPlan(job.job, `${visits} ${job.answer.cost}`);
-  const earlier = offerComparisons(jobs.filter((other) => other !== job));
-  if (!plan) return;
-  followChanges(job.job, `${visits} ${earlier.job && `${earlier.job} ${earlier.answer.cost} ${job.answer.cost}`}`);
-  if (!isOfRoads(plan)) return;
+  const earlier = offerComparisons(job, jobs.filter((other) => other !== job));
+  if (!plan?.geographic) return;
+  const state = ({ answer }) => `${answer.cost} ${answer.status}`;
+  if (job.answer.cost != null) {
+    followChanges(job.job, `${visits} ${earlier.job && `${earlier.job} ${state(earlier)} ${state(job)}`}`);
+  }
   followRoads(job.job, visits);
+  if (!isOfRoads(plan)) return;
   followFindings(job.job, `${visits} ${wantsFindings.checked}`);
 }
 

@@ -11,6 +11,8 @@ const LABEL_CANDIDATES = 200;
 const LABEL_ROOM = { x: 110, y: 45 };
 /** How near the pointer must come. */
 const HOVER_PIXELS = 7;
+/** These are few, and are what one looks for. */
+const BOLD_LOOKS = ["added", "dropped", "exchange"];
 
 const map = L.map("map", {
   preferCanvas: true,
@@ -24,7 +26,9 @@ const map = L.map("map", {
 map.createPane("ground").style.zIndex = 300;
 map.createPane("dots").style.zIndex = 350;
 map.createPane("names").style.zIndex = 360;
-const [ground, dots, cables, labels] = [0, 1, 2, 3].map(() => L.featureGroup().addTo(map));
+map.createPane("roads").style.zIndex = 320;
+const groups = [0, 1, 2, 3, 4].map(() => L.featureGroup().addTo(map));
+const [ground, roads, dots, cables, labels] = groups;
 const scale = L.control.scale({ position: "topright", imperial: false });
 const tooltip = L.tooltip({ direction: "top" });
 
@@ -34,14 +38,25 @@ let place = null;
 let layers = {};
 let points = [];
 let lines = [];
+/** The roads or routes, which can be clicked too. */
+let ways = [];
 let visits = 0;
+let keepsView = false;
+let askAbout = null;
+
+/** The next plan is of the same place, and is shown where this one is. */
+export const keepView = () => (keepsView = true);
+export const closePopup = () => map.closePopup();
+/** `ask` gets the route that was clicked, and returns the element to show there. */
+export const onRouteClick = (ask) => (askAbout = ask);
 
 export function clearPlan() {
-  [place, layers, points, lines] = [null, {}, [], []];
+  [place, layers, points, lines, ways] = [null, {}, [], [], []];
+  closePopup();
   visits += 1;
   scale.remove();
   tooltip.remove();
-  for (const group of [ground, dots, cables, labels]) group.clearLayers();
+  for (const group of groups) group.clearLayers();
 }
 
 /** A map that is already drawn stays, even if a newer one cannot be had. */
@@ -75,8 +90,7 @@ export function showLayer(name, collection) {
     features
       .filter(({ geometry }) => geometry?.type === type)
       .map(({ geometry, properties }) => {
-        const course = positions(geometry.coordinates).map(place);
-        return { facts: properties, look: look(properties), course, flat: course.map(flatten) };
+        return { facts: properties, look: look(properties), ...trace(positions(geometry.coordinates)) };
       });
   [points, lines] = [placed("Point", (at) => [at]), placed("LineString", (course) => course)];
   draw();
@@ -84,9 +98,16 @@ export function showLayer(name, collection) {
 
 /** One MultiLineString. */
 export function showRoads({ coordinates }) {
-  const style = { pane: "ground", interactive: false, weight: 1.2, color: colour("road") };
-  const courses = coordinates.map((course) => course.map(place));
-  ground.clearLayers().addLayer(L.polyline(courses, style));
+  const style = { pane: "roads", interactive: false, weight: 1.2, color: colour("road") };
+  ways = coordinates.map(trace);
+  const courses = ways.map(({ course }) => course);
+  roads.clearLayers().addLayer(L.polyline(courses, style));
+}
+
+/** Positions as the file has them, on the map, and on the plane that the pointer is measured in. */
+function trace(positions) {
+  const course = positions.map(place);
+  return { positions, course, flat: course.map(flatten) };
 }
 
 const flatten = (at) => map.project(at, 0);
@@ -116,7 +137,9 @@ function showWhole() {
 async function showGround(plan) {
   const [kind, visit] = [isOfRoads(plan) ? "streets" : plan.geographic ? "countries" : "plane", visits];
   find("#map").dataset.ground = kind;
-  showWhole();
+  if (keepsView) restyle();
+  else showWhole();
+  keepsView = false;
   if (plan.geographic) scale.addTo(map);
   const land = kind === "countries" ? await landWithin(map.getBounds().pad(3)) : [];
   if (visit === visits) land.forEach((country) => ground.addLayer(country));
@@ -131,8 +154,9 @@ function draw() {
     );
     const color = colour(name);
     const dot = { pane: "dots", interactive: false, stroke: false, fillOpacity: 1, fillColor: color };
-    for (const [at] of places) dots.addLayer(L.circleMarker(at, dot));
-    if (courses.length > 0) cables.addLayer(L.polyline(courses, { color, interactive: false }));
+    const bold = BOLD_LOOKS.includes(name) ? 2 : 1;
+    for (const [at] of places) dots.addLayer(L.circleMarker(at, { ...dot, bold }));
+    if (courses.length > 0) cables.addLayer(L.polyline(courses, { color, bold, interactive: false }));
     if (words && places.length + courses.length > 0) key.push(element("span", { className: name }, words));
   }
   find("#map-key").replaceChildren(...key);
@@ -144,8 +168,11 @@ function restyle() {
   const view = map.getBounds();
   const visible = points.filter(({ course }) => view.contains(course[0]));
   const radius = visible.length > 2000 ? 1.2 : visible.length > 300 ? 2.2 : 3.5;
-  cables.setStyle({ weight: Math.min(radius + 0.5, 2.5) });
-  dots.eachLayer((dot) => dot.getRadius() !== radius && dot.setRadius(radius));
+  cables.eachLayer((cable) => cable.setStyle({ weight: Math.min(radius + 0.5, 2.5) * cable.options.bold }));
+  dots.eachLayer((dot) => {
+    const own = radius + 2 * (dot.options.bold - 1);
+    if (dot.getRadius() !== own) dot.setRadius(own);
+  });
   labels.clearLayers();
   const hasName = ({ facts }) => facts.name && facts.name !== facts.site;
   const named = find("#map").dataset.ground === "plane" ? [] : visible.filter(hasName);
@@ -164,19 +191,22 @@ function restyle() {
 }
 
 /** Leaflet would tell only of the topmost canvas, and only if each cable were a layer of its own. */
-function pointAt({ latlng }) {
+function nearest(features, latlng) {
   const pointer = flatten(latlng);
-  const nearest = (features) => {
-    let [found, least] = [null, HOVER_PIXELS / 2 ** map.getZoom()];
-    for (const feature of features) {
-      feature.flat.forEach((from, index) => {
-        const distance = L.LineUtil.pointToSegmentDistance(pointer, from, feature.flat[index + 1] ?? from);
-        if (distance < least) [found, least] = [feature, distance];
-      });
-    }
-    return found;
-  };
-  const found = nearest(points.filter((point) => point.look !== "junction")) ?? nearest([...lines, ...points]);
+  let [found, least] = [null, HOVER_PIXELS / 2 ** map.getZoom()];
+  for (const feature of features) {
+    feature.flat.forEach((from, leg) => {
+      const distance = L.LineUtil.pointToSegmentDistance(pointer, from, feature.flat[leg + 1] ?? from);
+      if (distance < least) [found, least] = [{ ...feature, leg }, distance];
+    });
+  }
+  return found;
+}
+
+function pointAt({ latlng }) {
+  const places = points.filter((point) => point.look !== "junction");
+  const found = nearest(places, latlng) ?? nearest([...lines, ...points], latlng);
+  find("#map").classList.toggle("on-route", !!(nearest(lines, latlng) ?? nearest(ways, latlng)));
   if (!found) return tooltip.remove();
   tooltip
     .setLatLng(latlng)
@@ -184,7 +214,28 @@ function pointAt({ latlng }) {
     .addTo(map);
 }
 
+/** As `what-if` names it: by a place that is right on it, and clear of the routes that meet its ends. */
+function routeAt({ facts, positions, flat, leg }, latlng) {
+  if (!layers.plan.geographic) return `${facts.from}:${facts.to}`;
+  const start = Math.min(leg, flat.length - 2);
+  const [from, to] = flat.slice(start);
+  const foot = L.LineUtil.closestPointOnSegment(flatten(latlng), from, to);
+  const share = Math.min(0.8, Math.max(0.2, from.distanceTo(foot) / from.distanceTo(to) || 0));
+  const along = (axis) => positions[start][axis] + share * (positions[start + 1][axis] - positions[start][axis]);
+  return `${along(1)},${along(0)}`;
+}
+
+function ask({ latlng }) {
+  const found = nearest(lines, latlng) ?? nearest(ways, latlng);
+  if (!found) return;
+  const isLaid = !!found.facts && found.facts.change !== "dropped";
+  tooltip.remove();
+  const content = askAbout({ facts: found.facts, route: routeAt(found, latlng), isLaid });
+  map.openPopup(content, latlng, { minWidth: 220 });
+}
+
 map.on("moveend", restyle);
 map.on("mousemove click", (event) => place && pointAt(event));
+map.on("click", (event) => place && ask(event));
 map.on("mouseout", () => tooltip.remove());
 find("#whole-map").onclick = showWhole;

@@ -1,13 +1,14 @@
 // A job's bill of materials, or what it changes from another job.
 
 import { element, find, write } from "./dom.js";
-import { count, number } from "./format.js";
+import { count, number, signed } from "./format.js";
 
 const metres = (value) => (value == null ? "" : number(Math.round(value)));
 
-/** Its last row is the total. */
+/** Each row's first cell is its class. What follows the total is no part of it. */
 function showTable(headings, rows, remark) {
-  const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
+  const line = (tag, cells) =>
+    element("tr", { className: cells[0] === "total" ? "total" : "" }, ...cells.map((cell) => element(tag, {}, cell)));
   find("#bill table").replaceChildren(line("th", headings), ...rows.map((cells) => line("td", cells)));
   write(find("#bill p"), remark);
   find("#bill").hidden = rows.length === 0;
@@ -15,18 +16,24 @@ function showTable(headings, rows, remark) {
 
 export function showBill(bill) {
   const name = (item) => (item.status === "existing" ? `${item.class} (existing)` : item.class);
-  const rows = bill.map((item) => [name(item), metres(item.metres), number(item.cost)]);
-  showTable(["Class", "Metres", "Cost"], rows, "");
+  const spent = bill.filter((item) => item.cost != null);
+  const takings = bill.filter((item) => item.revenue != null);
+  const words = takings.map((item) => `${item.class}: ${number(item.revenue)}, at ${count(item.sites, "site")}`);
+  const rows = spent.map((item) => [name(item), metres(item.metres), number(item.cost)]);
+  showTable(["Class", "Metres", "Spent"], rows, words.join("\n"));
+  write(find("#difference"), "");
 }
 
-export function showChanges({ table, added_sites, dropped_sites }) {
-  const signed = (change) => (change.startsWith("-") ? `−${number(change.slice(1))}` : `+${number(change)}`);
+export function showChanges({ table, added_sites, dropped_sites, difference }) {
   const rows = table.map((row) => [
     row.class,
-    metres(row.added_metres),
-    metres(row.dropped_metres),
+    ...[row.added_metres, row.dropped_metres].map((value) => (row.class === "revenue forgone" ? "" : metres(value))),
     signed(row.cost_change),
   ]);
   const remark = `${count(added_sites.length, "site")} added, ${number(dropped_sites.length)} dropped.`;
   showTable(["Class", "Added m", "Dropped m", "Cost"], rows, remark);
+  const { cost_change, least, most, proved } = difference;
+  const range = least != null && most != null ? `. The optima differ by ${signed(least)} to ${signed(most)}` : "";
+  const words = cost_change != null && `${signed(cost_change)} in cost, ${proved ? "proved" : `unproved${range}`}.`;
+  write(find("#difference"), words || "");
 }

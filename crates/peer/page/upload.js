@@ -9,7 +9,7 @@ const form = dialog.querySelector("form");
 const fields = form.elements;
 
 /** By file and parameters. Trying again after a failure reuses the ticket, and so never makes a second job. */
-const tickets = new Map();
+const formTickets = new Map();
 
 async function chosenInstances() {
   write(find("#upload-progress"), "Importing…");
@@ -18,12 +18,17 @@ async function chosenInstances() {
   return instances;
 }
 
-async function submit(file) {
+function parameters(file) {
   const query = new URLSearchParams({ name: fields.job_name.value.trim() || stem(file) });
   if (fields.minutes.value) query.set("time_limit", fields.minutes.value * 60);
   if (fields.percent.value) query.set("gap", fields.percent.value / 100);
   if (fields.priority.value) query.set("priority", fields.priority.value);
   if (fields.certify.checked) query.set("assurance", "certify");
+  return query;
+}
+
+/** Returns the job's id. */
+export async function submit(file, query, tickets = new Map()) {
   const key = `${query} ${file.name} ${file.size}`;
   try {
     if (!tickets.has(key)) tickets.set(key, (await api.json("tickets", { method: "POST" })).ticket);
@@ -45,9 +50,9 @@ export function offerUploads(onJob) {
     try {
       for (const file of await chosenInstances()) {
         write(find("#upload-progress"), `Sending ${file.name}…`);
-        onJob(await submit(file));
+        onJob(await submit(file, parameters(file), formTickets));
       }
-      tickets.clear();
+      formTickets.clear();
       form.reset();
       dialog.close();
     } catch (error) {

@@ -51,8 +51,7 @@ class Instance(Generic[Node]):
         offered = _prizes(graph, prizes)
         self._required = dict.fromkeys([*terminals, *(node for node in offered if offered[node] == math.inf)])
         for node in [*self._required, *offered]:
-            if node not in self._numbers:
-                raise nx.NodeNotFound(f"node {node!r} is not in the graph")
+            self.number(node)
         self._has_prizes, self._offered = prizes is not None, list(offered)
         self._prizes = {
             node: offered[node] for node in graph if offered.get(node) and node not in self._required
@@ -99,14 +98,29 @@ class Instance(Generic[Node]):
         lines = (f"E {self._numbers.get(edge[0], 0)} {self._numbers.get(edge[1], 0)}\n" for edge in edges)
         return "".join(["SECTION Start\n", *lines, "END\n"]).encode()
 
+    def number(self, node: Node) -> int:
+        if node not in self._numbers:
+            raise nx.NodeNotFound(f"node {node!r} is not in the graph")
+        return self._numbers[node]
+
+    def node(self, number: int) -> Node:
+        return list(self._numbers)[number - 1]
+
+    def _chosen(self, answer: Answer, forced: Iterable[tuple[Node, Node]]) -> list[Edge]:
+        """A variant has edges of its own, which bear the costs of those that are forced."""
+        ends = [*(edge[:2] for edge in answer["edges"] or ()), *(tuple(map(self.number, edge)) for edge in forced)]
+        pairs = dict.fromkeys((min(pair), max(pair)) for pair in ends)
+        return [self._edges[pair] for pair in pairs if pair in self._edges]
+
+    def subgraph(self, answer: Answer, forced: Iterable[tuple[Node, Node]] = ()) -> nx.Graph[Node]:
+        return self._graph.edge_subgraph(edge.name for edge in self._chosen(answer, forced)).copy()
+
     def tree(self, answer: Answer) -> nx.Graph[Node]:
         if answer["status"] == "infeasible":
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
             raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
-        pairs = [(min(one, other), max(one, other)) for one, other, _ in answer["edges"]]
-        chosen = [self._edges[pair] for pair in pairs]
-        tree = self._graph.edge_subgraph(edge.name for edge in chosen).copy()
+        tree, chosen = self.subgraph(answer), self._chosen(answer, ())
         # A tree that may lie anywhere and has no edge is the node of the highest prize.
         alone = [] if chosen or self._required else sorted(self._prizes, key=lambda node: -value(self._prizes[node]))[:1]
         tree.add_nodes_from((node, self._graph.nodes[node]) for node in [*self._required, *alone])
@@ -114,6 +128,8 @@ class Instance(Generic[Node]):
         # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
         cost: Any = sum(self._weight_of(data) for *_, data in tree.edges(data=True))
         if self._has_prizes:
+            tree.graph["spent"] = cost
+            tree.graph["won"] = sum(prize for node, prize in self._prizes.items() if node in tree)
             tree.graph["forgone"] = sum(forgone)
             tree.graph["unserved"] = [node for node in self._offered if node not in tree]
             cost += tree.graph["forgone"]

@@ -37,9 +37,9 @@ class Local:
         if certificate:
             flags.append(f"--certificate={certificate.proof}")
         with tempfile.TemporaryDirectory() as folder:
-            file = Path(folder, "graph.stp")
+            file = Path(folder, f"{name.replace('/', '_')}.stp")
             file.write_bytes(instance)
-            _, printed, complaint = self._call(["solve", file, "--json", *flags], watcher)
+            _, printed, complaint = self.call(["solve", file, "--json", *flags], watcher)
         if not printed:
             raise GridwiseError(f"{name}: {complaint}")
         answer = parse_answer(printed)
@@ -52,13 +52,13 @@ class Local:
         return answer
 
     def check(self, files: Certificate) -> None:
-        code, printed, complaint = self._call(
+        code, printed, complaint = self.call(
             ["check", files.instance, files.answer, "--certificate", files.proof]
         )
         if code != 0:
             raise GridwiseError(printed.decode().strip() or complaint)
 
-    def _call(self, arguments: list[str | Path], watcher: Watcher = None) -> tuple[int, bytes, str]:
+    def call(self, arguments: list[str | Path], watcher: Watcher = None) -> tuple[int, bytes, str]:
         """Returns its exit code, its output, and what else it said."""
         threads, said = [] if self.threads is None else [f"--threads={self.threads}"], []
         with tempfile.TemporaryFile() as output:

@@ -42,7 +42,8 @@ def solve(
 
     `prizes` maps nodes to what joining each is worth, or names the nodes' attribute for that. Such a node is joined
     only if that pays. The cost then includes the prizes of those left out, which `tree.graph["forgone"]` adds up.
-    `tree.graph["unserved"]` lists them. There need be no terminals.
+    `tree.graph["unserved"]` lists them, and `"spent"` and `"won"` are the edges' weight and the other prizes.
+    There need be no terminals.
 
     Integers and decimals are exact. So are floats, as they print, while a tree's cost fits in 18 digits. Beyond
     that they are rounded down for the search, to about 17 digits of a tree's cost. `round` names the number of

@@ -189,15 +189,18 @@ impl Atlas {
         [vec![from], bends, vec![to]].concat()
     }
 
-    /// Every road and existing cable, as one MultiLineString to draw beneath a plan. Empty unless it is of roads.
+    /// Every road, route and existing cable, as one MultiLineString to draw beneath a plan.
     pub fn write_roads(&self, out: impl std::io::Write) -> std::io::Result<()> {
         let mut lines: Vec<Vec<Position>> = Vec::new();
         for (edge, ends) in self.edges() {
-            if self.stretch(edge).is_some_and(|stretch| !matches!(stretch.1, Role::Drop | Role::Link)) {
+            if self
+                .stretch(edge)
+                .map_or(!self.is_of_roads(), |stretch| !matches!(stretch.1, Role::Drop | Role::Link))
+            {
                 let course = self.course(edge, ends);
                 match lines.last_mut() {
                     Some(line) if line.last() == course.first() => line.extend(course.into_iter().skip(1)),
-                    _ => lines.push(course),
+                    _ => lines.extend((!course.is_empty()).then_some(course)),
                 }
             }
         }

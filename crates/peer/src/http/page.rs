@@ -33,6 +33,8 @@ const FILES: &[(&str, &[u8])] = files![
     "sites.js",
     "tables.js",
     "upload.js",
+    "variants.js",
+    "whatif.js",
     "vendor/countries.json.gz",
     "vendor/leaflet.css",
     "vendor/leaflet.js",

@@ -37,7 +37,7 @@ pub enum Format {
     Bill,
     /// What its import skipped, joined or could not reach, as GeoJSON.
     Report,
-    /// All its roads, as one GeoJSON MultiLineString.
+    /// All its roads or routes, as one GeoJSON MultiLineString.
     Roads,
     /// Its row in a table of variants, as JSON.
     Figures,

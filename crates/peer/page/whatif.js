@@ -1,0 +1,96 @@
+// The chosen job again, with one change: a route that was clicked, or something from the form.
+
+import * as api from "./api.js";
+import { element, find, write } from "./dom.js";
+import { describe } from "./features.js";
+import { closePopup, keepView, onRouteClick } from "./map.js";
+import { submit } from "./upload.js";
+
+const dialog = find("#again");
+const form = dialog.querySelector("form");
+const fields = form.elements;
+
+/** By its id, the job that each variant was made of on this page. */
+export const parents = new Map();
+
+let chosen = null;
+
+async function solve(change) {
+  const { job } = chosen;
+  const body = JSON.stringify(change);
+  const { name, file, obstacle } = await api.json(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600 });
+  if (obstacle) throw new Error(obstacle);
+  const variant = await submit(new File([file], name), new URLSearchParams({ name }));
+  parents.set(variant, job);
+  keepView();
+  location.hash = `job=${variant}`;
+}
+
+/** `plan` is null until it has come. */
+export function offerChanges(job, plan, isOfRoads) {
+  chosen = job;
+  find("#run-again").hidden = !plan;
+  find("#click-hint").hidden = !plan?.geographic;
+  if (!plan || dialog.open) return;
+  const hasRevenues = plan.bill.some((row) => row.revenue != null);
+  fields.revenue_factor.closest("label").hidden = !hasRevenues;
+  for (const part of dialog.querySelectorAll(".along-roads")) part.hidden = !isOfRoads;
+  write(find("#tariff-of"), isOfRoads ? "Class of road, or drop" : "Route, as A:B");
+  write(find("#tariff-unit"), isOfRoads ? "Its price a metre, or never" : "Its cost");
+  const classes = new Set(plan.bill.filter((row) => isOfRoads && row.status === "new").map((row) => row.class));
+  find("#classes").replaceChildren(...[...classes].map((name) => new Option(name)));
+}
+
+function changeOfForm() {
+  const text = (name) => fields[name].value.trim();
+  const number = (name) => (text(name) ? Number(text(name)) : undefined);
+  if (!text("tariff") !== !text("price")) throw new Error("A tariff needs both its fields.");
+  if (!text("site") && (text("revenue") || text("place"))) throw new Error("Give the site's id.");
+  const site = [text("site"), text("place")].filter(Boolean).join("@");
+  return {
+    reach: number("reach"),
+    revenue_factor: number("revenue_factor"),
+    tariff: text("tariff") ? [`${text("tariff")}=${text("price")}`] : [],
+    site: site ? [`${site}=${text("terms") || text("revenue")}`] : [],
+  };
+}
+
+/** Shows what went wrong in `complaint`, and says whether all went well. */
+async function attempt(button, complaint, change) {
+  button.disabled = true;
+  write(complaint, "");
+  try {
+    await solve(change());
+    return true;
+  } catch (error) {
+    write(complaint, error.message);
+    return false;
+  } finally {
+    button.disabled = false;
+  }
+}
+
+onRouteClick(({ facts, route, isLaid }) => {
+  const complaint = element("p", { className: "error", role: "alert" });
+  const button = element("button", { className: "primary" }, isLaid ? "Ban it, and compare" : "Force it, and compare");
+  button.onclick = async () => {
+    if (await attempt(button, complaint, () => ({ [isLaid ? "ban" : "force"]: [route] }))) closePopup();
+  };
+  const question = element("b", {}, isLaid ? "Why this route?" : "Why not this route?");
+  return element("div", { className: "question" }, question, facts ? describe(facts) : "", button, complaint);
+});
+
+const showRevenue = () => (fields.revenue.disabled = fields.terms.value !== "");
+
+find("#run-again").onclick = () => {
+  form.reset();
+  showRevenue();
+  write(find("#again-error"), "");
+  dialog.showModal();
+};
+fields.terms.onchange = showRevenue;
+fields.close.onclick = () => dialog.close();
+form.onsubmit = async (event) => {
+  event.preventDefault();
+  if (await attempt(fields.again, find("#again-error"), changeOfForm)) dialog.close();
+};

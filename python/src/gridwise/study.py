@@ -1,0 +1,184 @@
+"""A plan and its variants: what if a route is forced or banned, or one thing is changed."""
+
+from __future__ import annotations
+
+import json
+import re
+import tempfile
+import warnings
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import networkx as nx
+
+from .answer import Answer
+from .errors import GridwiseError, Infeasible
+from .fleet import Fleet
+from .instance import Instance
+from .local import Local
+from .weights import as_decimal, ensure_amount
+
+Amount = Decimal | int | None
+# Its two ends, or `"LAT,LON"` for the one nearest to a place.
+Route = tuple[Any, Any] | str
+
+
+@dataclass(frozen=True)
+class Plan:
+    """`cost` is what was minimised: what is `spent`, and the revenue that is forgone."""
+
+    name: str
+    status: str
+    cost: Amount
+    lower_bound: Amount
+    sites: int
+    sites_served: int
+    spent: Amount
+    per_site_served: Amount
+    revenue_won: Amount
+    revenue_forgone: Amount
+    # From the study's first plan. It is proved if both are optimal.
+    cost_change: Amount
+    proved: bool
+    # Only in a study of a graph.
+    tree: nx.Graph[Any] | None
+
+
+class Study:
+    """Solves an instance file, or a graph as `solve` takes it, and then its variants. Each starts from the first plan.
+
+    `folder` keeps the instances and the answers, for the command to read. By default they go with the study.
+    """
+
+    def __init__(
+        self,
+        source: nx.Graph[Any] | str | Path,
+        terminals: Iterable[Any] = (),
+        weight: str | None = "weight",
+        *,
+        prizes: Mapping[Any, Any] | str | None = None,
+        on: Fleet | Local | None = None,
+        time_limit: float | None = None,
+        folder: str | Path | None = None,
+    ) -> None:
+        self._graph = Instance(source, terminals, weight, prizes) if isinstance(source, nx.Graph) else None
+        self._on, self._scratch = on or Local(), tempfile.TemporaryDirectory()
+        self._program = Local(on.binary) if isinstance(on, Local) else Local()
+        self._folder = Path(folder or self._scratch.name)
+        self._folder.mkdir(parents=True, exist_ok=True)
+        self._options: dict[str, float | str] = {} if time_limit is None else {"time_limit": time_limit}
+        if self._graph and self._graph.may_be_rounded:
+            self._options["round"] = "auto"
+        self.plans: list[Plan] = []
+        name = self._new_name(self._graph.name if self._graph else Path(str(source)).stem)
+        self._path(name, "stp").write_bytes(self._graph.file if self._graph else Path(str(source)).read_bytes())
+        self.plan = self._solve(name, [])
+
+    def what_if(
+        self,
+        name: str | None = None,
+        *,
+        force: Iterable[Route] = (),
+        ban: Iterable[Route] = (),
+        tariffs: Mapping[Any, Any] | None = None,
+        reach: float | None = None,
+        sites: Mapping[Any, Any] | None = None,
+        revenue_factor: float | None = None,
+    ) -> Plan:
+        """Solves the first plan's instance with a change, as `gridwise what-if` makes it.
+
+        `tariffs` maps classes of roads to a metre's price or `"never"`, or else routes to their costs. `sites` maps
+        each to a revenue, or to `"serve"`, `"skip"` or `"source"`. Raises `Infeasible` if a ban cuts off a site that
+        must be served, and names it.
+        """
+        forced = list(force)
+        flags = [f"--force={self._route(route)}" for route in forced]
+        flags += [f"--ban={self._route(route)}" for route in ban]
+        flags += [f"--tariff={self._route(key)}={_terms(price)}" for key, price in (tariffs or {}).items()]
+        flags += [f"--site={self._site(site)}={_terms(terms)}" for site, terms in (sites or {}).items()]
+        flags += [f"--reach={reach}"] * (reach is not None)
+        flags += [f"--revenue-factor={revenue_factor}"] * (revenue_factor is not None)
+        name, first = self._new_name(name or f"variant {len(self.plans)}"), self.plan.name
+        files: list[str | Path] = [self._path(first, "stp"), "--start", self._path(first, "json"), "-o", self._path(name, "stp")]
+        [said] = self._ask("what-if", *files, *flags)
+        if said["obstacle"]:
+            raise Infeasible(self._with_nodes(said["obstacle"]))
+        for warning in said["warnings"]:
+            warnings.warn(self._with_nodes(warning), stacklevel=2)
+        return self._solve(name, forced)
+
+    def table(self) -> list[dict[str, Any]]:
+        """A row for each plan, such as `pandas.DataFrame` takes."""
+        return [{key: value for key, value in vars(plan).items() if key != "tree"} for plan in self.plans]
+
+    def plot(self, path: str | Path) -> None:
+        """Writes the plans' spend against the sites that they serve, as SVG."""
+        self._ask("compare", *(self._path(plan.name, "json") for plan in self.plans), "--plot", path)
+
+    def draw(self, plan: Plan, path: str | Path) -> None:
+        """Writes it and the first plan on one map, as .geojson or .gpkg. The instance must have been imported."""
+        answers = [self._path(each.name, "json") for each in (self.plan, plan)]
+        self._ask("compare", *answers, "--gpkg" if Path(path).suffix == ".gpkg" else "--geojson", path)
+
+    def _solve(self, name: str, forced: list[Route]) -> Plan:
+        file, on = self._path(name, "stp").read_bytes(), self._on
+        answer: Answer
+        if isinstance(on, Fleet):
+            answer = on.follow(on.submit(file, name, self._options), None, None)
+        else:
+            answer = on.run(file, name, self._options)
+        if answer["status"] == "infeasible":
+            raise Infeasible("no tree joins the terminals")
+        if answer["edges"] is None:
+            raise GridwiseError(answer["failure"] or f"{name} gave no tree: {answer['status']}")
+        self._path(name, "json").write_bytes(answer["text"])
+        [row] = self._ask("compare", self._path(name, "json"))
+        first = self.plans[0] if self.plans else None
+        figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone"]
+        plan = Plan(
+            name=name,
+            status=row["status"],
+            sites=row["sites"],
+            sites_served=row["sites_served"],
+            cost_change=row["cost"] - (first.cost if first else row["cost"]),
+            proved=row["status"] == "optimal" and (first is None or first.proved),
+            tree=self._graph.subgraph(answer, [(route[0], route[1]) for route in forced]) if self._graph else None,
+            **{key: row.get(key) for key in figures},
+        )
+        self.plans.append(plan)
+        return plan
+
+    def _ask(self, *arguments: str | Path) -> list[dict[str, Any]]:
+        code, printed, complaint = self._program.call([*arguments, "--json"])
+        if code != 0:
+            raise ValueError(self._with_nodes(complaint))
+        return [json.loads(line, parse_float=Decimal) for line in printed.splitlines()]
+
+    def _path(self, name: str, kind: str) -> Path:
+        return self._folder / f"{name}.{kind}"
+
+    def _new_name(self, wanted: str) -> str:
+        name = re.sub(r"[^\w %+=,-]", "_", wanted).encode()[:60].decode(errors="ignore")
+        if any(plan.name == name for plan in self.plans):
+            raise ValueError(f"the study already has a plan called {name!r}")
+        return name
+
+    def _site(self, site: Any) -> str:
+        return str(self._graph.number(site) if self._graph else site)
+
+    def _route(self, route: Route) -> str:
+        return route if isinstance(route, str) and not self._graph else ":".join(map(self._site, route[:2]))
+
+    def _with_nodes(self, text: str) -> str:
+        graph = self._graph
+        return re.sub(r"vertex (\d+)", lambda found: repr(graph.node(int(found[1]))), text) if graph else text
+
+
+def _terms(terms: Any) -> str:
+    if terms in ("serve", "skip", "source", "never"):
+        return str(terms)
+    ensure_amount(terms, "a change has the amount")
+    return str(as_decimal(terms))
