@@ -30,6 +30,7 @@ def test_a_click_bans_or_forces_a_route_and_shows_the_proved_difference(page):
     expect(page.locator("#difference")).to_have_text("+4 in cost, proved.")
     expect_drawn(page, "overlay", ADDED)
     expect_drawn(page, "overlay", DROPPED)
+    expect(page.locator("#map-key")).to_contain_text("Not served")
 
     page.locator("#jobs a").last.click()
     expect(page.locator("#job-name")).to_have_text("q3")

@@ -85,7 +85,7 @@ export function showPlan(plan) {
 export function showLayer(name, collection) {
   layers[name] = collection;
   if (!place || !layers.plan) return;
-  const features = [layers.changes ?? layers.plan, layers.findings].flatMap((layer) => layer?.features ?? []);
+  const features = [...(layers.changes ? withUnserved(layers) : layers.plan.features), ...(layers.findings?.features ?? [])];
   const placed = (type, positions) =>
     features
       .filter(({ geometry }) => geometry?.type === type)
@@ -94,6 +94,14 @@ export function showLayer(name, collection) {
       });
   [points, lines] = [placed("Point", (at) => [at]), placed("LineString", (course) => course)];
   draw();
+}
+
+/** A comparison has only what one of its plans serves, and every site is to be shown. */
+function withUnserved({ plan, changes }) {
+  const id = ({ properties }) => properties.site ?? properties.town;
+  const shown = new Set(changes.features.map(id));
+  const others = plan.features.filter((feature) => look(feature.properties) === "unserved" && !shown.has(id(feature)));
+  return [...changes.features, ...others];
 }
 
 /** One MultiLineString. */

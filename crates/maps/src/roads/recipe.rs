@@ -19,7 +19,7 @@ use std::collections::HashMap;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recipe {
     pub rules: Rules,
-    pub tariffs: Tariffs,
+    pub(super) tariffs: Tariffs,
     /// The file's first edges are the streets'. Each piece was cut into so many.
     pub(super) pieces: Vec<usize>,
     /// Where links end inside a piece: the vertex, counted from 0, the piece, and the metres along it.
@@ -34,6 +34,17 @@ fn damaged() -> ImportError {
 }
 
 impl Recipe {
+    /// Returns the change in words. One that is for none of the draft's roads is refused, since it is likely to be misspelt.
+    pub fn change_tariff(&mut self, text: &str, draft: &Draft) -> Result<String, ImportError> {
+        let roads = draft.legend.iter().filter_map(|entry| match entry {
+            Entry::Stretch(Stretch(_, Role::Road, class, attributes)) => {
+                Some((class.as_str(), attributes.fields()))
+            }
+            _ => None,
+        });
+        self.tariffs.change(text, roads)
+    }
+
     /// What `draft` was made of, under these rules and tariffs.
     pub fn survey(self, draft: Draft) -> Result<Survey, ImportError> {
         self.rules.check()?;

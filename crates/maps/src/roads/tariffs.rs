@@ -130,8 +130,12 @@ impl Tariffs {
         Ok(tariffs)
     }
 
-    /// `CLASS=PRICE`, or `NAME:VALUE=PRICE` for another attribute. A new row goes last. Returns the change in words.
-    pub fn change(&mut self, text: &str) -> Result<String, ImportError> {
+    /// `CLASS=PRICE`, or `NAME:VALUE=PRICE` for another attribute. A new row goes last. It must hold for one of the `known` roads.
+    pub fn change<'a>(
+        &mut self,
+        text: &str,
+        mut known: impl Iterator<Item = (&'a str, Fields)>,
+    ) -> Result<String, ImportError> {
         let fault = |fault| ImportError(format!("{}: {fault}", quote(text)));
         let (roads, amount) = text.rsplit_once('=').ok_or_else(|| fault("expected CLASS=PRICE"))?;
         let price = amount.trim().parse().ok().filter(|price| (0.0..=DEAREST).contains(price));
@@ -152,21 +156,32 @@ impl Tariffs {
         if price.is_some() && !new.is_special() && self.rows.iter().any(allows) {
             return Err(fault("the instance lacks the roads that were forbidden; import it again"));
         }
-        match self.rows.iter_mut().find(|old| old.key() == new.key()) {
+        let (key, is_special) = (new.key(), new.is_special());
+        match self.rows.iter_mut().find(|old| old.key() == key) {
             Some(old) => old.price = price,
             None => self.rows.push(new),
         }
         self.rows.sort_by_key(|row| std::cmp::Reverse(row.conditions.len()));
         self.of_drops(None).amount().ok_or_else(|| fault("drops cannot be forbidden"))?;
+        if !is_special
+            && !key.is_empty()
+            && !known.any(|(class, fields)| self.row_of(class, &fields).is_some_and(|row| row.key() == key))
+        {
+            return Err(fault("there is no such road here, or other rows hold for all of them"));
+        }
         Ok(format!("{} at {}", roads.trim(), amount.trim()))
     }
 
     pub fn of_road(&self, class: &str, fields: &Fields) -> Price {
+        self.price(self.row_of(class, fields))
+    }
+
+    fn row_of(&self, class: &str, fields: &Fields) -> Option<&Tariff> {
         let holds = |(name, value): &(String, String)| match fields.text(&[name]) {
             None if CLASS.contains(&name.as_str()) => class.eq_ignore_ascii_case(value),
             own => own.is_some_and(|own| is_same(&own, value)),
         };
-        self.price(self.rows.iter().find(|row| row.conditions.iter().all(holds)))
+        self.rows.iter().find(|row| row.conditions.iter().all(holds))
     }
 
     /// One that crosses something may have a row of its own.

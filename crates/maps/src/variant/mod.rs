@@ -115,7 +115,7 @@ impl Change {
         let old = || ImportError("this file was made by an older release; import it again first".into());
         let mut recipe = recipe(&draft).ok_or_else(old)?.clone();
         for tariff in &self.tariff {
-            words.push(recipe.tariffs.change(tariff)?);
+            words.push(recipe.change_tariff(tariff, &draft)?);
         }
         if let Some(reach) = self.reach {
             recipe.rules.reach = (reach != 0.0).then_some(reach);

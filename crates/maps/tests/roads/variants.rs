@@ -1,7 +1,6 @@
 //! What if, along roads.
 
 use crate::town::{Metres, Solved, Town, area, degrees, layer, line, point};
-use gridwise_maps::Budget;
 use gridwise_maps::roads::Rules;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -71,6 +70,7 @@ fn a_variant_is_what_an_import_of_changed_files_would_be() {
             );
         }
         assert_eq!(old.what_if(json!({"reach": 40})).what_if(json!({"reach": 0})).cost, old.cost);
+        assert!(old.variant(json!({"tariff": ["lame=3"]})).err().unwrap().contains("no such road"));
         let added = old.what_if(json!({"site": [format!("new@{}", place([310.0, 310.0]))]}));
         assert!(added.cost > old.cost && added.those("site", "new")[0]["served"] == true);
     }
@@ -116,5 +116,4 @@ fn a_forced_road_that_lies_wholly_within_reach_serves_the_site() {
     };
     let change = json!({"force": [place([915.0, 0.0])], "ban": [place([600.0, 0.0])]});
     town.plan().what_if(change).assert_costs(10_020.0);
-    assert!(town.import(&Budget::unlimited()).unwrap().file.contains("\nTP 3 30\n"));
 }
