@@ -94,6 +94,7 @@ Read these five first:
 | [reading-gis-files](reading-gis-files.md) | Which libraries read roads, and what damaged files did to them |
 | [reading-sheets](reading-sheets.md) | A row or a number that is not sure fails the import |
 | [reach-and-revenue](reach-and-revenue.md) | Sites that are served from afar, or only if they pay |
+| [what-if](what-if.md) | A variant is made from the instance alone |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
 | [tiles](tiles.md) | A root is divided by place, and shared by the code that shares subtrees |

@@ -1,37 +1,42 @@
-# Reach and revenue as a plain problem
+# Reach and revenue in an import
 
 **Problem.** A planner wants "any cable within 200 m serves this site", and "serve it only if it pays". These are the group and the
-prize-collecting Steiner problems. The solver, the checker and the certificate know only the plain one.
+prize-collecting Steiner problems. An import has to say them in a file.
 
-## Options
+## Transformed, or openly
 
-| | For | Against |
+Release 0.2 transformed both into a plain problem (Duin and Volgenant 1987), once in `import` and once more in Python. A site's edges carried a *toll*
+that made it a leaf, and a revenue was one more edge, to a hub. No proof rule had to change, which was the attraction. That version is in commit 9f46713.
+
+But the solver then had to search for what the import had known, and the hub made everything near everything. Of 46 requests with a reach or a revenue on real cities,
+21 were unproved after 120 s. So the file now [states its prizes, groups and roots](../docs/format.md), and both transformations are gone from here.
+
+One optimum changed. A site that must be served now gets its drop even if it is alone, where the plain problem laid nothing. Thirteen requests on three cities
+were solved in both forms, and cost the same to the cent.
+
+## Which vertices a site's group has
+
+Reach is continuous: a cable should stop where it enters the circle, and not at the next junction. So roads are cut at each rim. A plan that is
+partly outside a circle passes its rim, so only the rim's vertices need edges. The trouble is a plan that lies wholly inside.
+
+| Every plan has | So the vertices inside are needed |
+|---|---|
+| An exchange in each of its trees | For sites near an exchange |
+| Two sites that must be served | For sites near both, which is usually none |
+| Nothing certain | At first, for every site. The rims of all its neighbours lie inside a circle, so this was ten times the edges |
+
+In the last case a plan inside one circle gains at most the revenue within twice the reach. So the import finds any plan, from a tree of shortest paths pruned to
+its best part, and leaves out the inside of each circle that cannot gain as much. That loses no optimum, and it took out nearly every such edge:
+
+| Edges, with a reach of 50 m and no site that must be served | Before | Now |
 |---|---|---|
-| Teach the solver both variants | Their own reductions and bounds | Every rule of the checker needs a second argument. Not built |
-| Drop the sites that look unprofitable, and solve the rest | Simple | Not exact: two poor sites may pay together. Not built |
-| **Transform** (Duin and Volgenant 1987) | Proofs hold unchanged | Needs large constants, and a long reach is hard for a plain solver |
+| Aachen | 886,457 | 100,556 |
+| Andorra | 265,375 | 70,610 |
+| Lauf | 551,317 | 70,241 |
 
-A site becomes a terminal with a free edge to each place that serves it. A revenue is one more edge, to a hub. All its edges carry
-a *toll* that is dearer than any way round, so it is a leaf and no cable passes through it. The file lists the tolls in comments. Once the parser has
-seen that every tree must pay them, it takes them off every cost, bound and gap that is shown. `roads/model.rs` does this for `import`, and `prizes.py` for Python.
-
-Reach is continuous: a cable should stop where it enters the circle, and not at the next junction. So roads are cut at each rim. Only the
-rim's nodes get an edge, unless the whole plan might lie inside the circle.
+A forced or banned route can make a tiny plan the best again, so [what-if](what-if.md) runs the same step after its change (`roads/insides.rs`).
 
 ## Evidence
 
-`crates/maps/tests/roads/optima.rs` puts a node on every 25 cm of 600 small towns, and runs Dreyfus and Wagner's program over every set of sites. It shares
-nothing with the transformation, and agrees on all of them to within its step. The one disagreement, at first, was over a lone site that must
-be served: the plain problem lays nothing for it, not even a drop. That was kept.
-
-The price is in time. These are real solves on two shared cores, with `--verify`, one run each, of every building in two extracts of OpenStreetMap:
-
-| Reach | Central Helsinki, 495 buildings | Kotka, 2,215 buildings |
-|---|---|---|
-| 30 m | 2.8 s | 0.5 s |
-| 40 m | 3.3 s (one thread) | 0.7 s |
-| 50 m | a gap of 10% after 20 s (three cores, not verified) | |
-| 100 m | | 10.5 s |
-
-Once circles overlap many streets, the problem is a set cover, and the cheap bounds are weak. Dropping a site whose circle holds
-all of another's places would shrink it, and has not been tried.
+`crates/maps/tests/roads/optima.rs` puts a node on every 25 cm of 600 small towns, and runs Dreyfus and Wagner's program over every set of sites. It knows
+nothing of rims or groups, and agrees on all of them to within its step. In a third of them no site must be served.
