@@ -31,7 +31,7 @@ impl Size {
     }
 
     /// The share of the edges that rim points do not account for. The LP works on those alone, and each of the
-    /// others blinds the tests by distances.
+    /// others blinds the tests by distances, and ties far streets together.
     pub fn plain_share(self) -> f64 {
         1.0 - (2.0 * self.rim_points as f64 / (self.edges + 1) as f64).min(MOST_RIM_SHARE)
     }
@@ -66,6 +66,8 @@ pub(crate) struct Part {
     /// Every tree costs a multiple of this.
     pub divisor: Cost,
     pub solver: NewSolver,
+    /// The cut LP that an earlier root has left. It is a hint, and may be empty or about another graph.
+    pub saved_root: std::sync::Arc<[u8]>,
 }
 
 impl Part {
@@ -74,7 +76,7 @@ impl Part {
         let first = solution(&graph, &Tree::new(&graph, first_tree).vertices(&graph))
             .or_else(|| solution(&graph, &vec![true; graph.vertex_count()]))
             .expect("a part is connected");
-        Self { divisor: graph.cost_divisor(), graph, first, settings, solver }
+        Self { divisor: graph.cost_divisor(), graph, first, settings, solver, saved_root: [].into() }
     }
 
     /// Offers a tree that follows a dual ascent, and returns the work.

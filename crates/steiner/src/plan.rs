@@ -7,7 +7,7 @@ use crate::format::Model;
 use crate::graph::{EdgeId, Graph, capped_sum};
 use crate::heuristic::Tree;
 use crate::part::Part;
-use crate::schedule::new_solver;
+use crate::schedule::{new_solver, saved_root};
 use crate::{Assurance, Settings, bitmap};
 use proof::Fingerprint;
 use proof::format::{Ends, PieceId};
@@ -48,7 +48,8 @@ impl Plan {
             let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
             let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));
             pieces.extend(part.piece.zip(auditor.as_ref().map(Auditor::fingerprint)));
-            let own = Part::new(graph, part.first_tree, *settings, new_solver);
+            let saved_root = saved_root(&part.forecasts).into();
+            let own = Part { saved_root, ..Part::new(graph, part.first_tree, *settings, new_solver) };
             (Arc::new(SharedSearch::new(own, part.engine, part.bound, auditor)), part.origins)
         };
         let parts: Vec<_> = parts.into_iter().map(open).collect();

@@ -30,8 +30,12 @@ pub(crate) const LEAST_DRAFT_WORK: u64 = 150_000_000;
 pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
 /// A guess at the size of the first.
 pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
-/// A draft must be smaller than the last by one part in this many, for it holds nothing of a race.
+/// A draft must be smaller than the last by one part in this many.
 pub(crate) const DRAFT_SHRINKING: usize = 16;
+/// Or else it saves a root's LP, after some five seconds. This grows as the square root of the threads, as speed does.
+pub(crate) const WORK_BETWEEN_SAVED_ROOTS: f64 = 2e9;
+/// An LP that has taken less is not saved.
+pub(crate) const LEAST_SAVED_ROOT_WORK: u64 = 500_000_000;
 /// A whole solution takes some passes over the instance. With this much work between two, for each of its edges,
 /// they take a few percent.
 pub(crate) const WORK_BETWEEN_WHOLE_SOLUTIONS: u64 = 2_000;

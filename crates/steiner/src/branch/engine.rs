@@ -62,6 +62,11 @@ pub(crate) trait Searcher: Send {
         0
     }
 
+    /// What a later search of the same graph can start from, as its [`Part::saved_root`].
+    fn save_root(&self) -> Option<Vec<u8>> {
+        None
+    }
+
     /// All work so far, in the units of [`crate::effort::Effort`].
     fn work(&self) -> u64;
 }

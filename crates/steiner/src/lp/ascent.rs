@@ -1,6 +1,7 @@
 //! The first rows and duals: a dual ascent (Wong 1984) that remembers its cuts.
 
 use super::digraph::{Arc, Digraph};
+use super::levels::Levels;
 use super::row::{Kind, Row};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::effort::Effort;
@@ -63,27 +64,14 @@ pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
 
 /// The cuts of an ascent that has been made already, as its layers record them.
 fn cuts_of(digraph: &Digraph, layers: &[Layer], effort: &mut Effort) -> Vec<Row> {
-    let (mut rows, mut entries, mut layer_of) = (Vec::new(), 0, vec![usize::MAX; digraph.vertex_count()]);
-    for (index, Layer { sink, levels, vertices }) in layers.iter().enumerate() {
-        let (mut cut, mut vertices) = (Vec::new(), vertices.iter());
-        for (level, &(potential, count)) in levels.iter().enumerate() {
-            for &vertex in vertices.by_ref().take(count as usize) {
-                layer_of[vertex as usize] = index;
-                cut.extend(digraph.incoming(vertex));
-            }
-            cut.retain(|link| layer_of[link.0 as usize] != index);
-            let toll = if level == 0 && count == 1 { digraph.leaves().toll(*sink) } else { 0 };
-            let mut row = Row::new(Kind::Cut(*sink), cut.iter().map(|link| link.1), []);
-            row.dual =
-                (potential - levels.get(level + 1).map_or(0, |next| next.0)).saturating_sub(toll) as f64;
-            rows.extend((row.dual > 0.0).then_some(row));
-            entries += cut.len();
-            if !effort.spend(100 + 6 * (cut.len() + count as usize) as u64) || entries > WARM_CUTS_MOST_ARCS {
-                return rows;
-            }
+    let mut levels = Levels::new(digraph, WARM_CUTS_MOST_ARCS);
+    for layer in layers {
+        levels.add(layer, 1.0, digraph.leaves().toll(layer.sink));
+        if !effort.spend(100 * layer.levels.len() as u64 + 20 * layer.vertices.len() as u64) {
+            break;
         }
     }
-    rows
+    levels.rows
 }
 
 impl Ascent<'_> {

@@ -6,6 +6,7 @@ use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::inequalities::Inequalities;
 use super::row::{Kind, Row, reduced_costs, tight_along_chains, violated_at_vertices};
+use super::saved::{Pace, Saved};
 use super::witness::witness;
 use super::{ascent, separate, tour, zero_half};
 use crate::bound::arc;
@@ -29,6 +30,10 @@ use std::collections::hash_map::Entry;
 /// How many of these threads a round has work for.
 pub fn threads_for(edges: usize, threads: usize) -> usize {
     threads.min(edges / LP_EDGES_PER_THREAD).max(1)
+}
+
+fn chains_of(digraph: &Digraph, feeds: bool) -> Option<Chains> {
+    (2 * digraph.leaves().count() > digraph.sinks.len()).then(|| Chains::new(digraph, feeds))
 }
 
 /// The rows that some values violate.
@@ -72,13 +77,36 @@ pub struct CutLp {
 impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
     pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
-        let chains =
-            (2 * digraph.leaves().count() > digraph.sinks.len()).then(|| Chains::new(&digraph, feeds));
+        let chains = chains_of(&digraph, feeds);
         let rows = if chains.as_ref().is_some_and(Chains::are_long) {
             vec![]
         } else {
             ascent::first_cuts(&digraph, effort)
         };
+        Self::with_rows(digraph, chains, feeds, rows)
+    }
+
+    /// The digraph must have the saved root.
+    pub fn restore(graph: &Graph, digraph: Digraph, feeds: bool, saved: &Saved, effort: &mut Effort) -> Self {
+        let ((mut rows, values), chains) =
+            (saved.restore(graph, &digraph, effort), chains_of(&digraph, feeds));
+        rows.retain(|row| feeds || !matches!(row.kind, Kind::Feed(_)));
+        let Pace { creep, shortfall, typical_dual, dual_share } = saved.pace;
+        let mut own = Self::with_rows(digraph, chains, feeds, rows);
+        (own.steps.typical_dual, own.steps.dual_share) = (typical_dual, dual_share);
+        own.steps.loosen();
+        let mut own = Self { values, creep, shortfall, rounds: saved.rounds.min(u32::MAX / 2), ..own };
+        own.saddle_value = own.lagrangian(effort);
+        own
+    }
+
+    pub fn save(&self, graph: &Graph) -> Saved {
+        let Steps { typical_dual, dual_share, .. } = self.steps;
+        let pace = Pace { creep: self.creep, shortfall: self.shortfall, typical_dual, dual_share };
+        Saved::new(graph, &self.digraph, &self.rows, &self.values, self.rounds, pace)
+    }
+
+    fn with_rows(digraph: Digraph, chains: Option<Chains>, feeds: bool, rows: Vec<Row>) -> Self {
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
         let mean_length =

@@ -25,8 +25,8 @@ use std::sync::OnceLock;
 /// How the steps are shared between the primal and the dual side, and among threads.
 #[derive(Clone)]
 pub struct Steps {
-    typical_dual: f64,
-    dual_share: f64,
+    pub typical_dual: f64,
+    pub dual_share: f64,
     places: std::sync::Arc<OnceLock<Places>>,
 }
 

@@ -13,10 +13,12 @@ mod exact_dual;
 mod falling;
 mod gradient;
 mod inequalities;
+mod levels;
 mod matrix;
 mod parity;
 mod places;
 pub(crate) mod row;
+mod saved;
 mod separate;
 mod shard;
 mod side;
@@ -28,3 +30,4 @@ mod zero_half;
 
 pub(crate) use ascent::first_cuts;
 pub use cut_lp::{CutLp, threads_for};
+pub use saved::Saved;

@@ -66,6 +66,25 @@ impl Row {
         row
     }
 
+    pub(super) fn single(digraph: &Digraph, vertex: Vertex) -> Self {
+        Self::new(Kind::Single(vertex), [], digraph.incoming(vertex).map(|link| link.1))
+    }
+
+    pub(super) fn balance(digraph: &Digraph, vertex: Vertex) -> Self {
+        let leaving = digraph.outgoing(vertex).map(|link| link.1);
+        Self::new(Kind::Balance(vertex), leaving, digraph.incoming(vertex).map(|link| link.1))
+    }
+
+    pub(super) fn feed(digraph: &Digraph, tail: Vertex, arc: Arc) -> Self {
+        let entering = digraph.incoming(tail).map(|link| link.1);
+        Self::new(Kind::Feed(arc), entering.filter(|&other| other != arc ^ 1), [arc])
+    }
+
+    #[must_use]
+    pub(super) fn with_dual(self, dual: f64) -> Self {
+        Self { dual, ..self }
+    }
+
     pub(super) fn parts(&self) -> &[Row] {
         self.parts.as_deref().unwrap_or_default()
     }
@@ -141,14 +160,14 @@ pub(super) fn violated_at_vertices(
             continue;
         }
         if inflow > 1.0 + margin && !digraph.allows_overlaps {
-            rows.push(Row::new(Kind::Single(vertex), [], entering()));
+            rows.push(Row::single(digraph, vertex));
         }
         if inflow > outflow + margin && !digraph.required[vertex as usize] && !leaving().any(starts_chain) {
-            rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
+            rows.push(Row::balance(digraph, vertex));
         }
         let onward = digraph.outgoing(vertex).filter(|link| !digraph.is_leaf(link.0)).map(|link| link.1);
         for arc in onward.filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + margin) {
-            rows.push(Row::new(Kind::Feed(arc), entering().filter(|&other| other != arc ^ 1), [arc]));
+            rows.push(Row::feed(digraph, vertex, arc));
         }
     }
     rows

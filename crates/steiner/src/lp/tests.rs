@@ -1,17 +1,17 @@
-use super::CutLp;
 use super::differences::Differences;
 use super::digraph::Digraph;
 use super::gradient::Steps;
 use super::row::{Kind, Row};
 use super::separate::violated_cuts;
 use super::zero_half::halve;
+use super::{CutLp, Saved};
 use crate::bound::arc;
 use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::shortest_paths;
 use crate::share::pool;
 use oracle::Case;
-use rand::seq::{IndexedRandom, index::sample};
+use rand::seq::{IndexedMutRandom, IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -146,11 +146,7 @@ fn differences_add_up_to_the_rows_and_are_short_for_nested_cuts() {
 
 #[test]
 fn shards_take_the_steps_that_one_thread_would() {
-    let (random, side) = (&mut Pcg64Mcg::seed_from_u64(0), 80);
-    let across = (0..side * side).filter(|vertex| (vertex + 1) % side > 0).map(|vertex| [vertex, vertex + 1]);
-    let ends = across.chain((side..side * side).map(|vertex| [vertex - side, vertex]));
-    let edges = ends.map(|ends| Edge { ends, cost: random.random_range(5..10) }).collect();
-    let graph = Graph::new((side * side) as usize, edges, (0..side * side).step_by(13).collect());
+    let graph = grid(80, &mut Pcg64Mcg::seed_from_u64(0));
     let effort = &mut Effort::new(u64::MAX, &|| false);
     let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
     (0..3).for_each(|_| relaxation.improve(effort));
@@ -165,4 +161,57 @@ fn shards_take_the_steps_that_one_thread_would() {
     let distance = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| (a - b).abs()).sum::<f64>();
     assert!(shared.1 > alone.1, "arcs in several shards make more work");
     assert!(1000.0 * distance(&alone.0, &shared.0) < distance(&alone.0, &relaxation.values));
+}
+
+fn grid(side: u32, random: &mut Pcg64Mcg) -> Graph {
+    let across = (0..side * side).filter(|vertex| (vertex + 1) % side > 0).map(|vertex| [vertex, vertex + 1]);
+    let ends = across.chain((side..side * side).map(|vertex| [vertex - side, vertex]));
+    let edges = ends.map(|ends| Edge { ends, cost: random.random_range(500..1000) }).collect();
+    Graph::new((side * side) as usize, edges, (0..side * side).step_by(13).collect())
+}
+
+#[test]
+fn a_saved_lp_has_its_bound_at_once_though_the_edges_are_numbered_afresh() {
+    let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(0), &mut Effort::new(u64::MAX, &|| false));
+    let graph = grid(30, random);
+    let bound = |relaxation: &CutLp, graph: &Graph, effort: &mut Effort| {
+        relaxation.clone().evaluate(graph, 1 << 40, &Default::default(), effort).unwrap().estimate()
+    };
+    let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+    let first = bound(&relaxation, &graph, effort);
+    (0..25).for_each(|_| relaxation.improve(effort));
+    let (last, bytes) = (bound(&relaxation, &graph, effort), relaxation.save(&graph).encode());
+    let other = graph.with_edges((0..graph.edges().len() as u32).rev());
+    let saved = Saved::decode(&bytes, &other).unwrap();
+    let again = bound(&CutLp::restore(&other, Digraph::new(&other, 0), true, &saved, effort), &other, effort);
+    assert!(100.0 * (last - again) < last - first, "from {first} to {last}, and back to {again}");
+}
+
+/// What was ruled out is not believed, and nor is a damaged hint.
+#[test]
+fn every_restored_row_holds_for_every_tree() {
+    let mut restored = 0;
+    for seed in 0..300 {
+        let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(seed), &mut Effort::new(u64::MAX, &|| false));
+        let (case, graph) = covering(9, 12, random);
+        let root = graph.terminals()[0];
+        let mut relaxation = CutLp::new(Digraph::new(&graph, root), true, effort);
+        relaxation.decide(seed as u32 % 9, seed % 2 == 0);
+        for _ in 0..6 {
+            relaxation.improve(effort);
+            relaxation.evaluate(&graph, case.optimum().unwrap(), &Default::default(), effort);
+        }
+        let mut bytes = relaxation.save(&graph).encode();
+        for _ in 0..seed % 3 {
+            *bytes.choose_mut(random).unwrap() = random.random_range(0..30);
+        }
+        let Some(saved) = Saved::decode(&bytes, &graph) else { continue };
+        let mut again = CutLp::restore(&graph, Digraph::new(&graph, saved.root), true, &saved, effort);
+        for tree in (0..20).map(|_| random_tree(&graph, saved.root, random)) {
+            assert!(again.rows.iter().all(|row| row.slack(&tree) >= 0.0), "seed {seed}");
+        }
+        again.improve(effort);
+        restored += again.rows.len();
+    }
+    assert!(restored > 3000, "{restored}");
 }

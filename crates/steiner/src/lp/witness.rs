@@ -52,7 +52,7 @@ pub(super) fn ends_of(graph: &Graph, arc: Arc) -> Ends {
 }
 
 /// Dijkstra's algorithm from a sink, against the arcs, until the potential is used up.
-struct Descent<'a> {
+pub(super) struct Descent<'a> {
     digraph: &'a Digraph,
     weights: Vec<u64>,
     /// The last sink that each vertex was listed for.
@@ -61,12 +61,12 @@ struct Descent<'a> {
 }
 
 impl<'a> Descent<'a> {
-    fn new(digraph: &'a Digraph) -> Self {
+    pub fn new(digraph: &'a Digraph) -> Self {
         let listed_for = vec![digraph.root; digraph.vertex_count()];
         Self { digraph, weights: vec![0; digraph.alive.len()], listed_for, queue: BinaryHeap::new() }
     }
 
-    fn layer(&mut self, cuts: &[(Vertex, u64, &[Arc])]) -> Layer {
+    pub fn layer(&mut self, cuts: &[(Vertex, u64, &[Arc])]) -> Layer {
         let crossings =
             || cuts.iter().flat_map(|&(_, price, arcs)| arcs.iter().map(move |&arc| (arc as usize, price)));
         crossings().for_each(|(arc, price)| self.weights[arc] = self.weights[arc].saturating_add(price));

@@ -19,7 +19,9 @@ use crate::reduce::Piece;
 use crate::schedule::Conditions;
 use crate::schedule::Scheduled;
 use crate::schedule::Sharing;
-use crate::tuning::{DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LEAST_DRAFT_WORK};
+use crate::tuning::{
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LEAST_DRAFT_WORK, WORK_BETWEEN_SAVED_ROOTS,
+};
 use crate::{Settings, Technique, bitmap};
 use progress::Progress;
 use rand::{Rng, SeedableRng};
@@ -61,6 +63,8 @@ pub(crate) struct Presolver {
     last_draft: (usize, u64),
     /// The work that no draft holds.
     undrafted: u64,
+    /// The work since it last looked for a root to save.
+    unsaved: u64,
 }
 
 impl Presolver {
@@ -77,6 +81,7 @@ impl Presolver {
             finished: Vec::new(),
             last_draft: (usize::MAX, DRAFT_BYTES_PER_EDGE * edges as u64),
             undrafted: 0,
+            unsaved: 0,
         }
     }
 
@@ -121,6 +126,7 @@ impl Presolver {
         }
         let (due, before, slice) =
             (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(LEAST_DRAFT_WORK));
+        let until_saving = self.saving_work(threads).saturating_sub(self.unsaved);
         let workers = Workers {
             graph: self.graph(),
             settings: self.settings(),
@@ -128,13 +134,14 @@ impl Presolver {
             trees: &self.trees,
             is_enough: &|work, edges| match sharing {
                 Sharing::UnderWay { .. } => work >= slice,
-                _ => seat == Seat::FIRST && due(before + work, edges),
+                _ => seat == Seat::FIRST && (due(before + work, edges) || work >= until_saving),
             },
             has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
         };
         let (pieces, is_interrupted) = workers.run(active, (progress, news), threads, context)?;
         for mut scheduled in pieces {
             self.undrafted += scheduled.work;
+            self.unsaved += scheduled.work;
             subproblems[scheduled.subproblem].work += std::mem::take(&mut scheduled.work);
             subproblems[scheduled.subproblem].pieces.push(scheduled);
         }
@@ -168,6 +175,17 @@ impl Presolver {
 
     fn least_work(&self) -> u64 {
         self.source.slice.unwrap_or(LEAST_DRAFT_WORK.max(DRAFT_WORK_PER_BYTE * self.last_draft.1))
+    }
+
+    fn saving_work(&self, threads: usize) -> u64 {
+        self.least_work().max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
+    }
+
+    /// Whether it is time for a draft that is no smaller, but saves a root.
+    fn saves_root(&mut self, subproblems: &[Subproblem], threads: usize) -> bool {
+        let is_due = self.unsaved >= self.saving_work(threads);
+        self.unsaved *= u64::from(!is_due);
+        is_due && subproblems.iter().flat_map(|subproblem| &subproblem.pieces).any(Scheduled::is_at_long_root)
     }
 
     /// By the work that no draft holds, and the open edges.
@@ -210,10 +228,13 @@ impl Presolver {
                 return Ok(Slice::Done(Presolved::Plan(
                     self.blueprint(subproblems)?.with_few_parts().encode()?,
                 )));
-            } else if !is_finished && self.has_news(subproblems, seat) {
+            } else if !is_finished
+                && (self.has_news(subproblems, seat)
+                    || seat == Seat::FIRST && self.saves_root(subproblems, threads))
+            {
                 let draft = self.blueprint(subproblems)?.encode()?;
                 self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
-                self.undrafted = 0;
+                (self.undrafted, self.unsaved) = (0, 0);
                 tracing::trace!(edges = self.last_draft.0, bytes = draft.len(), "draft");
                 return Ok(Slice::Draft(draft));
             } else if has_worked && context.wants_pause() {

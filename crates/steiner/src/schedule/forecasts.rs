@@ -3,6 +3,7 @@
 use super::prover::Prover;
 use super::yields::Yield;
 use crate::Settings;
+use crate::branch::Engine;
 use crate::part::Size;
 use crate::reduce::Reduction;
 use search::Cost;
@@ -50,14 +51,19 @@ impl Forecasts {
         }
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).unwrap_or_default()
+    /// With the LP of a root.
+    pub fn encode(&self, saved_root: &[u8]) -> Vec<u8> {
+        postcard::to_stdvec(&(self, serde_bytes::Bytes::new(saved_root))).unwrap_or_default()
     }
 
     /// For a part of a draft, which has a tree of its own.
     pub fn decode(bytes: &[u8]) -> Self {
-        let known = postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty());
-        Self { knows_first_tree: true, ..known.map_or_else(Self::guess, |(known, _)| known) }
+        let (mut known, saved_root) = unpack(bytes).unwrap_or_else(|| (Self::guess(), &[]));
+        if !saved_root.is_empty() {
+            // What made its forecast long has been done.
+            known.last_race.forecasts[Prover::Search(Engine::Cuts).index()] = Some(1.0);
+        }
+        Self { knows_first_tree: true, ..known }
     }
 
     /// A reduction has removed this share of the edges, under a load of so many.
@@ -74,6 +80,15 @@ impl Forecasts {
         self.long_search.take_if(|_| share > 0.0);
         self.yields.iter_mut().for_each(|known| known.notice_change(share));
     }
+}
+
+/// Of a part of a draft or a plan.
+pub(crate) fn saved_root(bytes: &[u8]) -> &[u8] {
+    unpack(bytes).map_or(&[], |(_, saved_root)| saved_root)
+}
+
+fn unpack(bytes: &[u8]) -> Option<(Forecasts, &[u8])> {
+    postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|(both, _)| both)
 }
 
 impl LastRace {

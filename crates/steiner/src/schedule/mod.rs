@@ -13,11 +13,13 @@ mod race;
 mod search;
 mod showing;
 mod solver;
+#[cfg(test)]
+mod tests;
 mod weighting;
 mod yields;
 
 pub(crate) use choice::Sharing;
-pub(crate) use forecasts::LongSearch;
+pub(crate) use forecasts::{LongSearch, saved_root};
 #[cfg(test)]
 pub(crate) use held::Held;
 pub(crate) use solver::new_solver;
@@ -61,6 +63,8 @@ pub(crate) struct Scheduled {
     race: Option<Box<Race>>,
     /// The bound that led the last race.
     engine: Option<Engine>,
+    /// The cut LP of a race that has ended, for the next one on the same graph.
+    saved_root: std::sync::Arc<[u8]>,
     /// The rest is left to the shared search.
     pub is_handed_over: bool,
     /// Presolve's own books: its name, the index of its subproblem, and the work that has yet to be added to that one's.
@@ -77,6 +81,7 @@ impl Scheduled {
             forecasts,
             race: None,
             engine: None,
+            saved_root: [].into(),
             is_handed_over: false,
             name: 0,
             subproblem: 0,
@@ -87,7 +92,14 @@ impl Scheduled {
     /// For a piece that is made from this part of a draft.
     pub fn resume(piece: Piece, part: &PartBlueprint) -> Self {
         let forecasts = Forecasts::decode(&part.forecasts);
-        Self { forecasts, engine: part.engine, is_handed_over: part.is_handed_over, ..Self::new(piece) }
+        let saved_root = saved_root(&part.forecasts).into();
+        Self {
+            forecasts,
+            saved_root,
+            engine: part.engine,
+            is_handed_over: part.is_handed_over,
+            ..Self::new(piece)
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -105,6 +117,11 @@ impl Scheduled {
 
     pub fn race_work(&self) -> Option<u64> {
         self.race.as_ref().map(|race| race.work())
+    }
+
+    /// Whether a draft would now save a root that is still being worked on.
+    pub fn is_at_long_root(&self) -> bool {
+        self.race.as_ref().is_some_and(|race| race.long_root().is_some_and(|search| search.is_at_root()))
     }
 
     /// `None` if no search is known to suit the piece as it is now.
@@ -125,6 +142,7 @@ impl Scheduled {
     pub fn blueprint(&mut self) -> Option<PartBlueprint> {
         let (graph, tree) = self.piece.snapshot()?;
         let last_race = self.race.as_ref().map_or(self.forecasts.last_race, |race| race.summary());
+        let saved_root = self.race.as_ref().and_then(|race| race.save_root());
         let (bound, network) = (self.piece.lower_bound(), &mut self.piece.network);
         Some(PartBlueprint {
             piece: network.trail.hand_over(&graph),
@@ -134,7 +152,8 @@ impl Scheduled {
             first_tree: tree.edges,
             engine: self.engine,
             is_handed_over: self.is_handed_over,
-            forecasts: Forecasts { last_race, ..self.forecasts }.encode(),
+            forecasts: Forecasts { last_race, ..self.forecasts }
+                .encode(saved_root.as_deref().unwrap_or(&self.saved_root)),
             bound: bound - network.fixed_cost,
             origins: network.edges().map(|(_, wire)| network.history.expand([wire.origin])).collect(),
         })
@@ -162,7 +181,18 @@ impl Scheduled {
     /// Ends the race, and leaves the piece to a search with the bound that led it.
     pub fn hand_over(&mut self, conditions: Conditions) {
         let long_search = self.forecasts.long_search;
-        self.end_race(Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0), new_solver));
+        // The workers gain more by starting from the root's LP than by losing edges that it soon rules out again.
+        match self
+            .race
+            .as_ref()
+            .filter(|race| race.leader() == Some(Engine::Cuts))
+            .and_then(|race| race.save_root())
+        {
+            Some(saved_root) => (self.saved_root, _) = (saved_root.into(), self.leave_race()),
+            None => {
+                self.end_race(Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0), new_solver))
+            }
+        }
         (self.forecasts.long_search, self.is_handed_over) = (long_search, true);
     }
 
@@ -215,6 +245,7 @@ impl Scheduled {
         tracing::trace!(?reduction, patience = run.patience, work, edges, removed);
         self.forecasts.record(reduction, work, load, removed);
         if self.piece.network.edge_count() != edges {
+            self.saved_root = [].into();
             self.leave_race();
         }
     }
@@ -263,7 +294,10 @@ impl Scheduled {
     fn start_race(&mut self, run: Run) -> Option<Box<Race>> {
         let (graph, tree) = self.piece.snapshot()?;
         let (part, network) = (Part::new(graph, tree.edges, run.settings, new_solver), &self.piece.network);
-        let bound = self.piece.lower_bound() - network.fixed_cost;
+        let (part, bound) = (
+            Part { saved_root: self.saved_root.clone(), ..part },
+            self.piece.lower_bound() - network.fixed_cost,
+        );
         Some(Box::new(Race::new(part, bound, self.forecasts.last_race, network.trail.is_on())))
     }
 

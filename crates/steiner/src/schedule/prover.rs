@@ -53,8 +53,10 @@ impl Prover {
                     * edges
                     * (edges / size.vertices as f64 / 2.0).max(1.0).powi(2),
             ),
-            Self::Treewidth => (settings.uses(Technique::Treewidth), GUESS_TREEWIDTH * edges),
-            Self::Regions => (settings.uses(Technique::Regions), GUESS_REGIONS * edges),
+            Self::Treewidth => {
+                (settings.uses(Technique::Treewidth), GUESS_TREEWIDTH * edges / size.plain_share())
+            }
+            Self::Regions => (settings.uses(Technique::Regions), GUESS_REGIONS * edges / size.plain_share()),
             Self::VirtualEdges => (
                 settings.uses(Technique::VirtualEdges) && VirtualEdges::fits(size),
                 VirtualEdges::guess(size) / size.plain_share().powi(2),

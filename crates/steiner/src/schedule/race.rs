@@ -17,8 +17,8 @@ use crate::lp::threads_for;
 use crate::method::{Gap, Method, Pruning, Turn};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    ASCENT_WORK_PER_EDGE, GAVE_UP_FACTOR, HEAVY_PROGRAM_WORK, LEAST_TRY_PER_EDGE, LONGEST_TURN,
-    TRAILING_UNBEGUN, TURN_SHARE, UNFINISHED_ROOT_FACTOR,
+    ASCENT_WORK_PER_EDGE, GAVE_UP_FACTOR, HEAVY_PROGRAM_WORK, LEAST_SAVED_ROOT_WORK, LEAST_TRY_PER_EDGE,
+    LONGEST_TURN, TRAILING_UNBEGUN, TURN_SHARE, UNFINISHED_ROOT_FACTOR,
 };
 use search::{Context, Cost};
 use std::sync::Arc;
@@ -148,6 +148,22 @@ impl Race {
         let leader = Prover::Search(self.leader()?);
         let own = self.estimate(leader).filter(|own| own.is_long && own.nodes > 0)?;
         Some(LongSearch { node_work: own.node_work, shortfall: self.shortfall(leader)? })
+    }
+
+    /// The search with the cut LP, if its root is worth keeping.
+    pub fn long_root(&self) -> Option<&Search> {
+        match &self.states[Prover::Search(Engine::Cuts).index()] {
+            State::Search(search)
+                if search.root_work() >= LEAST_SAVED_ROOT_WORK || !self.part.saved_root.is_empty() =>
+            {
+                Some(search)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn save_root(&self) -> Option<Vec<u8>> {
+        self.long_root()?.save_root()
     }
 
     /// What the next race should know.

@@ -38,6 +38,14 @@ impl Search {
         Self { engine, part, searcher, notes, bound: 0, pruning: None, tree: None, earlier_nodes: 0 }
     }
 
+    pub fn is_at_root(&self) -> bool {
+        self.tree.is_none()
+    }
+
+    pub fn save_root(&self) -> Option<Vec<u8>> {
+        self.searcher.save_root()
+    }
+
     pub fn estimate(&self, gap: Gap) -> Estimate {
         let has_dived = self.tree.as_ref().is_some_and(|(tree, _)| tree.leaves > 0);
         Estimate {

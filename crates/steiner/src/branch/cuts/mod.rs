@@ -100,6 +100,10 @@ impl Searcher for CutCursor {
         (0..self.part.graph().edges().len()).map(|edge| self.search.digraph().edge_alive(edge)).collect()
     }
 
+    fn save_root(&self) -> Option<Vec<u8>> {
+        self.search.save_root(self.part.graph())
+    }
+
     fn root_bound_work(&self) -> u64 {
         u64::from(self.search.has_long_chains())
             * CHAINS_CHECK_WORK_PER_EDGE

@@ -90,16 +90,23 @@ impl Prober {
             .collect();
         let gap = (cutoff as f64 - bound).max(f64::MIN_POSITIVE);
         let mut best: Option<Probe> = None;
-        for (candidate, expected) in queue {
-            if best
-                .as_ref()
-                .is_some_and(|best| best.score >= expected.min(PROBE_GOOD_ENOUGH * gap) || !effort.remains())
-            {
-                continue;
+        // Probes are independent, so as many are tried at once as there are threads for their sides.
+        let (threads, mut queue) = (effort.threads(), queue.into_iter());
+        loop {
+            let is_worth_it = |&(_, expected): &(Candidate, f64)| {
+                best.as_ref()
+                    .is_none_or(|best| best.score < expected.min(PROBE_GOOD_ENOUGH * gap) && effort.remains())
+            };
+            let batch: Vec<_> = queue.by_ref().filter(is_worth_it).take((threads / 2).max(1)).collect();
+            if batch.is_empty() {
+                break;
             }
-            let probe = try_both_sides(relaxation, candidate, bound, cutoff, effort);
-            self.scores[candidate.vertex as usize] = Some(probe.score);
-            best = best.into_iter().chain([probe]).max_by(|a, b| a.score.total_cmp(&b.score));
+            for probe in effort.share(batch, |(candidate, _), effort| {
+                try_both_sides(relaxation, candidate, bound, cutoff, effort)
+            }) {
+                self.scores[probe.candidate.vertex as usize] = Some(probe.score);
+                best = best.into_iter().chain([probe]).max_by(|a, b| a.score.total_cmp(&b.score));
+            }
         }
         best
     }

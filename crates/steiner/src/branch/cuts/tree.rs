@@ -14,8 +14,8 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::leaves::Leaves;
-use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
+use crate::lp::{CutLp, Saved};
 use crate::part::Part;
 use crate::tuning::LP_WARM_ROUNDS;
 use crate::{Settings, Technique};
@@ -50,6 +50,8 @@ pub(super) struct BranchAndCut {
     rounding: Rounding,
     /// The root's LP with nothing ruled out, so it is only a hint, and holds under any cutoff (rule 4).
     warm_start: Option<CutLp>,
+    /// An earlier root's, if there was one.
+    saved: std::sync::Arc<[u8]>,
 }
 
 impl BranchAndCut {
@@ -64,6 +66,7 @@ impl BranchAndCut {
             prober: Prober::new(graph),
             rounding: Rounding::new(settings, part.solver),
             warm_start: None,
+            saved: part.saved_root.clone(),
         }
     }
 
@@ -89,6 +92,11 @@ impl BranchAndCut {
     pub fn rewind(&mut self) {
         self.path.truncate(1);
         self.path.iter_mut().for_each(|top| top.probed = None);
+    }
+
+    /// The LP of the root, if that is where the last jump was.
+    pub fn save_root(&self, graph: &Graph) -> Option<Vec<u8>> {
+        Some(self.path.first().filter(|_| self.code.is_empty())?.relaxation.save(graph).encode())
     }
 
     pub fn has_long_chains(&self) -> bool {
@@ -122,8 +130,13 @@ impl BranchAndCut {
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Option<Node> {
         let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
             effort.to_the_end(|effort| {
-                let digraph = self.orient(graph, effort);
-                let mut relaxation = CutLp::new(digraph, self.settings.uses(Technique::FeedRows), effort);
+                let (saved, feeds) =
+                    (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
+                let digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
+                if let Some(saved) = saved {
+                    return CutLp::restore(graph, digraph, feeds, &saved, effort);
+                }
+                let mut relaxation = CutLp::new(digraph, feeds, effort);
                 relaxation.start_from(graph, &held.tree());
                 relaxation
             })
@@ -147,7 +160,7 @@ impl BranchAndCut {
     }
 
     /// A leaf makes a poor root, since its edges keep their toll.
-    fn orient(&self, graph: &Graph, effort: &mut Effort) -> Digraph {
+    fn orient(&self, graph: &Graph, saved: Option<Vertex>, effort: &mut Effort) -> Digraph {
         let stop = || effort.interrupted();
         let leaves = if self.settings.uses(Technique::Leaves) {
             Leaves::find(graph, &stop)
@@ -161,8 +174,9 @@ impl BranchAndCut {
         let inner: Vec<_> =
             graph.terminals().iter().copied().filter(|&terminal| !leaves.has(terminal)).collect();
         let narrowest = graph.terminals().iter().min_by_key(|&&terminal| graph.neighbours(terminal).len());
-        let root = match narrowest {
-            Some(&leaf) if inner.is_empty() => leaf,
+        let root = match (saved, narrowest) {
+            (Some(root), _) => root,
+            (_, Some(&leaf)) if inner.is_empty() => leaf,
             // An ascent is slow among many leaves, and says little of the LP there.
             _ if leaves.count() > inner.len() => inner[0],
             _ => best_dual(graph, &inner, effort).root,
