@@ -158,6 +158,10 @@ pub(crate) const LISTING_WORK_PER_HALF_LABEL: u64 = 8;
 pub(crate) const LISTING_WORK_PER_MEETING: u64 = 3;
 pub(crate) const LISTING_WORK_PER_PARTNER: u64 = 20;
 pub(crate) const LISTING_WORK_PER_SPLIT: u64 = 300;
+/// A vertex is within a bottleneck of two or three terminals. Where terminals carry tolls, it is of dozens.
+pub(crate) const LISTING_MOST_PATHS_PER_VERTEX: f64 = 5.0;
+/// Before a size has its labels, each split counts as so many. On a map it has ten times that, and at a hub hardly any.
+pub(crate) const LISTING_LEAST_LABELS_PER_SPLIT: usize = 3;
 /// A listing that ends has up to this much more labels of size 2 than of size 1. Roads have twice as many.
 pub(crate) const LISTING_FIRST_GROWTH: f64 = 0.6;
 /// What is left of that for each further size.

@@ -18,7 +18,10 @@ mod union;
 
 use crate::graph::{EdgeId, Graph};
 use crate::share::{self, share_out};
-use crate::tuning::{LISTING_SETS_PER_TASK, LISTING_WORK_PER_SPLIT};
+use crate::tuning::{
+    LISTING_LEAST_LABELS_PER_SPLIT, LISTING_MOST_PATHS_PER_VERTEX, LISTING_SETS_PER_TASK,
+    LISTING_WORK_PER_SPLIT,
+};
 use level::{Level, Levels, Sets, Split};
 use pairing::Pairer;
 use rustc_hash::FxHashMap;
@@ -62,7 +65,8 @@ impl Listing {
     /// Adds the next size. If it may not go on, or that has over `growth` times the labels of every size before it,
     /// it adds nothing and returns false.
     pub fn grow(&mut self, growth: f64, goes_on: GoesOn) -> bool {
-        let most = self.label_counts().max().map_or(u64::MAX, |most| (growth * most as f64) as u64);
+        let paths = LISTING_MOST_PATHS_PER_VERTEX * self.survey.graph.vertex_count() as f64;
+        let most = self.label_counts().max().map_or(paths, |most| growth * most as f64) as u64;
         let Self { survey, levels, workers, work } = self;
         let new_worker = || (Pairer::new(survey), Spreader::new(survey));
         workers.resize_with(share::workers_for(survey.graph.vertex_count()), new_worker);
@@ -73,7 +77,9 @@ impl Listing {
         let unions = if size == 1 {
             Some(Unions::of_terminals(survey))
         } else {
-            let found = find_splits(survey, levels, workers, &|work, found| spend(work, &splits, found));
+            let found = find_splits(survey, levels, workers, &|work, found| {
+                spend(work, &splits, LISTING_LEAST_LABELS_PER_SPLIT * found)
+            });
             found.map(|splits| Unions::new(levels, &splits))
         };
         let Some(unions) = unions else { return false };

@@ -8,37 +8,42 @@
 //! The LP's gap is then made up in each place where it arises, and not once for the whole map.
 //! Of several optima it finds any one, so it may solve only a whole piece (rule 3).
 
+mod margins;
 mod prices;
 mod pricing;
+mod skeleton;
 #[cfg(test)]
 mod tests;
 
 use crate::components::Listing;
 use crate::effort::Effort;
 use crate::evidence::{Notes, argument};
-use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR};
+use crate::graph::{Edge, EdgeId, Graph};
 use crate::heuristic::{self, Tree, pass_work};
 use crate::method::{Gap, Method, Turn};
 use crate::nested::NestedSolver;
 use crate::part::{Part, Size};
 use crate::tuning::{
-    GUESS_VIRTUAL_EDGES, VIRTUAL_FIRST_MARGIN, VIRTUAL_LEAST_EDGES_PER_TERMINAL, VIRTUAL_LEAST_RAISE,
-    VIRTUAL_MOST_GROWTH, VIRTUAL_MOST_PASSES, VIRTUAL_SAMPLE_SIZE,
+    GUESS_VIRTUAL_EDGES, VIRTUAL_LEAST_EDGES_PER_TERMINAL, VIRTUAL_MOST_GROWTH, VIRTUAL_MOST_PASSES,
+    VIRTUAL_SAMPLE_SIZE,
 };
 use crate::{Assurance, Technique, bitmap, share};
-use prices::Join;
+use margins::Margins;
 use pricing::Pricing;
+use proof::format::Listing as Witness;
 use search::{Context, Cost};
+use skeleton::Skeleton;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub(crate) struct VirtualEdges {
     part: Arc<Part>,
     stage: Stage,
-    /// The graph's edges that some listing has kept, in order.
+    /// The graph's edges that some listing has kept, in order, and their skeleton.
     listed: Vec<EdgeId>,
-    /// Each with what its virtual edge costs beyond its price, as a share of the mean price.
-    joins: Vec<(Join, f64)>,
+    known: Skeleton,
+    /// `None` until the LP has run.
+    margins: Option<Margins>,
     /// The best tree of real edges, and what a tree has to beat.
     best: Vec<bool>,
     cutoff: Cost,
@@ -58,24 +63,24 @@ enum Stage {
 }
 
 struct Solving {
-    /// Some real edges, and then the virtual ones of these joins.
+    /// Some real edges, and then the virtual ones of these numbers.
     graph: Graph,
-    joins: Vec<usize>,
+    numbers: Vec<usize>,
     solver: Box<dyn NestedSolver>,
-    /// If the edges are those of a complete listing. If not, it only looks for virtual edges that are too cheap.
-    witness: Option<proof::format::Listing>,
+    /// If the edges are those of a complete listing. If not, this is a trial on the known skeleton.
+    witness: Option<Witness>,
 }
 
 impl VirtualEdges {
     pub fn new(part: Arc<Part>) -> Self {
-        let (stage, cutoff) = (Stage::Listing(None), Cost::MAX);
         Self {
+            known: Skeleton::new(part.graph(), &[]),
             part,
-            stage,
-            listed: vec![],
-            joins: vec![],
-            best: vec![],
-            cutoff,
+            stage: Stage::Listing(None),
+            listed: Vec::new(),
+            margins: None,
+            best: Vec::new(),
+            cutoff: Cost::MAX,
             was_complete: false,
             work: 0,
         }
@@ -89,18 +94,12 @@ impl VirtualEdges {
         GUESS_VIRTUAL_EDGES[0] * size.edges as f64 + GUESS_VIRTUAL_EDGES[1] * size.terminals as f64
     }
 
-    fn virtual_edges(&self) -> Vec<Edge> {
-        let terminals = self.part.graph().terminals();
-        let mean = self.joins.iter().map(|(join, _)| join.price).sum::<f64>() / self.joins.len() as f64;
-        let edge = |(join, margin): &(Join, f64)| Edge {
-            ends: join.ends.map(|end| terminals[end as usize]),
-            cost: ((join.price + margin * mean.max(1.0)) as Cost).min(TOO_DEAR - 1) + 1,
-        };
-        self.joins.iter().map(edge).collect()
+    fn edges_for(&self, graph: &Graph) -> Vec<Edge> {
+        self.margins.iter().flat_map(|margins| margins.edges(graph.terminals())).collect()
     }
 
-    fn graph_of(&self, edges: Vec<Edge>) -> Graph {
-        let graph = self.part.graph();
+    fn relaxed(&self, graph: &Graph) -> Graph {
+        let edges = [graph.edges(), &self.edges_for(graph)].concat();
         Graph::new(graph.vertex_count(), edges, graph.terminals().into())
     }
 
@@ -110,19 +109,18 @@ impl VirtualEdges {
         while effort.remains() && !stopped() && !matches!(self.stage, Stage::Proved(..) | Stage::GaveUp) {
             self.stage = match std::mem::replace(&mut self.stage, Stage::GaveUp) {
                 Stage::Listing(under_way) => self.list(under_way, effort, stop).unwrap_or(Stage::GaveUp),
-                Stage::Pricing(mut pricing) => match effort.to_the_end(|effort| pricing.advance(effort)) {
-                    Some(joins) => {
-                        self.joins = joins.into_iter().map(|join| (join, VIRTUAL_FIRST_MARGIN)).collect();
-                        self.start_trial()
-                    }
-                    None => Stage::Pricing(pricing),
-                },
+                Stage::Pricing(mut pricing) => {
+                    let joins = effort.to_the_end(|effort| pricing.advance(&self.known.graph, effort));
+                    self.margins = joins.map(Margins::new);
+                    if self.margins.is_some() { self.start_trial() } else { Stage::Pricing(pricing) }
+                }
                 Stage::Solving(mut solving) => {
                     let before = solving.solver.work();
                     solving.solver.run_in_pool(effort.left(), stop);
                     effort.spend(solving.solver.work() - before);
                     if solving.solver.is_finished() && !stopped() {
-                        self.judge(*solving, effort, &stopped)
+                        effort.spend(pass_work(&solving.graph));
+                        self.judge(*solving, stop)
                     } else {
                         Stage::Solving(solving)
                     }
@@ -142,7 +140,7 @@ impl VirtualEdges {
     ) -> Option<Stage> {
         let before = under_way.as_ref().map_or(0, |pair| pair.1.work());
         let mut under_way = under_way.or_else(|| {
-            let graph = self.graph_of([self.part.graph().edges(), &self.virtual_edges()].concat());
+            let graph = self.relaxed(self.part.graph());
             Listing::new(&graph).map(|listing| Box::new((graph, listing)))
         })?;
         let (graph, listing) = &mut *under_way;
@@ -151,98 +149,87 @@ impl VirtualEdges {
             listing.grow(VIRTUAL_MOST_GROWTH, &|work| work < most_work && !stop.load(Ordering::Relaxed));
         effort.spend(listing.work() - before);
         has_grown.then_some(())?;
-        let is_sampled = self.joins.is_empty() && listing.label_counts().count() == VIRTUAL_SAMPLE_SIZE;
+        let is_sampled = self.margins.is_none() && listing.label_counts().count() == VIRTUAL_SAMPLE_SIZE;
         if !listing.is_complete() && !is_sampled {
             return Some(Stage::Listing(Some(under_way)));
         }
-        self.was_complete |= listing.is_complete();
         let (union, real_count) = (listing.union(), self.part.graph().edges().len());
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts()), work = listing.work(), edges = union.len(), "listed");
         let (real, others) = union.split_at(union.partition_point(|&edge| (edge as usize) < real_count));
         self.listed.extend(real);
         self.listed.sort_unstable();
         self.listed.dedup();
-        Some(if listing.is_complete() {
-            let joins = others.iter().map(|&edge| edge as usize - real_count).collect();
-            self.start_solving(
-                graph.with_edges(union.iter().copied()),
-                joins,
-                Some(listing.witness(graph, &union)),
-            )
-        } else {
-            Stage::Pricing(Box::new(effort.to_the_end(|effort| Pricing::new(graph, real, effort))))
-        })
+        self.known = Skeleton::new(self.part.graph(), &self.listed);
+        if !listing.is_complete() {
+            return Some(Stage::Pricing(
+                effort.to_the_end(|effort| Pricing::new(&self.known.graph, effort).into()),
+            ));
+        }
+        self.was_complete = true;
+        let (kept, witness) = (graph.with_edges(union.iter().copied()), listing.witness(graph, &union));
+        let numbers = others.iter().map(|&edge| edge as usize - real_count).collect();
+        Some(self.start_solving(kept, numbers, Some(witness)))
     }
 
     /// A listing costs far more than a solver, so prices are first tried on the edges that are known.
     fn start_trial(&self) -> Stage {
-        let real = self.listed.iter().map(|&edge| self.part.graph().edges()[edge as usize]);
-        let graph = self.graph_of(real.chain(self.virtual_edges()).collect());
-        self.start_solving(graph, (0..self.joins.len()).collect(), None)
+        let graph = &self.known.graph;
+        self.start_solving(self.relaxed(graph), (0..graph.terminals().len() - 1).collect(), None)
     }
 
-    fn start_solving(
-        &self,
-        graph: Graph,
-        joins: Vec<usize>,
-        witness: Option<proof::format::Listing>,
-    ) -> Stage {
+    fn start_solving(&self, graph: Graph, numbers: Vec<usize>, witness: Option<Witness>) -> Stage {
         let settings = self.part.settings().without([Technique::VirtualEdges, Technique::Components]);
-        let settings = if witness.is_some() { settings } else { settings.with_assurance(Assurance::Plain) };
+        let (settings, best) = match witness {
+            Some(_) => (settings, &self.best),
+            None => (settings.with_assurance(Assurance::Plain), &self.known.among(&self.best)),
+        };
         let mut solver = (self.part.solver)(&graph, self.cutoff, settings, self.work);
-        solver.start_from(&self.best);
-        Stage::Solving(Box::new(Solving { graph, joins, solver, witness }))
+        solver.start_from(best);
+        Stage::Solving(Box::new(Solving { graph, numbers, solver, witness }))
     }
 
     fn judge(
         &mut self,
-        Solving { graph, joins, mut solver, witness }: Solving,
-        effort: &mut Effort,
-        stop: &(dyn Fn() -> bool + Sync),
+        Solving { graph, numbers, mut solver, witness }: Solving,
+        stop: &AtomicBool,
     ) -> Stage {
         let inside = bitmap::reached(&graph, &solver.best_edges());
         let tree = Tree::spanning(&graph, &inside).filter(|tree| tree.cost < self.cutoff);
-        if let Some(tree) = &tree {
-            self.keep(&graph, tree);
+        if let Some(inside) = tree.as_ref().map(|tree| tree.vertices(&graph)) {
+            self.mend(&if witness.is_some() { self.known.among(&inside) } else { inside });
         }
-        let real_count = graph.edges().len() - joins.len();
-        let edges = tree.iter().filter(|tree| tree.cost < self.cutoff).flat_map(|tree| &tree.edges);
-        let used: Vec<_> = edges.filter_map(|&edge| (edge as usize).checked_sub(real_count)).collect();
+        let Some(tree) = tree.filter(|tree| tree.cost < self.cutoff) else {
+            let Some(witness) = witness else { return Stage::Listing(None) };
+            let (graph, proof) = (self.part.graph(), (witness, solver.into_argument(self.cutoff)));
+            let (assurance, stop) = (self.part.settings().assurance, || stop.load(Ordering::Relaxed));
+            return Stage::Proved(argument::relaxation(
+                graph,
+                &self.edges_for(graph),
+                proof,
+                assurance,
+                &stop,
+            ));
+        };
+        let real_count = graph.edges().len() - numbers.len();
+        let used =
+            tree.edges.iter().filter_map(|&edge| Some(numbers[(edge as usize).checked_sub(real_count)?]));
+        let used: Vec<_> = used.collect();
         tracing::trace!(
-            cost = tree.as_ref().map(|tree| tree.cost),
+            tree.cost,
             used = used.len(),
             work = solver.work(),
             proves = witness.is_some(),
             "solved"
         );
-        effort.spend(pass_work(&graph));
-        for &edge in &used {
-            let margin = &mut self.joins[joins[edge]].1;
-            *margin = 2.0 * *margin + VIRTUAL_LEAST_RAISE;
-        }
-        match witness {
-            _ if !used.is_empty() && self.was_complete => self.start_trial(),
-            Some(witness) if used.is_empty() => {
-                let (proof, assurance) =
-                    ((witness, solver.into_argument(self.cutoff)), self.part.settings().assurance);
-                Stage::Proved(argument::relaxation(
-                    self.part.graph(),
-                    &self.virtual_edges(),
-                    proof,
-                    assurance,
-                    stop,
-                ))
-            }
-            _ => Stage::Listing(None),
-        }
+        self.margins.iter_mut().for_each(|margins| margins.raise(&used));
+        if self.was_complete { self.start_trial() } else { Stage::Listing(None) }
     }
 
-    /// Joins by real edges what the tree joins by virtual ones, and keeps the result if it is the best.
-    fn keep(&mut self, graph: &Graph, tree: &Tree) {
-        let real = self.part.graph().with_edges(self.listed.iter().copied());
-        let tree = heuristic::mended(&real, &tree.vertices(graph));
+    /// Joins these vertices of the known skeleton by real edges, and keeps the tree if it is the best.
+    fn mend(&mut self, inside: &[bool]) {
+        let tree = heuristic::mended(&self.known.graph, inside);
         if let Some(tree) = tree.filter(|tree| tree.cost < self.cutoff) {
-            (self.cutoff, self.best) = (tree.cost, tree.vertices(&real));
+            (self.cutoff, self.best) = (tree.cost, self.known.expand(&tree));
         }
     }
 }

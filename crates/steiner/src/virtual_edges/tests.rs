@@ -2,6 +2,7 @@ use super::*;
 use crate::components::tests::{optimum, streets};
 use crate::evidence::search_of;
 use crate::schedule::{Held, new_solver};
+use crate::tuning::VIRTUAL_FIRST_MARGIN;
 use crate::{Assurance, Settings};
 
 /// In short turns. The checker must pass any evidence. `None` if it gives up.
@@ -31,7 +32,9 @@ fn it_proves_the_optimum_also_when_its_first_prices_are_too_low() {
         let Some((cost, method)) = solve(&graph, assurance) else { continue };
         assert_eq!(cost, optimum(&graph), "seed {seed}");
         solved += 1;
-        raised += usize::from(method.joins.iter().any(|&(_, margin)| margin > VIRTUAL_FIRST_MARGIN));
+        raised += usize::from(
+            method.margins.iter().flat_map(|own| &own.shares).any(|&share| share > VIRTUAL_FIRST_MARGIN),
+        );
     }
     assert!(solved >= 220 && raised >= 5, "{solved} were solved, {raised} of them after a raise");
 }
@@ -41,10 +44,9 @@ fn it_proves_the_optimum_also_when_its_first_prices_are_too_low() {
 fn the_prices_add_up_to_the_bound_and_no_component_undercuts_them() {
     for seed in 0..30 {
         let graph = streets(seed, 12);
-        let (edges, effort) =
-            (Vec::from_iter(0..graph.edges().len() as EdgeId), &mut Effort::new(u64::MAX, &|| false));
-        let mut pricing = Pricing::new(&graph, &edges, effort);
-        let joins = (0..40).filter_map(|_| pricing.advance(effort)).last().unwrap();
+        let effort = &mut Effort::new(u64::MAX, &|| false);
+        let mut pricing = Pricing::new(&graph, effort);
+        let joins = (0..40).filter_map(|_| pricing.advance(&graph, effort)).last().unwrap();
         let (total, truth) = (joins.iter().map(|join| join.price).sum::<f64>(), optimum(&graph) as f64);
         assert!((0.95 * truth..1.005 * truth).contains(&total), "seed {seed}: {total} for {truth}");
         let fine = |cost: f64| (cost / truth * 1e9) as Cost + 1;
