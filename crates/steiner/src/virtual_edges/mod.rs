@@ -227,8 +227,12 @@ impl VirtualEdges {
 
     /// Joins these vertices of the known skeleton by real edges, and keeps the tree if it is the best.
     fn mend(&mut self, inside: &[bool]) {
-        let tree = heuristic::mended(&self.known.graph, inside);
-        if let Some(tree) = tree.filter(|tree| tree.cost < self.cutoff) {
+        let graph = &self.known.graph;
+        let Some(paths) = heuristic::mended(graph, inside) else { return };
+        // The paths miss some of the junctions, which were well chosen.
+        let both: Vec<_> = paths.vertices(graph).into_iter().zip(inside).map(|(a, &b)| a || b).collect();
+        let tree = Tree::spanning(graph, &both).filter(|tree| tree.cost < paths.cost).unwrap_or(paths);
+        if tree.cost < self.cutoff {
             (self.cutoff, self.best) = (tree.cost, self.known.expand(&tree));
         }
     }
