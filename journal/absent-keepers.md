@@ -30,9 +30,13 @@ An absent keeper's weight moves, if that makes more sets of the present keepers 
 
 | When | If |
 |---|---|
-| At once | One more loss would cost the quorum |
+| After 1.5 s | One more loss would cost the quorum |
 | After 7 s | The fleet could lose more machines and keep a majority than it could lose keepers. They are then only a sample, and three deaths among them are no rare thing |
 | After 15 s | Otherwise |
+
+An absence counts only up to the start of a round that a quorum answered, and only since every round has had one. The first version missed both, and 4 of 227,000 seeds showed it.
+A gateway that stopped hearing in the middle of a round proposed the few that had answered, and that pending epoch then needed a quorum of its own. Another came back from a cut
+with a long absence on everybody's account.
 
 Counting the sets replaced a tuple of three margins. It leaves alone what gains nothing, such as the third keeper of a lone site, who can still break a tie if it returns.
 

@@ -115,3 +115,6 @@
 | For one beat after a restart a peer spoke the previous version, and so dropped a lower bound | sim: seeds 2969 and 4745, before the detector was merged (`never_worse`) | It leaves its own remembered entry out |
 | Two halves of a fleet never met. Only a first gateway looked for lost members, and a new one had never heard of them | sim: `promises_hold_under_faults_when_peers_differ_in_memory`, seed 23 | Any peer calls a seed that it has lost |
 | A test was wrong. The only peer with the memory ran a round's tiles for over a minute, and that counted as a stall | sim: seed 1359 (`no_subtree_lost`) | A tile counts as a node does. The deadline for the whole job is as before |
+| A gateway that stopped hearing in the middle of a round of probes, or had just been cut off, dropped keepers that were well. The next blow left a majority and no quorum | sim: seeds 1326272, 1280816, 1282674 and 1125880 at cf45c5a (`majority`) | An absence counts only while the gateway hears a quorum. sim: `a_gateway_that_stops_hearing_in_the_middle_of_a_round_drops_nobody` |
+| The new check of majorities was wrong. It blamed a calm fleet when a client came with a ticket of an earlier one, whose disks were all lost | sim: seed 1000494 and 17 more at cf45c5a (`majority`) | A fleet has a quorum only if it could answer for every ticket |
+| A new run was wrong. Clients that rested 8 s through a long cut went on doing so, and missed a deadline that allows for 2 | sim: seed 1006736 at cf45c5a (`no_subtree_lost`) | They rest as usual once it is calm |

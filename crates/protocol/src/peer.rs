@@ -13,8 +13,8 @@ use crate::spread::catch_up::{NotReady, Passes, Readiness};
 use crate::spread::{Spread, send_solution, takes_ends_on_trust};
 use crate::truth::{Job, Jobs, Search, job_sample};
 use crate::{
-    BlobId, Bytes, Census, Config, Effect, Event, Identity, JobId, JobSample, KeepersView, Key, MemberView,
-    PeerId, RunningJob, Stats, Status, Time, WriteId,
+    BlobId, Bytes, Census, Config, Effect, Event, Founding, Identity, JobId, JobSample, KeepersView, Key,
+    MemberView, PeerId, RunningJob, Stats, Status, Time, WriteId,
 };
 use search::Ledger;
 
@@ -199,9 +199,10 @@ impl Peer {
         self.answers.view(&self.overlay, &self.out)
     }
 
-    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows.
-    pub fn would_suffice(&self, identities: &[Identity]) -> bool {
-        self.answers.would_suffice(identities, &self.jobs)
+    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows,
+    /// and for any that may yet come with a ticket of these `foundings`.
+    pub fn would_suffice(&self, identities: &[Identity], foundings: &[Founding]) -> bool {
+        self.answers.would_suffice(identities, foundings, &self.jobs)
     }
 
     /// Whether this peer has lately heard from a second site, or in a fleet of one site from a quorum of any keepers.

@@ -100,7 +100,7 @@ pub(crate) struct Clients {
     pub site_is_alone: bool,
     clients: Vec<Client>,
     /// The longest that a client rests between two calls.
-    rest: Duration,
+    pub rest: Duration,
     next_id: RequestId,
     dice: Dice,
 }

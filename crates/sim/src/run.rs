@@ -108,6 +108,8 @@ impl<'a> Run<'a> {
         self.nemesis.calm_down(&mut self.world);
         self.replace_large_peers();
         self.clients.loss_percent = 0;
+        // The deadlines allow for no longer rests.
+        self.clients.rest = self.clients.rest.min(self.world.physics.timing.beat * 2);
         self.digest()?;
         self.calm_at = self.world.now();
         let has_lost_records = self.checks.durability.saw_damage || self.checks.recovery.lost_unsaved_work;

@@ -29,7 +29,7 @@ use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
-use crate::{Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
+use crate::{Founding, Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
 use founders::Founders;
 use keepers::Keepers;
 use register::Register;
@@ -185,12 +185,14 @@ impl Answers {
         self.keepers.view(overlay, out)
     }
 
-    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows.
-    pub fn would_suffice(&self, identities: &[Identity], jobs: &Jobs) -> bool {
+    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows,
+    /// and for any that may yet come with a ticket of these `foundings`.
+    pub fn would_suffice(&self, identities: &[Identity], foundings: &[Founding], jobs: &Jobs) -> bool {
         let is_among = |keeper: &Process| identities.contains(&keeper.identity);
         self.keepers
             .foundings_with(jobs)
             .into_iter()
+            .chain(foundings.iter().copied())
             .all(|one| self.keepers.epochs().has_quorums(one, is_among))
     }
 }

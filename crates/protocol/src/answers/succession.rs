@@ -10,14 +10,16 @@ use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
-use crate::{Founding, Process};
+use crate::{Founding, Process, Time};
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::ops::Range;
 
-/// The epoch to hand over to, unless the keepers are as they should be.
+/// The epoch to hand over to, unless the keepers are as they should be. This peer has heard a quorum throughout
+/// `in_touch`, and an absence counts only then. Otherwise it may be the one that is cut off.
 pub fn next_epoch(
     foundings: BTreeSet<Founding>,
     present: Vec<Process>,
+    in_touch: Range<Time>,
     epochs: &Epochs,
     overlay: &Overlay,
     out: &Outbox,
@@ -32,12 +34,15 @@ pub fn next_epoch(
     let is_chosen = |keeper: &Process| chosen.contains(keeper);
     let whole = newest.next_sparing(foundings.clone(), &chosen, |_| true);
     let grace = match whole.spare(is_chosen) {
-        None | Some(0) => Duration::ZERO,
+        None | Some(0) => out.timing.probe(),
         // The keepers are then only a sample of the machines, and an unlucky few could take the quorum.
         Some(margin) if margin < margin_of_machines(&chosen, overlay, out) => out.timing.fresh(),
         Some(_) => out.timing.short_absence(),
     };
-    let lean = newest.next_sparing(foundings, &chosen, |old| overlay.probes.absence(old.peer, out) < grace);
+    let is_spared = |old: &Process| {
+        overlay.probes.last_able(old.peer).is_none_or(|last| last.max(in_touch.start) + grace > in_touch.end)
+    };
+    let lean = newest.next_sparing(foundings, &chosen, is_spared);
     let is_better = lean != whole && lean.quorums_among(is_chosen) > whole.quorums_among(is_chosen);
     Some(if is_better { lean } else { whole }).filter(|next| is_pending || !next.is_like(newest))
 }

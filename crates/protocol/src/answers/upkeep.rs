@@ -32,6 +32,8 @@ pub struct Upkeep {
     change: Option<Progress>,
     /// Since when only keepers that have restarted could make up a quorum.
     short_since: Option<Time>,
+    /// Since when every round has found a quorum.
+    in_touch_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -90,7 +92,8 @@ impl Upkeep {
         overlay.probes.ping = Ping { epochs: keepers.digest(), has_quorum: self.last_round.has_quorum };
         let is_on_duty = overlay.place() == 0 && keepers.epochs().all().next().is_some();
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
-            (self.attendance, self.last_round, self.change, self.short_since) = Default::default();
+            (self.attendance, self.last_round, self.change) = Default::default();
+            (self.short_since, self.in_touch_since) = (None, None);
             return;
         }
         if self.take_attendance(keepers, overlay, out) {
@@ -139,6 +142,8 @@ impl Upkeep {
             in_reach.iter().any(|&one| !epochs.has_quorums(one, |keeper| present.contains(keeper)));
         self.short_since = is_short.then(|| self.short_since.unwrap_or(out.now()));
         self.last_round.has_quorum = !in_reach.is_empty();
+        let in_touch = self.in_touch_since.unwrap_or(self.last_round.started)..self.last_round.started;
+        self.in_touch_since = self.last_round.has_quorum.then_some(in_touch.start);
         let is_led = std::mem::take(&mut self.last_round.is_impatient);
         if self.is_recovering() {
             return;
@@ -151,7 +156,8 @@ impl Upkeep {
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);
         }
-        match next_epoch(in_reach, present, epochs, overlay, out).filter(|next| next.is_valid(out)) {
+        match next_epoch(in_reach, present, in_touch, epochs, overlay, out).filter(|next| next.is_valid(out))
+        {
             Some(next) if !is_led => {
                 if self.change.as_ref().is_none_or(|change| *change.handover.target() != next) {
                     self.change = Some(Progress::new(next, keepers, jobs, out));

@@ -7,7 +7,6 @@ use crate::base::message::{Ailment, Body, Change, Ping, Pong};
 use crate::base::outbox::Outbox;
 use crate::{PeerId, Process, Time};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 #[derive(Default)]
 pub struct Probes {
@@ -133,9 +132,9 @@ impl Probes {
         self.contacts.get(&peer)?.unanswered_since
     }
 
-    /// How long it has been asked without saying that it can store.
-    pub fn absence(&self, peer: PeerId, out: &Outbox) -> Duration {
-        self.contacts.get(&peer).map_or(Duration::ZERO, |contact| out.since(contact.able_at))
+    /// When it last said that it can store, or else was first asked.
+    pub fn last_able(&self, peer: PeerId) -> Option<Time> {
+        Some(self.contacts.get(&peer)?.able_at)
     }
 
     /// Whether it has missed two pings, and sent nothing else either. Under load, an answer can be stuck behind

@@ -5,7 +5,7 @@
 
 use super::{Checked, Promise::QuorumKept, require};
 use crate::world::{Sighting, World};
-use protocol::Time;
+use protocol::{Founding, Reply, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub(crate) struct Majority {
     well: BTreeSet<usize>,
     last_well: BTreeMap<usize, Time>,
     last_change: Time,
+    /// Of every ticket. A fleet that was destroyed long ago still needs an operator when one of its tickets turns up.
+    foundings: Vec<Founding>,
     /// `None` unless the fleet had a quorum in the last calm.
     blow: Option<Blow>,
     pub blows_outlived: u64,
@@ -38,6 +40,13 @@ impl Majority {
         if matches!(sighting, Sighting::Stopped | Sighting::Booted | Sighting::Hurt(_)) {
             self.last_change = world.now();
             self.look(world);
+        }
+        if let Sighting::Replied(_, Reply::Ticket(ticket)) = sighting
+            && !self.foundings.contains(&ticket.founding)
+        {
+            // It is owed nothing until it has been taken over, which is a change like any other.
+            self.foundings.push(ticket.founding);
+            (self.blow, self.last_change) = (None, world.now());
         }
         if let (Sighting::Stopped, Some(blow)) = (sighting, &mut self.blow) {
             blow.hit.insert(machine);
@@ -95,7 +104,8 @@ impl Majority {
     fn have_quorum(&self, world: &World) -> bool {
         let peers = || self.well.iter().filter_map(|&machine| world.peer(machine));
         let disks: Vec<_> = peers().map(|peer| peer.identity()).collect();
-        !disks.is_empty() && peers().all(|peer| peer.would_suffice(&disks) && peer.keepers().is_some())
+        !disks.is_empty()
+            && peers().all(|peer| peer.would_suffice(&disks, &self.foundings) && peer.keepers().is_some())
     }
 }
 

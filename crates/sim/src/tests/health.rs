@@ -4,8 +4,8 @@ use super::keepers::{Trial, fleet};
 use super::stage::{Stage, job};
 use crate::dice::Dice;
 use crate::setup::options;
-use crate::world::{Damage, Partition, Weather, World};
-use protocol::{Key, NotReady, Reply, Request, Status, Time};
+use crate::world::{Damage, Partition, Sighting, Weather, World};
+use protocol::{Key, NotReady, Reply, Request, Status, Time, inspect};
 use std::time::Duration;
 
 impl Stage {
@@ -163,6 +163,29 @@ fn five_of_nine_answer_though_two_of_them_have_only_just_returned() {
             trial.is_soon_readable_everywhere();
         }
     }
+}
+
+#[test]
+fn a_gateway_that_stops_hearing_in_the_middle_of_a_round_drops_nobody() {
+    let mut trial = Trial::begin(Stage::new(2, 3, Duration::from_millis(200), vec![job(1 << 20, 0)]));
+    let (fleet, all) = (&mut trial.fleet, Vec::from_iter(0..6));
+    let (gateway, abroad) = (fleet.ranked[0], fleet.ranked[3..].to_vec());
+    let is_ping = |(_, from, sighting): &(_, usize, Sighting)| {
+        *from == gateway
+            && matches!(sighting, Sighting::Sent { message, .. } if inspect::message(message).contains("Ping"))
+    };
+    fleet.log.clear();
+    while !fleet.log.iter().any(is_ping) {
+        fleet.step();
+    }
+    // It hears its own site and one more peer, which is a bare quorum. Then it hears nobody, and that peer dies.
+    fleet.cut_one_way(&abroad[1..], &[gateway]);
+    fleet.wait(0.2);
+    fleet.cut_one_way(&Vec::from_iter(all.into_iter().filter(|&other| other != gateway)), &[gateway]);
+    fleet.kill([abroad[0]]);
+    fleet.wait(10.0);
+    fleet.kill([gateway]);
+    trial.is_soon_readable_everywhere();
 }
 
 /// After a blackout, one disk of three has the verdict and none has the file. Returns what a client that submits the
