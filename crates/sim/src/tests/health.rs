@@ -123,6 +123,7 @@ fn sites_may_be_wiped_half_a_minute_apart_on_lossy_links_and_under_load() {
     let mut dice = Dice::new(5);
     let subjects = (0..300).map(|index| job(if index == 0 { 1 << 20 } else { 3 }, 20_000)).collect();
     let mut trial = Trial::begin(Stage::new(3, 5, Duration::from_millis(200), subjects));
+    assert!(trial.is_readable_at(0));
     trial.fleet.world.network.weather = Weather { loss_percent: 35, ..Weather::default() };
     let (ticket, mut next) = (trial.fleet.ticket.clone().unwrap(), 1);
     let mut load = |fleet: &mut Stage, seconds: f64| {
