@@ -665,3 +665,6 @@ pub(crate) const HOPELESS_TOLL: u64 = 128;
 
 /// A group's cut takes in no more than this many vertices that it encloses.
 pub(crate) const GROUP_MOST_ENCLOSED: usize = 2048;
+
+/// Along chains, an ascent's cuts differ by a rim point each. One gets a row for so many new vertices an arc.
+pub(crate) const CHAINS_WARM_SPACING: f64 = 0.15;

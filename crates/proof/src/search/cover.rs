@@ -10,6 +10,7 @@ use super::node::Node;
 use super::{Problem, Scaled};
 use crate::format::{Cover, Dual};
 use crate::rejection::{ensure, rejection};
+use crate::stop::NEVER;
 use crate::{Checked, MAX_COST, Vertex};
 
 /// No price is higher, so that they can be added up.
@@ -29,7 +30,7 @@ pub(super) fn prices(problem: &Problem, cover: &Cover) -> Checked<(Scaled, Vec<S
     let dual =
         Dual { root, scale, layers: cover.layers.clone(), feeds: cover.feeds.clone(), ..Dual::default() };
     let Prices { mut bound, mut reduced, absence } =
-        Prices::new(problem, &node, &entries, &dual, &mut Vec::new())?;
+        Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
 
     let arcs_of = |bundle: usize| {
         let (head, tails) = (cover.bundles[bundle].head, &cover.bundles[bundle].tails);

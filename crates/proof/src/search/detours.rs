@@ -8,6 +8,7 @@ use super::known::Known;
 use super::node::Node;
 use super::{Problem, Scaled};
 use crate::format::{Dual, Ends, Layer};
+use crate::stop::NEVER;
 use crate::{Checked, Cost, Vertex};
 use rustc_hash::FxHashMap;
 
@@ -30,7 +31,7 @@ impl Detours {
         node.direct_from(root);
         let entries = node.drop_dead_ends(problem);
         let dual = Dual { root, scale: 1, layers, ..Dual::default() };
-        let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new())?;
+        let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
         let slack = problem.slack(prices.bound, 1, target).unwrap_or(-1);
         let [from_root, to_leaf] = both_distances(problem, &node, &entries, root, &prices, slack + 1);
         let arcs = node.arcs().zip(&prices.reduced).zip(&node.is_open).filter(|&(_, &is_open)| is_open);

@@ -10,6 +10,7 @@ use super::node::{Entries, Node};
 use super::{Problem, Scaled};
 use crate::format::{Dual, Layer, Table};
 use crate::rejection::ensure;
+use crate::stop::{Stop, go_on};
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -33,6 +34,7 @@ pub(super) fn apply(
     is_leaf: &[bool],
     proved: &mut Vec<Proved>,
     target: Cost,
+    stop: Stop,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
     node.direct_from(dual.root);
@@ -43,7 +45,7 @@ pub(super) fn apply(
     if node.vertices().any(|vertex| node.is_required[vertex as usize] && unreachable(vertex)) {
         return Ok(Cost::MAX);
     }
-    let prices = Prices::new(problem, node, &entries, dual, proved)?;
+    let prices = Prices::new(problem, node, &entries, dual, proved, stop)?;
     Ok(match problem.slack(prices.bound, dual.scale, target) {
         Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
             problem.round_up(prices.bound, dual.scale)
@@ -59,12 +61,14 @@ impl Prices {
         entries: &Entries,
         dual: &Dual,
         proved: &mut Vec<Proved>,
+        stop: Stop,
     ) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
         let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
         let mut potential = vec![0; vertex_count];
         for layer in &dual.layers {
+            go_on(stop)?;
             ensure!((layer.sink as usize) < vertex_count, "a layer's sink is no vertex");
             prices.charge_layer(node, entries, dual.root, layer, &mut potential)?;
         }

@@ -5,6 +5,7 @@ use super::known::Known;
 use super::node::Node;
 use super::{Problem, Scaled};
 use crate::format::{Dual, Layer};
+use crate::stop::NEVER;
 use crate::{Checked, MAX_COST, Vertex};
 
 /// For each of the `places`, which are distinct neighbours of the root and no leaves. Such a tree has the arc from the
@@ -23,7 +24,7 @@ pub(crate) fn bounds_by_first_place(
     node.close_arcs_out_of(is_leaf);
     let entries = node.drop_dead_ends(problem);
     let dual = Dual { root, scale: 1, layers, ..Dual::default() };
-    let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new())?;
+    let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
     let open = |head| entries.of(head).filter(|&(arc, _)| node.is_open[arc]);
     let impossible = 4 * Scaled::from(MAX_COST) - prices.bound.min(0);
 

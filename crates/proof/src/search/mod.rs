@@ -202,7 +202,7 @@ impl Search {
         match next {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
-            Move::Bound(dual) => self.raise_bound(|search| search.apply(dual)),
+            Move::Bound(dual) => self.raise_bound(|search| search.apply(dual, stop)),
             Move::Parents(offers) => self.raise_bound(|search| {
                 parents::apply(&search.problem, &mut search.known, offers, search.target)
             }),
@@ -338,12 +338,12 @@ impl Search {
         Ok(())
     }
 
-    fn apply(&mut self, dual: &Dual) -> Checked<Cost> {
+    fn apply(&mut self, dual: &Dual, stop: Stop) -> Checked<Cost> {
         self.known.ensure_required(dual.root)?;
         dual.table.sinks.iter().try_for_each(|&sink| self.known.ensure_required(sink))?;
         let mut node = self.node();
         let bound =
-            dual::apply(&self.problem, &mut node, dual, &self.is_leaf, &mut self.proved, self.target)?;
+            dual::apply(&self.problem, &mut node, dual, &self.is_leaf, &mut self.proved, self.target, stop)?;
         for vertex in node.vertices().filter(|&vertex| node.is_required[vertex as usize]) {
             self.known.learn(Literal { vertex, inside: true });
         }

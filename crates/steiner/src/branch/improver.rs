@@ -3,6 +3,7 @@
 use crate::Technique;
 use crate::effort::Effort;
 use crate::heuristic::{self, weighting::Weighting};
+use crate::hub::Hub;
 use crate::part::{Part, Size};
 use crate::tuning::{
     WEIGHTING_HEAD_START, WEIGHTING_PATIENCE, WEIGHTING_SHARES, WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK,
@@ -59,8 +60,9 @@ impl Improver {
         if !uses(Technique::Heuristics) || !uses(Technique::Weighting) || graph.terminals().len() < 2 {
             return false;
         }
-        // Moving one vertex at a time gets nowhere along a street with many sites' rims on it.
-        if self.search.is_none() && Size::of(graph).plain_share() < 0.5 {
+        // Moving one vertex at a time gets nowhere along a street with many sites' rims on it, or where
+        // only whole branches pay.
+        if self.search.is_none() && (Size::of(graph).plain_share() < 0.5 || Hub::of(graph).is_some()) {
             return false;
         }
         let search = self.search.get_or_insert_with(|| {

@@ -56,6 +56,11 @@ pub fn one_round(graph: &Graph, tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
     MOVES.iter().fold(tree, |tree, &moves| improve(graph, &tree, moves, stop).unwrap_or(tree))
 }
 
+/// The same tree, unless there is a hub.
+pub(crate) fn with_branches_that_pay(graph: &Graph, tree: Tree) -> Tree {
+    improve(graph, &tree, Moves::Branches, &|| false).unwrap_or(tree)
+}
+
 fn improve(graph: &Graph, tree: &Tree, moves: Moves, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let changed = match moves {
         _ if tree.edges.is_empty() || tree.cost == TOO_DEAR => None,

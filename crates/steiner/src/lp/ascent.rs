@@ -6,9 +6,8 @@ use super::row::{Kind, Row};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::effort::Effort;
 use crate::evidence::Notes;
-use crate::graph::Vertex;
+use crate::graph::{Graph, Vertex};
 use crate::tuning::WARM_CUTS_MOST_ARCS;
-use proof::format::Layer;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -26,13 +25,6 @@ struct Ascent<'a> {
 }
 
 pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
-    // Sites need more care than this ascent takes.
-    if let Some(graph) = &digraph.with_prizes {
-        let notes = Notes::new(true);
-        let dual = noted_dual_ascent(graph, digraph.root, &|| effort.interrupted(), &notes);
-        effort.spend(dual.map_or(0, |dual| dual.work));
-        return cuts_of(digraph, &notes.layers_from(digraph.root).unwrap_or_default(), effort);
-    }
     let unpaid = digraph.costs.iter().flat_map(|&cost| [cost; 2]).collect();
     let (active, visited) = (digraph.required.clone(), vec![0; digraph.vertex_count()]);
     let mut ascent =
@@ -62,12 +54,16 @@ pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
     rows
 }
 
-/// The cuts of an ascent that has been made already, as its layers record them.
-fn cuts_of(digraph: &Digraph, layers: &[Layer], effort: &mut Effort) -> Vec<Row> {
-    let mut levels = Levels::new(digraph, WARM_CUTS_MOST_ARCS);
-    for layer in layers {
-        levels.add(layer, 1.0, digraph.leaves().toll(layer.sink));
-        if !effort.spend(100 * layer.levels.len() as u64 + 20 * layer.vertices.len() as u64) {
+/// Sites need more care than this ascent takes, so these are the cuts of the one that has it.
+/// A cut gets a row once it has taken in so many vertices for each of its arcs.
+pub fn cuts_round_sites(graph: &Graph, digraph: &Digraph, spacing: f64, effort: &mut Effort) -> Vec<Row> {
+    let notes = Notes::new(true);
+    let dual = noted_dual_ascent(graph, digraph.root, &|| effort.interrupted(), &notes);
+    effort.spend(dual.map_or(0, |dual| dual.work));
+    let mut levels = Levels::new(digraph, WARM_CUTS_MOST_ARCS).spaced(spacing);
+    for layer in notes.layers_from(digraph.root).unwrap_or_default() {
+        levels.add(&layer, 1.0, digraph.leaves().toll(layer.sink));
+        if !effort.spend(100 + 30 * layer.vertices.len() as u64) {
             break;
         }
     }

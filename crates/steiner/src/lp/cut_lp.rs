@@ -15,10 +15,10 @@ use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::tuning::{
-    COLD_TYPICAL_DUAL, CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT, LEAST_CREEP,
-    LP_EDGES_PER_THREAD, LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, LP_RULING_OUT_GAP,
-    LP_SMALL_CREEP, LP_SMALL_SHORTFALL, MOST_CREEP, ROW_MOST_IDLE_ROUNDS, SPARE_MARGIN, SPARE_SHORTFALLS,
-    SPARE_TESTS_SHORTFALL, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+    CHAINS_WARM_SPACING, COLD_TYPICAL_DUAL, CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT,
+    LEAST_CREEP, LP_EDGES_PER_THREAD, LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC,
+    LP_RULING_OUT_GAP, LP_SMALL_CREEP, LP_SMALL_SHORTFALL, MOST_CREEP, ROW_MOST_IDLE_ROUNDS, SPARE_MARGIN,
+    SPARE_SHORTFALLS, SPARE_TESTS_SHORTFALL, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
 };
 use proof::format::Dual;
 use rand::{Rng, SeedableRng};
@@ -78,10 +78,11 @@ impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
     pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
         let chains = chains_of(&digraph, feeds);
-        let rows = if chains.as_ref().is_some_and(Chains::are_long) {
-            vec![]
-        } else {
-            ascent::first_cuts(&digraph, effort)
+        let rows = match (&digraph.with_prizes, chains.as_ref().is_some_and(Chains::are_long)) {
+            (Some(graph), false) => ascent::cuts_round_sites(graph, &digraph, 0.0, effort),
+            (Some(graph), true) => ascent::cuts_round_sites(graph, &digraph, CHAINS_WARM_SPACING, effort),
+            (None, false) => ascent::first_cuts(&digraph, effort),
+            (None, true) => vec![],
         };
         Self::with_rows(digraph, chains, feeds, rows)
     }

@@ -4,6 +4,7 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use proof::format::Layer;
+use std::mem::take;
 
 pub(super) struct Levels<'a> {
     digraph: &'a Digraph,
@@ -12,18 +13,31 @@ pub(super) struct Levels<'a> {
     pub rows: Vec<Row>,
     /// How many more arcs the rows may hold.
     room: usize,
+    spacing: f64,
 }
 
 impl<'a> Levels<'a> {
     pub fn new(digraph: &'a Digraph, room: usize) -> Self {
-        Self { digraph, inside: vec![digraph.root; digraph.vertex_count()], rows: vec![], room }
+        Self { digraph, inside: vec![digraph.root; digraph.vertex_count()], rows: vec![], room, spacing: 0.0 }
+    }
+
+    /// Leaves a level's dual to the next, until so many vertices have come in for each arc of the cut.
+    pub fn spaced(self, spacing: f64) -> Self {
+        Self { spacing, ..self }
     }
 
     /// A potential is in so many units of cost. That of the sink alone includes the `toll`, which the LP takes off.
     pub fn add(&mut self, Layer { sink, levels, vertices }: &Layer, unit: f64, toll: u64) {
-        let (mut cut, mut left) = (vec![], &vertices[..]);
+        let (mut cut, mut left, mut waiting, mut owed) = (vec![], &vertices[..], 0, 0);
         for (level, &(potential, count)) in levels.iter().enumerate() {
-            let new = left.split_off(..count as usize).unwrap_or_default();
+            (waiting, owed) = (
+                waiting + count as usize,
+                owed + (potential - levels.get(level + 1).map_or(0, |next| next.0)),
+            );
+            if level + 1 < levels.len() && (waiting as f64) < self.spacing * cut.len() as f64 {
+                continue;
+            }
+            let (new, rise) = (left.split_off(..take(&mut waiting)).unwrap_or_default(), take(&mut owed));
             new.iter().for_each(|&vertex| self.inside[vertex as usize] = *sink);
             cut.retain(|link: &(Vertex, Arc)| self.inside[link.0 as usize] != *sink);
             let ways = new.iter().flat_map(|&vertex| self.digraph.incoming(vertex));
@@ -32,7 +46,6 @@ impl<'a> Levels<'a> {
                 return;
             }
             self.room -= cut.len();
-            let rise = potential - levels.get(level + 1).map_or(0, |next| next.0);
             let dual = rise.saturating_sub(if level == 0 && count == 1 { toll } else { 0 }) as f64 * unit;
             if dual > 0.0 {
                 self.rows.push(Row::new(Kind::Cut(*sink), cut.iter().map(|link| link.1), []).with_dual(dual));

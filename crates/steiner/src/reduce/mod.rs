@@ -14,6 +14,7 @@ pub(crate) mod flaws;
 mod history;
 mod network;
 mod piece;
+mod prizes;
 mod profit;
 mod reduction;
 mod root_bounds;

@@ -3,8 +3,7 @@
 use super::extension::{self, Reach, ReducedCosts};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, components, degree, dominance, root_bounds, rooting, short_links, sides};
-use crate::hub::Hub;
+use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links, sides};
 use crate::part::Size;
 use crate::separator::SideSize;
 use crate::tuning::{LISTING_EDGES_PER_VERTEX, PASS_WORK_PER_EDGE};
@@ -90,7 +89,11 @@ impl Reduction {
         match self {
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
-            Self::Prizes => prizes(piece, run),
+            Self::Prizes => {
+                if prizes::reduce(piece, run).is_some() {
+                    apply(&mut piece.network, run, Technique::Degree, degree::reduce);
+                }
+            }
             Self::Components => apply(&mut piece.network, run, Technique::Components, components::reduce),
             Self::Light => extend(piece, None, LIGHT, run),
             Self::Shallow => extend(piece, None, SHALLOW, run),
@@ -138,20 +141,6 @@ pub(super) fn apply(
             degree::reduce(network, run);
         }
     }
-}
-
-fn prizes(piece: &mut Piece, run: Run) {
-    let network = &piece.network;
-    let sites = |at| network.links(at).iter().filter(|link| network.is_terminal(link.vertex)).count();
-    let most = network.terminals().map(sites).max().unwrap_or(0);
-    if !Hub::are_enough(most, network.terminal_count()) || Hub::of(&piece.network.snapshot()).is_none() {
-        return;
-    }
-    if run.settings.uses(Technique::Rooting) {
-        rooting::reduce(piece, run);
-    }
-    root_bounds::reduce(piece, run);
-    apply(&mut piece.network, run, Technique::Degree, degree::reduce);
 }
 
 fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {

@@ -5,10 +5,11 @@ use super::Run;
 use super::extension::ReducedCosts;
 use super::piece::Piece;
 use crate::Technique;
-use crate::bound::dual_ascent::follow_dual;
+use crate::bound::dual_ascent::{Dual, follow_dual};
 use crate::bound::{dual_ascent::noted_dual_ascent, reduced_cost::Detours};
-use crate::graph::EdgeId;
-use crate::heuristic::{local_search, local_search_work, pass_work};
+use crate::evidence::Notes;
+use crate::graph::{EdgeId, Graph};
+use crate::heuristic::{Tree, local_search, local_search_work, pass_work};
 use crate::hub;
 use crate::tuning::ASCENT_ROOTS_PER_PASS;
 use rand::seq::IndexedRandom;
@@ -33,11 +34,25 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
         tree = improved.unwrap_or(tree);
         piece.adopt(&graph, &tree);
     }
+    prune(piece, &graph, &tree, &duals, &notes, run)?;
+    let best = duals.iter().max_by_key(|dual| dual.bound);
+    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))
+}
+
+/// Deletes what the noted duals rule out of the latest snapshot. `None` if they close the piece, or are rejected.
+pub(super) fn prune(
+    piece: &mut Piece,
+    graph: &Graph,
+    tree: &Tree,
+    duals: &[Dual],
+    notes: &Notes,
+    run: Run,
+) -> Option<()> {
     let bound = duals.iter().map(|dual| dual.bound).max().unwrap_or(0);
     tracing::trace!(bound, cutoff = tree.cost, "ascended");
     piece.raise_bound(bound);
-    if bound >= piece.cutoff(&tree) {
-        let verdict = piece.settle(&tree, &notes, run);
+    if bound >= piece.cutoff(tree) {
+        let verdict = piece.settle(tree, notes, run);
         verdict.unwrap_or_else(|failure| piece.bar(Technique::RootBounds, failure, run));
         return None;
     }
@@ -48,20 +63,20 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
         kept[edge as usize] = true;
     }
     let mut dear = vec![false; kept.len()];
-    for dual in &duals {
-        let detours = Detours::new(&graph, dual, cutoff);
+    for dual in duals {
+        let detours = Detours::new(graph, dual, cutoff);
         (0..).zip(&mut dear).for_each(|(edge, dear)| *dear |= detours.through_edge(edge) >= cutoff);
     }
-    let edges: Vec<_> =
-        (0..kept.len() as EdgeId).filter(|&edge| dear[edge as usize] && !kept[edge as usize]).collect();
+    let is_needless =
+        |&edge: &EdgeId| dear[edge as usize] && !kept[edge as usize] && piece.network.edge(edge).is_some();
+    let edges: Vec<_> = (0..kept.len() as EdgeId).filter(is_needless).collect();
     if let Err(failure) = piece.network.prune(&edges, cutoff, &notes.copy(), run) {
         piece.bar(Technique::RootBounds, failure, run);
         return None;
     }
     // Pruning has had the bound checked, if there was anything to prune.
     if edges.is_empty() && piece.network.trail.checked_bound() < Some(bound) {
-        piece.network.trail.check_bound(cutoff, &notes.copy(), &stop);
+        piece.network.trail.check_bound(cutoff, &notes.copy(), &|| run.stopped());
     }
-    let best = duals.iter().max_by_key(|dual| dual.bound);
-    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))
+    Some(())
 }

@@ -6,63 +6,94 @@
 
 use super::Run;
 use super::piece::Piece;
+use crate::Technique;
 use crate::bound::arc;
-use crate::bound::dual_ascent::{Dual, ascend_from, follow_dual};
+use crate::bound::dual_ascent::{Dual, ascend_from};
+use crate::evidence::Notes;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
-use crate::heuristic::{self, Tree};
+use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::leaves::Leaves;
-use proof::format::Rooting;
+use proof::format::{Leaf, Rooting};
 use search::Cost;
 use std::cmp::Reverse;
 
-pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<()> {
-    let (graph, tree) = piece.snapshot()?;
-    let (hub, stop) = (Hub::of(&graph).filter(|hub| hub.hangs)?, &|| run.stopped());
-    let leaves = Leaves::find(&graph, stop).without(hub.vertex);
-    let places: Vec<_> =
-        graph.neighbours(hub.vertex).iter().filter(|link| !leaves.has(link.vertex)).copied().collect();
-    let toll =
-        places.get(1).map(|link| link.cost).filter(|&toll| places.iter().all(|link| link.cost == toll))?;
-    let is_anchor = |&&at: &&Vertex| leaves.has(at) && !hub.is_site(at);
-    let anchor = *graph.terminals().iter().filter(is_anchor).max_by_key(|&&at| graph.neighbours(at).len())?;
-    let hanging = Leaves::at_most_one_of(&graph, hub.vertex, &places)?;
+/// A graph whose hub hangs from one of several places.
+pub(super) struct Unrooted<'a> {
+    graph: &'a Graph,
+    hub: &'a Hub,
+    leaves: Leaves,
+    /// The hub's edges to them, which all cost the same, and the witness that a tree has only one.
+    places: Vec<Neighbour>,
+    hanging: Leaf,
+    anchor: Vertex,
+    /// Those that the dual grows towards, in order.
+    first: Vec<Vertex>,
+}
 
-    let tree = heuristic::local_search(&graph, tree, stop);
-    let first = first_places(&graph, &hub, &tree, &places);
-    let mut costs: Vec<_> = graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
-    let others = places.iter().filter(|link| !first.contains(&link.vertex));
-    others.for_each(|link| costs[arc(link.edge, hub.vertex, link.vertex)] = TOO_DEAR);
-    let notes = piece.network.trail.notes();
-    let dual = ascend_from(costs.clone(), &graph, hub.vertex, stop, &notes)?;
-    let guided = follow_dual(&graph, &dual).map(|tree| heuristic::local_search(&graph, tree, stop));
-    let tree = guided.filter(|guided| guided.cost < tree.cost).unwrap_or(tree);
-    piece.adopt(&graph, &tree);
-    run.count(leaves.work + dual.work + 2 * heuristic::local_search_work(&graph));
+impl<'a> Unrooted<'a> {
+    pub fn of(graph: &'a Graph, hub: &'a Hub, tree: &Tree, run: Run) -> Option<Self> {
+        let leaves = hub.hangs.then(|| Leaves::find(graph, &|| run.stopped()))?.without(hub.vertex);
+        run.count(leaves.work);
+        let places = Vec::from_iter(
+            graph.neighbours(hub.vertex).iter().filter(|link| !leaves.has(link.vertex)).copied(),
+        );
+        places.get(1).filter(|one| places.iter().all(|link| link.cost == one.cost))?;
+        let anchors = graph.terminals().iter().copied().filter(|&at| leaves.has(at) && !hub.is_site(at));
+        let anchor = anchors.max_by_key(|&at| graph.neighbours(at).len())?;
+        let hanging = Leaves::at_most_one_of(graph, hub.vertex, &places)?;
+        // A few places of one group are as good as a root.
+        let mut first = first_places(graph, hub, tree, &places);
+        first.sort_unstable();
+        let is_rooted = first.len() == places.len();
+        (!is_rooted).then_some(Self { graph, hub, leaves, places, hanging, anchor, first })
+    }
 
-    let cap = tree.cost.min(piece.upper_bound() + 1);
-    let shortfall = |link: &Neighbour| {
-        let arc = arc(link.edge, hub.vertex, link.vertex);
-        i128::from(cap) - i128::from(dual.bound + dual.reduced[arc] + toll) + i128::from(costs[arc])
-    };
-    let mut peeling =
-        Peeling::new(&graph, &dual, &leaves, places.iter().map(|link| (shortfall(link), link.vertex)));
-    // The tree itself must stay.
-    peeling.keep(first_places(&graph, &hub, &tree, &places));
-    let (order, kept) = peeling.finish(&hub);
-    tracing::trace!(places = places.len(), kept = kept.len(), gap = cap - dual.bound.min(cap), "rooted");
-    let rooting = |kept: &[Vertex]| Rooting {
-        cap,
-        hub: hanging,
-        anchor,
-        leaves: leaves.witnesses().to_vec(),
-        layers: notes.layers_from(hub.vertex).unwrap_or_default(),
-        order,
-        kept: kept.to_vec(),
-    };
-    piece.network.trail.follow(crate::Technique::Rooting);
-    piece.network.keep_places([hub.vertex, anchor], &kept, |vertex| leaves.has(vertex), rooting);
-    Some(())
+    pub fn ascend(&self, stop: &dyn Fn() -> bool, notes: &Notes) -> Option<Dual> {
+        let mut costs: Vec<_> = self.graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
+        self.places.iter().for_each(|link| costs[self.arc_to(link)] = self.cost_in_dual(link));
+        ascend_from(costs, self.graph, self.hub.vertex, stop, notes)
+    }
+
+    fn arc_to(&self, place: &Neighbour) -> usize {
+        arc(place.edge, self.hub.vertex, place.vertex)
+    }
+
+    fn cost_in_dual(&self, place: &Neighbour) -> Cost {
+        if self.first.binary_search(&place.vertex).is_ok() { place.cost } else { TOO_DEAR }
+    }
+
+    /// Deletes the hub's edges to the needless places. If the dual holds for what is left, returns the tree
+    /// as it hangs there.
+    pub fn root(self, piece: &mut Piece, dual: &Dual, tree: &Tree, notes: &Notes) -> Option<Tree> {
+        let cap = tree.cost.min(piece.upper_bound() + 1);
+        let shortfall = |link: &Neighbour| {
+            let bound = dual.bound + dual.reduced[self.arc_to(link)] + link.cost;
+            (i128::from(cap) - i128::from(bound) + i128::from(self.cost_in_dual(link)), link.vertex)
+        };
+        let mut peeling = Peeling::new(self.graph, dual, &self.leaves, self.places.iter().map(shortfall));
+        // The tree itself must stay.
+        let inside = tree.vertices(self.graph);
+        let has_first = self.first.iter().any(|&place| inside[place as usize]);
+        peeling.keep(if has_first {
+            self.first.clone()
+        } else {
+            first_places(self.graph, self.hub, tree, &self.places)
+        });
+        let (order, kept) = peeling.finish(self.hub);
+        tracing::trace!(places = order.len(), kept = kept.len(), gap = cap - dual.bound.min(cap), "rooted");
+        let Self { graph, hub, leaves, hanging, anchor, first, .. } = self;
+        let layers = || notes.layers_from(hub.vertex).unwrap_or_default();
+        let witness = |kept: &[Vertex]| {
+            let (leaves, kept) = (leaves.witnesses().to_vec(), kept.to_vec());
+            Rooting { cap, hub: hanging, anchor, leaves, layers: layers(), order, kept }
+        };
+        piece.network.trail.follow(Technique::Rooting);
+        piece.network.keep_places([hub.vertex, anchor], &kept, |vertex| leaves.has(vertex), witness);
+        let left: Vec<_> = (kept == first).then(|| piece.network.edges().map(|(edge, _)| edge).collect())?;
+        let edges = Tree::spanning(&graph.with_edges(left.iter().copied()), &inside)?.edges;
+        Some(Tree::new(graph, edges.into_iter().map(|edge| left[edge as usize]).collect()))
+    }
 }
 
 /// The places of the site that gains most from the tree, or else the one that the hub hangs from.

@@ -6,7 +6,7 @@ use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::method::{Gap, Witness};
-use crate::tuning::{CHECK_WORK_PER_EDGE, WORK_PER_CHECKED_BOUND};
+use crate::tuning::{CHECK_WORK_PER_EDGE, CHECK_WORK_PER_NUMBER, WORK_PER_CHECKED_BOUND};
 use search::Cost;
 
 #[derive(Clone, Copy, Default)]
@@ -15,6 +15,8 @@ pub(super) struct Showing {
     earned: u64,
     /// The last bound that was claimed. The checker may have found a little less, which is no reason to ask again.
     claimed: Cost,
+    /// About what the last check took. The cuts round sites hold far more vertices than their rows say.
+    last_work: u64,
     has_ascended: bool,
 }
 
@@ -35,7 +37,7 @@ impl Showing {
         let is_due = |bound: Cost, work: u64| {
             let left =
                 gap.cutoff.saturating_sub(bound) as f64 / gap.cutoff.saturating_sub(known).max(1) as f64;
-            let work = work + CHECK_WORK_PER_EDGE * graph.edges().len() as u64;
+            let work = work.max(self.last_work) + CHECK_WORK_PER_EDGE * graph.edges().len() as u64;
             bound > known && self.earned as f64 >= work as f64 * (1.0 + WORK_PER_CHECKED_BOUND * left)
         };
         let due = witnesses.filter(|witness| is_due(witness.bound, witness.work));
@@ -53,7 +55,7 @@ impl Showing {
             }
             None => return None,
         };
-        self.earned = 0;
+        (self.earned, self.last_work) = (0, CHECK_WORK_PER_NUMBER * notes.size_from(0).1 as u64);
         Some(notes).filter(|_| !stop())
     }
 }

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 const CASES: u64 = 1000;
 const ATTACKS_PER_CASE: usize = 100;
 
-fn decode(mut certificate: &[u8]) -> (Claim, Vec<Record>) {
+pub fn decode(mut certificate: &[u8]) -> (Claim, Vec<Record>) {
     frame::read_magic(&mut certificate).unwrap();
     let mut records =
         std::iter::from_fn(|| frame::read(&mut certificate).unwrap()).map(|packed| frame::decode(&packed));

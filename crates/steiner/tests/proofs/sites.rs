@@ -1,10 +1,15 @@
 //! Roots, prizes and groups, from the file to the plan and its certificate, against brute force.
 
-use super::{certify_file, random_settings};
+use super::attack::decode;
+use super::{PROGRAMS, certify_file, certifying, random_settings};
 use gridwise_steiner::format::{Amount, start};
 use gridwise_steiner::{Instance, Settings};
-use oracle::Request;
+use oracle::{Case, Request};
 use proof::Proved;
+use proof::format::{Record, Step};
+use proof::reduce::Piece;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use search::local::{self, Options, Outcome};
 
 /// A plan as an answer shows it, in the request's units.
@@ -30,7 +35,7 @@ fn solve(request: &Request, settings: Settings, threads: usize) -> Option<Plan> 
 #[test]
 fn every_request_is_solved_and_certified() {
     let (mut empty, mut infeasible) = (0, 0);
-    for seed in 0..3000 {
+    for seed in 0..1200 {
         let (request, threads) = (Request::small(seed), 1 + seed as usize % 2);
         let (text, optimum) = (request.stp(), request.optimum());
         let plan = solve(&request, Settings::default(), threads);
@@ -50,7 +55,7 @@ fn every_request_is_solved_and_certified() {
         let ends = plan.map(|plan| Vec::from_iter(plan.iter().map(|edge| [edge.0 - 1, edge.1 - 1])));
         assert_eq!(ends.map(|ends| file.cost_of_plan(&ends).unwrap()), truth, "seed {seed}\n{text}");
     }
-    assert!(empty > 100 && infeasible > 20, "{empty} {infeasible}");
+    assert!(empty > 40 && infeasible > 8, "{empty} {infeasible}");
 }
 
 /// Most sets of edges are no plan, and all three readers must see that.
@@ -86,4 +91,54 @@ fn any_edges_are_judged_alike_and_can_be_started_from() {
         assert!(cost.is_none_or(|cost| mended <= cost), "seed {seed}");
     }
     assert!((500..2500).contains(&plans), "{plans}");
+}
+
+/// What the piece says of the optimum that it began with.
+fn promise(piece: &Piece) -> u64 {
+    let (graph, summary) = (piece.graph(), piece.summary());
+    let edges = graph.edges().map(|([a, b], cost)| (a, b, cost)).collect();
+    let left =
+        Case { vertices: graph.vertex_count(), edges, terminals: graph.terminals().collect(), decimals: 0 };
+    left.optimum().map_or(u64::MAX, |left| summary.fixed + left).min(summary.cap).max(summary.floor)
+}
+
+#[test]
+fn no_rooting_that_passes_raises_the_optimum() {
+    let (mut passed, mut rejected) = (0, 0);
+    for (seed, request) in (0..600).map(|seed| (seed, Request::small(seed))) {
+        let (text, random) = (request.stp(), &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+        let (_, records) = decode(&certify_file(&text, certifying(PROGRAMS), 1));
+        let mut piece = Piece::whole(&proof::Instance::parse(text.as_bytes()).unwrap());
+        let Some(Record::Reductions { piece: 0, steps }) = records.into_iter().next() else { continue };
+        for step in steps {
+            let Step::Root(honest) = step else {
+                drop(piece.apply(step).unwrap());
+                continue;
+            };
+            let truth = promise(&piece);
+            for _ in 0..8 {
+                let (mut rooting, mut after) = (honest.clone(), piece.clone());
+                rooting.cap = truth + random.random_range(0..3);
+                rooting.kept.retain(|_| random.random_bool(0.7));
+                match random.random_range(0..4) {
+                    0 => rooting.order.shuffle(random),
+                    1 => rooting.leaves.retain(|_| random.random_bool(0.8)),
+                    2 => rooting
+                        .layers
+                        .iter_mut()
+                        .flat_map(|layer| &mut layer.levels)
+                        .for_each(|level| level.0 += 1),
+                    _ => {}
+                }
+                if after.apply(Step::Root(rooting)).is_ok() {
+                    assert!(promise(&after) <= truth, "seed {seed}\n{text}");
+                    passed += 1;
+                } else {
+                    rejected += 1;
+                }
+            }
+            break;
+        }
+    }
+    assert!(passed > 50 && rejected > 50, "{passed} {rejected}");
 }

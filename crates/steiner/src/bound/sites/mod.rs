@@ -72,7 +72,7 @@ impl<'a> Sites<'a> {
             }
             let rim = Vec::from_iter(paid_ways(graph, reduced, site));
             rim.iter().take(1).for_each(|&way| watchers[way as usize].push(site));
-            if rim.len() > 1 {
+            if rim.len() > 1 && !rim.contains(&hub.vertex) {
                 insides[site as usize] = enclosed.of(site, &rim);
             }
         }

@@ -8,7 +8,7 @@ use super::weight::factor;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::partition::MOST_PLACES;
-use crate::tuning::{BORDER_BEAM, BORDER_FORESIGHT};
+use crate::tuning::{BORDER_BEAM, BORDER_FORESIGHT, HUB_DEGREE};
 use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -34,7 +34,9 @@ impl Sweep {
 
     /// The vertices that may go next, some of them several times.
     fn candidates(&self, graph: &Graph) -> impl Iterator<Item = Vertex> {
-        let around = self.border.iter().flat_map(|&member| graph.neighbours(member)).map(|next| next.vertex);
+        // A hub's neighbours are near nothing for that.
+        let links = self.border.iter().map(|&member| graph.neighbours(member));
+        let around = links.filter(|links| links.len() <= HUB_DEGREE).flatten().map(|next| next.vertex);
         self.border.iter().copied().chain(around.filter(|&vertex| !self.has_reached(vertex)))
     }
 

@@ -4,7 +4,7 @@
 use super::{Heuristic, Incumbent, Input};
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::heuristic::{self, Tree};
+use crate::heuristic::{self, Tree, shortest_paths};
 use crate::lp::CutLp;
 use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SHORTEST_PATHS_WORK_PER_EDGE};
 use crate::{Settings, Technique};
@@ -58,12 +58,14 @@ pub(super) fn follow_values(
     effort.spend(SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64);
     let CutLp { values, digraph, .. } = relaxation;
     let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
-    let tree = heuristic::grow(graph, start, |tail, next| {
+    let start = if digraph.with_prizes.is_some() { digraph.root } else { start };
+    let tree = shortest_paths::construct(graph, start, |tail, next| {
         if digraph.is_leaf(tail) {
             return next.cost.saturating_mul(1024);
         }
         let used = values[2 * next.edge as usize] + values[2 * next.edge as usize + 1];
         (digraph.costs[next.edge as usize] as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
     })?;
+    let tree = heuristic::with_branches_that_pay(graph, tree);
     Some(if digraph.leaves().count() > 0 { heuristic::tips::trim(graph, tree) } else { tree })
 }

@@ -1,0 +1,58 @@
+//! One dual ascent from the hub, the tree that it suggests, and all that the two rule out.
+//!
+//! No test by distances can tell what does not pay, so this comes before them (as in Leitner, Ljubić, Luipersbeck and
+//! Sinnl 2018). Where the ascent is nearly tight, it leaves a twentieth of the graph.
+
+use super::piece::Piece;
+use super::rooting::Unrooted;
+use super::{Run, root_bounds};
+use crate::Technique;
+use crate::bound::dual_ascent::{Dual, follow_dual, noted_dual_ascent};
+use crate::bound::reduced_cost::Detours;
+use crate::graph::{EdgeId, Graph};
+use crate::heuristic::{self, local_search_work, pass_work};
+use crate::hub::Hub;
+use search::Cost;
+
+/// `None` if there is no hub.
+pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<()> {
+    // A plain graph should not pay for a snapshot.
+    let network = &piece.network;
+    let sites = |at| network.links(at).iter().filter(|link| network.is_terminal(link.vertex)).count();
+    network.terminals().find(|&at| Hub::are_enough(sites(at), network.terminal_count()))?;
+    pass(piece, run.settings.uses(Technique::Rooting), run)
+}
+
+fn pass(piece: &mut Piece, may_root: bool, run: Run) -> Option<()> {
+    let (graph, held) = piece.snapshot()?;
+    let (hub, stop, notes) = (Hub::of(&graph)?, &|| run.stopped(), piece.network.trail.notes());
+    let unrooted = may_root.then(|| Unrooted::of(&graph, &hub, &held, run)).flatten();
+    let dual = match &unrooted {
+        Some(unrooted) => unrooted.ascend(stop, &notes),
+        None => noted_dual_ascent(&graph, hub.vertex, stop, &notes),
+    };
+    let dual = dual.filter(|_| !stop())?;
+    run.count(dual.work + 3 * pass_work(&graph));
+    let guided = run.settings.uses(Technique::Heuristics).then(|| follow_dual(&graph, &dual)).flatten();
+    let mut tree = guided.filter(|guided| guided.cost < held.cost).unwrap_or(held);
+    // If so, local search can wait for the next pass, on a smaller graph.
+    let is_tight = rules_out_most(&graph, &dual, tree.cost);
+    if !is_tight && run.settings.uses(Technique::Heuristics) {
+        run.count(local_search_work(&graph));
+        tree = heuristic::local_search(&graph, tree, stop);
+    }
+    piece.adopt(&graph, &tree);
+    match unrooted.map_or(Some(tree.clone()), |unrooted| unrooted.root(piece, &dual, &tree, &notes)) {
+        Some(tree) => root_bounds::prune(piece, &graph, &tree, &[dual], &notes, run),
+        // It takes a dual for all the places that are left.
+        None if is_tight || rules_out_most(&graph, &dual, tree.cost) => pass(piece, false, run),
+        None => None,
+    };
+    Some(())
+}
+
+fn rules_out_most(graph: &Graph, dual: &Dual, cutoff: Cost) -> bool {
+    let detours = Detours::new(graph, dual, cutoff);
+    let left = (0..graph.edges().len() as EdgeId).filter(|&edge| detours.through_edge(edge) < cutoff);
+    2 * left.count() < graph.edges().len()
+}
