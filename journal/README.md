@@ -85,6 +85,7 @@ Read these five first:
 | [transport](transport.md) | A QUIC stream for each message |
 | [credentials](credentials.md) | Credentials are signed, so that no peer keeps a list of users |
 | [revocations](revocations.md) | No news overtakes a revocation |
+| [changing-sites](changing-sites.md) | A signed line among the revocations, and a restart |
 | [exports](exports.md) | An export's tree is verified, and its proof is not believed |
 | [alerts](alerts.md) | Alerts are tried as they are shipped |
 | [store](store.md) | One file a key, against an embedded database |

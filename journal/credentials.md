@@ -33,6 +33,23 @@ start of 300: 28 to 39 CPU seconds, against 16 to 20 before. With P-256 it is 16
 
 **An owner travels in the job's settings**, which the protocol carries without reading, so no message or record changed.
 
+## An authority that has forgotten
+
+A revocation named one serial. After `authority.toml` was restored from a backup, `revoke ann` revoked the serials that the backup knew, said that it had
+succeeded, and left her later token valid.
+
+| | |
+|---|---|
+| Peers keep a list of the credentials that they have seen, for the authority to ask | A token that was stolen and never used is on no list |
+| A count for each name, in the token | The backup has forgotten the count too |
+| **A revocation ends all that a name was issued up to its time** | It needs nothing that can be forgotten. It rests on one clock, the operator's |
+
+The serial is that time in milliseconds. So tokens and revocations kept their form, and a peer of 0.2 passes the new revocation on, as that of a serial
+which nobody has. A line that it could not read would have parted the fleet, since [no news overtakes a revocation](revocations.md). An unknown name is still refused
+without `--unlisted`, or a misspelt one would be reported as revoked.
+
+Adding a user again revokes first, and so needs a peer. Letting the new token carry the revocation would need none, but would leave the old one valid until the new one is used.
+
 ## A site is not a flag
 
 "Stored at two sites" rested on `--site` alone. One wrong word in a unit file made two machines in one room count as two sites, and a disk carried its

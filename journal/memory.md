@@ -43,6 +43,15 @@ Keepers cannot be chosen so, since an answer needs two sites and the job may fit
 the file stores the verdict on the word of its sender. It prunes nothing with it, and lists no edges.
 A keeper that has the room still parses the file to verify a tree, and lets it go after ten seconds.
 
+## Files that no work needs
+
+A file stayed in memory for ten seconds after it was fetched, served or parsed. That is no bound: a peer that refills its disk goes through a whole history in that time, and so does
+the one that serves it. With fifty old files of 3 MiB and `--memory 100M`, the two peaked at 150 and 142 MiB. A shorter time would only move the limit to a faster disk. Such files now share a quarter
+of the memory for jobs (`truth/cache.rs`). Beyond it the longest unused go, and no old job's download begins, since the disk and the parser may be slower than the network.
+
+An idle peer also said "cannot spare now" for ever to a file just under its limit. The prediction leaves out the upload itself, and parsed files that nothing used
+were never given up. Those now give way. And if the largest peer has no room while it holds nothing else, it says so for good. That is measured, since what an idle peer holds varies.
+
 ## Wrong guesses
 
 A gateway first set a job aside as soon as its roster showed no peer large enough. In 7 of 300 simulated runs with faults

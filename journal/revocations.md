@@ -57,6 +57,10 @@ needs nobody's word, which is the file and the trees, and a job whose end nobody
 Two peers that both lack the revocation are each other's second machine, if they meet before either meets the fleet. So a thief can still
 get through a whole site that is wiped and started from old files. To close that, a witness would have to show that it is sure itself, and after a blackout nobody is.
 
+A peer that is cut off at first refused named users everything. So a site that had lost its uplink could not read last quarter's answers, just when nobody else could
+serve them. A read harms nobody but by what it shows, and such a peer has nothing from the fleet that is newer than the revocations it holds. So it now serves reads, for a
+day or for what `--stale-revocations` says, and still changes nothing. The time is kept on its disk, since a restart must neither end nor renew it.
+
 Peers of two sites that all missed a revocation, and are cut off together, accept the credential. Closing that would take a quorum
 of the keepers for every user, and then `recover` and `--without-quorum` could not be used when they are needed.
 The shared token is excused altogether, so that a trial's lone peer still says what it is waiting for.

@@ -49,6 +49,12 @@ impl Serial {
         Self(u64::from_be_bytes(std::array::from_fn(|index| hash[index])))
     }
 
+    /// Since 0.3 the authority numbers what it signs by its clock, in milliseconds since 1970. Hashes and the random
+    /// serials of 0.2 are far larger.
+    pub fn time(self) -> Option<u64> {
+        (self.0 < 1 << 43).then_some(self.0)
+    }
+
     /// It goes by the key, since anyone can change the bytes of an ECDSA signature and leave it valid.
     pub fn of_certificate(certificate: &CertificateDer) -> Option<Self> {
         Some(Self::of(&ParsedCertificate::try_from(certificate).ok()?.subject_public_key_info()))

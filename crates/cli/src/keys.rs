@@ -1,13 +1,13 @@
-//! What `user` and `machine` share: the directory of `init`, lists and revocations.
+//! What `user`, `machine` and `site` share: the directory of `init`, lists and revocations.
 
 use crate::exit::Exit;
 use crate::remote::{address, warn_if_exposed};
 use crate::show;
 use anyhow::{Context, Result, ensure};
-use api::{Client, Credential};
-use peer::FleetFile;
-use peer::access::{Authority, Kind};
+use api::{Client, Credential, Revoked};
+use peer::access::{Authority, Issued, Kind};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 /// Enough to look for them.
 const MISSING_SHOWN: usize = 8;
@@ -33,11 +33,22 @@ pub struct List {
 pub struct Revoke {
     name: String,
 
+    /// The name is not in the list, as after authority.toml was restored from a backup
+    #[arg(long)]
+    unlisted: bool,
+
     #[command(flatten)]
     keys: Keys,
 
+    #[command(flatten)]
+    fleet: Audience,
+}
+
+// The peers that are told what the authority has signed.
+#[derive(clap::Args)]
+pub struct Audience {
     /// Peers' --api addresses. Any that answers will do
-    #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_PEER", value_delimiter = ',', required = true, value_parser = address)]
+    #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_PEER", value_delimiter = ',', value_parser = address)]
     peer: Vec<String>,
 
     /// Check the peers against this credential's authority too. Its token is not sent
@@ -52,12 +63,11 @@ pub struct Revoke {
 impl Keys {
     pub fn change<T>(&self, change: impl FnOnce(&mut Authority) -> Result<T>) -> Result<T> {
         warn_if_exposed(&self.keys.join(Authority::FILE));
-        Authority::change(&self.keys, |authority| {
-            if let Ok(shared) = FleetFile::read(&self.keys.join("fleet.toml")) {
-                authority.adopt_shared_token(&shared);
-            }
-            change(authority)
-        })
+        Authority::change(&self.keys, change)
+    }
+
+    pub fn read(&self) -> Result<Authority> {
+        Authority::read(&self.keys)
     }
 }
 
@@ -71,49 +81,86 @@ pub fn require_new(path: &Path) -> Result<()> {
 
 impl List {
     pub fn run(self, kind: Kind) -> Result<Exit> {
-        let authority = Authority::read(&self.keys.keys)?;
+        let authority = self.keys.read()?;
         let mut issued = authority.issued().iter().filter(|issued| issued.holder.kind == kind);
         if self.json {
             issued.try_for_each(show::json)?;
             return Ok(Exit::Done);
         }
         let rows = issued.map(|issued| {
-            let role = issued.role.map_or("peer".into(), |role| role.to_string());
-            let state = if issued.revoked { "revoked" } else { "" };
-            [issued.holder.name.clone(), role, issued.holder.serial.to_string(), state.into()]
+            let place =
+                issued.role.map(|role| role.to_string()).or(issued.site.clone()).unwrap_or("any".into());
+            [issued.holder.name.clone(), place, issued.holder.serial.to_string(), state(issued)]
         });
-        show::table(["name", "role", "serial", ""], 0..0, rows)?;
+        show::table(["name", if kind == Kind::User { "role" } else { "site" }, "serial", ""], 0..0, rows)?;
         Ok(Exit::Done)
+    }
+}
+
+fn state(issued: &Issued) -> String {
+    let date =
+        |seconds| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+    match issued.expires {
+        _ if issued.revoked => "revoked".into(),
+        Some(expires) if issued.is_valid() => format!("until {}", date(expires)),
+        Some(_) => "expired".into(),
+        None => String::new(),
     }
 }
 
 impl Revoke {
     pub fn run(self, kind: Kind) -> Result<Exit> {
-        let other = self.client.as_deref().map(Credential::read).transpose()?;
-        let (revocations, mut credential) = self.keys.change(|authority| {
-            Ok((authority.revoke(kind, &self.name)?, authority.credential(String::new())))
-        })?;
-        credential.authority.extend(other.map(|other| other.authority));
-        let client = Client::new(&credential, self.peer)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        for revocation in revocations.iter().rev() {
-            let revoked = runtime
-                .block_on(client.revoke(revocation))
-                .context("the fleet may not know of it yet, so repeat this")?;
-            if self.json {
-                show::json(&revoked)?;
-                continue;
-            }
-            show::line(format!(
-                "{} ({}): revoked, and stored by {} peers",
-                revoked.name, revoked.serial, revoked.peers
-            ))?;
-            if let count @ 1.. = revoked.missing.len() {
-                let some = revoked.missing[..count.min(MISSING_SHOWN)].join(", ");
-                show::line(format!("{count} did not answer, and learn of it when they return: {some}"))?;
-            }
-        }
-        runtime.shutdown_background();
+        let Self { name, unlisted, keys, fleet } = self;
+        ensure!(
+            unlisted || keys.read()?.issued_to(kind, &name).next().is_some(),
+            "there is no {} called `{name}`. If it was added after this authority.toml was backed up, use --unlisted",
+            kind.word()
+        );
+        fleet.revoke(&keys, kind, &name)?;
         Ok(Exit::Done)
+    }
+}
+
+impl Audience {
+    pub fn revoke(&self, keys: &Keys, kind: Kind, name: &str) -> Result<()> {
+        self.require_peers()?;
+        let revocations = keys.change(|authority| authority.revoke(kind, name))?;
+        let revoked =
+            self.tell(keys, &revocations).context("the fleet may not know of it yet, so repeat this")?;
+        self.report(&revoked, "revoked")
+    }
+
+    pub fn has_peers(&self) -> bool {
+        !self.peer.is_empty()
+    }
+
+    pub fn require_peers(&self) -> Result<()> {
+        ensure!(self.has_peers(), "the fleet must be told of this: give --peer");
+        Ok(())
+    }
+
+    /// Says how far the last one has come.
+    pub fn tell(&self, keys: &Keys, statements: &[String]) -> Result<Revoked> {
+        let mut credential = keys.read()?.credential(String::new());
+        let other = self.client.as_deref().map(Credential::read).transpose()?;
+        credential.authority.extend(other.map(|other| other.authority));
+        let client = Client::new(&credential, self.peer.clone())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let last =
+            statements.iter().try_fold(None, |_, line| runtime.block_on(client.revoke(line)).map(Some));
+        runtime.shutdown_background();
+        last?.context("there is nothing to tell")
+    }
+
+    pub fn report(&self, revoked: &Revoked, what: &str) -> Result<()> {
+        if self.json {
+            return Ok(show::json(revoked)?);
+        }
+        show::line(format!("{}: {what}, and stored by {} peers", revoked.name, revoked.peers))?;
+        if let count @ 1.. = revoked.missing.len() {
+            let some = revoked.missing[..count.min(MISSING_SHOWN)].join(", ");
+            show::line(format!("{count} did not answer, and learn of it when they return: {some}"))?;
+        }
+        Ok(())
     }
 }

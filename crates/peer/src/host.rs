@@ -51,13 +51,15 @@ pub struct Health {
 pub struct Touch {
     pub is_in_touch: bool,
     at: Instant,
+    /// When it started, or last stood still.
+    woke: Instant,
     /// How often it has stood still.
     pub pauses: u64,
 }
 
 impl Default for Touch {
     fn default() -> Self {
-        Self { is_in_touch: false, at: Instant::now(), pauses: 0 }
+        Self { is_in_touch: false, at: Instant::now(), woke: Instant::now(), pauses: 0 }
     }
 }
 
@@ -66,10 +68,17 @@ impl Touch {
         self.is_in_touch && self.at.elapsed() <= PAUSE
     }
 
+    /// Whether it is out of touch, though it has had this long to find the fleet.
+    pub fn is_cut_off_after(&self, time: Duration) -> bool {
+        !self.is_in_touch && self.at.elapsed() <= PAUSE && self.woke.elapsed() >= time
+    }
+
     /// Returns whether more than the time has changed.
     fn renew(&mut self, is_in_touch: bool) -> bool {
         let (at, old) = (Instant::now(), *self);
-        *self = Self { is_in_touch, at, pauses: old.pauses + u64::from(at - old.at > PAUSE) };
+        let has_paused = at - old.at > PAUSE;
+        let (woke, pauses) = (if has_paused { at } else { old.woke }, old.pauses + u64::from(has_paused));
+        *self = Self { is_in_touch, at, woke, pauses };
         (is_in_touch, self.pauses) != (old.is_in_touch, old.pauses)
     }
 }

@@ -1,6 +1,6 @@
 //! Starts a peer's threads, and stops them on a signal.
 
-use crate::access::Revocations;
+use crate::access::{Revocations, Sites};
 use crate::address::{advertised, resolve};
 use crate::autopsy::Worklog;
 use crate::background::Background;
@@ -22,7 +22,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -31,6 +31,9 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 const QUEUE_LENGTH: usize = 1024;
 /// For the disk and for looking up names. They end when they are idle.
 const BLOCKING_THREADS: usize = 16;
+
+/// Before a restart, neighbours get this long to fetch the reason.
+const TIME_TO_TELL: Duration = Duration::from_millis(500);
 
 /// Addresses are `HOST:PORT`.
 pub struct Options {
@@ -53,6 +56,8 @@ pub struct Options {
     pub proof_limit: u64,
     /// Whether clients may submit synthetic trees here. It works on any job that another peer has accepted.
     pub allow_synthetic: bool,
+    /// While it is cut off, users may read for this long after it last had the fleet's revocations.
+    pub stale_revocations: Duration,
     /// The newest version of the protocol that it speaks, and the one that its disk is kept in.
     pub version: Version,
     pub trace: Option<PathBuf>,
@@ -64,16 +69,17 @@ pub struct Options {
 pub enum Ending {
     /// On SIGTERM or Ctrl-C.
     Left,
-    /// It has taken news from a revoked machine. The process must start again, and will then set its records aside.
-    /// With the API's socket as its standard input, no client is refused meanwhile.
-    Misled(OwnedFd),
+    /// The process must start again: the sites have changed, or it has taken news from a revoked machine and will set
+    /// its records aside. With the API's socket as its standard input, no client is refused meanwhile.
+    Restart(OwnedFd),
 }
 
 pub fn run(options: Options) -> Result<Ending> {
-    let site = options.fleet.site_named(&options.site)?;
+    options.fleet.check_site(&options.site)?;
     let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
-    store.claim_for_site(&options.site, &options.fleet.sites, &records)?;
     let revocations = Revocations::open(&options.fleet, Some(&options.data));
+    let (site, sites) = (revocations.sites.find(&options.site)?, &revocations.sites);
+    store.claim_for_site(&options.site, &sites.names, &records)?;
     if let Some(machine) = revocations.misled_by() {
         let folder = format!("set-aside-{}", machine.serial);
         records =
@@ -112,10 +118,12 @@ pub fn run(options: Options) -> Result<Ending> {
         desk: desk.clone(),
         audit: options.audit.as_deref().map(Trace::open).transpose()?,
         allow_synthetic: options.allow_synthetic,
+        news: http::News::open(&options.data, options.stale_revocations),
     });
     api_runtime.spawn(network.revocations.clone().keep_saved());
     api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::ask_after_pauses(state.clone()));
+    api_runtime.spawn(http::note_news(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
@@ -126,7 +134,7 @@ pub fn run(options: Options) -> Result<Ending> {
         .filter_map(|path| api::exposure(path))
         .for_each(|warning| tracing::warn!("{warning}"));
 
-    let config = config(&options, me, &memory, server.address()?.port());
+    let config = config(&options, me, sites, &memory, server.address()?.port());
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
     let booted = Instant::now();
     let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
@@ -146,7 +154,7 @@ pub fn run(options: Options) -> Result<Ending> {
     }
 
     let (left, has_left) = oneshot::channel();
-    let chronicle = Chronicle::new(options.fleet.sites.clone(), me);
+    let chronicle = Chronicle::new(sites.names.clone(), me);
     let leave = events.clone();
     // Tries are walked recursively, so the protocol needs as deep a stack as a search.
     std::thread::Builder::new().name("protocol".into()).stack_size(WORKER_STACK_BYTES).spawn(move || {
@@ -180,9 +188,10 @@ pub fn run(options: Options) -> Result<Ending> {
         tokio::select! {
             outcome = leave_on_signal(leave) => outcome.map(|()| Ending::Left),
             left = has_left => left.map(|()| Ending::Left).map_err(|_| anyhow!("the protocol's thread panicked")),
-            socket = server.serve(revocations.until(|| revocations.misled_by())) => {
-                revocations.save().context("this peer took news from a revoked machine, and cannot store that")?;
-                Ok(Ending::Misled(socket?))
+            socket = server.serve(revocations.until(|| revocations.needs_restart().then_some(()))) => {
+                revocations.save().context("this peer must start again, and cannot store why")?;
+                tokio::time::sleep(TIME_TO_TELL).await;
+                Ok(Ending::Restart(socket?))
             }
         }
     })
@@ -229,11 +238,12 @@ fn runtime() -> std::io::Result<Runtime> {
         .build()
 }
 
-fn config(options: &Options, me: PeerId, memory: &Memory, api_port: u16) -> Config {
+fn config(options: &Options, me: PeerId, sites: &Sites, memory: &Memory, api_port: u16) -> Config {
     Config {
         me,
         incarnation: rand::random(),
-        sites: options.fleet.sites.len() as u8,
+        sites: sites.names.len() as u8,
+        retired: sites.retired.clone(),
         threads: options.threads,
         memory: memory.for_jobs(),
         api_port: Some(api_port),

@@ -195,7 +195,7 @@ fn no_message_overtakes_a_revocation() {
     let (mut authority, fleet) = keys(None);
     let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
     for count in 1..20 {
-        authority.add_user(&format!("user{count}"), api::Role::Reader).unwrap();
+        authority.add_user(&format!("user{count}"), api::Role::Reader, None).unwrap();
         sender.network.revocations.learn(&authority.revoke(Kind::User, &format!("user{count}")).unwrap()[0]);
         sender.send(receiver.address, Lane::Urgent, b"news");
         assert_eq!(*receiver.receive(), *b"news");

@@ -1,7 +1,7 @@
 use crate::exit::Exit;
 use crate::show;
 use anyhow::{Result, ensure};
-use peer::access::{Authority, Name};
+use peer::access::{Authority, Name, Rekeyed, rekey};
 use std::path::PathBuf;
 
 /// Make a fleet's secrets: fleet.toml for peers, client.toml for planners, and authority.toml to issue more
@@ -18,33 +18,26 @@ pub struct Args {
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     names: Vec<Name>,
 
-    /// Change every secret of the fleet in DIR, which ends all its credentials. Its disks and jobs stay valid
+    /// Change every secret of the fleet in DIR, and issue each valid credential anew. The old files are kept, and so are disks and jobs
     #[arg(long, conflicts_with = "sites")]
     rekey: bool,
 }
 
-/// What stays when the keys change. Every release's files have it.
-#[derive(serde::Deserialize)]
-struct Fleet {
-    id: String,
-    sites: Vec<String>,
-}
-
 pub fn run(args: Args) -> Result<Exit> {
+    if args.rekey {
+        let Rekeyed { backup, credentials } = rekey(&args.directory, &args.names)?;
+        credentials.iter().try_for_each(|path| show::line(path.display()))?;
+        show::line("Hand those out, and restart all peers together. That ends every old credential.")?;
+        show::line(format!("The old files are in {}", backup.display()))?;
+        return Ok(Exit::Done);
+    }
     let [fleet, client, authority, certificate] =
         ["fleet.toml", "client.toml", Authority::FILE, "authority.pem"].map(|name| args.directory.join(name));
-    let existing = [&authority, &fleet].into_iter().find(|path| path.exists());
-    let (id, sites) = if args.rekey {
-        let Fleet { id, sites } = api::parse_secret_toml(existing.unwrap_or(&fleet), "a fleet's file")?;
-        (Some(id), sites)
-    } else {
-        if let Some(path) = existing {
-            anyhow::bail!("{} exists; to change its secrets, use --rekey", path.display());
-        }
-        ensure!(!client.exists(), "{} exists, and is another fleet's credential", client.display());
-        (None, args.sites)
-    };
-    Authority::init(&args.directory, id, sites, &args.names)?;
+    if let Some(path) = [&authority, &fleet].into_iter().find(|path| path.exists()) {
+        anyhow::bail!("{} exists; to change its secrets, use --rekey", path.display());
+    }
+    ensure!(!client.exists(), "{} exists, and is another fleet's credential", client.display());
+    Authority::init(&args.directory, args.sites, &args.names)?;
     show::line(format!("{}: for every peer, and nobody else", fleet.display()))?;
     show::line(format!("{}: for planners, with every right", client.display()))?;
     show::line(format!("{}: stays here, for `gridwise user` and `gridwise machine`", authority.display()))?;

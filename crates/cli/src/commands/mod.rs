@@ -44,6 +44,7 @@ mod resume;
 mod saves;
 #[cfg(feature = "lab")]
 mod sim;
+mod site;
 mod solve;
 mod status;
 mod submit;
@@ -62,6 +63,7 @@ commands! {
     Init => init,
     User => user,
     Machine => machine,
+    Site => site,
     Peer => peer,
     Submit => submit,
     Status => status,

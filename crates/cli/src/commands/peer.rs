@@ -62,6 +62,10 @@ pub struct Args {
     #[arg(long, env = "GRIDWISE_ALLOW_SYNTHETIC", value_parser = clap::builder::BoolishValueParser::new())]
     allow_synthetic: bool,
 
+    /// While it is cut off, let named users read for this long after it last had the fleet's revocations. 0 refuses them
+    #[arg(long, value_name = "TIME", env = "GRIDWISE_STALE_REVOCATIONS", value_parser = humantime::parse_duration, default_value = "24h")]
+    stale_revocations: std::time::Duration,
+
     /// Speak no newer version than this, and keep --data in it, so that its release can take over again: a number, or `previous`
     #[arg(long, value_name = "VERSION", env = "GRIDWISE_PROTOCOL", value_parser = version, default_value_t = VERSION)]
     protocol: Version,
@@ -113,16 +117,19 @@ pub fn run(args: Args) -> Result<Exit> {
         memory: args.memory,
         proof_limit: args.limit.proof_limit,
         allow_synthetic: args.allow_synthetic,
+        stale_revocations: args.stale_revocations,
         version: args.protocol,
         trace: args.trace,
         audit: args.audit,
         fault_file: args.fault_file,
     })?;
     drop(flush);
-    if let peer::Ending::Misled(socket) = ending {
-        let error =
-            Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).stdin(socket).exec();
-        anyhow::bail!("this peer took news from a revoked machine, and must be started again: {error}");
+    if let peer::Ending::Restart(socket) = ending {
+        // After an upgrade has replaced the file, only the link leads to this build.
+        let program =
+            std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+        let error = Command::new(program).args(std::env::args_os().skip(1)).stdin(socket).exec();
+        anyhow::bail!("this peer must be started again: {error}");
     }
     Ok(Exit::Done)
 }

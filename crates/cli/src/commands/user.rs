@@ -1,9 +1,11 @@
 use crate::exit::Exit;
-use crate::keys::{Keys, List, Revoke, require_new};
+use crate::keys::{Audience, Keys, List, Revoke, require_new};
 use crate::show;
+use anyhow::Context;
 use api::Role;
-use peer::access::{Authority, Kind};
+use peer::access::{Authority, Issued, Kind, SHARED};
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 /// Give each user a credential with a role, and revoke it
 #[derive(clap::Args)]
@@ -14,7 +16,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write a file for --client. It works at once, and no peer needs to be told
+    /// Write a file for --client. It works at once. Adding a name again revokes what it had, and so takes --peer
     Add {
         name: String,
 
@@ -22,8 +24,15 @@ enum Action {
         #[arg(long)]
         role: Role,
 
+        /// How long the token lasts, such as 12h or 90d [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = lifetime)]
+        expires: Option<Duration>,
+
         #[command(flatten)]
         keys: Keys,
+
+        #[command(flatten)]
+        fleet: Audience,
 
         #[arg(short, long, value_name = "FILE")]
         output: PathBuf,
@@ -34,11 +43,34 @@ enum Action {
     Revoke(Revoke),
 }
 
+fn lifetime(text: &str) -> anyhow::Result<Duration> {
+    let time = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        (1..=100 * 366 * 86_400).contains(&time.as_secs()),
+        "a token lasts from a second to 100 years"
+    );
+    Ok(time)
+}
+
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
-        Action::Add { name, role, keys, output } => {
+        Action::Add { name, role, expires, keys, fleet, output } => {
             require_new(&output)?;
-            Authority::write_credential(&keys.change(|authority| authority.add_user(&name, role))?, &output)?;
+            // One that is marked as revoked may be so only here, if the last try did not reach the fleet.
+            let authority = keys.read()?;
+            let is_in_the_way = |old: &Issued| old.is_valid() || (old.revoked && fleet.has_peers());
+            if name != SHARED && authority.issued_to(Kind::User, &name).any(is_in_the_way) {
+                fleet
+                    .require_peers()
+                    .with_context(|| format!("{name} has a token, which this would revoke"))?;
+                fleet.revoke(&keys, Kind::User, &name)?;
+            }
+            let now = SystemTime::UNIX_EPOCH.elapsed()?;
+            let expires = expires.map(|time| (now + time).as_secs());
+            Authority::write_credential(
+                &keys.change(|authority| authority.add_user(&name, role, expires))?,
+                &output,
+            )?;
             show::line(format!("{}: for {name}, as {role}", output.display()))?;
             Ok(Exit::Done)
         }

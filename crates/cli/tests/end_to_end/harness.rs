@@ -113,10 +113,15 @@ impl Fleet {
     }
 
     pub fn stopped(sites: &str) -> Self {
-        let desk = Desk::new();
         let mut names: Vec<_> = sites.chars().map(String::from).collect();
         names.dedup();
-        desk.run(&format!("init . --sites {}", names.join(","))).exits(0);
+        Self::stopped_with_sites(sites, &names.join(","))
+    }
+
+    /// The fleet has only the sites `at_first`.
+    pub fn stopped_with_sites(sites: &str, at_first: &str) -> Self {
+        let desk = Desk::new();
+        desk.run(&format!("init . --sites {at_first}")).exits(0);
         let host = Ipv4Addr::new(127, rand::random_range(1..250), rand::random(), rand::random_range(1..250));
         let peers = sites.chars().map(|_| None).collect();
         Self { desk, host, sites: sites.chars().collect(), peers, allow_synthetic: true, flaw: None }

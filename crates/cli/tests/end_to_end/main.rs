@@ -8,6 +8,7 @@ mod exporting;
 mod harness;
 mod http;
 mod jobs;
+mod keys;
 mod memory;
 mod monitoring;
 mod numbers;

@@ -1,6 +1,6 @@
 //! A fleet's sites, and the machines' places in them.
 
-use crate::harness::{Fleet, Ran};
+use crate::harness::{ENDLESS, Fleet, Ran, eventually};
 use crate::solve::PATH_OF_THREE;
 use std::time::Duration;
 
@@ -32,4 +32,63 @@ fn a_disk_and_a_machines_credential_stay_in_their_site() {
     fleet.desk.run("machine add m0 --keys . -o m0.toml").complains(2, "--site must be one of a, b");
     fleet.desk.run("machine add m0 --site a --keys . -o m0.toml").exits(0);
     start_in(&fleet, 'b', "m0.toml").complains(2, "is for site a");
+}
+
+fn await_readiness(fleet: &Fleet, peers: std::ops::Range<usize>) {
+    eventually("all are ready", || peers.clone().all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+}
+
+#[test]
+fn a_fleet_grows_from_one_site_to_three_and_retires_the_first_with_all_its_jobs() {
+    let mut fleet = Fleet::stopped_with_sites("aabc", "a");
+    let first_two = format!("{},{}", fleet.address(0), fleet.address(1));
+    (0..2).for_each(|peer| fleet.start_joining(peer, &first_two));
+    let (proved, running) = (fleet.submit(PATH_OF_THREE), fleet.submit(ENDLESS));
+    let answer = fleet.ask(&format!("result {proved} --wait")).exits(0).answer();
+    assert_eq!(answer["acknowledged"], "by_one_site");
+    let retire = |fleet: &Fleet, site| {
+        fleet.desk.run(&format!("site retire {site} --keys . --peer {}", fleet.every(Fleet::api)))
+    };
+
+    fleet.desk.run("site add b --keys .").exits(0);
+    fleet.start(2);
+    await_readiness(&fleet, 0..3);
+    retire(&fleet, 'a').complains(2, "never shrinks below two");
+    fleet.desk.run("site add c --keys .").exits(0);
+    retire(&fleet, 'a').complains(4, "never shrinks below two");
+    fleet.start(3);
+    await_readiness(&fleet, 0..4);
+    retire(&fleet, 'a').complains(4, "are alive");
+    fleet.desk.write("old-fleet.toml", fleet.desk.read("fleet.toml"));
+
+    (0..2).for_each(|peer| fleet.kill(peer));
+    eventually("it is retired", || retire(&fleet, 'a').code == Some(0));
+    eventually("the keepers are those of two sites", || {
+        let view = fleet.ask("status --sites").exits(0).answer();
+        view["sites"].as_array().unwrap().len() == 2
+            && view["keepers"]["addresses"].as_array().unwrap().len() == 2
+    });
+    await_readiness(&fleet, 2..4);
+    assert_eq!(fleet.ask(&format!("result {proved}")).exits(0).answer()["cost"], answer["cost"]);
+    assert_eq!(fleet.ask(&format!("status {running}")).exits(0).answer()["status"], "running");
+    assert_eq!(fleet.ask("submit job.stp").exits(0).answer()["acknowledged"], "by_quorum");
+    retire(&fleet, 'b').complains(2, "never shrinks below two");
+    start_in(&fleet, 'a', "fleet.toml").complains(2, "site a is retired");
+    let with_old_file = fleet.desk.run(&format!("{} --fleet old-fleet.toml", fleet.peer_command(0)));
+    with_old_file.complains(2, "site a is retired");
+}
+
+#[test]
+fn a_fleet_that_has_heard_of_a_second_site_no_longer_acknowledges_from_one() {
+    let mut fleet = Fleet::stopped_with_sites("ab", "a");
+    fleet.start_joining(0, &fleet.address(0));
+    let job = fleet.submit(ENDLESS);
+    fleet.desk.run("site add b --keys .").exits(0);
+    fleet.kill(0);
+    fleet.start(0);
+    for _ in 0..3 {
+        assert_eq!(fleet.http(0, &format!("GET /v1/jobs/{job}"), b"").0, 503);
+    }
+    fleet.start(1);
+    assert_eq!(fleet.ask(&format!("status {job}")).exits(0).answer()["acknowledged"], "by_quorum");
 }

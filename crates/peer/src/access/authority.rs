@@ -2,25 +2,33 @@
 
 use super::certificates::{self, Name, Pem};
 use super::fleet_file::check_fleet;
-use super::statement::{Holder, Kind, Signer, User, check_name};
-use super::{FleetFile, SHARED, files};
+use super::statement::{Holder, Kind, Signer, Statement, User, check_name};
+use super::{FleetFile, SHARED, Sites, files};
 use anyhow::{Context, Result, ensure};
 use api::{Credential, Role, Serial};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 
 /// Not `Debug`, so that it cannot be logged.
 #[derive(Serialize, Deserialize)]
 pub struct Authority {
-    id: String,
-    sites: Vec<String>,
+    pub(super) id: String,
+    /// Those of `gridwise init`.
+    pub(super) sites: Vec<String>,
     secret: String,
     client_token_hash: String,
     signing_seed: String,
     key: String,
-    certificate: String,
-    issued: Vec<Issued>,
+    pub(super) certificate: String,
+    /// The last serial, so that they grow even if the clock goes back.
+    #[serde(default)]
+    clock: u64,
+    /// Signed lines: revocations, and changes of the sites.
+    #[serde(default)]
+    statements: BTreeSet<String>,
+    pub(super) issued: Vec<Issued>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,60 +36,104 @@ pub struct Issued {
     #[serde(flatten)]
     pub holder: Holder,
     pub role: Option<Role>,
+    /// In seconds since 1970.
+    pub expires: Option<u64>,
+    pub site: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
     pub revoked: bool,
 }
 
+impl Issued {
+    fn to(holder: Holder) -> Self {
+        Self { holder, role: None, expires: None, site: None, hosts: Vec::new(), revoked: false }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.revoked && self.expires.is_none_or(|expires| crate::since_1970().as_secs() < expires)
+    }
+}
+
+/// Its files.
 impl Authority {
     pub const FILE: &str = "authority.toml";
 
-    /// Also returns the shared credentials. With the `id` of a fleet, these are new keys for its disks.
+    /// New keys, which have issued nothing. With the `id` of a fleet, they are for its disks.
+    pub(super) fn new(id: Option<String>, sites: Vec<String>, names: &[Name]) -> Result<Self> {
+        let id = id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
+        check_fleet(&id, &sites)?;
+        let [secret, signing_seed, client_token_hash] = [(); 3].map(|()| random_secret());
+        let Pem { certificate, key } = certificates::new_authority(&id, names)?;
+        let (clock, statements, issued) = Default::default();
+        Ok(Self {
+            id,
+            sites,
+            secret,
+            client_token_hash,
+            signing_seed,
+            key,
+            certificate,
+            clock,
+            statements,
+            issued,
+        })
+    }
+
+    /// Also returns the shared credentials.
     pub fn generate(
         id: Option<String>,
         sites: Vec<String>,
         names: &[Name],
     ) -> Result<(Self, FleetFile, Credential)> {
-        let id = id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
-        check_fleet(&id, &sites)?;
-        let [secret, signing_seed, token] = [(); 3].map(|()| hex::encode(rand::random::<[u8; 32]>()));
-        let Pem { certificate, key } = certificates::new_authority(&id, names)?;
-        let client_token_hash = blake3::hash(token.as_bytes()).to_string();
-        let mut authority =
-            Self { id, sites, secret, client_token_hash, signing_seed, key, certificate, issued: Vec::new() };
-        authority.note(Kind::User, SHARED, Serial::of(token.as_bytes()), Some(Role::Admin));
-        let machine = authority.issue_machine(SHARED, None, names.iter().flat_map(Name::hosts).collect())?;
-        let fleet = FleetFile { client_token: Some(token.clone()), client_token_hash: None, ..machine };
-        let client = authority.credential(token);
+        let mut authority = Self::new(id, sites, names)?;
+        let client = authority.issue_shared_token();
+        let fleet = authority.issue_shared_machine(names, Some(&client))?;
         Ok((authority, fleet, client))
     }
 
-    /// Writes a new fleet's four files, over any that are there.
-    pub fn init(directory: &Path, id: Option<String>, sites: Vec<String>, names: &[Name]) -> Result<()> {
-        let (authority, fleet, client) = Self::generate(id, sites, names)?;
+    /// Writes a new fleet's four files.
+    pub fn init(directory: &Path, sites: Vec<String>, names: &[Name]) -> Result<()> {
+        let (authority, fleet, client) = Self::generate(None, sites, names)?;
         fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
-        authority.write(directory)?;
+        authority.write_with_certificate(directory)?;
         fleet.write(&directory.join("fleet.toml"))?;
-        Self::write_credential(&client, &directory.join("client.toml"))?;
-        let path = directory.join("authority.pem");
-        files::replace(&path, &authority.certificate, 0o644).with_context(|| path.display().to_string())
+        Self::write_credential(&client, &directory.join("client.toml"))
     }
 
+    /// It takes in what the `fleet.toml` beside it has. That may be newer, if this file is from a backup, and an
+    /// operator may have changed its token by hand.
     pub fn read(directory: &Path) -> Result<Self> {
-        Ok(api::parse_secret_toml(&directory.join(Self::FILE), "an authority.toml")?)
+        let mut authority: Self = api::parse_secret_toml(&directory.join(Self::FILE), "an authority.toml")?;
+        let Ok(shared) = FleetFile::read(&directory.join("fleet.toml")) else { return Ok(authority) };
+        ensure!(
+            shared.authority == authority.certificate,
+            "{} and fleet.toml in {} have different keys. Restore both from after the last --rekey",
+            Self::FILE,
+            directory.display()
+        );
+        shared.client_token.as_ref().inspect(|token| authority.set_shared_token(token));
+        for statement in shared.revocations.iter().filter_map(|line| shared.verifier.statement(line)) {
+            authority.record(&statement)?;
+        }
+        Ok(authority)
     }
 
-    /// The change is on the disk before its outcome is returned, so that nothing is issued which cannot be revoked.
+    /// The change is on the disk before its outcome is returned, so that nothing is issued which is not listed.
     pub fn change<T>(directory: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let lock = File::open(directory).and_then(|lock| lock.lock().map(|()| lock));
-        let _lock = lock.with_context(|| directory.display().to_string())?;
+        let _lock = Self::lock(directory)?;
         let mut authority = Self::read(directory)?;
-        let before = authority.revocations()?;
         let outcome = change(&mut authority)?;
         authority.write(directory)?;
-        let (shared, revocations) = (directory.join("fleet.toml"), authority.revocations()?);
-        if let Some(fleet) = FleetFile::read(&shared).ok().filter(|_| revocations != before) {
+        let (shared, revocations) = (directory.join("fleet.toml"), authority.lines()?);
+        if let Some(fleet) = FleetFile::read(&shared).ok().filter(|fleet| fleet.revocations != revocations) {
             FleetFile { revocations, ..fleet }.write(&shared)?;
         }
         Ok(outcome)
+    }
+
+    pub(super) fn lock(directory: &Path) -> Result<File> {
+        let lock = File::open(directory).and_then(|lock| lock.lock().map(|()| lock));
+        lock.with_context(|| directory.display().to_string())
     }
 
     fn write(&self, directory: &Path) -> Result<()> {
@@ -90,34 +142,60 @@ impl Authority {
         files::replace(&path, &text, files::PRIVATE).with_context(|| path.display().to_string())
     }
 
+    pub(super) fn write_with_certificate(&self, directory: &Path) -> Result<()> {
+        self.write(directory)?;
+        let path = directory.join("authority.pem");
+        files::replace(&path, &self.certificate, 0o644).with_context(|| path.display().to_string())
+    }
+
     pub fn write_credential(credential: &Credential, path: &Path) -> Result<()> {
         let text = format!("# For a client. Keep it private.\n{}", toml::to_string(credential)?);
         files::replace(path, &text, files::PRIVATE).with_context(|| path.display().to_string())
     }
+}
 
+/// What it issues.
+impl Authority {
     pub fn issued(&self) -> &[Issued] {
         &self.issued
     }
 
-    pub fn add_user(&mut self, name: &str, role: Role) -> Result<Credential> {
+    pub fn issued_to(&self, kind: Kind, name: &str) -> impl Iterator<Item = &Issued> {
+        self.issued.iter().filter(move |one| one.holder.kind == kind && one.holder.name == name)
+    }
+
+    /// `expires` is in seconds since 1970.
+    pub fn add_user(&mut self, name: &str, role: Role, expires: Option<u64>) -> Result<Credential> {
         check_new_name(name)?;
-        let user = User { name: name.to_owned(), role, serial: Serial(rand::random()) };
-        self.note(Kind::User, name, user.serial, Some(role));
+        let user = User { name: name.to_owned(), role, serial: self.next_serial(), expires };
+        self.issued.push(Issued { role: Some(role), expires, ..Issued::to(user.holder()) });
         Ok(self.credential(self.signer()?.token(&user)))
     }
 
     /// `hosts` are what browsers may call it. Only a fleet of one site need not be told the `site`.
     pub fn add_machine(&mut self, name: &str, site: Option<&str>, hosts: Vec<String>) -> Result<FleetFile> {
         check_new_name(name)?;
-        let site =
-            self.sites.iter().find(|one| site.map_or(self.sites.len() == 1, |site| *one == site)).cloned();
-        let site = site.with_context(|| format!("--site must be one of {}", self.sites.join(", ")))?;
-        self.issue_machine(name, Some(&site), hosts)
+        let sites = self.sites()?;
+        let site = site.or((sites.names.len() == 1).then(|| &*sites.names[0]));
+        let site = site.filter(|site| sites.find(site).is_ok());
+        let site = site.with_context(|| format!("--site must be one of {sites}"))?;
+        let homes = self.issued_to(Kind::Machine, name).filter(|one| one.is_valid());
+        if let Some(home) = homes.flat_map(|one| &one.site).find(|home| *home != site) {
+            anyhow::bail!("{name} has a credential for site {home}: revoke that first");
+        }
+        self.issue_machine(name, Some(site), hosts)
     }
 
-    fn issue_machine(&mut self, name: &str, site: Option<&str>, mut hosts: Vec<String>) -> Result<FleetFile> {
-        hosts.push(certificates::peer_name(&self.sites));
-        let Pem { certificate, key } = certificates::new_machine(&self.id, &self.key, name, site, hosts)?;
+    pub(super) fn issue_machine(
+        &mut self,
+        name: &str,
+        site: Option<&str>,
+        hosts: Vec<String>,
+    ) -> Result<FleetFile> {
+        let (issued, all_hosts) =
+            (self.next_serial(), [&hosts[..], &[certificates::peer_name(&self.sites)]].concat());
+        let Pem { certificate, key } =
+            certificates::new_machine(&self.id, &self.key, name, site, issued, all_hosts)?;
         let file = FleetFile {
             id: self.id.clone(),
             sites: self.sites.clone(),
@@ -126,35 +204,47 @@ impl Authority {
             client_token: None,
             client_token_hash: Some(self.client_token_hash.clone()),
             verifier: self.signer()?.verifier(),
-            revocations: self.revocations()?,
+            revocations: self.lines()?,
             key,
             certificate,
             authority: self.certificate.clone(),
         }
         .checked()?;
-        self.note(Kind::Machine, name, file.serial()?, None);
+        self.issued.push(Issued {
+            site: site.map(str::to_owned),
+            hosts,
+            ..Issued::to(file.subject()?.holder)
+        });
         Ok(file)
     }
 
-    /// Takes note of the token that `fleet.toml` has now, which an operator may have changed by hand.
-    pub fn adopt_shared_token(&mut self, fleet: &FleetFile) {
-        let Some(token) = &fleet.client_token else { return };
-        let hash = blake3::hash(token.as_bytes()).to_string();
-        if std::mem::replace(&mut self.client_token_hash, hash.clone()) != hash {
-            self.note(Kind::User, SHARED, Serial::of(token.as_bytes()), Some(Role::Admin));
-        }
+    pub(super) fn issue_shared_machine(
+        &mut self,
+        names: &[Name],
+        client: Option<&Credential>,
+    ) -> Result<FleetFile> {
+        let file = self.issue_machine(SHARED, None, names.iter().flat_map(Name::hosts).collect())?;
+        Ok(match client {
+            Some(client) => {
+                FleetFile { client_token: Some(client.token.clone()), client_token_hash: None, ..file }
+            }
+            None => file,
+        })
     }
 
-    /// Returns a revocation for each credential that was ever issued in that name.
-    pub fn revoke(&mut self, kind: Kind, name: &str) -> Result<Vec<String>> {
-        let (signer, mut revocations) = (self.signer()?, Vec::new());
-        for issued in self.issued.iter_mut().filter(|one| one.holder.kind == kind && one.holder.name == name)
-        {
-            issued.revoked = true;
-            revocations.push(signer.revocation(&issued.holder));
+    pub(super) fn issue_shared_token(&mut self) -> Credential {
+        let token = random_secret();
+        self.set_shared_token(&token);
+        self.credential(token)
+    }
+
+    fn set_shared_token(&mut self, token: &str) {
+        let hash = blake3::hash(token.as_bytes()).to_string();
+        if std::mem::replace(&mut self.client_token_hash, hash.clone()) != hash {
+            let holder =
+                Holder { kind: Kind::User, name: SHARED.into(), serial: Serial::of(token.as_bytes()) };
+            self.issued.push(Issued { role: Some(Role::Admin), ..Issued::to(holder) });
         }
-        ensure!(!revocations.is_empty(), "there is no {} called `{name}`", kind.word());
-        Ok(revocations)
     }
 
     /// With this token, and trusting no machine that has been revoked.
@@ -164,26 +254,83 @@ impl Authority {
         Credential { token, authority: self.certificate.clone(), distrusted }
     }
 
-    fn revocations(&self) -> Result<Vec<String>> {
-        let signer = self.signer()?;
-        Ok(self.revoked().map(|holder| signer.revocation(holder)).collect())
-    }
-
-    fn revoked(&self) -> impl Iterator<Item = &Holder> {
-        self.issued.iter().filter(|issued| issued.revoked).map(|issued| &issued.holder)
-    }
-
-    fn note(&mut self, kind: Kind, name: &str, serial: Serial, role: Option<Role>) {
-        self.issued.push(Issued {
-            holder: Holder { kind, name: name.to_owned(), serial },
-            role,
-            revoked: false,
-        });
+    fn next_serial(&mut self) -> Serial {
+        self.clock = (crate::since_1970().as_millis() as u64).max(self.clock.saturating_add(1));
+        Serial(self.clock)
     }
 
     fn signer(&self) -> Result<Signer> {
         Signer::from_seed(&self.signing_seed).context("the authority's signing key is damaged")
     }
+}
+
+/// What it declares.
+impl Authority {
+    /// The last revocation ends all that was issued in that name until now, even what this file has no record of.
+    /// Those before it name each credential that it knows, which is all that a peer of 0.2 can go by.
+    pub fn revoke(&mut self, kind: Kind, name: &str) -> Result<Vec<String>> {
+        check_name(name)?;
+        let mut holders: Vec<_> = self.issued_to(kind, name).map(|one| one.holder.clone()).collect();
+        if (kind, name) != (Kind::User, SHARED) {
+            holders.push(Holder { kind, name: name.into(), serial: self.next_serial() });
+        }
+        holders.into_iter().map(|holder| self.record(&Statement::Revoked(holder))).collect()
+    }
+
+    pub fn sites(&self) -> Result<Sites> {
+        Ok(Sites::new(&self.sites, self.statements()?))
+    }
+
+    pub fn add_site(&mut self, name: &str) -> Result<()> {
+        check_fleet(&self.id, &[self.sites()?.names, vec![name.into()]].concat())?;
+        let added = Statement::SiteAdded(name.into(), self.next_serial());
+        self.record(&added).map(drop)
+    }
+
+    /// It does not [record](Self::record) it, since the fleet may yet refuse.
+    pub fn sign_retirement(&self, name: &str) -> Result<String> {
+        let sites = self.sites()?;
+        ensure!(
+            sites.names.iter().any(|site| site == name),
+            "the fleet has no site `{name}`; its sites are {sites}"
+        );
+        let others = sites.in_use().filter(|&(_, site)| site != name).count();
+        ensure!(others >= 2, "a fleet never shrinks below two sites: add another first");
+        Ok(self.signer()?.statement(&Statement::SiteRetired(name.into())))
+    }
+
+    /// Returns it signed.
+    pub fn record(&mut self, statement: &Statement) -> Result<String> {
+        if let Statement::Revoked(Holder { serial, .. }) | Statement::SiteAdded(_, serial) = statement {
+            self.clock = self.clock.max(serial.time().unwrap_or(0));
+        }
+        if let Statement::Revoked(holder) = statement {
+            self.issued.iter_mut().for_each(|one| one.revoked |= one.holder == *holder);
+        }
+        let line = self.signer()?.statement(statement);
+        self.statements.insert(line.clone());
+        Ok(line)
+    }
+
+    pub(super) fn statements(&self) -> Result<Vec<Statement>> {
+        let verifier = self.signer()?.verifier();
+        Ok(self.lines()?.iter().filter_map(|line| verifier.statement(line)).collect())
+    }
+
+    /// A file from 0.2 only marks what it has revoked.
+    fn lines(&self) -> Result<Vec<String>> {
+        let signer = self.signer()?;
+        let marked = self.revoked().map(|holder| signer.statement(&Statement::Revoked(holder.clone())));
+        Ok(Vec::from_iter(marked.chain(self.statements.iter().cloned()).collect::<BTreeSet<_>>()))
+    }
+
+    fn revoked(&self) -> impl Iterator<Item = &Holder> {
+        self.issued.iter().filter(|issued| issued.revoked).map(|issued| &issued.holder)
+    }
+}
+
+fn random_secret() -> String {
+    hex::encode(rand::random::<[u8; 32]>())
 }
 
 fn check_new_name(name: &str) -> Result<()> {

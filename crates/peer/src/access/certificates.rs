@@ -1,17 +1,22 @@
 //! X.509: an authority that can vouch for few names, and the certificates of its machines.
 
+use super::statement::{Holder, Kind};
 use anyhow::{Result, bail};
+use api::Serial;
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, DnsName};
 use std::net::IpAddr;
 use std::str::FromStr;
-use x509_parser::prelude::{FromDer, X509Certificate};
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 /// Every machine's certificate holds these.
 const OWN_NAMES: [&str; 4] = [api::SERVER_NAME, "localhost", "127.0.0.1", "::1"];
+
+const MACHINE: &str = "Gridwise machine ";
 
 /// Something that an authority may vouch for.
 #[derive(Clone, Debug)]
@@ -61,7 +66,7 @@ impl Name {
     }
 }
 
-/// The name that peers know each other by. It depends on the sites, since peers that number them differently would
+/// The name that peers know each other by. It depends on the first sites, since peers that number them differently would
 /// disagree on what "stored at two sites" means.
 pub fn peer_name(sites: &[String]) -> String {
     format!("s{}.peer.{}", &blake3::hash(sites.join(",").as_bytes()).to_hex()[..16], api::SERVER_NAME)
@@ -86,11 +91,13 @@ pub fn new_machine(
     authority_key: &str,
     name: &str,
     site: Option<&str>,
+    issued: Serial,
     mut hosts: Vec<String>,
 ) -> Result<Pem> {
     hosts.extend(OWN_NAMES.map(str::to_owned));
     let (mut parameters, key) = (CertificateParams::new(hosts)?, new_key()?);
-    parameters.distinguished_name.push(DnType::CommonName, format!("Gridwise machine {name}"));
+    parameters.distinguished_name.push(DnType::CommonName, format!("{MACHINE}{name}"));
+    parameters.serial_number = Some(issued.0.into());
     site.into_iter().for_each(|site| parameters.distinguished_name.push(DnType::LocalityName, site));
     parameters.use_authority_key_identifier_extension = true;
     parameters.extended_key_usages = uses();
@@ -98,10 +105,50 @@ pub fn new_machine(
     Ok(Pem { certificate: parameters.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
 }
 
-/// The only site that a machine may be in. The shared certificate names none, and nor do those from before 0.3.
-pub fn site_of(certificate: &CertificateDer) -> Option<String> {
-    let (_, certificate) = X509Certificate::from_der(certificate).ok()?;
-    Some(certificate.subject().iter_locality().next()?.as_str().ok()?.to_owned())
+/// What a machine's certificate says of it.
+pub struct Subject {
+    pub holder: Holder,
+    /// The only one that it may be in. The shared certificate names none, and nor do those from before 0.3.
+    pub site: Option<String>,
+    /// 0 if that was before 0.3.
+    pub issued: u64,
+}
+
+impl Subject {
+    pub fn of(der: &CertificateDer) -> Option<Self> {
+        let (_, certificate) = X509Certificate::from_der(der).ok()?;
+        let name = certificate.subject().iter_common_name().next()?.as_str().ok()?.strip_prefix(MACHINE)?;
+        let site = certificate.subject().iter_locality().next().and_then(|site| site.as_str().ok());
+        Some(Self {
+            holder: Holder { kind: Kind::Machine, name: name.into(), serial: Serial::of_certificate(der)? },
+            site: site.map(str::to_owned),
+            issued: u64::try_from(&certificate.serial)
+                .ok()
+                .and_then(|number| Serial(number).time())
+                .unwrap_or(0),
+        })
+    }
+}
+
+/// The `names` that this authority was made with.
+pub fn names_of(authority: &str) -> Option<Vec<Name>> {
+    let der = CertificateDer::from_pem_slice(authority.as_bytes()).ok()?;
+    let (_, certificate) = X509Certificate::from_der(&der).ok()?;
+    let subtrees = certificate.name_constraints().ok()??.value.permitted_subtrees.as_ref()?;
+    let name = |base: &GeneralName| match *base {
+        GeneralName::DNSName(domain) => Some(Name::Domain(domain.into())),
+        GeneralName::IPAddress(bytes) => {
+            let (ip, mask) = bytes.split_at(bytes.len() / 2);
+            let ip = <[u8; 4]>::try_from(ip)
+                .map(IpAddr::from)
+                .or(<[u8; 16]>::try_from(ip).map(IpAddr::from))
+                .ok()?;
+            let bits = mask.iter().map(|byte| byte.count_ones() as u8).sum();
+            Some(if bits == bits_of(ip) { Name::Address(ip) } else { Name::Subnet(ip, bits) })
+        }
+        _ => None,
+    };
+    subtrees.iter().skip(OWN_NAMES.len()).map(|subtree| name(&subtree.base)).collect()
 }
 
 /// An idle fleet makes thousands of handshakes when a job arrives. The default, P-384, made that take seconds, and

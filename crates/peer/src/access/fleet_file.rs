@@ -1,11 +1,10 @@
 //! A peer's `--fleet`: the `fleet.toml` that all share, or one machine's own. Neither can issue anything.
 
-use super::certificates::{peer_name, site_of};
+use super::certificates::{Subject, peer_name};
 use super::statement::{User, Verifier};
 use super::{SHARED, files};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Role, Serial};
-use protocol::Site;
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -22,6 +21,7 @@ const MOST_SITES: usize = 16;
 pub struct FleetFile {
     /// Marks the fleet's disks. It is not secret, and it stays when the keys change.
     pub id: String,
+    /// Those of `gridwise init`. Later changes are among the `revocations`.
     pub sites: Vec<String>,
     pub machine: String,
     /// The same on all machines. It marks tickets, and admits nobody.
@@ -67,13 +67,12 @@ impl FleetFile {
     }
 
     /// Refuses a site that is not this machine's.
-    pub fn site_named(&self, name: &str) -> Result<Site> {
-        if let Some(own) = site_of(&self.identity()?.0).filter(|own| own != name) {
-            bail!("the credential of {} is for site {own}, not for {name}", self.machine);
-        }
-        match self.sites.iter().position(|site| site == name) {
-            Some(index) => Ok(Site::try_from(index)?),
-            None => bail!("the fleet has no site `{name}`; its sites are {}", self.sites.join(", ")),
+    pub fn check_site(&self, name: &str) -> Result<()> {
+        match self.subject()?.site {
+            Some(own) if own != name => {
+                bail!("the credential of {} is for site {own}, not for {name}", self.machine)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -87,6 +86,7 @@ impl FleetFile {
                 name: SHARED.into(),
                 role: Role::Admin,
                 serial: Serial::of(token.as_bytes()),
+                expires: None,
             });
         }
         self.verifier.user(token)
@@ -114,7 +114,11 @@ impl FleetFile {
     }
 
     pub fn serial(&self) -> Result<Serial> {
-        Serial::of_certificate(&self.identity()?.0).context("its certificate is damaged")
+        Ok(self.subject()?.holder.serial)
+    }
+
+    pub(super) fn subject(&self) -> Result<Subject> {
+        Subject::of(&self.identity()?.0).context("its certificate is damaged")
     }
 
     pub(crate) fn roots(&self) -> Result<Arc<RootCertStore>> {

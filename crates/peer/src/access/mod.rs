@@ -1,21 +1,25 @@
 //! Who belongs to a fleet, and who may use it. `docs/access.md` says what that promises.
 //!
-//! The [`Authority`] stays with the operator. It signs machines' certificates, users' tokens and revocations,
-//! and peers hold only what it takes to check those.
+//! The [`Authority`] stays with the operator. It signs machines' certificates, users' tokens, revocations and
+//! changes of the sites, and peers hold only what it takes to check those.
 
 mod authority;
 mod certificates;
-mod files;
+pub(crate) mod files;
 mod fleet_file;
 mod hearsay;
+mod rekey;
 mod revocations;
+mod sites;
 mod statement;
 
 pub use authority::{Authority, Issued};
 pub use certificates::Name;
 pub use fleet_file::FleetFile;
+pub use rekey::{Rekeyed, rekey};
 pub use revocations::{Fingerprint, Revocations};
-pub use statement::{Holder, Kind, User, check_name};
+pub use sites::Sites;
+pub use statement::{Holder, Kind, Statement, User, check_name};
 
 /// What the machine of `fleet.toml` and the user of `client.toml` are called.
 pub const SHARED: &str = "shared";

@@ -1,10 +1,14 @@
 //! The revocations that a peer holds. The set only grows, and each is signed, so they can be taken from anyone.
+//!
+//! Changes of the sites are in the same set, since no news may overtake those either.
 
+use super::certificates::Subject;
 use super::hearsay::Hearsay;
-use super::statement::{Holder, Kind, Verifier};
-use super::{FleetFile, files};
+use super::statement::{Holder, Kind, Statement, User, Verifier};
+use super::{FleetFile, Sites, files};
 use crate::lock;
 use api::Serial;
+use rustls::pki_types::CertificateDer;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -22,6 +26,9 @@ pub type Fingerprint = [u8; 8];
 
 pub struct Revocations {
     verifier: Verifier,
+    first_sites: Vec<String>,
+    /// As they were when this was opened. A process keeps to them.
+    pub sites: Sites,
     held: watch::Sender<Held>,
     path: Option<PathBuf>,
     /// How many are on the disk. It is locked for the whole of a write.
@@ -33,10 +40,35 @@ pub struct Revocations {
 struct Held {
     lines: BTreeSet<String>,
     holders: HashMap<Serial, Holder>,
+    /// For each name, the time up to which all that was issued in it is revoked.
+    ended: HashMap<(Kind, String), u64>,
+    /// The credentials that were shown here and are not revoked, and when each was issued.
+    met: HashMap<Serial, (Holder, u64)>,
+    site_changes: Vec<Statement>,
+    sites: Sites,
     fingerprint: Fingerprint,
-    /// Sets that these are known to include, and how many machines each revokes.
+    /// Sets that these are known to include, and how many lines of each concern peers.
     subsets: HashMap<Fingerprint, usize>,
     machines: usize,
+}
+
+impl Held {
+    fn add(&mut self, statement: &Statement) {
+        let Statement::Revoked(holder) = statement else { return self.site_changes.push(statement.clone()) };
+        self.holders.insert(holder.serial, holder.clone());
+        if let Some(time) = holder.serial.time() {
+            let ended = self.ended.entry((holder.kind, holder.name.clone())).or_default();
+            *ended = time.max(*ended);
+        }
+    }
+
+    fn revoke_by_name(&mut self) {
+        let Self { ended, met, holders, .. } = self;
+        let is_ended = |_: &_, (holder, issued): &mut (Holder, u64)| {
+            ended.get(&(holder.kind, holder.name.clone())).is_some_and(|ended| *issued <= *ended)
+        };
+        holders.extend(met.extract_if(is_ended).map(|(serial, (holder, _))| (serial, holder)));
+    }
 }
 
 impl Revocations {
@@ -46,12 +78,39 @@ impl Revocations {
         let stored = path.as_ref().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
         let held = watch::Sender::default();
         let hearsay = Hearsay::open(fleet.serial().ok(), data);
-        let revocations =
-            Self { verifier: fleet.verifier.clone(), held, path, saved: Mutex::new(0), hearsay };
+        let (verifier, first_sites, sites) = (fleet.verifier.clone(), fleet.sites.clone(), Sites::default());
+        let mut revocations =
+            Self { verifier, first_sites, sites, held, path, saved: Mutex::new(0), hearsay };
         revocations.merge("");
         *lock(&revocations.saved) = revocations.merge(&String::from_utf8_lossy(&stored)).len();
         revocations.merge(&fleet.revocations.join("\n"));
+        revocations.sites = revocations.held.borrow().sites.clone();
+        fleet.subject().into_iter().for_each(|own| revocations.meet(own.holder, own.issued));
         Arc::new(revocations)
+    }
+
+    /// A revocation may give only a name and a time. So a serial says whether it is revoked once it has been met.
+    pub fn meet_user(&self, user: &User) {
+        // The shared token may be changed by hand, and is then a new one.
+        if user.name != super::SHARED {
+            self.meet(user.holder(), user.serial.time().unwrap_or(0));
+        }
+    }
+
+    pub fn meet_machine(&self, certificate: &CertificateDer) -> Option<Serial> {
+        let Subject { holder, issued, .. } = Subject::of(certificate)?;
+        let serial = holder.serial;
+        self.meet(holder, issued);
+        Some(serial)
+    }
+
+    fn meet(&self, holder: Holder, issued: u64) {
+        self.held.send_if_modified(|held| {
+            if held.met.insert(holder.serial, (holder, issued)).is_none() {
+                held.revoke_by_name();
+            }
+            false
+        });
     }
 
     pub fn holder(&self, serial: Serial) -> Option<Holder> {
@@ -71,7 +130,7 @@ impl Revocations {
         held.fingerprint == set || held.subsets.contains_key(&set)
     }
 
-    /// Whether the holder of that set refuses every machine that this peer does.
+    /// Whether the holder of that set refuses every machine that this peer does, and has the same sites.
     pub fn has_all_machines(&self, set: Fingerprint) -> bool {
         let held = self.held.borrow();
         held.subsets.get(&set).copied().unwrap_or(0) == held.machines
@@ -85,6 +144,15 @@ impl Revocations {
     /// The revoked machine on whose word alone this peer has taken news. Nothing that it holds may then be passed on.
     pub fn misled_by(&self) -> Option<Holder> {
         self.holder(self.hearsay.doubted()?)
+    }
+
+    pub fn have_sites_changed(&self) -> bool {
+        self.held.borrow().sites != self.sites
+    }
+
+    /// Whether the protocol must be silent until the process has started again.
+    pub fn needs_restart(&self) -> bool {
+        self.have_sites_changed() || self.misled_by().is_some()
     }
 
     /// Returns what `find` does, once a revocation has made that something.
@@ -103,39 +171,47 @@ impl Revocations {
         self.held.borrow().lines.iter().flat_map(|line| [line, "\n"]).collect()
     }
 
-    pub fn verify(&self, line: &str) -> Option<Holder> {
-        self.verifier.revoked(line)
+    pub fn verify(&self, line: &str) -> Option<Statement> {
+        self.verifier.statement(line)
     }
 
     /// Takes those that the authority has signed. They hold at once, before they are on the disk.
     pub fn learn(&self, text: &str) {
-        for Holder { kind, name, serial } in self.merge(text) {
-            tracing::info!(kind = kind.word(), name, %serial, "credential revoked");
+        for statement in self.merge(text) {
+            match statement {
+                Statement::Revoked(Holder { kind, name, serial }) => {
+                    tracing::info!(kind = kind.word(), name, %serial, "credential revoked")
+                }
+                Statement::SiteAdded(site, _) => tracing::info!(site, "site added"),
+                Statement::SiteRetired(site) => tracing::info!(site, "site retired"),
+            }
         }
     }
 
     /// Returns those that are new.
-    fn merge(&self, text: &str) -> Vec<Holder> {
+    fn merge(&self, text: &str) -> Vec<Statement> {
         let (mut offered, mut new): (BTreeSet<&str>, Vec<_>) = (text.lines().collect(), Vec::new());
         offered.retain(|&line| {
             let is_held = self.held.borrow().lines.contains(line);
-            is_held || self.verify(line).map(|holder| new.push((line, holder))).is_some()
+            is_held || self.verify(line).map(|statement| new.push((line, statement))).is_some()
         });
-        let machines = offered.iter().filter(|line| Kind::Machine.is_revoked_by(line)).count();
+        let machines = offered.iter().filter(|line| Statement::concerns_peers(line)).count();
         self.held.send_if_modified(|held| {
             new.retain(|(line, _)| held.lines.insert((*line).to_owned()));
-            held.holders.extend(new.iter().map(|(_, holder)| (holder.serial, holder.clone())));
+            new.iter().for_each(|(_, statement)| held.add(statement));
+            held.revoke_by_name();
+            held.sites = Sites::new(&self.first_sites, held.site_changes.clone());
             if held.subsets.len() >= MOST_SUBSETS {
                 held.subsets.clear();
             }
             // Never on the sender's word, or it could pass an empty set off as one that this peer still lacks.
             held.subsets.insert(fingerprint(offered.iter().copied()), machines);
-            held.machines += new.iter().filter(|(_, holder)| holder.kind == Kind::Machine).count();
+            held.machines += new.iter().filter(|(line, _)| Statement::concerns_peers(line)).count();
             held.fingerprint = fingerprint(held.lines.iter().map(String::as_str));
             held.subsets.insert(held.fingerprint, held.machines);
             !new.is_empty()
         });
-        new.into_iter().map(|(_, holder)| holder).collect()
+        new.into_iter().map(|(_, statement)| statement).collect()
     }
 
     /// Returns once there are more than so many.
@@ -184,7 +260,7 @@ mod tests {
     fn revoked(names: [&str; 2]) -> (FleetFile, [String; 2]) {
         let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
         let lines = names.map(|name| {
-            authority.add_user(name, api::Role::Reader).unwrap();
+            authority.add_user(name, api::Role::Reader, None).unwrap();
             authority.revoke(Kind::User, name).unwrap().remove(0)
         });
         (fleet, lines)

@@ -1,7 +1,7 @@
-//! What the authority signs besides certificates: users' tokens, and revocations.
+//! What the authority signs besides certificates: users' tokens, revocations, and changes of the sites.
 //!
-//! Both are one line, `WHAT.NAME.SERIAL.SIGNATURE`, with Ed25519 over all that comes before the last dot.
-//! A token's `WHAT` is a role and a revocation's is not, so neither can pass for the other.
+//! Each is one line, `WHAT.NAME.SERIAL.SIGNATURE`, with Ed25519 over all that comes before the last dot.
+//! Only a token's `WHAT` begins with a role, so no other line can pass for one.
 
 use anyhow::{Result, ensure};
 use api::{Role, Serial};
@@ -9,8 +9,12 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::time::Duration;
 
 const MOST_NAME_BYTES: usize = 48;
+/// Between a token's role and its end. A peer of 0.2 knows no such role, and so refuses the token.
+const UNTIL: &str = "-until-";
 
 /// The bearer of a valid token.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,9 +22,21 @@ pub struct User {
     pub name: String,
     pub role: Role,
     pub serial: Serial,
+    /// In seconds since 1970.
+    pub expires: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What every peer must come to hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Statement {
+    /// If its serial [is a time](Serial::time), it also ends all that were issued in that name before.
+    Revoked(Holder),
+    /// The serial is a time, and gives the site its place in the list.
+    SiteAdded(String, Serial),
+    SiteRetired(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     User,
@@ -42,10 +58,46 @@ impl Kind {
             Self::Machine => "machine",
         }
     }
+}
 
+impl User {
+    pub fn holder(&self) -> Holder {
+        Holder { kind: Kind::User, name: self.name.clone(), serial: self.serial }
+    }
+
+    /// `None` if it never expires.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.expires.map(|expires| Duration::from_secs(expires).saturating_sub(crate::since_1970()))
+    }
+}
+
+impl Statement {
+    fn words(&self) -> (String, &str, Serial) {
+        match self {
+            Self::Revoked(Holder { kind, name, serial }) => {
+                (format!("revoked-{}", kind.word()), name, *serial)
+            }
+            Self::SiteAdded(name, serial) => ("added-site".into(), name, *serial),
+            Self::SiteRetired(name) => ("retired-site".into(), name, Serial(0)),
+        }
+    }
+
+    /// Whether a peer that lacks this line may admit a machine that others do not, or count the sites differently.
     /// It checks no signature.
-    pub(super) fn is_revoked_by(self, revocation: &str) -> bool {
-        revocation.strip_prefix("revoked-").is_some_and(|rest| rest.starts_with(self.word()))
+    pub(super) fn concerns_peers(line: &str) -> bool {
+        !line.starts_with("revoked-user.")
+    }
+}
+
+impl fmt::Display for Statement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Revoked(Holder { kind, name, serial }) => {
+                write!(formatter, "{} {name} {serial}", kind.word())
+            }
+            Self::SiteAdded(name, _) => write!(formatter, "new site {name}"),
+            Self::SiteRetired(name) => write!(formatter, "site {name}"),
+        }
     }
 }
 
@@ -71,11 +123,13 @@ impl Signer {
     }
 
     pub fn token(&self, user: &User) -> String {
-        self.sign(&user.role.to_string(), &user.name, user.serial)
+        let until = user.expires.map_or(String::new(), |expires| format!("{UNTIL}{expires}"));
+        self.sign(&format!("{}{until}", user.role), &user.name, user.serial)
     }
 
-    pub fn revocation(&self, holder: &Holder) -> String {
-        self.sign(&format!("revoked-{}", holder.kind.word()), &holder.name, holder.serial)
+    pub fn statement(&self, statement: &Statement) -> String {
+        let (what, name, serial) = statement.words();
+        self.sign(&what, name, serial)
     }
 
     fn sign(&self, what: &str, name: &str, serial: Serial) -> String {
@@ -90,17 +144,22 @@ pub struct Verifier(String);
 
 impl Verifier {
     pub fn user(&self, token: &str) -> Option<User> {
-        let (role, name, serial) = self.open(token)?;
-        Some(User { name, role: role.parse().ok()?, serial })
+        let (what, name, serial) = self.open(token)?;
+        let (role, expires) = match what.split_once(UNTIL) {
+            Some((role, expires)) => (role, Some(expires.parse().ok()?)),
+            None => (what, None),
+        };
+        Some(User { name, role: role.parse().ok()?, serial, expires })
     }
 
-    pub fn revoked(&self, revocation: &str) -> Option<Holder> {
-        let (what, name, serial) = self.open(revocation)?;
-        let word = what.strip_prefix("revoked-")?;
-        Some(Holder {
-            kind: [Kind::User, Kind::Machine].into_iter().find(|kind| kind.word() == word)?,
-            name,
-            serial,
+    pub fn statement(&self, line: &str) -> Option<Statement> {
+        let (what, name, serial) = self.open(line)?;
+        Some(match what {
+            "revoked-user" => Statement::Revoked(Holder { kind: Kind::User, name, serial }),
+            "revoked-machine" => Statement::Revoked(Holder { kind: Kind::Machine, name, serial }),
+            "added-site" => Statement::SiteAdded(name, serial),
+            "retired-site" => Statement::SiteRetired(name),
+            _ => return None,
         })
     }
 
@@ -124,7 +183,8 @@ mod tests {
 
     #[test]
     fn a_token_is_good_only_as_it_was_signed() {
-        let user = User { name: "a.b@example.org".into(), role: Role::Reader, serial: Serial(7) };
+        let (name, expires) = ("a.b@example.org".into(), Some(1_900_000_000));
+        let user = User { name, role: Role::Reader, serial: Serial(7), expires };
         let (token, verifier) = (signer("1").token(&user), signer("1").verifier());
         assert_eq!(verifier.user(&token), Some(user));
         assert_eq!(signer("2").verifier().user(&token), None);
@@ -139,11 +199,10 @@ mod tests {
 
     #[test]
     fn a_token_is_no_revocation_and_a_revocation_no_token() {
-        let (signer, name, serial) = (signer("1"), "admin".to_owned(), Serial(7));
-        let holder = Holder { kind: Kind::User, name: name.clone(), serial };
-        let (revocation, token) =
-            (signer.revocation(&holder), signer.token(&User { name, role: Role::Admin, serial }));
-        assert_eq!(signer.verifier().revoked(&revocation), Some(holder));
-        assert_eq!((signer.verifier().user(&revocation), signer.verifier().revoked(&token)), (None, None));
+        let user = User { name: "admin".into(), role: Role::Admin, serial: Serial(7), expires: None };
+        let (signer, revoked) = (signer("1"), Statement::Revoked(user.holder()));
+        let (revocation, token) = (signer.statement(&revoked), signer.token(&user));
+        assert_eq!(signer.verifier().statement(&revocation), Some(revoked));
+        assert_eq!((signer.verifier().user(&revocation), signer.verifier().statement(&token)), (None, None));
     }
 }

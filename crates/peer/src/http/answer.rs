@@ -48,7 +48,7 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         time_left: TimeLeft::new(view.seconds_left, until_limit).filter(|_| !status(view.status).has_ended()),
         priority: view.options.priority,
         acknowledged: Some(match view.acknowledged {
-            _ if state.sites.len() == 1 => api::Acknowledged::ByOneSite,
+            _ if state.sites.names.len() == 1 => api::Acknowledged::ByOneSite,
             Acknowledged::ByQuorum => api::Acknowledged::ByQuorum,
             Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
         }),

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use super::gate::Caller;
-use crate::access::{Holder, User};
+use crate::access::{Statement, User};
 use crate::lock;
 use crate::trace::Trace;
 use axum::Extension;
@@ -122,8 +122,8 @@ impl Entry {
         let _ = self.user.set(user.clone());
     }
 
-    pub fn set_revoked(&self, Holder { kind, name, serial }: &Holder) {
-        let _ = self.revoked.set(format!("{} {name} {serial}", kind.word()));
+    pub fn set_revoked(&self, statement: &Statement) {
+        let _ = self.revoked.set(statement.to_string());
     }
 
     pub fn set_priority(&self, priority: i8) {
@@ -233,7 +233,7 @@ fn a_flood_of_refusals_is_bounded_and_hides_nobody_else() {
     };
     assert_eq!(listed(&mut std::iter::repeat_n(0, 1000)), REFUSALS_OF_ONE);
     assert_eq!(listed(&mut (1..5000)), REFUSALS_OF_STRANGERS - REFUSALS_OF_ONE);
-    let user = User { name: "ann".into(), role: api::Role::Reader, serial: api::Serial(1) };
+    let user = User { name: "ann".into(), role: api::Role::Reader, serial: api::Serial(1), expires: None };
     assert!(audit.has_room_for(Some(&user), stranger(0)));
     audit.end_period();
     assert_eq!(listed(&mut (0..1)), 1);

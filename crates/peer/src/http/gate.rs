@@ -18,6 +18,7 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// What is known of one connection.
 pub struct Caller {
@@ -77,8 +78,8 @@ pub async fn require_token(
         .and_then(|(_, token)| state.fleet.user(token))
         .ok_or_else(|| ErrorKind::Unauthorized.because("the client token is missing or wrong"))?;
     entry.set_user(&user);
-    require_unrevoked(&state, &user)
-        .inspect_err(|_| caller.has_shown_token.store(false, Ordering::Relaxed))?;
+    state.revocations.meet_user(&user);
+    require_valid(&state, &user).inspect_err(|_| caller.has_shown_token.store(false, Ordering::Relaxed))?;
     caller.has_shown_token.store(true, Ordering::Relaxed);
     let least = least_role(request.method(), route.as_str());
     if user.role < least {
@@ -86,24 +87,32 @@ pub async fn require_token(
         return Err(ErrorKind::Forbidden.because(fault).into());
     }
     // One site alone has no other way out of a lost quorum.
-    let is_last_resort = route.as_str() == "/v1/recover" && state.sites.len() == 1;
+    let is_last_resort = route.as_str() == "/v1/recover" && state.sites.names.len() == 1;
     if !is_for_emergencies(route.as_str()) && !is_last_resort {
-        require_news(&state, &user).await?;
+        require_news(&state, &user, least == Role::Reader).await?;
     }
     request.extensions_mut().insert(user.clone());
     // A long poll or an upload ends with its credential.
     let response = tokio::select! {
         biased;
         () = state.revocations.until_revoked(user.serial) => return Err(revoked(&user)),
+        () = tokio::time::sleep(user.time_left().unwrap_or(Duration::MAX)) => return Err(expired(&user)),
         response = next.run(request) => response,
     };
     lock(&caller.served).insert(user.serial);
-    require_unrevoked(&state, &user)?;
+    require_valid(&state, &user)?;
     unsent::admit(&state, &user, response).await
 }
 
-fn require_unrevoked(state: &State, user: &User) -> Outcome<()> {
+fn require_valid(state: &State, user: &User) -> Outcome<()> {
+    if user.time_left() == Some(Duration::ZERO) {
+        return Err(expired(user));
+    }
     state.revocations.holder(user.serial).map_or(Ok(()), |_| Err(revoked(user)))
+}
+
+fn expired(user: &User) -> Refusal {
+    ErrorKind::Unauthorized.because(format!("this credential of {} has expired", user.name)).into()
 }
 
 fn revoked(user: &User) -> Refusal {
@@ -121,7 +130,7 @@ pub async fn require_owner(state: &State, user: &User, job: JobId) -> Outcome<()
         None => view(state, protocol::Request::Status { job, seen: None }).await?.options,
     };
     // A revocation may have come with the job.
-    require_unrevoked(state, user)?;
+    require_valid(state, user)?;
     match owner(&options) {
         owner if user.role == Role::Admin || owner.as_ref() == Some(&user.name) => Ok(()),
         owner => {

@@ -70,7 +70,7 @@ pub async fn metrics(state: Shared, Extension(user): Extension<User>) -> Outcome
     of_process(&mut registry, &state);
     let census = state.question(Question::Census).await?;
     of_readiness(&mut registry, &health.readiness, &census);
-    if news::has_news(&state, &user) {
+    if news::may_read(&state, &user) {
         of_jobs(&mut registry, &census);
     }
     let (members, keepers) = state.members().await?;
@@ -243,9 +243,9 @@ fn escape(text: &str) -> String {
 fn of_fleet(registry: &mut Registry, state: &State, members: &[MemberView], keepers: Option<KeepersView>) {
     let count = |alive: bool| {
         let is_counted = move |member: &&MemberView| member.alive == alive && is_target(member);
-        (0..).zip(&state.sites).map(move |(index, site)| {
+        state.sites.in_use().map(move |(index, site)| {
             let members = members.iter().filter(is_counted).filter(|member| member.peer.site == index);
-            (vec![("site", site.clone())], members.count())
+            (vec![("site", site.to_owned())], members.count())
         })
     };
     family(registry, "live_peers", "Peers that this one believes to be alive", count(true));
@@ -282,14 +282,14 @@ pub struct Targets {
 #[utoipa::path(get, path = "/v1/targets", responses((status = 200, body = Vec<Targets>), (status = "default", body = api::Error)))]
 pub async fn targets(state: Shared) -> Outcome<Json<Vec<Targets>>> {
     let members = state.members().await?.0;
-    let sites = (0..).zip(&state.sites).map(|(index, site)| {
+    let sites = state.sites.in_use().map(|(index, site)| {
         let members = members.iter().filter(|member| member.peer.site == index && is_target(member));
         let apis =
             members.filter_map(|member| Some(SocketAddr::new(member.peer.address.ip(), member.api_port?)));
         // `site` is taken, by the metrics that count peers.
         Targets {
             targets: apis.map(|api| api.to_string()).collect(),
-            labels: [("home", site.clone())].into(),
+            labels: [("home", site.to_owned())].into(),
         }
     });
     Ok(Json(sites.collect()))

@@ -21,13 +21,13 @@ mod unsent;
 mod watch;
 mod what_if;
 
-pub use news::ask_after_pauses;
+pub use news::{News, ask_after_pauses, note_news};
 pub use server::Server;
 pub use tls::CompanyCertificate;
 pub use watch::keep_timelines;
 
 use crate::FleetFile;
-use crate::access::Revocations;
+use crate::access::{Revocations, Sites};
 use crate::background::Background;
 use crate::host::{Health, Question, Touch};
 use crate::library::Library;
@@ -43,7 +43,6 @@ use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
 use protocol::{JobId, JobOptions, KeepersView, MemberView, Obstacle, PeerId, Reply, Request};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -52,12 +51,12 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// What every handler shares.
 pub struct State {
     me: PeerId,
-    sites: Vec<String>,
+    sites: Sites,
     fleet: FleetFile,
     revocations: Arc<Revocations>,
     revoking: tokio::sync::Mutex<()>,
     touch: tokio::sync::watch::Receiver<Touch>,
-    pauses_made_good: AtomicU64,
+    news: News,
     unsent: unsent::Unsent,
     audit: Arc<audit::Audit>,
     requests: metrics::Requests,
@@ -89,22 +88,34 @@ pub struct Wiring {
     pub desk: Arc<Desk>,
     pub audit: Option<Trace>,
     pub allow_synthetic: bool,
+    pub news: News,
 }
 
 impl State {
     pub fn new(wiring: Wiring) -> Arc<Self> {
-        let Wiring { fleet, me, questions, endings, touch, network, library, desk, audit, allow_synthetic } =
-            wiring;
+        let Wiring {
+            fleet,
+            me,
+            questions,
+            endings,
+            touch,
+            network,
+            library,
+            desk,
+            audit,
+            allow_synthetic,
+            news,
+        } = wiring;
         Arc::new(Self {
             me,
-            sites: fleet.sites.clone(),
+            sites: network.revocations.sites.clone(),
             ticket_key: fleet.key("tickets"),
             fleet,
             revocations: network.revocations.clone(),
             requests: metrics::Requests::default(),
             revoking: Default::default(),
             touch,
-            pauses_made_good: AtomicU64::new(0),
+            news,
             unsent: unsent::Unsent::default(),
             audit: audit::Audit::new(audit),
             network,

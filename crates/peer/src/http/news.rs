@@ -2,14 +2,18 @@
 //!
 //! One that hears from the fleet has its revocations too (`network/admission.rs`). But what it hears just after a pause
 //! may have waited in its socket since before one, so then it asks.
+//!
+//! One that is cut off cannot be sure. It changes nothing for a user then, but lets users read for as long as its
+//! operator allows, since that is when a site needs its results most.
 
 use super::{Outcome, State};
 use crate::access::{SHARED, User};
 use api::{ErrorKind, Reason};
 use futures_util::future::{FutureExt, select_ok};
 use rand::seq::SliceRandom;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,20 +23,76 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 const ASKED_AT_ONCE: usize = 3;
 /// A connection that was given up during the pause may never answer.
 const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
+/// In seconds. A restart makes the news seem older by up to this much.
+const BETWEEN_SAVES: u64 = 60;
 
-/// The shared token is excused, as it is of a fleet that has never needed any.
-pub fn has_news(state: &State, user: &User) -> bool {
-    let touch = *state.touch.borrow();
-    user.name == SHARED || (touch.holds() && touch.pauses == state.pauses_made_good.load(Ordering::Relaxed))
+pub struct News {
+    pauses_made_good: AtomicU64,
+    /// When this peer was last sure, in seconds since 1970. It is 0 on an empty disk.
+    last: AtomicU64,
+    path: PathBuf,
+    /// How stale its revocations may be, for a read.
+    allowance: Duration,
 }
 
-pub async fn require_news(state: &State, user: &User) -> Outcome<()> {
-    let deadline = Instant::now() + WAIT_FOR_FLEET;
-    while !has_news(state, user) {
+impl News {
+    pub fn open(data: &Path, allowance: Duration) -> Self {
+        let path = data.join("in-touch");
+        let last = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
+        Self { pauses_made_good: 0.into(), last: last.unwrap_or(0).into(), path, allowance }
+    }
+
+    fn is_recent(&self) -> bool {
+        let last = Some(self.last.load(Ordering::Relaxed)).filter(|&last| last > 0);
+        let age = last.and_then(|last| crate::since_1970().checked_sub(Duration::from_secs(last)));
+        age.is_some_and(|age| age < self.allowance)
+    }
+}
+
+fn is_sure(state: &State) -> bool {
+    let touch = *state.touch.borrow();
+    touch.holds() && touch.pauses == state.news.pauses_made_good.load(Ordering::Relaxed)
+}
+
+/// The shared token is excused, as it is of a fleet that has never needed any.
+fn has_news(state: &State, user: &User) -> bool {
+    user.name == SHARED || is_sure(state)
+}
+
+pub fn may_read(state: &State, user: &User) -> bool {
+    has_news(state, user) || (state.news.is_recent() && state.touch.borrow().is_cut_off_after(WAIT_FOR_FLEET))
+}
+
+/// A write that is lost or torn only makes the news seem older, so none is synced.
+pub async fn note_news(state: Arc<State>) {
+    let mut saved = 0;
+    loop {
+        let now = crate::since_1970().as_secs();
+        if is_sure(&state) {
+            state.news.last.store(now, Ordering::Relaxed);
+            if now.abs_diff(saved) >= BETWEEN_SAVES {
+                let path = state.news.path.clone();
+                tokio::task::spawn_blocking(move || std::fs::write(path, now.to_string()));
+                saved = now;
+            }
+        }
+        sleep(BETWEEN_LOOKS * 25).await;
+    }
+}
+
+pub async fn require_news(state: &State, user: &User, is_read: bool) -> Outcome<()> {
+    let deadline = Instant::now() + WAIT_FOR_FLEET + BETWEEN_LOOKS;
+    let may_ask = if is_read { may_read } else { has_news };
+    while !may_ask(state, user) {
         if Instant::now() > deadline {
-            let error = ErrorKind::Unavailable.because(
-                "this peer is cut off from the fleet, so it cannot know whether the credential is revoked",
-            );
+            let error = ErrorKind::Unavailable.because(format!(
+                "this peer is cut off from the fleet, so it cannot know whether the credential is revoked{}",
+                if is_read {
+                    ". Its --stale-revocations says for how long it serves reads all the same"
+                } else {
+                    ""
+                }
+            ));
             return Err(api::Error { reason: Some(Reason::NoQuorum), ..error }.into());
         }
         sleep(BETWEEN_LOOKS).await;
@@ -41,7 +101,7 @@ pub async fn require_news(state: &State, user: &User) -> Outcome<()> {
 }
 
 pub async fn ask_after_pauses(state: Arc<State>) {
-    let (mut touch, made_good) = (state.touch.clone(), &state.pauses_made_good);
+    let (mut touch, made_good) = (state.touch.clone(), &state.news.pauses_made_good);
     loop {
         let behind =
             touch.wait_for(|touch| touch.is_in_touch && touch.pauses > made_good.load(Ordering::Relaxed));
@@ -54,7 +114,7 @@ pub async fn ask_after_pauses(state: Arc<State>) {
 }
 
 async fn ask(state: &State) -> Option<()> {
-    let (mut others, has_one_site) = (state.members().await.ok()?.0, state.sites.len() == 1);
+    let (mut others, has_one_site) = (state.members().await.ok()?.0, state.sites.names.len() == 1);
     others
         .retain(|one| one.alive && one.peer != state.me && (has_one_site || one.peer.site != state.me.site));
     if others.is_empty() {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
     let (members, keepers) = state.members().await?;
     let mut sites: Vec<_> =
-        state.sites.iter().map(|name| Site { name: name.clone(), peers: Vec::new() }).collect();
+        state.sites.names.iter().map(|name| Site { name: name.clone(), peers: Vec::new() }).collect();
     for member in members {
         if let Some(site) = sites.get_mut(usize::from(member.peer.site)) {
             let address = member.peer.address.to_string();
@@ -28,7 +28,8 @@ pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
             });
         }
     }
-    let site = state.sites[usize::from(state.me.site)].clone();
+    sites.retain(|site| state.sites.find(&site.name).is_ok());
+    let site = state.sites.names[usize::from(state.me.site)].clone();
     Ok(Json(Fleet { peer: state.me.address.to_string(), site, sites, keepers: keepers.map(describe) }))
 }
 

@@ -202,6 +202,7 @@ mod tests {
             desk,
             audit: None,
             allow_synthetic: false,
+            news: crate::http::News::open(data.path(), Duration::ZERO),
         });
         for (from, status) in
             [("127.0.0.9:1", "200"), ("[::ffff:127.0.0.1]:1", "200"), ("192.0.2.1:1", "401")]

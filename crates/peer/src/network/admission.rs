@@ -3,10 +3,11 @@
 //! Every message begins with a fingerprint of its sender's revocations, and is held back until the receiver has
 //! them all. So no news of the fleet ever overtakes a revocation: not at an empty disk, and not after a partition.
 //! A message is dropped if its sender still admits a machine that is revoked, since it may be passing on that one's word.
+//! So is one whose sender counts the sites differently.
 
 use super::Network;
 use super::questions::{Topic, exchange};
-use crate::access::Fingerprint;
+use crate::access::{Fingerprint, Revocations};
 use api::Serial;
 use protocol::{Bytes, Lane};
 use quinn::{Connection, ConnectionError, VarInt};
@@ -28,9 +29,9 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn at(connection: Connection) -> Arc<Self> {
+    pub fn at(connection: Connection, revocations: &Revocations) -> Arc<Self> {
         let chain = connection.peer_identity().and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
-        let serial = chain.and_then(|chain| Serial::of_certificate(chain.first()?));
+        let serial = chain.and_then(|chain| revocations.meet_machine(chain.first()?));
         Arc::new(Self { connection, serial, fetching: Mutex::new(()) })
     }
 
@@ -88,7 +89,7 @@ impl Network {
                 self.learn(exchange(&machine.connection, Topic::Revocations, &[]).await?).await?;
             }
         }
-        if message.is_empty() || !self.admits(machine) {
+        if message.is_empty() || !self.admits(machine) || self.revocations.have_sites_changed() {
             return None;
         }
         if !self.revocations.has_all_machines(theirs) {

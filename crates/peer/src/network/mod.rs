@@ -98,9 +98,10 @@ impl Network {
     /// Never waits. The message is dropped if it finds no room or no connection within seconds.
     pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
         let (network, link) = (self.clone(), self.link(to));
+        let is_empty = message.is_empty();
         let parcel = Parcel::admit(&self.room, lane, self.revocations.fingerprint(), message);
         // Only after the fingerprint is read, which would vouch for the message.
-        let parcel = parcel.filter(|_| self.revocations.misled_by().is_none());
+        let parcel = parcel.filter(|_| is_empty || !self.revocations.needs_restart());
         tokio::spawn(async move {
             let delivered = match parcel {
                 Some(parcel) => link.deliver(&network, parcel).await,
@@ -197,7 +198,8 @@ impl Network {
 
     /// The newest connection is the one to send on, since a peer that dials again has likely restarted.
     fn adopt(self: &Arc<Self>, connection: Connection) -> Option<Connection> {
-        let machine = Some(Machine::at(connection.clone())).filter(|machine| self.admits(machine))?;
+        let machine = Some(Machine::at(connection.clone(), &self.revocations))
+            .filter(|machine| self.admits(machine))?;
         let link = self.link(machine.address());
         link.prefer(connection.clone());
         let network = self.clone();

@@ -35,12 +35,12 @@ impl Founders {
             let wanted = candidates(KEEPERS_PER_SITE, overlay, out);
             let is_wanted = |one: &Process| wanted.contains(&one.peer);
             let first = Epoch::first(round.present(overlay).into_iter().filter(is_wanted).collect());
-            let calm = if (0..out.config().sites).all(|site| first.count_at(site) > 0) {
+            let calm = if out.config().sites_in_use().all(|site| first.count_at(site) > 0) {
                 out.timing.founding_calm()
             } else {
                 out.timing.founding_calm_with_site_missing()
             };
-            self.were_too_few = !first.is_valid(out);
+            self.were_too_few = !first.spans_enough_sites(out);
             if !self.were_too_few && (is_urgent || out.is_due(overlay.roster.last_arrival + calm)) {
                 *self = Self::default();
                 return Ok(first);

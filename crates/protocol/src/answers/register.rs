@@ -155,7 +155,11 @@ impl Register {
         }
         let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
         polling.is_behind = is_behind;
-        if polling.poll.advance(&keepers.epochs().chain(job.spec.ticket.founding)) && !is_behind {
+        let chain = keepers.epochs().chain(job.spec.ticket.founding);
+        if polling.poll.advance(&chain)
+            && !is_behind
+            && chain.iter().any(|epoch| epoch.spans_enough_sites(out))
+        {
             keepers.confirm();
             job.acknowledged.raise(polling.poll.value().mark());
             self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);

@@ -32,7 +32,8 @@ pub fn next_epoch(
     }
     let chosen = choose(present, newest, overlay);
     let is_chosen = |keeper: &Process| chosen.contains(keeper);
-    let whole = newest.next_sparing(foundings.clone(), &chosen, |_| true);
+    let last = newest.clone().without_sites(&out.config().retired);
+    let whole = last.next_sparing(foundings.clone(), &chosen, |_| true);
     let grace = match whole.spare(is_chosen) {
         None | Some(0) => out.timing.probe(),
         // The keepers are then only a sample of the machines, and an unlucky few could take the quorum.
@@ -42,7 +43,7 @@ pub fn next_epoch(
     let is_spared = |old: &Process| {
         overlay.probes.last_able(old.peer).is_none_or(|last| last.max(in_touch.start) + grace > in_touch.end)
     };
-    let lean = newest.next_sparing(foundings, &chosen, is_spared);
+    let lean = last.next_sparing(foundings, &chosen, is_spared);
     let is_better = lean != whole && lean.quorums_among(is_chosen) > whole.quorums_among(is_chosen);
     Some(if is_better { lean } else { whole }).filter(|next| is_pending || !next.is_like(newest))
 }

@@ -156,7 +156,8 @@ impl Upkeep {
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);
         }
-        match next_epoch(in_reach, present, in_touch, epochs, overlay, out).filter(|next| next.is_valid(out))
+        match next_epoch(in_reach, present, in_touch, epochs, overlay, out)
+            .filter(|next| next.spans_enough_sites(out))
         {
             Some(next) if !is_led => {
                 if self.change.as_ref().is_none_or(|change| *change.handover.target() != next) {
@@ -178,7 +179,7 @@ impl Upkeep {
         let newest = keepers.epochs().all().max().cloned().unwrap_or_else(|| Epoch::first(Vec::new()));
         let survivors = self.last_round.present.clone();
         let next = newest.next(foundings, choose(survivors.clone(), &newest, overlay)).recovered();
-        if next.is_valid(out) {
+        if next.spans_enough_sites(out) {
             let change = Progress::new(next, keepers, jobs, out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });
         } else {

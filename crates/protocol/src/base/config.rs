@@ -2,7 +2,7 @@
 
 use crate::base::claims::Holder;
 use crate::base::tuning::LINGERING_WORKERS;
-use crate::{Incarnation, Mib, PeerId, Timing, Version};
+use crate::{Incarnation, Mib, PeerId, Site, Timing, Version};
 use std::net::SocketAddr;
 
 #[derive(Clone, Debug)]
@@ -12,6 +12,8 @@ pub struct Config {
     pub incarnation: Incarnation,
     /// How many sites the fleet is configured with. This decides what "two sites" means, not who looks alive.
     pub sites: u8,
+    /// Those of them that are gone for good. Nothing waits for them, and their peers are not admitted.
+    pub retired: Vec<Site>,
     /// Fewer are used while the peer is short of memory.
     pub threads: usize,
     /// What jobs may take. It is never 0.
@@ -29,6 +31,10 @@ impl Config {
     /// What other peers' notes call this life of the peer.
     pub fn boot(&self) -> u32 {
         Holder::new(self.me.site, self.incarnation).boot()
+    }
+
+    pub fn sites_in_use(&self) -> impl Iterator<Item = Site> {
+        (0..self.sites).filter(|site| !self.retired.contains(site))
     }
 
     pub fn most_workers(&self) -> usize {

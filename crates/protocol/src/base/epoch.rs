@@ -82,6 +82,13 @@ impl Epoch {
         Self { recoveries: self.recoveries.saturating_add(1), ..self }
     }
 
+    /// For working out the next one.
+    pub fn without_sites(mut self, retired: &[Site]) -> Self {
+        self.keepers.retain(|keeper| !retired.contains(&keeper.peer.site));
+        self.silent_sites.retain(|site| !retired.contains(site));
+        self
+    }
+
     pub fn number(&self) -> u64 {
         self.number
     }
@@ -109,13 +116,20 @@ impl Epoch {
     }
 
     /// Whether its quorums satisfy rule 8 in this fleet.
+    pub fn spans_enough_sites(&self, out: &Outbox) -> bool {
+        let sites: BTreeSet<Site> = self.keepers.iter().map(|keeper| keeper.peer.site).collect();
+        self.is_valid(out) && sites.difference(&self.silent_sites).count() >= out.sites_to_store()
+    }
+
+    /// A fleet that has grown may still have to take over from the keepers of its first site alone.
     pub fn is_valid(&self, out: &Outbox) -> bool {
         let identities: BTreeSet<_> = self.keepers.iter().map(|keeper| keeper.identity).collect();
         let sites: BTreeSet<Site> = self.keepers.iter().map(|keeper| keeper.peer.site).collect();
         identities.len() == self.keepers.len()
             && !self.foundings.is_empty()
             && sites.iter().all(|&site| site < out.config().sites && self.count_at(site) <= KEEPERS_PER_SITE)
-            && sites.difference(&self.silent_sites).count() >= out.sites_to_store()
+            && (sites.difference(&self.silent_sites).count() >= 2
+                || (sites == [0].into() && !self.is_silent(0)))
     }
 
     pub fn is_quorum(&self, among: impl Fn(&Process) -> bool) -> bool {

@@ -302,6 +302,7 @@ impl Outbox {
                 me,
                 incarnation,
                 sites: 3,
+                retired: Vec::new(),
                 threads: 1,
                 memory: 4096,
                 api_port: None,

@@ -44,7 +44,7 @@ pub fn why_it_fits_nowhere(job: &Job, in_touch: Time, overlay: &Overlay, out: &O
     });
     let has_met = |address| roster.all().any(|member| member.peer.address == address);
     let has_met_all = out.config().join.iter().copied().all(has_met)
-        && (0..out.config().sites).all(|site| roster.site(site).len() > 0);
+        && out.config().sites_in_use().all(|site| roster.site(site).len() > 0);
     // A job from before its time may have run on peers that its disk has forgotten.
     let has_looked =
         (has_met_all && job.submitted() > in_touch) || out.since(in_touch) > out.timing.meeting();

@@ -248,7 +248,7 @@ fn ask_abroad(
     out: &mut Outbox,
 ) {
     let anyone = |out: &mut Outbox| {
-        let sites = (0..out.config().sites).filter(|&site| site != out.me().site);
+        let sites = out.config().sites_in_use().filter(|&site| site != out.me().site);
         sites
             .flat_map(|site| overlay.usable(site))
             .collect::<Vec<_>>()

@@ -25,6 +25,7 @@ impl World {
         }
         let incarnation = self.dice.number();
         let config = Config {
+            retired: Vec::new(),
             me: machine.id,
             incarnation,
             sites: self.physics.sites,

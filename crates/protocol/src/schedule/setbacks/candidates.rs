@@ -28,7 +28,7 @@ impl Candidates {
             members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
         // The roster may have been lost with a disk, but the sites and the seeds are configured.
         let are_all_here = live.len() == members.len()
-            && sites_of(live.iter()).len() == usize::from(out.config().sites)
+            && sites_of(live.iter()).len() == out.config().sites_in_use().count()
             && out.config().join.iter().all(|&seed| live.iter().any(|peer| peer.address == seed));
         // Those that are too small will never try. Of a member that is only remembered, the size is not known.
         let too_small =

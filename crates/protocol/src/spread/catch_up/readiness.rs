@@ -191,7 +191,7 @@ impl Readiness {
             if sites >= out.sites_to_store() { Ok(()) } else { Err(NotReady::OneSite) }
         } else if self.has_met_filled {
             Err(NotReady::NoSource)
-        } else if sites < usize::from(out.config().sites) {
+        } else if sites < out.config().sites_in_use().count() {
             Err(NotReady::SilentSite)
         } else {
             self.seeds.in_doubt().map_or(Ok(()), |seed| Err(NotReady::SilentSeed(seed.into())))

@@ -1,0 +1,50 @@
+use crate::exit::Exit;
+use crate::keys::{Audience, Keys};
+use crate::show;
+use peer::access::Statement;
+
+/// Add sites to a running fleet, or retire one that is lost for good. Jobs and disks stay
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write new sites into fleet.toml and later machines' files. The fleet learns of them from the first such peer
+    Add {
+        #[arg(required = true, value_delimiter = ',')]
+        names: Vec<String>,
+
+        #[command(flatten)]
+        keys: Keys,
+    },
+    /// Stop waiting for a site, and shut its machines out. Two others must remain
+    Retire {
+        name: String,
+
+        #[command(flatten)]
+        keys: Keys,
+
+        #[command(flatten)]
+        fleet: Audience,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<Exit> {
+    match args.action {
+        Action::Add { names, keys } => {
+            keys.change(|authority| names.iter().try_for_each(|name| authority.add_site(name)))?;
+            show::line(format!("The sites are now {}.", keys.read()?.sites()?))?;
+            show::line("Start the new peers with fleet.toml as it is now, or with new files of their own.")?;
+        }
+        Action::Retire { name, keys, fleet } => {
+            fleet.require_peers()?;
+            let retired = fleet.tell(&keys, &[keys.read()?.sign_retirement(&name)?])?;
+            keys.change(|authority| authority.record(&Statement::SiteRetired(name)))?;
+            fleet.report(&retired, "retired")?;
+        }
+    }
+    Ok(Exit::Done)
+}

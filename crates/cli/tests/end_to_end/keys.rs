@@ -1,0 +1,124 @@
+//! The operator's directory: new keys, backups of it, and tokens that end.
+
+use crate::harness::{ENDLESS, Fleet, eventually, reply, request};
+use crate::solve::PATH_OF_THREE;
+use std::time::Duration;
+
+fn run(fleet: &Fleet, words: &str) -> crate::harness::Ran {
+    fleet.desk.run(&format!("{words} --keys ."))
+}
+
+fn tell(fleet: &Fleet, words: &str) -> crate::harness::Ran {
+    run(fleet, &format!("{words} --peer {}", fleet.api(0)))
+}
+
+fn list_as(fleet: &Fleet, user: &str, peer: usize) -> u16 {
+    fleet.http_as(user, peer, "GET /v1/jobs", b"").0
+}
+
+#[test]
+fn new_keys_keep_the_old_files_and_the_lists_and_bring_back_no_shared_admin() {
+    let mut fleet = Fleet::of("ab");
+    let job = fleet.submit(PATH_OF_THREE);
+    run(&fleet, "user add ann --role planner -o ann.toml").exits(0);
+    run(&fleet, "user add bob --role reader -o bob.toml").exits(0);
+    run(&fleet, "machine add m1 --site b -o m1.toml").exits(0);
+    tell(&fleet, "user revoke bob").exits(0);
+    tell(&fleet, "user revoke shared").exits(0);
+    let before = fleet.desk.read("authority.toml");
+    fleet.kill_all();
+
+    let said = fleet.desk.run("init . --rekey").exits(0).stdout;
+    assert_eq!(
+        fleet.desk.read(&format!("{}/authority.toml", said.split_whitespace().last().unwrap())),
+        before
+    );
+    assert!(["client.toml", "users/bob.toml"].iter().all(|file| !fleet.desk.path(file).exists()));
+    assert!(!fleet.desk.read("fleet.toml").contains("client_token ="));
+    fleet.desk.write("machine-1.toml", fleet.desk.read("machines/m1.toml"));
+    fleet.start_all();
+    fleet.ask_as("users/ann", &fleet.api(1), &format!("result {job} --wait")).exits(0);
+    fleet.ask_as("users/ann", &fleet.api(1), &format!("forget {job}")).complains(4, "has the role planner");
+    assert_eq!(list_as(&fleet, "ann", 0), 401);
+    assert_eq!(run(&fleet, "user list").stdout.matches("revoked").count(), 2);
+}
+
+#[test]
+fn new_keys_vouch_for_the_same_names() {
+    let desk = crate::harness::Desk::new();
+    desk.run("init . --sites a --names grid.example.org,10.1.0.0/16,2001:db8::1").exits(0);
+    desk.run("init . --rekey").exits(0);
+    desk.run("machine add n1 --hosts n1.grid.example.org,10.1.2.3,2001:db8::1 --keys . -o n1").exits(0);
+    desk.run("machine add n2 --hosts 10.2.0.1 --keys . -o n2").complains(2, "--names");
+}
+
+#[test]
+fn an_authority_from_a_backup_revokes_what_was_issued_after_it() {
+    let mut fleet = Fleet::stopped("abb");
+    run(&fleet, "user add ann --role reader -o ann-1.toml").exits(0);
+    let backup = ["authority.toml", "fleet.toml"].map(|file| (file, fleet.desk.read(file)));
+    let restore = |fleet: &Fleet| backup.iter().for_each(|(file, text)| fleet.desk.write(file, text));
+    run(&fleet, "machine add m2 --site b -o machine-2.toml").exits(0);
+    fleet.start_all();
+    eventually("all are ready", || (0..3).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    tell(&fleet, "user add ann --role admin -o ann-2.toml").exits(0);
+    run(&fleet, "user add bob --role admin -o bob.toml").exits(0);
+    assert_eq!(["ann-2", "bob"].map(|user| list_as(&fleet, user, 1)), [200, 200]);
+
+    restore(&fleet);
+    tell(&fleet, "user revoke ann").exits(0);
+    tell(&fleet, "user revoke bob").complains(2, "--unlisted");
+    tell(&fleet, "user revoke bob --unlisted").exits(0);
+    for peer in 0..3 {
+        assert_eq!(["ann-1", "ann-2", "bob"].map(|user| list_as(&fleet, user, peer)), [401; 3]);
+    }
+    tell(&fleet, "machine revoke m2 --unlisted").exits(0);
+    eventually("it is shut out", || {
+        fleet.desk.read("log-2").contains("this machine's credential is revoked")
+    });
+    run(&fleet, "user add bob --role reader -o bob-2.toml").exits(0);
+    assert_eq!(list_as(&fleet, "bob-2", 1), 200);
+}
+
+#[test]
+fn adding_a_user_again_ends_the_old_token() {
+    let fleet = Fleet::of("ab");
+    run(&fleet, "user add ann --role admin -o old.toml").exits(0);
+    run(&fleet, "user add ann --role reader -o new.toml").complains(2, "--peer");
+    tell(&fleet, "user add ann --role reader -o new.toml").exits(0);
+    assert_eq!(["old", "new"].map(|user| list_as(&fleet, user, 1)), [401, 200]);
+}
+
+#[test]
+fn a_token_expires_and_its_long_poll_ends() {
+    let fleet = Fleet::of("ab");
+    let job = fleet.submit(ENDLESS);
+    run(&fleet, "user add ann --role reader --expires 90d -o ann.toml").exits(0);
+    run(&fleet, "user add bob --role reader --expires 3s -o bob.toml").exits(0);
+    let token = format!("Authorization: Bearer {}", fleet.token_of("bob"));
+    let (status, text) = reply(request(&fleet.api(0), &format!("GET /v1/jobs/{job}?wait=60"), &token, b""));
+    assert!(status == 401 && text.contains("has expired"), "{text}");
+    assert_eq!(["ann", "bob"].map(|user| list_as(&fleet, user, 1)), [200, 401]);
+    assert!(run(&fleet, "user list").stdout.contains("expired"));
+}
+
+#[test]
+fn a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows() {
+    let mut fleet = Fleet::of("ab");
+    run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
+    let job = fleet.submit(PATH_OF_THREE);
+    let result =
+        |fleet: &Fleet| fleet.ask_as("ann", &fleet.api(0), &format!("result {job} --wait --without-quorum"));
+    result(&fleet).exits(0);
+    eventually("it knows when it was in touch", || fleet.desk.path("data-0/in-touch").exists());
+    fleet.kill(1);
+    eventually("it is cut off", || fleet.http_as("ann", 0, "POST /v1/tickets", b"").1.contains("cut off"));
+    assert_eq!(result(&fleet).exits(0).answer()["status"], "optimal");
+    assert_eq!(fleet.http_as("ann", 0, &format!("DELETE /v1/jobs/{job}"), b"").0, 503);
+    for (allowance, status) in [("1h", 200), ("5s", 503), ("0", 503)] {
+        fleet.kill(0);
+        std::thread::sleep(Duration::from_secs(1));
+        fleet.spawn(0, &format!("{} --stale-revocations {allowance}", fleet.peer_command(0)));
+        assert_eq!(fleet.http_as("ann", 0, &format!("GET /v1/jobs/{job}"), b"").0, status, "{allowance}");
+    }
+}
