@@ -29,7 +29,7 @@ pub struct Trace {
 pub enum Mark {
     Boot { peer: PeerId, boot: u32, threads: usize },
     Stats(Stats),
-    Searched { worker: usize, job: String, part: u32, nodes: u64, cpu_micros: u64 },
+    Searched { worker: usize, job: String, part: u32, nodes: u64, work: u64, cpu_micros: u64 },
 }
 
 #[derive(Serialize)]
@@ -81,6 +81,7 @@ impl Meter {
                 job: self.job.to_string(),
                 part: self.part,
                 nodes: progress.nodes,
+                work: progress.work,
                 cpu_micros: now.saturating_sub(self.counted.replace(now)).as_micros() as u64,
             });
         }

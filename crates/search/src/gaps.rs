@@ -160,6 +160,10 @@ impl Cursor for GapsCursor {
         self.original.expand(context)
     }
 
+    fn last_work(&self) -> u64 {
+        if self.gap_depth.is_some() { self.original.last_work() } else { 1 }
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.code.push(decision);
         if self.gap_depth.is_some() {

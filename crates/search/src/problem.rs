@@ -215,6 +215,12 @@ pub trait Cursor: Send {
     /// Bounds the current node, and closes or splits it.
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure>;
 
+    /// What the last `expand` spent on its own node, in about nanoseconds, counted and not timed. Heuristics and other
+    /// efforts on the side are left out. Nodes vary too much in cost to measure a fleet's pace by their number.
+    fn last_work(&self) -> u64 {
+        1
+    }
+
     /// Moves to a child of the node that was just split, or that `ascend` just returned to.
     fn descend(&mut self, decision: Decision);
 

@@ -135,6 +135,8 @@ pub struct Stats {
     pub busy_micros: u64,
     /// As reported by the workers, about once a second.
     pub nodes: u64,
+    /// Theirs, as the solver counts it.
+    pub work: u64,
     pub queued: usize,
     pub running_jobs: usize,
     /// The encoded size of the largest job's ledgers: now, and at its largest.

@@ -184,6 +184,8 @@ pub struct Progress {
     pub gift: Option<Code>,
     /// Expanded since the last report.
     pub nodes: u64,
+    /// Theirs, as [`Cursor::last_work`](search::Cursor::last_work) counts it.
+    pub work: u64,
 }
 
 /// Nodes that would not have been expanded with the solution that the worker holds now.

@@ -37,6 +37,8 @@ struct Running {
     started: Option<Time>,
     reported: Option<Time>,
     nodes: u64,
+    /// Of those nodes.
+    spent: u64,
 }
 
 /// What the peer has ordered so far. Solvers read it through shared references.
@@ -63,7 +65,8 @@ impl Worker {
         let tolerance =
             if let Work::Search { tolerance, .. } = work { tolerance } else { Tolerance::default() };
         let inbox = Inbox { best: RefCell::new(best), tolerance, report_every, ..Inbox::default() };
-        self.task = Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0 });
+        self.task =
+            Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0, spent: 0 });
     }
 
     /// Expands one node, or runs one tile or slice of presolve. Returns false once the task has ended.
@@ -148,8 +151,7 @@ impl Worker {
                         line.now(),
                     );
                     needless.into_iter().for_each(|needless| line.report(Report::Needless(needless)));
-                    walk.step(&mut **cursor, &mut context)
-                        .inspect(|&step| task.nodes += u64::from(step != Step::Interrupted))
+                    walk.step(&mut **cursor, &mut context).inspect(|&step| task.count(step, &**cursor))
                 };
                 match step.map(|step| task.after(step, &mut **cursor, line)) {
                     Ok(None) => return true,
@@ -172,6 +174,12 @@ impl Worker {
 }
 
 impl Running {
+    fn count(&mut self, step: Step, cursor: &dyn Cursor) {
+        if step != Step::Interrupted {
+            (self.nodes, self.spent) = (self.nodes + 1, self.spent.saturating_add(cursor.last_work()));
+        }
+    }
+
     /// Reports what is due after a step. Returns the last progress if the task is over.
     fn after(&mut self, step: Step, cursor: &mut dyn Cursor, line: &dyn Line) -> Option<Progress> {
         let (walk, inbox) = (self.walk.as_mut()?, &self.inbox);
@@ -182,6 +190,7 @@ impl Running {
             remaining: walk.remaining().map(<[_]>::to_vec),
             gift,
             nodes: std::mem::take(&mut self.nodes),
+            work: std::mem::take(&mut self.spent),
         };
         let is_over = step != Step::Expanded || inbox.yielding.get() || inbox.aborted.get();
         if let Some(fragment) = cursor.take_fragment(is_over)

@@ -308,6 +308,10 @@ impl Cursor for Position {
         Ok(Expansion::Closed)
     }
 
+    fn last_work(&self) -> u64 {
+        self.tree.pace_us.saturating_mul(1000).max(100)
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.path.extend(self.path.last().map(|node| node.child(decision.included())));
     }

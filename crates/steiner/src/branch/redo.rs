@@ -50,6 +50,10 @@ impl Cursor for Redoing {
         }
     }
 
+    fn last_work(&self) -> u64 {
+        self.audit.last_work()
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.audit.descend(decision);
     }

@@ -165,6 +165,10 @@ impl Cursor for Audit {
         Ok(expansion)
     }
 
+    fn last_work(&self) -> u64 {
+        self.solver.last_work()
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.solver.descend(decision);
         self.enter(decision);

@@ -58,6 +58,7 @@ impl Pool {
     ) {
         if let Report::Progress(progress) | Report::Ended(Ok(Ending::Searched(progress))) = &report {
             out.stats.nodes += progress.nodes;
+            out.stats.work = out.stats.work.saturating_add(progress.work);
         }
         if let Report::LookedAhead(job, plan, findings) = report {
             if let Some(job) = jobs.wake(job).filter(|job| job.plan() == Some(plan)) {

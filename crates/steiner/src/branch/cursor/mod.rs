@@ -22,6 +22,7 @@ pub(super) struct PartCursor {
     /// The depth at which the leader jumped to the current path, unless it has to jump again.
     jumped_at: Option<usize>,
     position: Position,
+    last_work: u64,
     /// The leader's work at which the next round is due.
     due: u64,
     trial: Trial,
@@ -37,6 +38,7 @@ impl PartCursor {
             leader: engine.searcher(part.clone(), notes.clone()),
             jumped_at: None,
             position: Position::default(),
+            last_work: 0,
             due: 0,
             trial: Trial::new(engine),
             improver: Improver::for_long_search(&part),
@@ -102,9 +104,14 @@ impl Cursor for PartCursor {
         }
         let work = self.leader.work() - before;
         self.position.count_node(work);
+        self.last_work = work;
         self.credit += (TRIAL_PACE * work) as i64;
         self.improver.keep_up(&self.part, self.position.work(), TRIAL_PACE * work, &mut Improving(context));
         Ok(expansion)
+    }
+
+    fn last_work(&self) -> u64 {
+        self.last_work
     }
 
     fn descend(&mut self, decision: Decision) {
