@@ -12,7 +12,12 @@ The guide named a few metrics to alert on, and listed three peers by hand. 900 p
 | DNS, Consul or Kubernetes | Each serves only those who have it |
 | **`http_sd_configs`, from the roster** | Every peer already knows all others. Three are named, and Prometheus drops the duplicates |
 
-A dead peer stays listed for ten minutes. If it left at once, `up == 0` would never be seen.
+A dead peer stays listed until an admin removes it. At first it dropped out after ten minutes, so a machine that died at night was forgotten by morning.
+
+The roster could not be that list. It forgets the dead on purpose, and a name in each entry would have gone over the slow links at every beat. So each peer keeps a
+list beside the protocol (`peer/machines.rs`), which takes health from the detector and decides nothing. Neighbours compare a digest of it once a second. As in Consul, and unlike etcd, a
+removed machine may come back: removal needs only an admin, and a stolen admin's file must not lock machines out. A wiped machine has a new identity, so it takes over the entry with its
+name, or with the shared credential the one with its address.
 
 Jobs' metrics come only from gateways and relays, which hold whole ledgers: 36 of 300 peers. The whole fleet then made 14,099 series, and a
 scrape took 9 ms at the median and 41 at worst. 900 idle peers on three cores were all discovered and scraped, in 35,254 series and 90 ms at worst, with no alert.

@@ -69,6 +69,13 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - {name: GRIDWISE_LISTEN, value: "$(POD_IP):7400"}
             - {name: GRIDWISE_API, value: "0.0.0.0:7401"}
+            # Otherwise a peer would take the whole node's cores for its own.
+            - name: GRIDWISE_THREADS
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
+            - name: GRIDWISE_MEMORY
+              valueFrom: {resourceFieldRef: {resource: limits.memory}}
+            # Half of the volume. The rest is for the jobs, so change the two together.
+            - {name: GRIDWISE_PROOF_LIMIT, value: 32G}
           # Host ports also keep two peers off one node.
           ports:
             - {name: peers, containerPort: 7400, hostPort: 7400, protocol: UDP}
@@ -81,7 +88,9 @@ spec:
             httpGet: {path: /readyz, port: api, scheme: HTTPS}
             timeoutSeconds: 5
           resources:
-            requests: {cpu: "2", memory: 2Gi}
+            # A limit on CPU would pause the whole process, heartbeats and all.
+            requests: {cpu: "4", memory: 16Gi}
+            limits: {memory: 16Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -98,4 +107,4 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: {storage: 10Gi}
+          requests: {storage: 64Gi}

@@ -49,7 +49,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most peers hear nothing from site {{ $labels.site }}
-          description: It is down or cut off. Its work is done again elsewhere.
+          description: It is down or cut off. Its work is done again elsewhere. If it is lost for good, run `gridwise site retire`.
 
       - alert: GridwisePeersDown
         expr: count by (home) (up{job="gridwise"} == 0)
@@ -57,7 +57,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} peers of site {{ $labels.home }} cannot be scraped"
-          description: '`up{job="gridwise"} == 0` lists them. Each drops out after ten minutes.'
+          description: '`up{job="gridwise"} == 0` lists them, and `gridwise peers` names them. `gridwise peers remove` retires one.'
+
+      - alert: GridwisePeersUnreachable
+        expr: max by (site) (gridwise_ailing_peers{health="unreachable"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} peers of site {{ $labels.site }} are heard, but do not answer at their addresses"
+          description: "`gridwise peers` names them. Check their --advertise, and the firewall."
 
       - alert: GridwisePeersNotReady
         expr: sum by (home, reason) (gridwise_not_ready{reason!="disk"})

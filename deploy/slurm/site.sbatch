@@ -15,6 +15,18 @@ export GRIDWISE_LISTEN=0.0.0.0:7400 GRIDWISE_API=0.0.0.0:7401 GRIDWISE_LOG_FORMA
 neighbours=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n '1,3s/$/:7400/p' | paste -sd,)
 export GRIDWISE_JOIN=$neighbours${4:+,$4}
 
-# A dead node or peer must not end the step. At the time limit Slurm sends SIGTERM, and peers hand their work on.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
-    bash -c 'exec gridwise peer --data "$DATA_ROOT/$GRIDWISE_SITE-$SLURMD_NODENAME"'
+# Slurm starts no task again, so each supervises its peer. Exit code 2 is a wrong setting, which no restart mends.
+# At the time limit Slurm sends SIGTERM to both, and the peer hands its work on.
+supervise() {
+    local is_over=
+    trap is_over=1 TERM INT
+    until [ -n "$is_over" ]; do
+        gridwise peer --data "$DATA_ROOT/$GRIDWISE_SITE-$SLURMD_NODENAME"
+        [ $? -ne 2 ] || return 2
+        [ -n "$is_over" ] || sleep 1
+    done
+}
+export -f supervise
+
+# A dead node must not end the step.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c supervise

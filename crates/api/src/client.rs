@@ -3,8 +3,9 @@
 
 use crate::connection::{Call, Connections};
 use crate::{
-    Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, PriorityParameters,
-    ReadParameters, Recovery, RestoreParameters, ResumeParameters, Revoked, SubmitParameters, Ticket, Upload,
+    Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, MachineList,
+    PriorityParameters, ReadParameters, Recovery, RestoreParameters, ResumeParameters, Revoked,
+    SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -158,6 +159,16 @@ impl Client {
 
     pub async fn fleet(&self) -> Result<Fleet, Error> {
         self.json(call(Method::GET, "/v1/fleet".into())).await
+    }
+
+    pub async fn peers(&self) -> Result<MachineList, Error> {
+        self.json(call(Method::GET, "/v1/peers".into())).await
+    }
+
+    /// Returns those that were listed until now.
+    pub async fn remove_peer(&self, name: &str) -> Result<MachineList, Error> {
+        let target = format!("/v1/peers/{}", query(&[("", name)])?.trim_start_matches('='));
+        self.json(Call { expected: Duration::from_secs(10), ..call(Method::DELETE, target) }).await
     }
 
     pub async fn recover(&self) -> Result<Recovery, Error> {

@@ -59,6 +59,45 @@ pub struct Member {
     pub protocol: u8,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MachineList {
+    pub peers: Vec<Machine>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Machine {
+    /// That of its credential, as `machine revoke` takes it. With the shared one it is the identity.
+    pub name: String,
+    pub identity: String,
+    pub site: String,
+    pub address: String,
+    pub api: Option<String>,
+    /// Its release. Null before 0.3.
+    pub version: Option<String>,
+    pub protocol: u8,
+    pub health: Health,
+    /// Since its last sign of life. News of a distant peer takes some seconds.
+    pub silent_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Well,
+    /// Its disk is full, fails or hangs.
+    CannotStore,
+    /// It is heard, but does not answer at its address.
+    Unreachable,
+    /// Or cut off from this peer.
+    Dead,
+}
+
+impl std::fmt::Display for Health {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 impl Site {
     pub fn alive(&self) -> impl Iterator<Item = &Member> {
         self.peers.iter().filter(|peer| peer.alive)

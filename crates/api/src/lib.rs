@@ -20,7 +20,7 @@ pub use connection::{cryptography, roots};
 pub use credential::{Credential, CredentialError, SERVER_NAME, exposure, parse_secret_toml};
 pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};
-pub use fleet::{Fleet, Keepers, Member, Recovery, Site};
+pub use fleet::{Fleet, Health, Keepers, Machine, MachineList, Member, Recovery, Site};
 pub use request::{
     Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, ReadParameters, RestoreParameters,
     ResumeParameters, SubmitParameters, Ticket, Upload, job_name,

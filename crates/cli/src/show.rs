@@ -91,7 +91,7 @@ fn caveat(answer: &Answer) -> Option<String> {
 }
 
 /// In the largest unit of which there are two.
-fn span(seconds: f64) -> String {
+pub fn span(seconds: f64) -> String {
     let units = [("years", 31_557_600.0), ("days", 86_400.0), ("h", 3600.0), ("min", 60.0)];
     let (unit, size) = units.into_iter().find(|(_, size)| seconds >= 2.0 * size).unwrap_or(("s", 1.0));
     match seconds / size {

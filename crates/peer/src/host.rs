@@ -10,8 +10,8 @@ use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use protocol::{
-    Census, Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, Reply, Report, Request,
-    RequestId, Stats, Time,
+    Census, Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, PeerId, Reply, Report,
+    Request, RequestId, Stats, Time,
 };
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
@@ -31,6 +31,7 @@ pub enum Question {
     Request(Request, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
     Census(oneshot::Sender<Census>),
+    Neighbours(oneshot::Sender<Vec<PeerId>>),
     Options(JobId, oneshot::Sender<Option<JobOptions>>),
     Samples { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, JobSample)>> },
 }
@@ -173,6 +174,7 @@ impl Host {
                 self.handle(Event::Request(self.callers.last, request));
             }
             Question::Census(caller) => drop(caller.send(self.peer.census())),
+            Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
             Question::Options(job, caller) => drop(caller.send(self.peer.options(job).cloned())),
             Question::Samples { except, caller } => drop(caller.send(self.peer.samples(&except))),
             Question::Health(caller) => {

@@ -14,6 +14,7 @@ mod host;
 mod http;
 mod library;
 pub mod loader;
+mod machines;
 mod memory;
 pub mod network;
 mod process;

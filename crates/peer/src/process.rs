@@ -7,6 +7,7 @@ use crate::background::Background;
 use crate::chronicle::Chronicle;
 use crate::host::{Callers, Host, Touch};
 use crate::library::Library;
+use crate::machines::Machines;
 use crate::memory::{self, Memory};
 use crate::network::{Network, Topic};
 use crate::proofs::{Desk, Shelf};
@@ -118,12 +119,14 @@ pub fn run(options: Options) -> Result<Ending> {
         desk: desk.clone(),
         audit: options.audit.as_deref().map(Trace::open).transpose()?,
         allow_synthetic: options.allow_synthetic,
+        machines: Machines::open(&options.data),
         news: http::News::open(&options.data, options.stale_revocations),
     });
     api_runtime.spawn(network.revocations.clone().keep_saved());
     api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::ask_after_pauses(state.clone()));
     api_runtime.spawn(http::note_news(state.clone()));
+    api_runtime.spawn(http::keep_machines(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");

@@ -181,6 +181,11 @@ impl Peer {
         self.overlay.detector(&self.out).members()
     }
 
+    /// Those that it beats with.
+    pub fn neighbours(&self) -> Vec<PeerId> {
+        self.overlay.links().collect()
+    }
+
     /// The plan that this peer is searching for a job, and its parts' ledgers.
     pub fn ledgers(&self, job: JobId) -> Option<(BlobId, Vec<&Ledger>)> {
         let search = self.jobs.get(job)?.search()?;

@@ -36,6 +36,7 @@ mod init;
 mod lab;
 mod machine;
 mod peer;
+mod peers;
 mod priority;
 mod recover;
 mod restore;
@@ -65,6 +66,7 @@ commands! {
     Machine => machine,
     Site => site,
     Peer => peer,
+    Peers => peers,
     Submit => submit,
     Status => status,
     Result => result,

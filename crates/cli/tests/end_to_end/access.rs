@@ -59,7 +59,8 @@ fn each_role_may_do_what_is_documented_and_no_more() {
             let least = row.split('|').nth(2).unwrap().trim();
             let least = ["reader", "planner", "admin"].iter().position(|&role| role == least).expect(row);
             for (rank, user) in ["rita", "paul", "ada"].into_iter().enumerate() {
-                let status = fleet.http_as(user, 0, &line.replace("{job}", "0"), b"").0;
+                let status =
+                    fleet.http_as(user, 0, &line.replace("{job}", "0").replace("{name}", "0"), b"").0;
                 assert!(status != 401 && (status == 403) == (rank < least), "{user}: {line}: {status}");
             }
         }

@@ -63,3 +63,53 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() {
         assert!(names.iter().any(|known| known == name), "no peer serves {name}");
     }
 }
+
+#[test]
+fn a_dead_machine_is_listed_and_counted_until_it_is_removed() {
+    let mut fleet = Fleet::stopped("abcc");
+    for (peer, site) in [(0, 'a'), (2, 'c')] {
+        fleet
+            .desk
+            .run(&format!("machine add m{peer} --site {site} --keys . -o machine-{peer}.toml"))
+            .exits(0);
+    }
+    fleet.start_all();
+    let lists = |fleet: &Fleet, peer, expected: &[&str]| {
+        let brief = |one: &Value| {
+            let name = if one["name"] == one["identity"] { &one["site"] } else { &one["name"] };
+            format!("{name} {} {}", one["health"], one["version"].is_string()).replace('"', "")
+        };
+        let expected: Vec<_> = expected.iter().map(|line| format!("{line} true")).collect();
+        let listed =
+            || Vec::from_iter(fleet.ask_at(&fleet.api(peer), "peers").exits(0).answers().iter().map(brief));
+        eventually(&expected.join(", "), || listed() == expected);
+    };
+    (0..4).for_each(|peer| lists(&fleet, peer, &["m0 well", "b well", "c well", "m2 well"]));
+    fleet.ask("peers remove m2").complains(4, "is alive");
+    fleet.ask("peers remove m9").complains(2, "no machine");
+    fleet.kill(2);
+    fleet.kill(3);
+    // Each disk that knew them is replaced, and each wiped machine takes its own old place.
+    for peer in [0, 1] {
+        fleet.wipe(peer);
+        fleet.start(peer);
+        lists(&fleet, peer, &["m0 well", "b well", "c dead", "m2 dead"]);
+    }
+    shows(&fleet, "gridwise_dead_peers{site=\"c\"} 2\n");
+    assert!(fleet.http(0, "GET /v1/targets", b"").1.contains(&fleet.api(2)));
+
+    fleet.ask("peers remove m2").exits(0);
+    fleet.ask(&format!("peers remove {}", fleet.address(3))).exits(0);
+    lists(&fleet, 1, &["m0 well", "b well"]);
+    shows(&fleet, "gridwise_dead_peers{site=\"c\"} 0\n");
+    assert!(!fleet.http(1, "GET /v1/targets", b"").1.contains(&fleet.api(2)));
+    fleet.start(2);
+    eventually("it takes its place again", || {
+        fleet.desk.read("data-0/machines").contains("\"generation\":2")
+    });
+    fleet.kill(2);
+    fleet.kill(1);
+    fleet.kill(0);
+    fleet.start(0);
+    lists(&fleet, 0, &["m0 well", "b dead", "m2 dead"]);
+}

@@ -79,6 +79,7 @@ fn change(method: &str, route: &str) -> Option<&'static str> {
         ("POST", "/v1/jobs/{job}/priority") => "priority",
         ("POST", "/v1/jobs/{job}/resume") => "resume",
         ("DELETE", "/v1/jobs/{job}") => "forget",
+        ("DELETE", "/v1/peers/{name}") => "remove",
         ("POST", "/v1/restore") => "restore",
         ("POST", "/v1/recover") => "recover",
         ("POST", "/v1/revocations") => "revoke",
@@ -163,7 +164,7 @@ impl Drop for Entry {
         if is_refusal && !is_under_way {
             tracing::warn!(action, user, %from, path, job, status, reason, "audit: refused");
         } else {
-            tracing::info!(action, user, %from, job, revoked, priority, status, reason, "audit");
+            tracing::info!(action, user, %from, job, machine = path.strip_prefix("/v1/peers/"), revoked, priority, status, reason, "audit");
         }
         self.audit.write(Line::Request {
             action,

@@ -59,7 +59,7 @@ fn least_role(method: &Method, route: &str) -> Role {
 
 /// What an operator needs of a peer just when it is cut off.
 fn is_for_emergencies(route: &str) -> bool {
-    matches!(route, "/v1/fleet" | "/v1/targets" | "/metrics")
+    matches!(route, "/v1/fleet" | "/v1/peers" | "/v1/targets" | "/metrics")
 }
 
 /// Gives the handler the [`User`].

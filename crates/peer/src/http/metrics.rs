@@ -1,11 +1,11 @@
 //! `/metrics`, and the list of peers for Prometheus to scrape. `docs/monitoring.md` describes them.
 
 use super::answer::{settings, status};
-use super::{Outcome, Shared, State, news, operations};
+use super::{Outcome, Shared, State, news, operations, peers};
 use crate::access::User;
 use crate::host::{Health, Question};
 use crate::memory::{self, MIB};
-use api::ErrorKind;
+use api::{ErrorKind, Machine};
 use axum::extract::{MatchedPath, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
@@ -16,16 +16,13 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use protocol::{Census, KeepersView, MemberView, NotReady};
+use protocol::{Census, KeepersView, NotReady};
 use serde::Serialize;
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use utoipa::ToSchema;
 
-/// A dead peer stays a target for this long, so that it is alerted on. Then it is taken to be retired.
-const TARGET_LASTS: Duration = Duration::from_secs(600);
 const SECONDS: [f64; 6] = [0.005, 0.025, 0.1, 0.5, 2.5, 10.0];
 
 type Labels = Vec<(&'static str, String)>;
@@ -73,8 +70,8 @@ pub async fn metrics(state: Shared, Extension(user): Extension<User>) -> Outcome
     if news::may_read(&state, &user) {
         of_jobs(&mut registry, &census);
     }
-    let (members, keepers) = state.members().await?;
-    of_fleet(&mut registry, &state, &members, keepers);
+    of_machines(&mut registry, &state, &peers::listed(&state).await?);
+    state.members().await?.1.into_iter().for_each(|keepers| of_keepers(&mut registry, keepers));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .map_err(|error| ErrorKind::Unavailable.because(error))?;
@@ -240,17 +237,36 @@ fn escape(text: &str) -> String {
     text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
 }
 
-fn of_fleet(registry: &mut Registry, state: &State, members: &[MemberView], keepers: Option<KeepersView>) {
-    let count = |alive: bool| {
-        let is_counted = move |member: &&MemberView| member.alive == alive && is_target(member);
-        state.sites.in_use().map(move |(index, site)| {
-            let members = members.iter().filter(is_counted).filter(|member| member.peer.site == index);
-            (vec![("site", site.to_owned())], members.count())
+fn of_machines(registry: &mut Registry, state: &State, machines: &[Machine]) {
+    use api::Health::{CannotStore, Dead, Unreachable, Well};
+    let count = |site: &str, among: &[api::Health]| {
+        machines.iter().filter(|one| one.site == site && among.contains(&one.health)).count()
+    };
+    let sites = || state.sites.in_use().map(|(_, site)| site);
+    let by_site =
+        |among: &'static [_]| sites().map(move |site| (vec![("site", site.to_owned())], count(site, among)));
+    family(
+        registry,
+        "live_peers",
+        "Peers that this one believes to be alive",
+        by_site(&[Well, CannotStore, Unreachable]),
+    );
+    family(registry, "dead_peers", "Peers that are silent, and have not been removed", by_site(&[Dead]));
+    let ailing = |site| {
+        [CannotStore, Unreachable].map(|health| {
+            (vec![("site", String::from(site)), ("health", health.to_string())], count(site, &[health]))
         })
     };
-    family(registry, "live_peers", "Peers that this one believes to be alive", count(true));
-    family(registry, "dead_peers", "Peers that fell silent in the last ten minutes", count(false));
-    let Some(keepers) = keepers.map(operations::describe) else { return };
+    family(
+        registry,
+        "ailing_peers",
+        "Peers that are alive, and do not count for the margin",
+        sites().flat_map(ailing),
+    );
+}
+
+fn of_keepers(registry: &mut Registry, keepers: KeepersView) {
+    let keepers = operations::describe(keepers);
     gauges(
         registry,
         [
@@ -268,29 +284,20 @@ fn of_fleet(registry: &mut Registry, state: &State, members: &[MemberView], keep
     );
 }
 
-fn is_target(member: &MemberView) -> bool {
-    member.alive || member.silent_for < TARGET_LASTS
-}
-
 #[derive(Serialize, ToSchema)]
 pub struct Targets {
-    targets: Vec<String>,
+    targets: BTreeSet<String>,
     labels: BTreeMap<&'static str, String>,
 }
 
-/// Every peer's API, for Prometheus's `http_sd_configs`. A dead one is listed for ten minutes
+/// Every peer's API, for Prometheus's `http_sd_configs`. A dead one is listed until it is removed
 #[utoipa::path(get, path = "/v1/targets", responses((status = 200, body = Vec<Targets>), (status = "default", body = api::Error)))]
 pub async fn targets(state: Shared) -> Outcome<Json<Vec<Targets>>> {
-    let members = state.members().await?.0;
-    let sites = state.sites.in_use().map(|(index, site)| {
-        let members = members.iter().filter(|member| member.peer.site == index && is_target(member));
-        let apis =
-            members.filter_map(|member| Some(SocketAddr::new(member.peer.address.ip(), member.api_port?)));
+    let machines = peers::listed(&state).await?;
+    let sites = state.sites.in_use().map(|(_, site)| {
+        let apis = machines.iter().filter(|one| one.site == site).filter_map(|one| one.api.clone());
         // `site` is taken, by the metrics that count peers.
-        Targets {
-            targets: apis.map(|api| api.to_string()).collect(),
-            labels: [("home", site.to_owned())].into(),
-        }
+        Targets { targets: apis.collect(), labels: [("home", site.to_owned())].into() }
     });
     Ok(Json(sites.collect()))
 }

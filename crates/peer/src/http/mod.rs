@@ -12,6 +12,7 @@ mod metrics;
 mod news;
 mod operations;
 mod page;
+mod peers;
 mod revoke;
 mod server;
 mod submit;
@@ -22,6 +23,7 @@ mod watch;
 mod what_if;
 
 pub use news::{News, ask_after_pauses, note_news};
+pub use peers::keep_machines;
 pub use server::Server;
 pub use tls::CompanyCertificate;
 pub use watch::keep_timelines;
@@ -31,6 +33,7 @@ use crate::access::{Revocations, Sites};
 use crate::background::Background;
 use crate::host::{Health, Question, Touch};
 use crate::library::Library;
+use crate::machines::Machines;
 use crate::memory::Memory;
 use crate::network::Network;
 use crate::proofs::Desk;
@@ -57,6 +60,7 @@ pub struct State {
     revoking: tokio::sync::Mutex<()>,
     touch: tokio::sync::watch::Receiver<Touch>,
     news: News,
+    machines: Arc<Machines>,
     unsent: unsent::Unsent,
     audit: Arc<audit::Audit>,
     requests: metrics::Requests,
@@ -89,6 +93,7 @@ pub struct Wiring {
     pub audit: Option<Trace>,
     pub allow_synthetic: bool,
     pub news: News,
+    pub machines: Machines,
 }
 
 impl State {
@@ -105,6 +110,7 @@ impl State {
             audit,
             allow_synthetic,
             news,
+            machines,
         } = wiring;
         Arc::new(Self {
             me,
@@ -116,6 +122,7 @@ impl State {
             revoking: Default::default(),
             touch,
             news,
+            machines: Arc::new(machines),
             unsent: unsent::Unsent::default(),
             audit: audit::Audit::new(audit),
             network,
@@ -191,6 +198,8 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(watch::plan::compare))
         .routes(routes!(watch::plan::variants))
         .routes(routes!(operations::fleet))
+        .routes(routes!(peers::list_peers))
+        .routes(routes!(peers::remove_peer))
         .routes(routes!(operations::recover))
         .routes(routes!(metrics::metrics))
         .routes(routes!(metrics::targets))

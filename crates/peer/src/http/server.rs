@@ -202,6 +202,7 @@ mod tests {
             desk,
             audit: None,
             allow_synthetic: false,
+            machines: crate::machines::Machines::open(data.path()),
             news: crate::http::News::open(data.path(), Duration::ZERO),
         });
         for (from, status) in

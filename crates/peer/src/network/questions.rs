@@ -20,12 +20,14 @@ pub enum Topic {
     Revocations,
     /// One to store.
     Revoke,
+    /// The list of machines.
+    Machines,
 }
 
 impl Topic {
-    /// Proofs yield to all of the protocol's messages. The rest are small, and messages may be waiting for them.
+    /// Proofs and lists yield to all of the protocol's messages. The rest are small, and messages may be waiting for them.
     fn priority(self) -> i32 {
-        if self == Self::Proofs { i32::MIN } else { i32::MAX }
+        if matches!(self, Self::Proofs | Self::Machines) { i32::MIN } else { i32::MAX }
     }
 }
 

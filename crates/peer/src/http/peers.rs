@@ -1,0 +1,168 @@
+//! The list of machines: showing it, removing from it, and keeping it like the neighbours'.
+
+use super::audit::Entry as AuditEntry;
+use super::{Outcome, Shared, State, bad_input};
+use crate::access::SHARED;
+use crate::host::Question;
+use crate::machines::{Entries, Entry, Machines, OwnWord};
+use crate::network::Topic;
+use api::{ErrorKind, Health, Machine, MachineList};
+use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
+use axum::{Extension, Json};
+use futures_util::{StreamExt, stream};
+use protocol::{Identity, MemberView};
+use rand::seq::IndexedRandom;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+const BETWEEN_SAVES: Duration = Duration::from_secs(10);
+const PEERS_AT_ONCE: usize = 256;
+
+/// Every machine that has been in the fleet and is not removed, as this peer sees it
+#[utoipa::path(get, path = "/v1/peers", responses((status = 200, body = MachineList), (status = "default", body = api::Error)))]
+pub async fn list_peers(state: Shared) -> Outcome<Json<MachineList>> {
+    Ok(Json(MachineList { peers: listed(&state).await? }))
+}
+
+/// Take a dead machine off the list, by its name, identity or address. It is listed again if it comes back
+#[utoipa::path(
+    delete, path = "/v1/peers/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = MachineList), (status = "default", body = api::Error)),
+)]
+pub async fn remove_peer(
+    state: Shared,
+    Extension(audit): Extension<Arc<AuditEntry>>,
+    name: Result<Path<String>, PathRejection>,
+) -> Outcome<Json<MachineList>> {
+    let Path(name) = name.map_err(|error| bad_input(error.body_text()))?;
+    let is_named = |one: &Machine| [&one.name, &one.identity, &one.address].contains(&&name);
+    let peers: Vec<_> = listed(&state).await?.into_iter().filter(is_named).collect();
+    // With those that are removed already, since the request may be a repeated one.
+    let mut named = state.machines.all();
+    named.retain(|&identity, entry| is_named(&describe(&state, identity, entry, None)));
+    if peers.iter().any(|one| one.health != Health::Dead) {
+        return Err(ErrorKind::Refused.because(format!("{name} is alive: stop it first")).into());
+    } else if named.is_empty() {
+        return Err(bad_input(format!("no machine is called `{name}`")));
+    }
+    audit.begin();
+    named
+        .values_mut()
+        .for_each(|entry| _ = entry.standing.removed.get_or_insert(crate::since_1970().as_secs()));
+    state.machines.merge(named.clone());
+    let alive = state.members().await?.0.into_iter().filter(|member| member.alive && member.peer != state.me);
+    let tell = |member: MemberView| exchange(&state, member.peer.address, &named);
+    stream::iter(alive).map(tell).buffer_unordered(PEERS_AT_ONCE).count().await;
+    // Others have it, so a disk that hangs here need not hold the reply up.
+    let _ = tokio::time::timeout(BETWEEN_LOOKS, save(&state)).await;
+    Ok(Json(MachineList { peers }))
+}
+
+/// By site and name.
+pub async fn listed(state: &State) -> Outcome<Vec<Machine>> {
+    let members = look(state).await?;
+    let alive: HashMap<_, _> =
+        members.iter().filter(|one| one.alive).map(|one| (one.identity, one)).collect();
+    let mut entries = Vec::from_iter(state.machines.all());
+    entries.retain(|(identity, entry)| {
+        let is_in_use = state.sites.in_use().any(|(site, _)| site == entry.sighting.peer.site);
+        is_in_use && (entry.standing.removed.is_none() || alive.contains_key(identity))
+    });
+    entries.sort_by_key(|(_, entry)| {
+        (entry.sighting.peer.site, entry.name().map(str::to_owned), entry.sighting.peer)
+    });
+    let machine = |(identity, entry)| describe(state, identity, &entry, alive.get(&identity).copied());
+    Ok(entries.into_iter().map(machine).collect())
+}
+
+fn describe(state: &State, identity: Identity, entry: &Entry, member: Option<&MemberView>) -> Machine {
+    let (identity, seen) = (format!("{identity:?}"), entry.sighting);
+    let peer = member.map_or(seen.peer, |member| member.peer);
+    let since_seen = crate::since_1970().as_secs().saturating_sub(seen.at);
+    Machine {
+        name: entry.name().map_or(identity.clone(), str::to_owned),
+        identity,
+        site: state.sites.names.get(usize::from(peer.site)).cloned().unwrap_or_default(),
+        address: peer.address.to_string(),
+        api: seen.api_port.map(|port| SocketAddr::new(peer.address.ip(), port).to_string()),
+        version: entry.standing.own_word.release.clone(),
+        protocol: seen.protocol,
+        health: match member.map(|member| member.health) {
+            Some(protocol::Health::Well) => Health::Well,
+            Some(protocol::Health::CannotStore) => Health::CannotStore,
+            Some(protocol::Health::Unreachable) => Health::Unreachable,
+            Some(protocol::Health::Dead) | None => Health::Dead,
+        },
+        silent_seconds: member.map_or(since_seen, |member| member.silent_for.as_secs()),
+    }
+}
+
+async fn look(state: &State) -> Outcome<Vec<MemberView>> {
+    let members = state.members().await?.0;
+    let name = Some(state.fleet.machine.clone()).filter(|name| name != SHARED);
+    let own_word = OwnWord { name, release: Some(env!("CARGO_PKG_VERSION").into()) };
+    state.machines.observe(&members, state.me, &own_word, crate::since_1970().as_secs());
+    Ok(members)
+}
+
+/// Compares the list with a neighbour's once a second. There is a connection to those already.
+pub async fn keep_machines(state: Arc<State>) {
+    let machines = state.machines.clone();
+    state
+        .network
+        .answer_with(Topic::Machines, move |question| answer(&machines, question).unwrap_or_default());
+    tokio::spawn(keep_saved(state.clone()));
+    while look(&state).await.is_ok() {
+        let neighbours = state.question(Question::Neighbours).await.unwrap_or_default();
+        if let Some(address) = neighbours.choose(&mut rand::rng()).map(|peer| peer.address) {
+            let state = state.clone();
+            tokio::spawn(async move { compare(&state, address).await });
+        }
+        sleep(BETWEEN_LOOKS).await;
+    }
+}
+
+async fn compare(state: &State, with: SocketAddr) -> Option<()> {
+    let theirs = exchange(state, with, &Entries::new()).await?;
+    let mut news = state.machines.all();
+    news.retain(|identity, entry| theirs.get(identity).is_none_or(|other| other.standing < entry.standing));
+    state.machines.merge(theirs);
+    if news.is_empty() { Some(()) } else { exchange(state, with, &news).await.map(drop) }
+}
+
+/// Tells the news. With none, it returns the other's list if that differs.
+async fn exchange(state: &State, with: SocketAddr, news: &Entries) -> Option<Entries> {
+    let question = postcard::to_stdvec(&(state.machines.digest(), news)).ok()?;
+    postcard::from_bytes(&state.network.ask(with, Topic::Machines, &question).await?).ok()
+}
+
+fn answer(machines: &Machines, question: &[u8]) -> Option<Vec<u8>> {
+    let (digest, news): ([u8; 32], Entries) = postcard::from_bytes(question).ok()?;
+    let wants_list = news.is_empty() && digest != machines.digest();
+    machines.merge(news);
+    postcard::to_stdvec(&wants_list.then(|| machines.all())?).ok()
+}
+
+/// Whenever the list changes, or a machine dies or returns.
+async fn keep_saved(state: Arc<State>) {
+    let mut saved = None;
+    while let Ok((members, _)) = state.members().await {
+        let now = Some((state.machines.digest(), members.iter().filter(|member| member.alive).count()));
+        if now == saved {
+            sleep(BETWEEN_LOOKS).await;
+        } else {
+            saved = if save(&state).await { now } else { None };
+            sleep(BETWEEN_SAVES).await;
+        }
+    }
+}
+
+async fn save(state: &State) -> bool {
+    let machines = state.machines.clone();
+    matches!(tokio::task::spawn_blocking(move || machines.save()).await, Ok(Ok(())))
+}

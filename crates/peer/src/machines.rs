@@ -1,0 +1,147 @@
+//! The operator's list of machines: every disk that has been in the fleet, until an admin removes it.
+//!
+//! The protocol's roster says how a machine is, but it forgets the dead, and knows no names. This list decides nothing.
+//! Copies merge in any order. A machine that is removed and comes back, or whose name changes, outbids its old entry.
+
+use crate::access::files;
+use crate::lock;
+use protocol::{Identity, MemberView, PeerId, Version};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+/// A removal is remembered for this many seconds. A disk that is older may bring its machine back, as dead.
+const REMOVAL_LASTS: u64 = 90 * 86_400;
+/// They must fit in one of the network's questions.
+const MOST_ENTRIES: usize = 10_000;
+
+pub struct Machines {
+    path: PathBuf,
+    entries: Mutex<Entries>,
+    /// Held for the whole of a write.
+    saving: Mutex<()>,
+}
+
+pub type Entries = BTreeMap<Identity, Entry>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub standing: Standing,
+    pub sighting: Sighting,
+}
+
+/// The greatest wins. Times are in seconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    /// Only the machine itself raises it. It is 0 for one of 0.2.
+    generation: u32,
+    pub removed: Option<u64>,
+    pub own_word: OwnWord,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OwnWord {
+    /// That of its credential, unless it has the shared one.
+    pub name: Option<String>,
+    pub release: Option<String>,
+}
+
+/// The latest wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sighting {
+    pub at: u64,
+    pub peer: PeerId,
+    pub api_port: Option<u16>,
+    pub protocol: Version,
+}
+
+impl Entry {
+    pub fn name(&self) -> Option<&str> {
+        self.standing.own_word.name.as_deref()
+    }
+}
+
+impl Machines {
+    /// A damaged file costs nothing that other peers have.
+    pub fn open(data: &Path) -> Self {
+        let path = data.join("machines");
+        let stored = std::fs::read(&path).ok().and_then(|text| serde_json::from_slice::<Vec<_>>(&text).ok());
+        Self { path, entries: Mutex::new(stored.into_iter().flatten().collect()), saving: Mutex::default() }
+    }
+
+    pub fn save(&self) -> io::Result<()> {
+        let _saving = lock(&self.saving);
+        files::replace(&self.path, &serde_json::to_string(&Vec::from_iter(self.all()))?, files::PRIVATE)
+    }
+
+    pub fn all(&self) -> Entries {
+        lock(&self.entries).clone()
+    }
+
+    /// Of the standings, so that it changes only when the list does.
+    pub fn digest(&self) -> [u8; 32] {
+        let entries = lock(&self.entries);
+        let standings = Vec::from_iter(entries.iter().map(|(identity, entry)| (identity, &entry.standing)));
+        blake3::hash(&postcard::to_stdvec(&standings).unwrap_or_default()).into()
+    }
+
+    pub fn merge(&self, told: Entries) {
+        let mut entries = lock(&self.entries);
+        for (identity, Entry { standing, sighting }) in told {
+            if let Some(known) = entries.get_mut(&identity) {
+                (known.standing, known.sighting) =
+                    (standing.max(known.standing.clone()), sighting.max(known.sighting));
+            } else if entries.len() < MOST_ENTRIES {
+                entries.insert(identity, Entry { standing, sighting });
+            }
+        }
+    }
+
+    /// Takes in what the protocol knows.
+    pub fn observe(&self, members: &[MemberView], me: PeerId, own_word: &OwnWord, now: u64) {
+        let alive = || members.iter().filter(|member| member.alive);
+        let seen = |member: &MemberView| {
+            let (at, peer) = (now.saturating_sub(member.silent_for.as_secs()), member.peer);
+            let sighting = Sighting { at, peer, api_port: member.api_port, protocol: member.version };
+            (member.identity, Entry { standing: Standing::default(), sighting })
+        };
+        self.merge(alive().map(seen).collect());
+        let mut entries = lock(&self.entries);
+        let own =
+            alive().find(|member| member.peer == me).and_then(|member| entries.get_mut(&member.identity));
+        if let Some(Entry { standing, .. }) = own
+            && (standing.removed.is_some() || standing.own_word != *own_word)
+        {
+            *standing = Standing {
+                generation: standing.generation.saturating_add(1),
+                removed: None,
+                own_word: own_word.clone(),
+            };
+        }
+        retire_the_replaced(
+            &mut entries,
+            alive().map(|member| (member.identity, member.peer)).collect(),
+            now,
+        );
+        entries.retain(|_, entry| {
+            entry.standing.removed.is_none_or(|at| now.saturating_sub(at) < REMOVAL_LASTS)
+        });
+    }
+}
+
+/// A wiped machine returns with a new identity. It is known by its name, or else by its address.
+fn retire_the_replaced(entries: &mut Entries, alive: BTreeMap<Identity, PeerId>, now: u64) {
+    let name_of = |identity| Some(entries.get(identity)?.name()?.to_owned());
+    let heirs: HashMap<_, _> = alive.iter().map(|(identity, &peer)| (peer, name_of(identity))).collect();
+    for (_, entry) in entries.iter_mut().filter(|(identity, _)| !alive.contains_key(identity)) {
+        let is_replaced = || match entry.name() {
+            Some(name) => heirs.values().any(|heir| heir.as_deref() == Some(name)),
+            None => heirs.contains_key(&entry.sighting.peer),
+        };
+        if entry.standing.removed.is_none() && is_replaced() {
+            entry.standing.removed = Some(now);
+        }
+    }
+}
