@@ -111,7 +111,7 @@ Read these five first:
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
 | [replaced-tests](replaced-tests.md) | Fault tests that were wrong, and whether their replacements are as strict |
 | [planted-optimum](planted-optimum.md) | A false alarm, and the synthetic tree that cannot raise it |
-| [weighing-nodes](weighing-nodes.md) | Telling a slow fleet from a graph whose nodes grow dearer |
+| [weighing-nodes](weighing-nodes.md) | Throughput is counted in work, since a graph's nodes grow dearer with no fault |
 | [measuring-a-run](measuring-a-run.md) | A report made from files alone |
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
 | [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |

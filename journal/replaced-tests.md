@@ -18,7 +18,7 @@ Each looked right to its author.
 | After a torn disk or a death, repeats counted from the calm on | A fleet that threw its ledgers away | What a live peer has finished when the calm begins still counts |
 | With a deadline by the ledger's nodes, the client cancelled any job past 3,000 nodes and ten times its expected size | A search that never converged. Seed 49281 itself passed that way | The cancel is gone, and a synthetic tree's ledger earns it no time |
 | The client gave up past 100,000 nodes if `dual-ascent` was off (f810d47) | A tree that blew up under another bound, with no report counting it | All node bounds must be off (9760f3b), and reports count `jobs_given_up` |
-| A miss of `throughput` was excused if the workers were busy (63c858c) | A fleet at half its speed | [Nodes are weighed](weighing-nodes.md) |
+| A miss of `throughput` was excused if the workers were busy (63c858c) | A fleet at half its speed | [Work is counted](weighing-nodes.md) |
 | With a bug on every peer, a run of the receipts' tests may end in a job that is set aside | A fleet that gave up at the first refusal | Fewer than half of the runs that catch the bug may end so. It is 31 of 125 at most |
 | `real-small`, `real-large` and `limits` switch the cut LP off, to keep their faults in the search (d970ad4) | Any fault of the default presolve, which no scenario then had on a real graph | `real-presolve` has every technique on |
 | `rounded-and-resumed` rounds a graph that is full of ties (adc330e) | A rounded graph that cannot be resumed: all four are now proved in 1.4 s, before their limit and the first fault | `real-presolve` stops and resumes one |

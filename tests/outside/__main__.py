@@ -71,7 +71,7 @@ class Check:
         )
 
     def play_after_control(self, scenario, seed):
-        """A graph's nodes vary in cost, so the same jobs first run with no faults, to show what they should cost."""
+        """These crash at once, so the same jobs first run with no faults, to show the pace to come back to."""
         control = scenario.with_stem(f"{scenario.stem}-control")
         control.write_text(scenario.read_text().partition("[[faults]]")[0])
         self.play(control, seed)

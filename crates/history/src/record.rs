@@ -80,16 +80,10 @@ pub enum Event {
     Work {
         peer: PeerIndex,
         nodes: u64,
+        /// What the solver counts for those nodes, without its efforts on the side. Peers of 0.2 do not say.
+        #[serde(default)]
+        work: Option<u64>,
         workers: usize,
-    },
-    /// Some of those nodes: what one worker has just reported of one part of the job with this id, and their CPU time.
-    Searched {
-        peer: PeerIndex,
-        worker: usize,
-        id: String,
-        part: u32,
-        nodes: u64,
-        cpu: Seconds,
     },
     /// Anything else worth reading, such as packet loss. It excuses nothing.
     Note {

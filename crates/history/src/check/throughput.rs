@@ -1,7 +1,8 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
+//!
+//! Throughput is the work that the solver counts for the nodes, since one node of a graph may cost ten times another.
 
-use super::evidence::prices::{self, Surplus, Weighings};
-use super::evidence::{SPREAD, Story, Timeline, Work};
+use super::evidence::{SPREAD, Story, Timeline};
 use super::{Evidence, Findings, quantile, require};
 use crate::{Event, Seconds, Status, seconds_to_recover};
 
@@ -13,13 +14,15 @@ const WINDOW: Seconds = 5.0;
 const LAST_PART: Seconds = 20.0;
 /// With fewer windows than this before the first crash, the whole search sets the standard.
 const FEWEST_CALM_WINDOWS: usize = 5;
+/// Below this share of the whole search's standard, the job was still in presolve, and only side jobs had nodes.
+const PRESOLVE_SHARE: f64 = 0.1;
 
 type Span = (Seconds, Seconds);
 
 #[derive(Clone, Copy)]
 struct Window {
     start: Seconds,
-    /// Nodes a second for each live worker. `None` if there was none.
+    /// Work a second for each live worker. `None` if there was none.
     rate: Option<f64>,
 }
 
@@ -27,36 +30,38 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     if !evidence.work.was_sampled() {
         return;
     }
-    let (timeline, control) = (&evidence.timeline, evidence.control.as_deref());
-    let (weighings, control_weighings) =
-        (weighings(evidence, control), control.map(|run| weighings(run, control)));
+    let (timeline, all) = (&evidence.timeline, windows(evidence));
     for story in evidence.jobs.values().filter(|story| !story.job.load) {
         let Some((began, ended)) = busy_span(evidence, story) else { continue };
-        let upsets = crashes_and_restarts(timeline, began, ended);
-        let control_span = control.and_then(|run| busy_span(run, run.jobs.get(story.job.name.as_str())?));
-        let in_control = control_weighings.as_ref().zip(control_span);
-        let in_control = in_control.map(|(all, (from, to))| all.map(|windows| within(windows, from, to)));
-        let in_run = weighings.map(|windows| within(windows, began, ended));
-        let (in_control, Some(&first)) = (in_control.unwrap_or_default(), upsets.first()) else { continue };
-        let Some((ref windows, usual)) = combine(&in_run, &in_control, first) else { continue };
-        let (from, to) = control_span.unwrap_or_default();
-        let same_stage = |time| from + (time - began) * (to - from) / (ended - began);
+        let (upsets, windows) = (crashes_and_restarts(timeline, began, ended), within(&all, began, ended));
+        let in_control = evidence.control.as_deref().and_then(|control| median_rate(control, story));
+        let standard = upsets.first().and_then(|&first| usual_rate(windows, first, in_control));
+        let Some((usual, holds_from)) = standard else { continue };
+        let has_its_time = |&start: &Seconds| {
+            start + LIMIT <= ended
+                && within(windows, start, start + LIMIT).iter().all(|window| window.rate.is_some())
+                && timeline.throughout(start, start + LIMIT, |fleet| fleet.cuts.is_empty())
+        };
         for &upset in &upsets {
-            let after = within(windows, upset, upset + LIMIT);
             if let Some(seconds) = wait_after(upset, &upsets, windows, usual) {
                 let longest = &mut findings.verdict.throughput_recovery_seconds_max;
                 *longest = Some(longest.unwrap_or(0.0).max(seconds));
             }
-            let had_its_time = upset + LIMIT <= ended
-                && after.iter().all(|window| window.rate.is_some())
-                && timeline.throughout(upset, upset + LIMIT, |fleet| fleet.cuts.is_empty());
-            if had_its_time {
-                let span = judged_span(timeline, upset);
-                let plain = count_recovers(in_run.plain, span, first, in_control.plain, same_stage);
-                findings.judge(&story.job.name, upset, has_recovered(windows, span, usual).and(plain));
-            } else if after.iter().any(|window| window.is_good(usual)) {
+            // A cut link only delays the deadline.
+            let heals = timeline.changes.iter().filter(|change| matches!(change.event, Event::Healed { .. }));
+            let first = upset.max(holds_from);
+            let mut starts =
+                [first].into_iter().chain(heals.map(|heal| heal.at).filter(|&heal| heal > first));
+            if let Some(start) = starts.find(has_its_time) {
+                findings.judge(
+                    &story.job.name,
+                    upset,
+                    has_recovered(windows, judged_span(timeline, start), usual),
+                );
+            } else if within(windows, first, first + LIMIT).iter().any(|window| window.is_good(usual)) {
                 findings.judge(&story.job.name, upset, Ok(()));
             } else {
+                // The search was over before the deadline, or nobody was left, and then the restart is judged.
                 findings.excuse();
             }
         }
@@ -78,29 +83,13 @@ fn judged_span(timeline: &Timeline, upset: Seconds) -> Span {
     (if disturbed_again { upset } else { upset + LIMIT - LAST_PART }, upset + LIMIT)
 }
 
-/// The plain count of nodes must recover too, unless the control fails that at the same stage with no fault at all.
-fn count_recovers(
-    run: &[Window],
-    span: Span,
-    first_upset: Seconds,
-    control: &[Window],
-    same_stage: impl Fn(Seconds) -> Seconds,
-) -> Result<(), String> {
-    let judge = |windows, span, first| {
-        usual_rate(windows, first, &[]).map_or(Ok(()), |usual| has_recovered(windows, span, usual))
-    };
-    let there = (same_stage(span.0), same_stage(span.1));
-    let control_fails = !within(control, there.0, there.1).is_empty()
-        && judge(control, there, same_stage(first_upset)).is_err();
-    if control_fails { Ok(()) } else { judge(run, span, first_upset) }
-}
-
 fn has_recovered(windows: &[Window], (from, to): Span, usual: f64) -> Result<(), String> {
     let judged = within(windows, from, to);
     let best = judged.iter().filter_map(|window| window.rate).fold(0.0, f64::max);
     require!(
         judged.iter().any(|window| window.is_good(usual)),
-        "{LIMIT} s after a crash or restart each live worker made {best:.1} nodes a second at best, against {usual:.1}"
+        "{LIMIT} s after a crash or restart each live worker did {:.0}% of its usual work at best",
+        100.0 * best / usual
     );
     Ok(())
 }
@@ -111,36 +100,12 @@ impl Window {
     }
 }
 
-/// With no control, every node counts for one in all of them.
-fn weighings(evidence: &Evidence, control: Option<&Evidence>) -> Weighings<Vec<Window>> {
-    let surpluses = control.map(|control| prices::weigh(evidence, control)).unwrap_or_default();
-    surpluses.map(|surplus| windows(evidence, surplus))
-}
-
-/// A window has to be good both priced and capped, each against its own standard. If its plain count falls short,
-/// only the wary weighing can make up for that. Returns such windows, and the one standard that they are scaled to.
-fn combine(
-    run: &Weighings<&[Window]>,
-    control: &Weighings<&[Window]>,
-    first_upset: Seconds,
-) -> Option<(Vec<Window>, f64)> {
-    let usual = usual_rate(run.priced, first_upset, control.priced)?;
-    let capped_scale = usual / usual_rate(run.capped, first_upset, control.capped)?;
-    let plain_scale = usual_rate(run.plain, first_upset, &[]).map_or(0.0, |plain| usual / plain);
-    let rate = |index: usize| {
-        let plain_or_wary = (run.plain[index].rate? * plain_scale).max(run.wary[index].rate?);
-        Some(run.priced[index].rate?.min(run.capped[index].rate? * capped_scale).min(plain_or_wary))
-    };
-    let windows = run.plain.iter().enumerate().map(|(index, &window)| Window { rate: rate(index), ..window });
-    Some((windows.collect(), usual))
-}
-
-fn windows(evidence: &Evidence, surplus: &Surplus) -> Vec<Window> {
-    let seconds = Work::of(evidence.records, surplus).by_second(&evidence.timeline);
+fn windows(evidence: &Evidence) -> Vec<Window> {
+    let seconds = evidence.work.by_second(&evidence.timeline);
     let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
-        let (nodes, time) =
+        let (work, time) =
             seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
-        Window { start: start as Seconds, rate: (time >= WINDOW / 2.0).then(|| nodes / time) }
+        Window { start: start as Seconds, rate: (time >= WINDOW / 2.0).then(|| work / time) }
     };
     seconds.windows(WINDOW as usize).enumerate().map(window).collect()
 }
@@ -174,13 +139,23 @@ fn crashes_and_restarts(timeline: &Timeline, from: Seconds, to: Seconds) -> Vec<
 }
 
 /// The median rate before the first crash. If that came too soon, the upper quartile of the whole search, or the
-/// control's median if that is higher, as it is when the fleet never recovers.
-fn usual_rate(windows: &[Window], first_upset: Seconds, in_control: &[Window]) -> Option<f64> {
+/// control's median if that is higher, as it is when the fleet never recovers. So it is if
+/// the search had not begun, and the time from which it holds is then that of the beginning.
+fn usual_rate(windows: &[Window], first_upset: Seconds, in_control: Option<f64>) -> Option<(f64, Seconds)> {
+    let of_search = rate_at_quantile(windows, 0.75).into_iter().chain(in_control).reduce(f64::max);
     let calm = within(windows, 0.0, first_upset);
-    if calm.len() >= FEWEST_CALM_WINDOWS {
-        return rate_at_quantile(calm, 0.5);
+    if calm.len() < FEWEST_CALM_WINDOWS {
+        return Some((of_search?, 0.0));
     }
-    rate_at_quantile(windows, 0.75).into_iter().chain(rate_at_quantile(in_control, 0.5)).reduce(f64::max)
+    let is_search = |rate: &f64| *rate >= PRESOLVE_SHARE * of_search.unwrap_or(0.0);
+    let began = || Some(windows.iter().find(|window| window.rate.as_ref().is_some_and(is_search))?.start);
+    rate_at_quantile(calm, 0.5).filter(is_search).map(|rate| (rate, 0.0)).or_else(|| of_search.zip(began()))
+}
+
+/// Of the same job in that run.
+fn median_rate(run: &Evidence, story: &Story) -> Option<f64> {
+    let (from, to) = busy_span(run, run.jobs.get(story.job.name.as_str())?)?;
+    rate_at_quantile(within(&windows(run), from, to), 0.5)
 }
 
 fn rate_at_quantile(windows: &[Window], share: f64) -> Option<f64> {

@@ -55,15 +55,6 @@ pub struct Script {
     control: Option<History>,
 }
 
-/// What a worker does in a second.
-#[derive(Clone, Copy)]
-pub struct Pace {
-    /// By the number of the second.
-    pub part: fn(usize) -> u32,
-    pub rate: u64,
-    pub cpu: f64,
-}
-
 impl Script {
     pub fn star() -> Self {
         Self::unsubmitted(STAR, Optimum::Cost(9.into())).submit()
@@ -163,30 +154,26 @@ impl Script {
     }
 
     /// For so many seconds each of these peers expands `rate` nodes a second on its one worker.
-    pub fn work(mut self, seconds: usize, peers: std::ops::Range<usize>, rate: u64) -> Self {
+    pub fn work(self, seconds: usize, peers: std::ops::Range<usize>, rate: u64) -> Self {
+        self.search(seconds, peers, (rate, rate))
+    }
+
+    /// The same with a rate of nodes, and one of work.
+    pub fn search(mut self, seconds: usize, peers: std::ops::Range<usize>, rates: (u64, u64)) -> Self {
         for _ in 0..seconds {
             self.now += 1.0;
             for peer in peers.clone() {
                 let so_far = self.records.iter().rev().find_map(|record| match record.event {
-                    Event::Work { peer: who, nodes, .. } if who == peer => Some(nodes),
-                    Event::Started { peer: who, .. } if who == peer => Some(0),
+                    Event::Work { peer: who, nodes, work, .. } if who == peer => Some((nodes, work?)),
+                    Event::Started { peer: who, .. } if who == peer => Some((0, 0)),
                     _ => None,
                 });
-                let event = Event::Work { peer, nodes: so_far.unwrap() + rate, workers: 1 };
+                let (nodes, work) = so_far.map(|(nodes, work)| (nodes + rates.0, work + rates.1)).unwrap();
+                let event = Event::Work { peer, nodes, work: Some(work), workers: 1 };
                 self.records.push(Record { at: self.now, event });
             }
         }
         self
-    }
-
-    /// Like `work`, and the workers say which part the nodes are from.
-    pub fn search(self, seconds: usize, peers: std::ops::Range<usize>, pace: Pace) -> Self {
-        (0..seconds).fold(self, |mut script, second| {
-            let (part, Pace { rate: nodes, cpu, .. }) = ((pace.part)(second), pace);
-            let searched = |peer| Event::Searched { peer, worker: 0, id: "id".into(), part, nodes, cpu };
-            script.records.extend(peers.clone().map(|peer| Record { at: script.now, event: searched(peer) }));
-            script.work(1, peers.clone(), nodes)
-        })
     }
 
     pub fn against(self, control: Self) -> Self {

@@ -71,3 +71,10 @@ fn the_gauge_blames_a_crash_for_neither_a_later_crashs_dip_nor_the_tail() {
     let seconds = recovery(again.work(30, 0..7, 100).work(14, 0..7, 10));
     assert!((14.0..17.0).contains(&seconds), "{seconds}");
 }
+
+#[test]
+fn a_cut_link_only_delays_the_deadline() {
+    let healed = calm().kill(6..9).cut("ab").work(70, 0..6, 20).heal("ab");
+    healed.clone().work(30, 0..6, 20).work(60, 0..6, 100).ends(optimal()).holds();
+    healed.work(90, 0..6, 20).ends(optimal()).breaks(&["throughput"]);
+}

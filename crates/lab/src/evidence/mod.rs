@@ -121,7 +121,7 @@ impl Evidence {
         history.records.extend(faults::read(&dir.join(FAULTS), manifest.epoch, &history)?);
         history.records.sort_by(|one, other| one.at.total_cmp(&other.at));
         let boots = trace::read_all(&dir.join(TRACES), manifest.epoch, &history)?;
-        history.records.extend(boots.iter().flat_map(|boot| trace::searches(boot).chain(trace::work(boot))));
+        history.records.extend(boots.iter().flat_map(trace::work));
         history.records.sort_by(|one, other| one.at.total_cmp(&other.at));
         Ok(Self { manifest, history, boots, control: None })
     }

@@ -55,7 +55,7 @@ fn parse(peer: usize, trace: &[u8], epoch: f64, until: Seconds) -> Vec<Boot> {
         match (note, boots.last_mut()) {
             _ if at > until => {}
             (Note::Boot { boot: number, threads }, _) => {
-                let stats = vec![(at, Stats { threads, ..Stats::default() })];
+                let stats = vec![(at, Stats { threads, work: Some(0), ..Stats::default() })];
                 boots.push(Boot { peer, number, started: at, life: at..at, stats, ..Boot::default() });
             }
             (Note::Stats(stats), Some(boot)) => {
@@ -94,20 +94,11 @@ fn apply(boot: &mut Boot, faults: &[&Record], next_boot: Seconds) {
     }
 }
 
-/// For the checker, as the workers reported them.
-pub fn searches(boot: &Boot) -> impl Iterator<Item = Record> {
-    boot.notes.iter().filter_map(|&(at, ref note)| {
-        let &Note::Searched { worker, ref job, part, nodes, cpu_micros } = note else { return None };
-        let (id, cpu) = (job.clone(), cpu_micros as f64 / 1e6);
-        Some(Record { at, event: Event::Searched { peer: boot.peer, worker, id, part, nodes, cpu } })
-    })
-}
-
 /// For the checker, about once a second.
 pub fn work(boot: &Boot) -> impl Iterator<Item = Record> {
     let seconds = boot.stats.chunk_by(|one, other| one.0.floor() == other.0.floor());
     seconds.map(|second| second[0]).filter(|&(at, _)| at >= 0.0).map(|(at, stats)| Record {
         at,
-        event: Event::Work { peer: boot.peer, nodes: stats.nodes, workers: stats.threads },
+        event: Event::Work { peer: boot.peer, nodes: stats.nodes, work: stats.work, workers: stats.threads },
     })
 }

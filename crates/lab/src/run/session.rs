@@ -20,7 +20,7 @@ pub struct Options {
     /// For the synthetic trees, the clients, and the faults' times and victims [default: a fresh one]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
-    /// The folder of a run of the same jobs with no faults, by which the throughput check weighs a graph's nodes
+    /// The folder of a run of the same jobs with no faults, whose pace is the standard if the first crash comes at once
     #[arg(long, value_name = "DIR")]
     control: Option<PathBuf>,
 }

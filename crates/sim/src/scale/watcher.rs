@@ -156,6 +156,7 @@ impl<'a> Watcher<'a> {
         }
         let read = peer.stats(world.time_at(machine));
         let stats = Stats {
+            work: None,
             threads: read.threads,
             busy: read.busy,
             busy_micros: read.busy_micros,

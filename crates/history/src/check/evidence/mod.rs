@@ -1,7 +1,6 @@
 //! A history, sorted into the forms that the checks ask about.
 
 mod file;
-pub mod prices;
 mod survival;
 mod timeline;
 mod work;
@@ -76,7 +75,7 @@ impl<'a> Evidence<'a> {
         }
         let time_of = |event| records.iter().find(|record| record.event == event).map(|record| record.at);
         let (last_reads, end) = (time_of(Event::LastReads), time_of(Event::End));
-        let (timeline, work) = (Timeline::of(records), Work::of(records, &prices::Surplus::new()));
+        let (timeline, work) = (Timeline::of(records), Work::of(records));
         let control = control.map(|control| Box::new(Self::gather(control, None)));
         Self { records, jobs, timeline, work, last_reads, end, control }
     }

@@ -1,7 +1,6 @@
-//! How many nodes the fleet expanded, and when.
+//! How many nodes the fleet expanded, with how much work, and when.
 
 use super::Timeline;
-use super::prices::Surplus;
 use crate::{Event, PeerIndex, Record, Seconds};
 use std::collections::BTreeMap;
 
@@ -21,8 +20,7 @@ struct Stretch {
     to: Seconds,
     /// `None` after a process's last sample.
     nodes: Option<u64>,
-    /// How many more those nodes count for, once they are weighed.
-    surplus: f64,
+    work: u64,
     workers: usize,
 }
 
@@ -30,26 +28,28 @@ struct Stretch {
 struct Sample {
     at: Seconds,
     nodes: u64,
-    /// Of the nodes searched since.
-    surplus: f64,
+    work: u64,
     workers: usize,
 }
 
 impl Work {
-    pub fn of(records: &[Record], surplus: &Surplus) -> Self {
+    pub fn of(records: &[Record]) -> Self {
+        // Peers of 0.2 count only nodes, and the two measures do not mix.
+        let counts_work =
+            !records.iter().any(|record| matches!(record.event, Event::Work { work: None, .. }));
         let (mut stretches, mut latest) = (vec![], BTreeMap::<PeerIndex, Sample>::new());
         let since = |last: Sample, peer, to| Stretch {
             peer,
             from: last.at,
             to,
             nodes: None,
-            surplus: 0.0,
+            work: 0,
             workers: last.workers,
         };
-        for (index, &Record { at, ref event }) in records.iter().enumerate() {
+        for &Record { at, ref event } in records {
             match *event {
                 Event::Started { peer, .. } => {
-                    let last = latest.insert(peer, Sample { at, nodes: 0, surplus: 0.0, workers: 1 });
+                    let last = latest.insert(peer, Sample { at, nodes: 0, work: 0, workers: 1 });
                     stretches.extend(last.map(|last| since(last, peer, at)));
                 }
                 Event::Killed { ref peers } => {
@@ -57,21 +57,17 @@ impl Work {
                         peers.iter().filter_map(|&peer| Some(since(latest.remove(&peer)?, peer, at))),
                     );
                 }
-                Event::Work { peer, nodes, workers } => {
+                Event::Work { peer, nodes, work, workers } => {
+                    let work = work.filter(|_| counts_work).unwrap_or(nodes);
                     let Some(last) = latest.get_mut(&peer) else { continue };
                     let new_nodes = Some(nodes.saturating_sub(last.nodes));
                     stretches.push(Stretch {
                         nodes: new_nodes,
-                        surplus: last.surplus,
+                        work: work.saturating_sub(last.work),
                         workers,
                         ..since(*last, peer, at)
                     });
-                    *last = Sample { at, nodes, surplus: 0.0, workers };
-                }
-                Event::Searched { peer, .. } => {
-                    if let Some((last, surplus)) = latest.get_mut(&peer).zip(surplus.get(&index)) {
-                        last.surplus += surplus;
-                    }
+                    *last = Sample { at, nodes, work, workers };
                 }
                 _ => {}
             }
@@ -103,11 +99,11 @@ impl Work {
         enough.map_or(Seconds::INFINITY, |stretch| start.max(stretch.from - SAMPLE_LAG))
     }
 
-    /// For each whole second of the history, the weighed nodes and the seconds that live workers had.
+    /// For each whole second of the history, the work and the seconds that live workers had.
     pub fn by_second(&self, timeline: &Timeline) -> Vec<(f64, Seconds)> {
         let end = self.stretches.iter().map(|stretch| stretch.to).fold(0.0, f64::max);
         let mut seconds = vec![(0.0, 0.0); end as usize + 1];
-        for &Stretch { peer, from, to, nodes, surplus, workers } in &self.stretches {
+        for &Stretch { peer, from, to, nodes, work, workers } in &self.stretches {
             // A process that runs but has long sent no sample counts as idle.
             let is_known = nodes.is_some() || to - from > SAMPLE_LAG;
             if !is_known || to <= from || !timeline.throughout(from, to - 1e-9, |fleet| fleet.runs(peer)) {
@@ -115,7 +111,7 @@ impl Work {
             }
             for (second, sum) in seconds.iter_mut().enumerate().take(to as usize + 1).skip(from as usize) {
                 let overlap = to.min(second as f64 + 1.0) - from.max(second as f64);
-                sum.0 += (nodes.unwrap_or(0) as f64 + surplus) * overlap / (to - from);
+                sum.0 += work as f64 * overlap / (to - from);
                 sum.1 += workers as f64 * overlap;
             }
         }
