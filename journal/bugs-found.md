@@ -118,3 +118,5 @@
 | A gateway that stopped hearing in the middle of a round of probes, or had just been cut off, dropped keepers that were well. The next blow left a majority and no quorum | sim: seeds 1326272, 1280816, 1282674 and 1125880 at cf45c5a (`majority`) | An absence counts only while the gateway hears a quorum. sim: `a_gateway_that_stops_hearing_in_the_middle_of_a_round_drops_nobody` |
 | The new check of majorities was wrong. It blamed a calm fleet when a client came with a ticket of an earlier one, whose disks were all lost | sim: seed 1000494 and 17 more at cf45c5a (`majority`) | A fleet has a quorum only if it could answer for every ticket |
 | A new run was wrong. Clients that rested 8 s through a long cut went on doing so, and missed a deadline that allows for 2 | sim: seed 1006736 at cf45c5a (`no_subtree_lost`) | They rest as usual once it is calm |
+| Once a peer that is cut off served reads, one that woke from a pause took itself for cut off after 3 s, and served a user whom it had not yet asked about | end to end: `a_peer_that_wakes_serves_nobody_until_it_has_asked_the_fleet`, before it was merged | After a start or a pause it looks for the fleet for 7 s first |
+| A refill took both peers far beyond `--memory`, and an idle fleet said "not now" for ever to a file that it could never take | An outside review | [Idle files have a share of the memory](memory.md#files-that-no-work-needs). End to end: `a_refill_keeps_both_peers_within_their_memory`, `an_idle_fleet_takes_a_file_or_refuses_it_for_good` |

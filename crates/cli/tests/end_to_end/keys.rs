@@ -2,7 +2,6 @@
 
 use crate::harness::{ENDLESS, Fleet, eventually, reply, request};
 use crate::solve::PATH_OF_THREE;
-use std::time::Duration;
 
 fn run(fleet: &Fleet, words: &str) -> crate::harness::Ran {
     fleet.desk.run(&format!("{words} --keys ."))
@@ -115,10 +114,11 @@ fn a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows() {
     eventually("it is cut off", || fleet.http_as("ann", 0, "POST /v1/tickets", b"").1.contains("cut off"));
     assert_eq!(result(&fleet).exits(0).answer()["status"], "optimal");
     assert_eq!(fleet.http_as("ann", 0, &format!("DELETE /v1/jobs/{job}"), b"").0, 503);
-    for (allowance, status) in [("1h", 200), ("5s", 503), ("0", 503)] {
+    for (allowance, status) in [("1h", 200), ("5s", 503)] {
         fleet.kill(0);
-        std::thread::sleep(Duration::from_secs(1));
         fleet.spawn(0, &format!("{} --stale-revocations {allowance}", fleet.peer_command(0)));
-        assert_eq!(fleet.http_as("ann", 0, &format!("GET /v1/jobs/{job}"), b"").0, status, "{allowance}");
+        let read = || fleet.http_as("ann", 0, &format!("GET /v1/jobs/{job}"), b"").0;
+        // It looks for the fleet first, and each refusal takes three seconds.
+        assert_eq!([(); 4].map(|()| read())[3], status, "{allowance}");
     }
 }

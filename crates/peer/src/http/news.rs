@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// A peer that has just started needs a moment to find the others.
 const WAIT_FOR_FLEET: Duration = Duration::from_secs(3);
+/// One that has started or woken may have missed much, so it tries for this long before it serves reads without news.
+const LOOK_FOR_FLEET: Duration = Duration::from_secs(7);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 const ASKED_AT_ONCE: usize = 3;
 /// A connection that was given up during the pause may never answer.
@@ -60,7 +62,7 @@ fn has_news(state: &State, user: &User) -> bool {
 }
 
 pub fn may_read(state: &State, user: &User) -> bool {
-    has_news(state, user) || (state.news.is_recent() && state.touch.borrow().is_cut_off_after(WAIT_FOR_FLEET))
+    has_news(state, user) || (state.news.is_recent() && state.touch.borrow().is_cut_off_after(LOOK_FOR_FLEET))
 }
 
 /// A write that is lost or torn only makes the news seem older, so none is synced.
@@ -81,7 +83,7 @@ pub async fn note_news(state: Arc<State>) {
 }
 
 pub async fn require_news(state: &State, user: &User, is_read: bool) -> Outcome<()> {
-    let deadline = Instant::now() + WAIT_FOR_FLEET + BETWEEN_LOOKS;
+    let deadline = Instant::now() + WAIT_FOR_FLEET;
     let may_ask = if is_read { may_read } else { has_news };
     while !may_ask(state, user) {
         if Instant::now() > deadline {
