@@ -100,7 +100,7 @@ impl Library {
     }
 
     /// Files that nothing uses give way.
-    fn room(&self, bytes: u64) -> Result<Room, api::Error> {
+    pub fn room(&self, bytes: u64) -> Result<Room, api::Error> {
         self.memory.take(bytes).or_else(|_| {
             lock(&self.parsed).iter_mut().for_each(|parsed| parsed.kept = None);
             self.memory.take(bytes)

@@ -14,8 +14,6 @@ use tokio::sync::mpsc;
 
 pub const MIB: u64 = 1 << 20;
 pub const LEAST_BUDGET: u64 = 64 * MIB;
-/// Ends the refusal of a size that the budget allows.
-pub const NOT_NOW: &str = "which this peer cannot spare now";
 /// About the fastest that one thread can touch new memory.
 const BYTES_PER_SECOND: f64 = 2e9;
 const SHORTEST_LOOK: Duration = Duration::from_millis(2);
@@ -142,7 +140,7 @@ impl Room {
         Err(ErrorKind::Unavailable.because(if wanted > all {
             format!("this takes {wanted} MiB of memory, and --memory leaves this peer {all} MiB for jobs")
         } else {
-            format!("this takes {wanted} MiB of memory, {NOT_NOW}")
+            format!("this takes {wanted} MiB of memory, which this peer cannot spare now")
         }))
     }
 }

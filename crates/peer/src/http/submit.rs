@@ -7,7 +7,7 @@ use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_in
 use crate::access::User;
 use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded};
-use crate::memory::{MIB, NOT_NOW, Room, mebibytes};
+use crate::memory::{MIB, Room, mebibytes};
 use api::{
     Answer, Assurance, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters,
     Upload, job_name,
@@ -85,7 +85,7 @@ impl Draft {
     ) -> Outcome<(Self, Loaded)> {
         let library = state.library.clone();
         let allow_synthetic = state.allow_synthetic;
-        let (largest, was_alone) = (largest_peer(state).await?, is_alone(state).await?);
+        let (largest, held) = (largest_peer(state).await?, file.clone());
         let check = move || {
             if file.len() > protocol::MAX_BLOB_BYTES {
                 return Err(Upload::too_large());
@@ -119,10 +119,13 @@ impl Draft {
             }
             Ok((Self { options, settings, blob: BlobId::of(&file), file }, loaded))
         };
-        match state.offload(check).await {
-            Err(Refusal(error)) if was_alone => Err(for_good_if_alone(state, error).await?.into()),
-            outcome => outcome,
+        let outcome = state.offload(check).await;
+        if matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable) {
+            let file = held.clone();
+            let bytes = state.offload(move || bytes_to_read(&file)).await?;
+            refuse_if_hopeless(state, bytes).await?;
         }
+        outcome
     }
 
     /// From here on the job may come to exist, so the audit log is told.
@@ -208,8 +211,11 @@ pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> 
             return Err(Upload::too_large().into());
         }
         // The bytes are held already. The room is for their copy.
-        if let Err(error) = room.grow_to((bytes.len() as u64).next_multiple_of(MIB / 4)) {
-            return Err(for_good_if_alone(state, error).await?.into());
+        let copy = (bytes.len() as u64).next_multiple_of(MIB / 4);
+        if let Err(error) = room.grow_to(copy) {
+            room.empty();
+            refuse_if_hopeless(state, copy).await?;
+            return Err(error.into());
         }
     }
 }
@@ -220,18 +226,17 @@ async fn largest_peer(state: &State) -> Outcome<u32> {
     Ok(peers.fold(state.memory.for_jobs(), u32::max))
 }
 
-/// Whether the peer's memory holds nothing but this request.
-async fn is_alone(state: &State) -> Outcome<bool> {
-    Ok(state.health().await?.is_idle && state.memory.has_one_user())
-}
-
-/// What the largest peer has no room for even then, no later try will find room for.
-async fn for_good_if_alone(state: &State, error: api::Error) -> Outcome<api::Error> {
-    let all = state.memory.for_jobs();
-    if !(error.message.ends_with(NOT_NOW) && is_alone(state).await? && largest_peer(state).await? == all) {
-        return Ok(error);
+/// What the largest peer has no room for while it holds nothing but this request, no later try will find room for.
+/// A small request is never to blame.
+async fn refuse_if_hopeless(state: &State, bytes: u64) -> Outcome<()> {
+    let (wanted, all) = (mebibytes(bytes), state.memory.for_jobs());
+    let may_be = wanted > all / 3 && largest_peer(state).await? == all && state.health().await?.is_idle;
+    let is_alone = || state.memory.has_one_user();
+    if may_be && is_alone() && state.library.room(bytes).is_err() && is_alone() {
+        let fault = format!(
+            "the file takes {wanted} MiB of memory beside its upload, and --memory leaves the largest peer {all} MiB for jobs"
+        );
+        return Err(ErrorKind::TooLarge.because(fault).into());
     }
-    Ok(ErrorKind::TooLarge.because(format!(
-        "the file is too large to take in: --memory leaves the largest peer {all} MiB for jobs, and it is idle"
-    )))
+    Ok(())
 }
