@@ -37,18 +37,20 @@ that would only lay a stub up to it, so a road is forced from junction to juncti
 ## How long it takes
 
 A variant starts from the old plan, but its bound is proved afresh, and that is most of the work. These are CPU seconds on one thread of a busy machine, for
-three random cables banned in each. Writing the variant took another 0.3 to 0.8 s.
+three random cables banned in each. Writing the variant took another 0.2 to 0.9 s.
 
 | | The original | Its variants |
 |---|---|---|
-| Aachen, drops | 23.9 | 20.9, 16.8, 20.6 |
-| Andorra, drops | 3.5 | 3.5, 3.5, 4.2 |
-| Andorra, revenue | 8.1 | 4.9, 5.2, 4.6 |
-| Andorra, reach 50 m | 3.8 | 20.9, 4.7, 3.6 |
-| Lauf, drops | 15.7 | 13.4, 13.0, 12.0 |
-| Lauf, reach 30 m | 8.4 | 9.5, 9.9, 8.1 |
+| Aachen, drops | 23.4 | 18.2, 22.4, 21.2 |
+| Andorra, drops | 6.1 | 4.4, 2.5, 4.7 |
+| Andorra, revenue | 8.1 | 3.8, 6.4, 5.9 |
+| Andorra, reach 50 m | 21.8 | 5.5, 5.5, 26.3 |
+| Lauf, drops | 16.9 | 12.7, 12.3, 15.9 |
+| Lauf, reach 30 m | 6.6 | 6.1, 9.6, 9.9 |
 
-So it is as a rule a tenth quicker, and not always. To be much quicker, the old proof would have to be kept for every region that the change does not touch. That has not been tried.
+So 15 of 18 were quicker, as a rule by a fifth. Andorra's reach takes about 5 s or over 20, as the root happens to end. With a build from minutes before,
+its original took 3.8 s and a variant 20.9, and only 11 of the 18 were quicker. To be surely quicker, the old proof would have to be kept for every region that the
+change does not touch. That has not been tried.
 
 ## Imports on a peer
 

@@ -3,6 +3,7 @@
 use super::network::{Network, Route};
 use crate::earth::Position;
 use crate::join::{self, Crowded, Gap, Joined, Line};
+use std::collections::HashMap;
 use steiner::graph::TOO_DEAR;
 
 /// A line's end and a town are joined across a gap of up to this.
@@ -30,7 +31,7 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
         is_noded: true,
     };
     let lines: Vec<_> = drawn.iter_mut().map(line).collect();
-    let towns: Vec<_> = network.positions().collect();
+    let towns: Vec<_> = network.towns.iter().map(|town| town.position).collect();
     let joined = join::join(&lines, &towns, REACH_METRES).map_err(|Crowded(at)| {
         format!(
             "too many lines or towns lie on one another near {}; remove those that are repeated",
@@ -67,6 +68,13 @@ fn add_pieces(network: &mut Network, joined: Joined, drawn: &[Drawn]) -> Vec<[us
     for (town, &node) in joined.node_of_point.iter().enumerate() {
         let first = *vertex_of[node].get_or_insert(town);
         twins.extend((first != town && is_on_line[node]).then_some([first, town]));
+    }
+    // An earlier plan may pass through the very junctions that are proposed again.
+    let key = |at: Position| at.map(f64::to_bits);
+    let proposed: HashMap<_, _> =
+        network.junctions.iter().map(|&at| key(at)).zip(network.towns.len()..).collect();
+    for (vertex, &at) in vertex_of.iter_mut().zip(&joined.nodes) {
+        *vertex = vertex.or(proposed.get(&key(at)).copied());
     }
     for pieces in joined.pieces.chunk_by(|one, other| one.line == other.line) {
         let (whole, mut paid) = (drawn[pieces[0].line].cost, 0);

@@ -156,7 +156,7 @@ impl<'a> Import<'a> {
         }
         if !drawn.is_empty() {
             let positions = drawn.iter().map(|line| line.course.len()).sum();
-            budget.spend(crate::join::bytes_of_cuts(positions, network.positions().count()))?;
+            budget.spend(crate::join::bytes_of_cuts(positions, network.towns.len()))?;
             let file = self.given().or(self.existing.as_ref()).map_or("", |lines| lines.file.name);
             let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
             words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);

@@ -9,6 +9,9 @@ use std::sync::Arc;
 use steiner::Instance;
 use steiner::format::Amount;
 
+/// More routes between towns would only grey the map, and stall a browser.
+const MOST_DRAWN_ROUTES: usize = 200_000;
+
 /// A file that was not imported has its terminals as towns, named by number.
 pub struct Atlas {
     pub(super) instance: Arc<Instance>,
@@ -192,7 +195,8 @@ impl Atlas {
     /// Every road, route and existing cable, as one MultiLineString to draw beneath a plan.
     pub fn write_roads(&self, out: impl std::io::Write) -> std::io::Result<()> {
         let mut lines: Vec<Vec<Position>> = Vec::new();
-        for (edge, ends) in self.edges() {
+        let shows_any = self.is_of_roads() || self.instance.graph().edges().len() <= MOST_DRAWN_ROUTES;
+        for (edge, ends) in self.edges().filter(|_| shows_any) {
             if self
                 .stretch(edge)
                 .map_or(!self.is_of_roads(), |stretch| !matches!(stretch.1, Role::Drop | Role::Link))

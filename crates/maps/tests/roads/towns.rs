@@ -116,3 +116,15 @@ fn a_variant_changes_a_cost_a_town_or_all_revenues() {
     assert_eq!((forced.cost, forced.billed("revenue won", "revenue")), (73.0, 30.0));
     assert!(old.variant(json!({"ban": ["b:e:1"]})).unwrap().imported.warnings[0].contains("cuts off `e:1`"));
 }
+
+#[test]
+fn a_proposed_junction_is_not_joined_for_nothing_to_a_cable_that_passes_near() {
+    let towns = [[0.0, 0.0], [1e3, 0.0], [500.0, 866.0]]
+        .map(degrees)
+        .map(|[lon, lat]| format!("\n{lon},{lat},{lon}"));
+    let (towns, cable) =
+        (format!("id,lat,lon{}", towns.concat()), layer([line(&[[0.0, 0.0], [600.0, 310.0]], json!({}))]));
+    let import = Import::new("towns", dataset(towns.as_bytes()), Routes::WithJunctions);
+    let imported = Import { existing: Some(dataset(&cable)), ..import }.run(&Budget::unlimited()).unwrap();
+    assert!(Solved::new(imported.file).cost > 1.7, "{:?}", imported.remarks);
+}
