@@ -19,7 +19,11 @@ The solver keeps its own bounds, to steer by.
 ## When to check
 
 A pruning step is checked anyway, and its bound comes free. A race's bound rises at every turn, and checking each would cost as much as the turns of a cheap bound.
-So a check waits until the race has done 32 times its work, less in proportion to the share of the gap that it would close (`race/showing.rs`). The first good bound is checked at once, and by that count the tail costs 3%.
+So a check waits until the race has done 32 times its work, less in proportion to the share of the gap that it would close (`schedule/showing.rs`). The first good bound is checked at once, and by that count the tail costs 3%.
+
+**The shown bound can lag.** After 16 s on one thread of a busy machine (two runs), the gap on `aachen-reach100` was 1.3 and 1.6% plainly, and 5.1 and 6.3% verified. In one run of 12 s it was 3.2% against 58%.
+On `lauf-reach200` it was 6.6% against 10.0%. Waiting for 12 times the work was no clear gain (1.5 and 7.2% on the first, 13% on the second), so 32 stays.
+Each check replays the race's notes from their start. A checker that kept its state between checks could be asked far more often.
 The witness goes into a copy of the notes, so the search and the certificate are the same as without it.
 
 ## What the two shared

@@ -48,6 +48,7 @@ Single files miss the aim: track2-175 takes 5 times as long (0.7 s), track2-161 
 **On large maps** the cost is spread thinly: the surveys, finding each edge of each walk, and keeping a second graph. One part was needless. A bound on a piece also caps the pieces that were detached from it,
 so a verified split copied even the largest block, in the solver and in the checker. The step `Continue` renames what is left instead. With that, a radix heap for surveys and fewer writes for each deleted edge, verifying
 went from 1.40 to 1.32 times the plain CPU time on twelve files of `fibre`, and from 1.57 to 1.47 on six moderate maps of `country`. Each is one run, with the two modes side by side.
+On the demanding maps the ratio is 1.55, and the checker's listing of components takes about 22% of the time. Compact arrays, renumbering for locality and a loop without branches each saved a tenth of that at most, and none was kept.
 
 **Hubs** were quadratic in finding witnesses: each contraction beside a hub read all of its edges. A side now grows from whichever end has read fewer.
 
