@@ -51,6 +51,7 @@ with dear nodes may show none: i640-313 did not, in 8 minutes and 78,000 nodes. 
 **The share that is shown** (`search/outlook/share.rs`). It used to be the latest forecast's, and on hc9p it read 59%, 4%, 75% and 24%. A lucky probe, or a better tree that
 throws the samples away, moves a forecast by a factor of 30. Showing the highest so far would have left it at 59% for most of the search. So a forecast now sets only the pace: the nodes since
 the last one use up their part of what it says is left. The range for the time still follows the forecast. At the root nothing forecasts, so the share counts the gap's orders of magnitude, down to a millionth.
+That flashed 38% in the first second of hc9p, so a root under 20 s old claims less. In 200 s on two threads the old share then read 3, 90, 42, 1, 4, 0.2 and 12%, and the new one rose from 0 to 0.2%. The search did not end, so its true share is not known.
 
 **A wrong turn.** At first a forecast was made only from six probes or more. When a new probe then showed a leaf to be far larger, and so the sum unsure, the old and too low
 forecast stayed up. Now the unsure one replaces it, and hides the range.

@@ -272,7 +272,7 @@ impl Job {
             gap,
             share_done: match progress.nodes {
                 _ if status.is_proved() => 1.0,
-                0 => gap.map_or(0.0, Share::of_root),
+                0 => gap.map_or(0.0, |gap| Share::of_root(gap, self.saves.elapsed().as_secs_f64())),
                 _ => progress.share.done(),
             },
             time_left: None,

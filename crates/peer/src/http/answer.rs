@@ -44,7 +44,11 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         nodes: view.nodes,
         seconds: view.elapsed.as_micros() as f64 / 1e6,
         gap,
-        share_done: if view.nodes == 0 { gap.map_or(0.0, Share::of_root) } else { view.share_done },
+        share_done: if view.nodes == 0 {
+            gap.map_or(0.0, |gap| Share::of_root(gap, view.elapsed.as_secs_f64()))
+        } else {
+            view.share_done
+        },
         time_left: TimeLeft::new(view.seconds_left, until_limit).filter(|_| !status(view.status).has_ended()),
         priority: view.options.priority,
         acknowledged: Some(match view.acknowledged {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// At the root, the gap that counts as closed.
 const CLOSED_GAP: f64 = 1e-6;
+/// A younger root claims only so much of that. It is as likely to be the first moment of a long search.
+const YOUNG_ROOT_SECONDS: f64 = 20.0;
 
 /// Of a search. It never falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,8 +21,8 @@ pub struct Share {
 
 impl Share {
     /// Nothing forecasts a root, but its gap falls about evenly in orders of magnitude.
-    pub fn of_root(gap: f64) -> f64 {
-        gap.log(CLOSED_GAP).clamp(0.0, 0.99).abs()
+    pub fn of_root(gap: f64, seconds: f64) -> f64 {
+        gap.log(CLOSED_GAP).clamp(0.0, 0.99).abs() * (seconds / YOUNG_ROOT_SECONDS).min(1.0)
     }
 
     pub fn done(self) -> f64 {
@@ -74,6 +76,10 @@ mod tests {
 
     #[test]
     fn a_roots_share_grows_as_its_gap_closes() {
-        assert_eq!([1.0, 1e-3, 0.0].map(|gap| (100.0 * Share::of_root(gap)).round()), [0.0, 50.0, 99.0]);
+        assert_eq!(
+            [1.0, 1e-3, 0.0].map(|gap| (100.0 * Share::of_root(gap, 60.0)).round()),
+            [0.0, 50.0, 99.0]
+        );
+        assert!(Share::of_root(1e-3, 1.0) < 0.03);
     }
 }
