@@ -51,7 +51,7 @@ pub struct Register {
     askers: BTreeMap<PeerId, Asker>,
     waiters: Vec<Waiter>,
     polling: Option<Polling>,
-    next_poll: Time,
+    last_poll: Time,
 }
 
 /// A poll, and when to send for it.
@@ -150,7 +150,8 @@ impl Register {
         // is here to verify it, and then begins again.
         let is_behind = job.file.unverified().is_some_and(|heard| !job.verdict().mark().covers(heard.mark()));
         self.polling.take_if(|polling| polling.is_behind && !is_behind);
-        if self.polling.is_none() && end.is_none() && !out.is_due(self.next_poll) {
+        let gap = if self.waiters.is_empty() { out.timing.unasked_poll_gap() } else { out.timing.poll_gap() };
+        if self.polling.is_none() && end.is_none() && !out.is_due(self.last_poll + gap) {
             return;
         }
         let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
@@ -180,7 +181,7 @@ impl Register {
     fn start_poll(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) -> Polling {
         job.prepare_to_show(out);
         self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
-        self.next_poll = out.now() + out.timing.poll_gap();
+        self.last_poll = out.now();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
         let (sent, sent_value, proof_stored, is_behind) = Default::default();

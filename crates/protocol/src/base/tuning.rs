@@ -114,6 +114,8 @@ in_beats! {
 
     /// However many clients watch a job, its keepers see only a few polls a beat.
     poll_gap = 1 / 10;
+    /// A presolve improves its tree many times a beat. With no client waiting, one of them is sent to the keepers.
+    unasked_poll_gap = 1;
     /// How long the keepers get before a client that can do without a quorum is answered without one.
     quorum_wait = 1;
     /// A keeper that nobody can replace keeps its weight through an absence of this long, which covers a restart.
@@ -290,8 +292,8 @@ pub const CLAIM_BYTES: usize = 20;
 pub const SAMPLED_CLAIMS: usize = 24;
 /// Small enough that a solution never waits long behind one.
 pub const CHUNK_BYTES: usize = 32 << 10;
-/// Less than a slow link's bandwidth times its delay, so that no queue builds up.
-pub const IN_FLIGHT_ABROAD: usize = 10 * CHUNK_BYTES;
+/// A little over what a slow link holds, so that it stays full while a busy peer is slow to ask. The rest waits at the sender.
+pub const IN_FLIGHT_ABROAD: usize = 14 * CHUNK_BYTES;
 /// A parent serves many children at once.
 pub const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
 /// What a chunk in flight counts for, however small it is.

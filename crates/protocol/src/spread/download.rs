@@ -1,7 +1,7 @@
 //! Files and plans are pulled in chunks.
 //!
 //! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
-//! Less than the link's bandwidth times its delay is ever in flight, so no queue builds up in front of
+//! Little more than the link's bandwidth times its delay is ever asked for, so no queue builds up in front of
 //! solutions. The other sites each take their own share of a batch first, and the rest from each other. So a
 //! batch leaves its site over all links at once.
 //!

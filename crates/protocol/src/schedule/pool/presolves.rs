@@ -101,7 +101,7 @@ impl Presolves {
         overlay: &Overlay,
         out: &Outbox,
     ) -> Option<(JobId, Seat)> {
-        let seats = open.filter_map(|job| Some((job.id, seat(job.id, overlay, out)?)));
+        let seats = open.filter_map(|job| Some((job.id, seat(job, overlay, out)?)));
         seats.max_by_key(|&(job, Seat(seat))| (self.is_paused(job), mix(draw(job) ^ u64::from(seat))))
     }
 }
@@ -160,9 +160,16 @@ fn draw(job: JobId) -> u64 {
     u16::from_le_bytes([job.0[2], job.0[3]]).into()
 }
 
-/// Each site has its share of a job's seats, at a place in its ranks that the job's hash picks.
-fn seat(job: JobId, overlay: &Overlay, out: &Outbox) -> Option<Seat> {
-    let (site, sites) = (usize::from(out.me().site), usize::from(out.config().sites));
-    let offset = (overlay.place() + draw(job) as usize).checked_rem(overlay.usable(out.me().site).len())?;
-    (offset < RACERS.div_ceil(sites)).then(|| Seat((1 + offset * sites + site) as u32))
+/// A job's seats are at a place in a site's ranks that its hash picks. Racers trade whole trees at every beat, so other
+/// sites have only the seats that the holder's own is too small for.
+fn seat(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<Seat> {
+    let (site, sites, home) =
+        (out.me().site, usize::from(out.config().sites), job.hints.presolver(out)?.site);
+    let offset = (overlay.place() + draw(job.id) as usize).checked_rem(overlay.usable(site).len())?;
+    let at_home = overlay.usable(home).len().min(RACERS);
+    let (seats, seat) = match site == home {
+        true => (at_home, offset),
+        false => ((RACERS - at_home).div_ceil(sites - 1), at_home + offset * sites + usize::from(site)),
+    };
+    (offset < seats).then_some(Seat(1 + seat as u32))
 }
