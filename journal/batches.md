@@ -30,6 +30,38 @@ Dead sources were timed apart, on 40 paced jobs of 700 KB with five of twelve pe
 
 [Slices](chain.md) have since replaced the rules by file size, and the backups.
 
+## A quarter of fine-grained maps
+
+Twenty `country` maps and twenty of `cities` are 112 MB compressed, and round 2 took 100 s to accept them on 912 peers. No one cause explained that.
+
+| Seen | Change |
+|---|---|
+| The client kept 8 MiB on its way, so the last job began when the last file had crossed | It uploads the whole quarter. Work starts in the first site while the copies cross, so the quarter takes the longer of the two and not their sum |
+| Each site ordered the files by size times a factor of its own, so near the end both fetched the same large file from the first | Each file has one site that fetches it first. A site takes the others' share in the opposite order |
+| A gateway sent every file to all its relays, and each relay to all its leaves, on the thread that also serves the slow links | Files flow down a binary tree of the ranks |
+| Every peer parsed every file to verify the final verdict, which was 9 s of CPU each. After a cancellation the next job's plan waited behind that | Only gateways and polled keepers do. A plan is passed on before it is opened |
+| A peer parsed every presolve in its queue, and kept thieves off meanwhile | It parses only the next |
+| The first peer unpacked each file five times, and the others twice | Twice, and once. zstd's level 1 packs these files 7% smaller than level 3, in a third of the time |
+| Once a search had every peer, nobody came to steal a new presolve. Simulated, 30 of 10 s each took 36 s on 60 peers | The peer hands them out: 16 s |
+| Racers in other sites fetched the holder's whole tree at every beat | They sit in the holder's site |
+
+Real processes on shaped links, on one quiet machine of 32 cores, one run each. The last two rows above came later.
+
+| | Round 2 | Now |
+|---|---|---|
+| 60 peers: the last of 40 files is accepted, where one link needs 17 s | 62.1 s | 24.5 s |
+| The median file | 33.8 s | 7.1 s |
+| CPU spent parsing, by all peers | 651 s | 172 s |
+| 90 peers, just after six large jobs were cancelled: 90% have work on a new search | 4.4 s | 0.3 s |
+| 90 peers, while 64 MB cross: a solution reaches the peers that search with it | 76 ms | 58 ms |
+
+**A wrong turn.** At first a queued presolve was kept from thieves only once its file was being parsed, which is decided a moment after thieves are served. So it hopped from one idle peer to the next
+and never began. The fault test of a job that kills every peer found that.
+
+**Not built.** Packing the columns of numbers apart should make the files much smaller, but release 0.2 could not read them.
+
+## Left from the first quarter
+
 **What did not help.**
 
 - **Submitting the largest first**: 7.8 s against 8.4 while the link was the limit, and 7.1 against 6.3 afterwards. The peers choose the order

@@ -82,6 +82,25 @@ fn an_easy_job_gets_a_worker_behind_any_number_of_long_presolves() {
 }
 
 #[test]
+fn a_batch_gets_machines_from_a_search_that_has_them_all() {
+    // Each presolve takes 10 s.
+    let mut subjects: Vec<_> = (0..31).map(|_| job(1, 0)).collect();
+    subjects.iter_mut().for_each(|subject| subject.slow_presolve(100, 100));
+    subjects[0] = job(1 << 30, 0);
+    let mut fleet = Stage::new(3, 20, Duration::from_millis(100), subjects);
+    fleet.submit(fleet.ranked[0], 0..1);
+    fleet.wait(10.0);
+    fleet.submit(fleet.ranked[19], 1..31);
+    let start = fleet.world.now();
+    fleet.wait(40.0);
+    let is_end = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Ended { .. }));
+    let ends = fleet.log.iter().filter(|(_, at, sighting)| *at == fleet.ranked[19] && is_end(sighting));
+    let ends: Vec<_> = ends.map(|(time, ..)| (*time - start).as_secs_f64().round()).collect();
+    println!("{ends:?}");
+    assert!(ends.len() == 30 && ends[29] <= 18.0);
+}
+
+#[test]
 fn a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root() {
     for second in [4, 5, 7, 8] {
         let mut fleet = Stage::new(3, 3, Duration::from_millis(500), vec![job(41, 0)]);
