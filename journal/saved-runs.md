@@ -18,6 +18,9 @@ needs to continue has rarely planned for it. Benchmarks and tests run one file m
 The state is one checksummed file, replaced by a rename. It holds the plan with its ledgers, and each ledger with its solution, so
 rules 2 and 3 cannot be broken by a torn write. On restoring, each solution is priced again before its codes are merged.
 
+**Why `solve` is not a fleet of one peer.** It would have plans, challengers and checkpoints exist once. It was weighed and not built, so nothing shows that it would start more slowly. The solver's tests and the
+collection of proofs need `search/local` all the same, and the folders, locks and fragments here would stay. The fleet also shares threads among parts in another way, so every one-machine figure would need measuring again.
+
 **Certificates.** Fragments are too large to rewrite, so they are appended to a file beside the certificate. The state holds a length, a hash
 and what those bytes cover. The ledgers are always a little ahead of that, and the gaps are searched again at the end, as on a fleet. So a lost
 file of fragments is no special case, only a larger gap. That search used to ignore Ctrl-C, which was harmless while a local run had no gaps.

@@ -45,6 +45,8 @@ Tiles that only take time, 120 s of them on one thread.
 Simulated, six peers are half way through a round of 100 s. With no cost but the lost machine, five would then need 60 s. They took 62 s after a helper or a gateway was wiped, and 69 s after the holder was.
 A blackout cost 4 to 5 s, and cancelling and resuming 7 s.
 
+On 12 real peers, 400 s of paced tiles in five rounds took 50 s, through twelve wipes and a site cut off for 8 s (`scenarios/promises/tiles.toml`).
+
 **Helpers must know the holder.** At first leaves heard of its claim only with the beat, so they could neither ask it nor send it results, and 120 peers took 3.2 or 4.2 s. A new round now hurries the gossip down.
 
 **A limit that rounds uncovered.** A draft's rank was one byte, so after 128 drafts a newer one won only if its hash was greater. It now has a serial number too.
