@@ -54,6 +54,13 @@ pub fn first_cuts(digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
     rows
 }
 
+/// The cut that the root's own toll is paid on. No gradient would ever climb that high.
+pub fn toll_cut(digraph: &Digraph) -> Option<Row> {
+    let arcs = || digraph.outgoing(digraph.root).map(|link| link.1);
+    let toll = arcs().map(|arc| digraph.costs[arc as usize / 2]).min()?.min(digraph.root_toll);
+    (toll > 0).then_some(Row::new(Kind::Cut(*digraph.sinks.first()?), arcs(), []).with_dual(toll as f64))
+}
+
 /// Sites need more care than this ascent takes, so these are the cuts of the one that has it.
 /// A cut gets a row once it has taken in so many vertices for each of its arcs.
 pub fn cuts_round_sites(graph: &Graph, digraph: &Digraph, spacing: f64, effort: &mut Effort) -> Vec<Row> {

@@ -84,7 +84,10 @@ impl CutLp {
             (None, false) => ascent::first_cuts(&digraph, effort),
             (None, true) => vec![],
         };
-        Self::with_rows(digraph, chains, feeds, rows)
+        let toll = ascent::toll_cut(&digraph).filter(|_| rows.is_empty());
+        let mut own = Self::with_rows(digraph, chains, feeds, rows);
+        own.rows.extend(toll);
+        own
     }
 
     /// The digraph must have the saved root.
@@ -138,9 +141,9 @@ impl CutLp {
         let gap = tree.cost as f64 - self.digraph.tolls() - self.rows.iter().map(|row| row.dual).sum::<f64>();
         self.steps.expect_gap(
             gap / self.digraph.sinks.len() as f64
-                * if self.rows.is_empty() { COLD_TYPICAL_DUAL } else { 1.0 },
+                * if self.rows.len() <= 1 { COLD_TYPICAL_DUAL } else { 1.0 },
         );
-        if self.rows.is_empty() {
+        if self.rows.len() <= 1 {
             return;
         }
         let mut unseen = vec![false; graph.edges().len()];
@@ -496,6 +499,16 @@ impl CutLp {
     /// Whether further cuts are unlikely to raise the bound much.
     pub fn has_its_cuts(&self) -> bool {
         self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
+    }
+
+    /// What the values cost, without tolls.
+    pub fn net_cost(&self) -> f64 {
+        self.digraph
+            .sizes
+            .iter()
+            .zip(self.values.chunks(2))
+            .map(|(&size, arcs)| size as f64 * (arcs[0] + arcs[1]))
+            .sum()
     }
 
     pub fn has_long_chains(&self) -> bool {

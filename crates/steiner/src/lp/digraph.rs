@@ -25,6 +25,8 @@ pub struct Digraph {
     pub costs: std::sync::Arc<[Cost]>,
     /// The same without any other toll. Steps and tolerances go by these.
     pub sizes: std::sync::Arc<[Cost]>,
+    /// If the root would be a leaf, its toll. That stays on its edges, or a tree could use several for nothing.
+    pub root_toll: Cost,
     /// The graph, if the root is its hub.
     pub with_prizes: Option<std::sync::Arc<Graph>>,
     leaves: std::sync::Arc<Leaves>,
@@ -56,6 +58,7 @@ impl Digraph {
             alive,
             allows_overlaps: false,
             sizes: costs.clone(),
+            root_toll: 0,
             with_prizes: None,
             costs,
             leaves: Leaves::none(graph).into(),
@@ -67,7 +70,7 @@ impl Digraph {
     /// Closes the arcs out of the leaves, apart from the root, and takes each one's toll off its edges.
     #[must_use]
     pub fn with_leaves(mut self, graph: &Graph, leaves: Leaves) -> Self {
-        let leaves = leaves.without(self.root);
+        let (root_toll, leaves) = (leaves.toll(self.root), leaves.without(self.root));
         let mut costs = self.costs.to_vec();
         for &leaf in self.sinks.iter().filter(|&&sink| leaves.has(sink)) {
             for next in graph.neighbours(leaf) {
@@ -78,8 +81,20 @@ impl Digraph {
         self.compact();
         let hub = Hub::of(graph).filter(|hub| hub.vertex == self.root);
         let with_prizes = hub.as_ref().map(|_| graph.clone().into());
-        let sizes = hub.map_or_else(|| costs.clone(), |hub| hub.sizes(graph, &costs)).into();
-        Self { costs: costs.into(), sizes, with_prizes, leaves: leaves.into(), ..self }
+        let root_toll = if hub.is_none() { root_toll } else { 0 };
+        let mut sizes = hub.map_or_else(|| costs.clone(), |hub| hub.sizes(graph, &costs));
+        for way in graph.neighbours(self.root).iter().filter(|way| root_toll > 0 && !leaves.has(way.vertex)) {
+            let beside = graph.neighbours(way.vertex).iter().map(|next| next.cost).min().unwrap_or(0);
+            sizes[way.edge as usize] = way.cost.min(way.cost - root_toll + beside);
+        }
+        Self {
+            costs: costs.into(),
+            sizes: sizes.into(),
+            root_toll,
+            with_prizes,
+            leaves: leaves.into(),
+            ..self
+        }
     }
 
     /// For distances between any two vertices.

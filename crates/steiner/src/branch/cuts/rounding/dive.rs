@@ -34,14 +34,12 @@ impl Heuristic for Dive {
     const NEEDS_ROWS: bool = true;
 
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
-        let (gap, size) =
-            (cutoff as f64 - relaxation.saddle_value, relaxation.saddle_value - relaxation.digraph.tolls());
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::Diving)
             && relaxation.has_long_chains()
             && earned >= self.pause
             && relaxation.shortfall < DIVE_SHORTFALL
-            && gap > DIVE_LEAST_GAP * size
+            && cutoff as f64 - relaxation.saddle_value > DIVE_LEAST_GAP * relaxation.net_cost()
     }
 
     fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
