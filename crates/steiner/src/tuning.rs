@@ -516,7 +516,7 @@ pub(crate) const MOST_CUTS_PER_SINK: usize = 32;
 pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
 /// The last two again, for the walk that goes from each sink to the next.
 pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
-pub(crate) const TOUR_STRETCHES_PER_THREAD: usize = 2;
+pub(crate) const TOUR_MOST_STRETCHES: usize = 512;
 /// A group with no row gets one if it falls short by this many times what the others do, within these limits.
 pub(crate) const SPARE_MARGIN: f64 = 3.0;
 pub(crate) const SPARE_SHORTFALLS: [f64; 2] = [0.02, 0.5];

@@ -11,7 +11,7 @@ use super::row::{Kind, Row};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{SPARE_MOST_PER_CHAIN, TOUR_STRETCHES_PER_THREAD};
+use crate::tuning::{SPARE_MOST_PER_CHAIN, TOUR_MOST_STRETCHES};
 use rand::Rng;
 use std::cmp::Reverse;
 
@@ -70,7 +70,9 @@ impl Tour<'_> {
         let (stops, empty) =
             effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep));
         effort.spend(40 * chains.count() as u64 + 10 * digraph.edge_count() as u64);
-        let count = if effort.threads() == 1 { 1 } else { TOUR_STRETCHES_PER_THREAD * effort.threads() };
+        // Ten sinks in thousands take half the work, and lie close together. Shorter stretches part them, but each
+        // begins with no flow.
+        let count = effort.threads().pow(2).min(TOUR_MOST_STRETCHES);
         let stretches =
             (0..count).map(|index| index * stops.len() / count..(index + 1) * stops.len() / count);
         let found = effort.share(stretches.filter(|stretch| !stretch.is_empty()), |stretch, effort| {

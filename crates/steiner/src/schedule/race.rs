@@ -229,7 +229,8 @@ impl Race {
     /// After so much more `work`: notes that show more than the `checked` bound, if it is time to have some checked.
     pub fn witness(&mut self, checked: Cost, work: u64, stop: &dyn Fn() -> bool) -> Option<Notes> {
         let mut showing = self.showing;
-        showing.earn(work);
+        // The checker has one thread, and the others wait for it.
+        showing.earn(work / crate::share::threads().isqrt() as u64);
         let witnesses = self.methods().filter_map(|method| method.witness());
         let notes = showing.choose(self.graph(), checked, self.gap(), witnesses, stop);
         self.showing = showing;
