@@ -522,8 +522,8 @@ pub(crate) const SPARE_MARGIN: f64 = 3.0;
 pub(crate) const SPARE_SHORTFALLS: [f64; 2] = [0.02, 0.5];
 /// While the others fall short by more than this, only a share of those are tested.
 pub(crate) const SPARE_TESTS_SHORTFALL: f64 = 0.05;
-/// A test gives up after so many junctions. A wider cut is one that the groups with rows will find.
-pub(crate) const SPARE_JUNCTIONS_PER_INLET: usize = 10;
+/// A test then gives up after so many junctions. It looks further as the others come to fall short by less.
+pub(crate) const SPARE_JUNCTIONS_PER_INLET: f64 = 10.0;
 /// The most groups along one chain that get their first row in one round.
 pub(crate) const SPARE_MOST_PER_CHAIN: u8 = 3;
 

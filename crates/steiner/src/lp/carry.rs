@@ -10,7 +10,7 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use super::tour::NEARLY_WHOLE;
 use crate::graph::Vertex;
-use crate::tuning::{SPARE_JUNCTIONS_PER_INLET, TOUR_MOST_CUTS_PER_SINK};
+use crate::tuning::TOUR_MOST_CUTS_PER_SINK;
 use std::ops::Range;
 
 /// Flows are integers, in units of this share of a tree.
@@ -135,11 +135,10 @@ impl<'a> Flow<'a> {
         rows
     }
 
-    /// The first of those cuts. Later sinks may find the same.
-    pub fn test(&mut self, sink: Vertex, enough: f64) -> Option<(Vertex, Row)> {
+    /// The first of those cuts, if it lies within `reach` junctions for each inlet. Later sinks may find the same.
+    pub fn test(&mut self, sink: Vertex, enough: f64, reach: usize) -> Option<(Vertex, Row)> {
         self.open(sink);
-        let cut =
-            self.fill(enough, SPARE_JUNCTIONS_PER_INLET * self.inlets.len()).then(|| (sink, self.cut(sink)));
+        let cut = self.fill(enough, reach.saturating_mul(self.inlets.len())).then(|| (sink, self.cut(sink)));
         self.close(0, true);
         cut
     }

@@ -92,8 +92,8 @@ impl CutLp {
 
     /// The digraph must have the saved root.
     pub fn restore(graph: &Graph, digraph: Digraph, feeds: bool, saved: &Saved, effort: &mut Effort) -> Self {
-        let ((mut rows, values), chains) =
-            (saved.restore(graph, &digraph, effort), chains_of(&digraph, feeds));
+        let chains = chains_of(&digraph, feeds);
+        let (mut rows, values) = saved.restore(graph, (&digraph, chains.as_ref()), effort);
         rows.retain(|row| feeds || !matches!(row.kind, Kind::Feed(_)));
         let Pace { creep, shortfall, typical_dual, dual_share } = saved.pace;
         let mut own = Self::with_rows(digraph, chains, feeds, rows);
@@ -384,7 +384,7 @@ impl CutLp {
                 values,
                 creep: *creep,
                 enough_for_spare,
-                tested_share: (SPARE_TESTS_SHORTFALL / self.shortfall.abs()).min(1.0),
+                thoroughness: SPARE_TESTS_SHORTFALL / self.shortfall.abs(),
             }
             .violated_cuts(random, effort)
         } else {

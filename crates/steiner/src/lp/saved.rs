@@ -4,6 +4,7 @@
 //! that. So the cuts of each sink are turned into potentials, and the new cuts are those round their levels. These are
 //! valid whatever was saved. Zero-half cuts are not kept, and come back in a few rounds.
 
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::levels::Levels;
 use super::row::{Kind, Row};
@@ -108,12 +109,12 @@ impl Saved {
     pub(super) fn restore(
         &self,
         graph: &Graph,
-        digraph: &Digraph,
+        (digraph, chains): (&Digraph, Option<&Chains>),
         effort: &mut Effort,
     ) -> (Vec<Row>, Vec<f64>) {
         let (arcs, mut then, mut values) = (by_ends(graph), digraph.clone(), vec![0.0; self.values.len()]);
         for (arc, &value) in arcs.iter().map(|&arc| arc as usize).zip(&self.values) {
-            then.alive[arc] &= value > 0;
+            then.alive[arc] &= value > 0 || digraph.costs[arc / 2] == 0;
             values[arc] = match digraph.costs[arc / 2] {
                 _ if !digraph.alive[arc] => 0.0,
                 0 => 1.0,
@@ -161,8 +162,27 @@ impl Saved {
             }
             levels.rows
         });
-        rows.extend(found.into_iter().flatten());
+        let mut cuts = Vec::from_iter(found.into_iter().flatten());
+        spare_revived_arcs(&mut cuts, &then, chains);
+        rows.extend(cuts);
         (rows, values)
+    }
+}
+
+/// Nothing held the duals back on the arcs that were dead `then`. Each is lowered until none of those is overpaid.
+fn spare_revived_arcs(cuts: &mut [Row], then: &Digraph, chains: Option<&Chains>) {
+    let revived =
+        |cut: &Row| Vec::from_iter(cut.arcs().iter().copied().filter(|&arc| !then.alive[arc as usize]));
+    let mut paid = vec![0.0; then.alive.len()];
+    cuts.iter().for_each(|cut| revived(cut).into_iter().for_each(|arc| paid[arc as usize] += cut.dual));
+    let share = |arc: usize| {
+        let (own, before) = ([arc as Arc], chains.map_or(&[][..], |chains| chains.around(arc as Arc).0));
+        let arcs = if before.is_empty() { &own } else { before };
+        arcs.iter().map(|&arc| then.costs[arc as usize / 2] as f64).sum::<f64>() / paid[arc]
+    };
+    let shares = Vec::from_iter((0..paid.len()).map(|arc| if paid[arc] > 0.0 { share(arc) } else { 1.0 }));
+    for cut in cuts {
+        cut.dual *= revived(cut).into_iter().map(|arc| shares[arc as usize]).fold(1.0, f64::min);
     }
 }
 

@@ -11,7 +11,7 @@ use super::row::{Kind, Row};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{SPARE_MOST_PER_CHAIN, TOUR_MOST_STRETCHES};
+use crate::tuning::{SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN, TOUR_MOST_STRETCHES};
 use rand::Rng;
 use std::cmp::Reverse;
 
@@ -28,8 +28,8 @@ pub(super) struct Tour<'a> {
     pub creep: f64,
     /// A spare group is missed if less than this can reach it.
     pub enough_for_spare: f64,
-    /// Of the spare groups that need a flow to tell.
-    pub tested_share: f64,
+    /// Below 1, only this share of the spare groups is tested. Above, each test looks so much further.
+    pub thoroughness: f64,
 }
 
 struct Stop {
@@ -75,6 +75,7 @@ impl Tour<'_> {
         let count = effort.threads().pow(2).min(TOUR_MOST_STRETCHES);
         let stretches =
             (0..count).map(|index| index * stops.len() / count..(index + 1) * stops.len() / count);
+        let reach = (SPARE_JUNCTIONS_PER_INLET * self.thoroughness.max(1.0)) as usize;
         let found = effort.share(stretches.filter(|stretch| !stretch.is_empty()), |stretch, effort| {
             let (mut flow, mut rows, mut missed) = (empty.clone(), vec![], vec![]);
             stops[..stretch.start]
@@ -83,7 +84,7 @@ impl Tour<'_> {
                 .for_each(|source| flow.make_source(source));
             for &Stop { sink, is_spare, .. } in &stops[stretch] {
                 match is_spare {
-                    true => missed.extend(flow.test(sink, self.enough_for_spare)),
+                    true => missed.extend(flow.test(sink, self.enough_for_spare, reach)),
                     false => rows.extend(flow.serve(sink, 1.0 - creep.max(1e-5))),
                 }
                 if !effort.spend(flow.take_work()) {
@@ -143,7 +144,7 @@ impl Tour<'_> {
         let far_off = Vec::from_iter(
             stops.extract_if(.., is_far_off).map(|stop| (stop.sink, Stop { is_spare: false, ..stop })),
         );
-        stops.retain(|stop| !stop.is_spare || random.random_bool(self.tested_share));
+        stops.retain(|stop| !stop.is_spare || random.random_bool(self.thoroughness.min(1.0)));
         stops.extend(self.farthest(far_off));
         stops.sort_by_key(|stop| stop.rank);
         stops
