@@ -93,7 +93,7 @@ impl CutLp {
     /// The digraph must have the saved root.
     pub fn restore(graph: &Graph, digraph: Digraph, feeds: bool, saved: &Saved, effort: &mut Effort) -> Self {
         let chains = chains_of(&digraph, feeds);
-        let (mut rows, values) = saved.restore(graph, (&digraph, chains.as_ref()), effort);
+        let (mut rows, values) = saved.restore(graph, &digraph, effort);
         rows.retain(|row| feeds || !matches!(row.kind, Kind::Feed(_)));
         let Pace { creep, shortfall, typical_dual, dual_share } = saved.pace;
         let mut own = Self::with_rows(digraph, chains, feeds, rows);

@@ -29,6 +29,8 @@ pub struct Row {
     /// Shared between the nodes of a search.
     arcs: std::sync::Arc<[Arc]>,
     plus_count: u32,
+    /// The arcs that it had at first, some of which may have died.
+    pub(super) first_arcs: std::sync::Arc<[Arc]>,
     /// Equal rows have equal fingerprints.
     pub(super) fingerprint: u64,
     /// Its first fingerprint, which it keeps when arcs die.
@@ -49,9 +51,11 @@ impl Row {
         let mut arcs: Vec<Arc> = plus.into_iter().collect();
         let plus_count = arcs.len() as u32;
         arcs.extend(minus);
+        let arcs: std::sync::Arc<[Arc]> = arcs.into();
         let mut row = Self {
             kind,
-            arcs: arcs.into(),
+            first_arcs: arcs.clone(),
+            arcs,
             plus_count,
             fingerprint: 0,
             name: 0,

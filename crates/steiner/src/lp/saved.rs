@@ -1,10 +1,9 @@
 //! What is worth keeping of an LP, so that a root outlives its process and every worker of a search starts from it.
 //!
-//! It is only a hint (rule 4). A saved cut has lost the arcs that were ruled out, and the new LP has no proof of
-//! that. So the cuts of each sink are turned into potentials, and the new cuts are those round their levels. These are
+//! It is only a hint (rule 4). A cut lacks the arcs that had been ruled out when it was found, and the new LP has no
+//! proof of that. So the cuts of each sink are turned into potentials, and the new cuts are those round their levels. These are
 //! valid whatever was saved. Zero-half cuts are not kept, and come back in a few rounds.
 
-use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::levels::Levels;
 use super::row::{Kind, Row};
@@ -15,14 +14,13 @@ use crate::tuning::WARM_CUTS_MOST_ARCS;
 use serde::{Deserialize, Serialize};
 
 /// Values are kept in so many steps.
-const GRAIN: f64 = (u16::MAX - 1) as f64;
+const GRAIN: f64 = u16::MAX as f64;
 
 /// Arcs are named by their rank in the order of their ends, since presolve numbers a draft's edges afresh.
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
     pub root: Vertex,
     vertex_count: usize,
-    /// For each arc: 0 if it was ruled out, and otherwise one more than its value.
     values: Vec<u16>,
     /// Each with its dual.
     rows: Vec<(SavedRow, f64)>,
@@ -58,13 +56,11 @@ impl Saved {
     ) -> Self {
         let (arcs, mut ranks) = (by_ends(graph), vec![0; values.len()]);
         (0..).zip(&arcs).for_each(|(rank, &arc)| ranks[arc as usize] = rank);
-        let value = |&arc: &Arc| {
-            u16::from(digraph.alive[arc as usize]) * (1 + (values[arc as usize] * GRAIN).round() as u16)
-        };
+        let value = |&arc: &Arc| (values[arc as usize] * GRAIN).round() as u16;
         let row = |row: &Row| {
             let saved = match row.kind {
                 Kind::Cut(sink) => {
-                    SavedRow::Cut(sink, row.arcs().iter().map(|&arc| ranks[arc as usize]).collect())
+                    SavedRow::Cut(sink, row.first_arcs.iter().map(|&arc| ranks[arc as usize]).collect())
                 }
                 Kind::Balance(vertex) => SavedRow::Balance(vertex),
                 Kind::Feed(arc) => SavedRow::Feed(ranks[arc as usize]),
@@ -109,16 +105,15 @@ impl Saved {
     pub(super) fn restore(
         &self,
         graph: &Graph,
-        (digraph, chains): (&Digraph, Option<&Chains>),
+        digraph: &Digraph,
         effort: &mut Effort,
     ) -> (Vec<Row>, Vec<f64>) {
-        let (arcs, mut then, mut values) = (by_ends(graph), digraph.clone(), vec![0.0; self.values.len()]);
+        let (arcs, mut values) = (by_ends(graph), vec![0.0; self.values.len()]);
         for (arc, &value) in arcs.iter().map(|&arc| arc as usize).zip(&self.values) {
-            then.alive[arc] &= value > 0 || digraph.costs[arc / 2] == 0;
             values[arc] = match digraph.costs[arc / 2] {
                 _ if !digraph.alive[arc] => 0.0,
                 0 => 1.0,
-                _ => f64::from(value.saturating_sub(1)) / GRAIN,
+                _ => f64::from(value) / GRAIN,
             };
         }
         let unit = self.rows.iter().map(|row| row.1).fold(1.0, f64::max) / (1u64 << 50) as f64;
@@ -152,7 +147,7 @@ impl Saved {
         let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
         let room = WARM_CUTS_MOST_ARCS / effort.threads();
         let found = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, effort| {
-            let (mut descent, mut levels) = (Descent::new(&then), Levels::new(digraph, room));
+            let (mut descent, mut levels) = (Descent::new(digraph), Levels::new(digraph, room));
             for cuts in sinks {
                 let layer = descent.layer(cuts);
                 levels.add(&layer, unit, 0);
@@ -162,27 +157,8 @@ impl Saved {
             }
             levels.rows
         });
-        let mut cuts = Vec::from_iter(found.into_iter().flatten());
-        spare_revived_arcs(&mut cuts, &then, chains);
-        rows.extend(cuts);
+        rows.extend(found.into_iter().flatten());
         (rows, values)
-    }
-}
-
-/// Nothing held the duals back on the arcs that were dead `then`. Each is lowered until none of those is overpaid.
-fn spare_revived_arcs(cuts: &mut [Row], then: &Digraph, chains: Option<&Chains>) {
-    let revived =
-        |cut: &Row| Vec::from_iter(cut.arcs().iter().copied().filter(|&arc| !then.alive[arc as usize]));
-    let mut paid = vec![0.0; then.alive.len()];
-    cuts.iter().for_each(|cut| revived(cut).into_iter().for_each(|arc| paid[arc as usize] += cut.dual));
-    let share = |arc: usize| {
-        let (own, before) = ([arc as Arc], chains.map_or(&[][..], |chains| chains.around(arc as Arc).0));
-        let arcs = if before.is_empty() { &own } else { before };
-        arcs.iter().map(|&arc| then.costs[arc as usize / 2] as f64).sum::<f64>() / paid[arc]
-    };
-    let shares = Vec::from_iter((0..paid.len()).map(|arc| if paid[arc] > 0.0 { share(arc) } else { 1.0 }));
-    for cut in cuts {
-        cut.dual *= revived(cut).into_iter().map(|arc| shares[arc as usize]).fold(1.0, f64::min);
     }
 }
 
