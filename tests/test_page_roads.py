@@ -75,6 +75,16 @@ def test_a_plan_along_roads_is_drawn_extended_and_compared(page):
     assert page.locator("img[src=x]").count() == 0
 
 
+def test_a_sheet_from_windows_loses_no_site_and_no_column_without_a_word(page):
+    sheet = 'id,name,lat,lon,revenue,sorce\na,Straße,48,9,,1\nb,Weg,48,9.01,"1,200",\n'.encode("cp1252")
+    upload(page, **FILES, sites=("q1.csv", sheet))
+    expect(page.locator("#upload-error")).to_contain_text("row 3, column `revenue`")
+    page.select_option("[name=decimal_mark]", "point")
+    page.click("[name=start]")
+    expect(page.locator("#map-caption")).to_contain_text("1 of 2 sites served")
+    expect(page.locator("#import-remarks")).to_contain_text("change nothing in the plan: `sorce`")
+
+
 def test_a_job_is_given_a_priority_and_deleted(page, lab):
     page.click("#new-job")
     page.fill("[name=priority]", "3")

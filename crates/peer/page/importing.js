@@ -42,9 +42,9 @@ async function imported(fields, name, layers, options) {
   const request = { name, ...Object.fromEntries(shared), ...options };
   for (const each of [...layers, ...SHARED_FILES]) request[each] = await layer(fields, each);
   const body = JSON.stringify(request);
-  const { file, obstacle } = await api.json("import", { method: "POST", body, seconds: 600 });
+  const { file, remarks, warnings, obstacle } = await api.json("import", { method: "POST", body, seconds: 600 });
   if (obstacle) throw new Error(obstacle);
-  return new File([file], `${name}.stp`);
+  return Object.assign(new File([file], `${name}.stp`), { remarks: [...warnings, ...remarks] });
 }
 
 /** None, one or two instance files. */

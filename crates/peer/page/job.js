@@ -6,6 +6,7 @@ import { element, find, mirror, save, write } from "./dom.js";
 import * as format from "./format.js";
 import { clearPlan, explainNoPlan, isOfRoads, showLayer, showPlan, showRoads } from "./map.js";
 import { showBill, showChanges } from "./tables.js";
+import { remarks } from "./upload.js";
 import { origin, showVariants } from "./variants.js";
 import { offerChanges, parents } from "./whatif.js";
 
@@ -102,6 +103,8 @@ function showTable() {
   if (changes) showChanges(changes);
   else showBill(hasBill ? plan.bill : []);
   find("[data-download='bill.csv']").hidden = !hasBill;
+  const news = plan && remarks.get(shown.job)?.filter((remark) => !plan.notes.includes(remark));
+  write(find("#import-remarks"), (news ?? []).join(" "));
   offerChanges(shown, plan, !!plan && isOfRoads(plan));
   for (const part of document.querySelectorAll(".of-roads")) part.hidden = !plan || !isOfRoads(plan);
   find("#compare").hidden = !plan?.geographic;

@@ -11,6 +11,9 @@ const fields = form.elements;
 /** By file and parameters. Trying again after a failure reuses the ticket, and so never makes a second job. */
 const formTickets = new Map();
 
+/** By its id, what the import of each job said, if it was made on this page. */
+export const remarks = new Map();
+
 async function chosenInstances() {
   write(find("#upload-progress"), "Importing…");
   const instances = [...fields.instances.files, ...(await importAll(fields))];
@@ -50,7 +53,9 @@ export function offerUploads(onJob) {
     try {
       for (const file of await chosenInstances()) {
         write(find("#upload-progress"), `Sending ${file.name}…`);
-        onJob(await submit(file, parameters(file), formTickets));
+        const job = await submit(file, parameters(file), formTickets);
+        remarks.set(job, file.remarks);
+        onJob(job);
       }
       formTickets.clear();
       form.reset();
