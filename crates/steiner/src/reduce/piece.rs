@@ -101,6 +101,17 @@ impl Piece {
         }
     }
 
+    /// The first tree of the instance has these vertices. It may come after the piece has found a better.
+    pub fn hear_of_first_tree(&mut self, inside: &[bool]) {
+        let own = self.best.is_some().then(|| self.snapshot()).flatten();
+        self.network.remember_first_tree(inside);
+        if let Some((graph, own)) = own
+            && self.snapshot().is_some_and(|(_, first)| own.cost < first.cost)
+        {
+            self.adopt(&graph, &own);
+        }
+    }
+
     /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
     /// Returns that, if it is better than its own.
     pub fn hear_of(&mut self, cost: Cost, instance: &Graph, inside: &[bool]) -> Option<Tree> {

@@ -200,7 +200,7 @@ impl Scheduled {
     fn step(&mut self, conditions: Conditions, run: Run) -> Vec<Piece> {
         if let Some(inside) = conditions.first_tree.get().filter(|_| !self.forecasts.knows_first_tree) {
             self.forecasts.knows_first_tree = true;
-            self.piece.network.remember_first_tree(inside);
+            self.piece.hear_of_first_tree(inside);
         }
         if !std::mem::replace(&mut self.forecasts.has_begun, true) {
             reduce::first_pass(&mut self.piece.network, run);

@@ -3,8 +3,9 @@
 
 use super::{Heuristic, Incumbent, Input};
 use crate::effort::Effort;
-use crate::graph::Graph;
+use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, shortest_paths};
+use crate::hub::Hub;
 use crate::lp::CutLp;
 use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SHORTEST_PATHS_WORK_PER_EDGE};
 use crate::{Settings, Technique};
@@ -58,13 +59,19 @@ pub(super) fn follow_values(
     effort.spend(SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64);
     let CutLp { values, digraph, .. } = relaxation;
     let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
-    let start = if digraph.with_prizes.is_some() { digraph.root } else { start };
+    let used = |edge: EdgeId| values[2 * edge as usize] + values[2 * edge as usize + 1];
+    let hub = digraph.with_prizes.as_deref().and_then(Hub::of);
+    let start = hub.as_ref().map_or(start, |hub| hub.vertex);
+    // Even a hundredth of its toll would have every site forgone before a hanging hub had hung.
+    let feeders = hub.iter().filter(|hub| hub.hangs).flat_map(|hub| hub.feeders(graph));
+    let hanging = feeders.map(|link| link.edge).max_by(|&a, &b| used(a).total_cmp(&used(b)));
     let tree = shortest_paths::construct(graph, start, |tail, next| {
         if digraph.is_leaf(tail) {
             return next.cost.saturating_mul(1024);
+        } else if hanging == Some(next.edge) {
+            return 0;
         }
-        let used = values[2 * next.edge as usize] + values[2 * next.edge as usize + 1];
-        (digraph.costs[next.edge as usize] as f64 * 1024.0 * (1.01 - used.min(1.0))) as u64
+        (digraph.costs[next.edge as usize] as f64 * 1024.0 * (1.01 - used(next.edge).min(1.0))) as u64
     })?;
     let tree = heuristic::with_branches_that_pay(graph, tree);
     Some(if digraph.leaves().count() > 0 { heuristic::tips::trim(graph, tree) } else { tree })
