@@ -55,6 +55,7 @@ Read these five first:
 | [borders](borders.md) | A program over borders is the one over a tree decomposition, in a better order |
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
+| [prizes](prizes.md) | Prizes and roots are one plain graph with a hub, which the ascent, the heuristics and the LP know by its shape |
 | [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |
 | [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |

@@ -8,7 +8,8 @@ tests that look at a vertex's degree.
 
 **Decision.** Prove which terminals every optimum has as leaves (`leaves.rs`), and treat those as groups: the tree need
 only reach one neighbour. The test uses distances alone, never the size of a cost. Any two neighbours must be joined by a
-path that is cheaper than the dearer of their edges. One search for each terminal nearly always settles all pairs.
+path that is cheaper than the dearer of their edges. Where tolls are high, one search from any vertex settles all the terminals. Otherwise
+one for each nearly always does.
 
 All times are real single runs, on one thread of a loaded machine, where they swing by a half.
 
@@ -56,8 +57,7 @@ Searching the widest arcs first changed nothing (10.2 s against 10.6 s for 20 ro
 tree agree taken for terminals. Most groups then vanish, and the rest falls into pieces. On cg-reach200 that reached
 14,697,165 in 1.5 s, where the plain support gave 14,717,381. The search widens by one edge at a time while that gains.
 
-**Dual ascent** took 4 to 14 s, since a leaf's cut never takes in another terminal. It now also ends when it holds all the
-neighbours of one.
+**Dual ascent** took 4 to 14 s, since a leaf's cut never takes in another terminal. It now [knows groups and prizes](prizes.md#the-ascent-boundsites).
 
 ## Wrong guesses
 
