@@ -1,10 +1,10 @@
 //! The graph with noise on its costs, and the bottlenecks between its terminals.
 
+use crate::argument::crew::Tally;
 use crate::format::Ends;
 use crate::rejection::ensure;
 use crate::sets::Sets;
 use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
-use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -24,7 +24,7 @@ pub(super) struct Ground {
 }
 
 impl Ground {
-    pub fn new(graph: &Graph, kept: &Graph, shift: u32) -> Checked<Self> {
+    pub fn new(graph: &Graph, kept: &Graph, shift: u32, tally: &mut Tally) -> Checked<Self> {
         let total: u128 = graph.edges().map(|(_, cost)| u128::from(cost) + 1).sum();
         ensure!(shift < 64 && total <= u128::from(MAX_COST / 4) >> shift, "the costs are too large");
         ensure!(graph.edges().all(|(_, cost)| cost > 0), "an edge costs nothing");
@@ -32,18 +32,21 @@ impl Ground {
         // A tree has fewer edges than the graph has vertices, so its noise is less than one unit.
         let range = ((1u128 << shift) / graph.vertex_count() as u128).max(1);
         let (mut links, mut begins) = (Vec::new(), vec![0]);
+        // For each vertex, the last one that a kept edge was seen to join it to.
+        let mut kept_with = vec![None; graph.vertex_count()];
         for vertex in 0..graph.vertex_count() as Vertex {
-            let own: FxHashSet<_> = kept.links(vertex).iter().map(|link| link.0).collect();
+            kept.links(vertex).iter().for_each(|link| kept_with[link.0 as usize] = Some(vertex));
+            tally.spend(8 * graph.links(vertex).len())?;
             links.extend(graph.links(vertex).iter().map(|&(next, cost)| {
                 let noisy = (cost << shift) + ((range * u128::from(draw([vertex, next]))) >> 64) as Cost;
-                super::Entry(2 * noisy + u64::from(!own.contains(&next)), next)
+                super::Entry(2 * noisy + u64::from(kept_with[next as usize] != Some(vertex)), next)
             }));
             begins.push(links.len());
         }
         let (nearest, seats) =
             (vec![(Cost::MAX, Vertex::MAX); graph.vertex_count()], vec![None; graph.vertex_count()]);
         let mut ground = Self { links, begins, nearest, seated: Vec::new(), seats, widest: Vec::new() };
-        ground.find_nearest(graph);
+        ground.find_nearest(graph, tally)?;
         ground.seat_terminals(graph)?;
         Ok(ground)
     }
@@ -69,7 +72,7 @@ impl Ground {
         to(before.last()).min(to(after.first()))
     }
 
-    fn find_nearest(&mut self, graph: &Graph) {
+    fn find_nearest(&mut self, graph: &Graph, tally: &mut Tally) -> Checked {
         graph.terminals().for_each(|terminal| self.nearest[terminal as usize] = (0, terminal));
         let mut queue: BinaryHeap<_> = graph.terminals().map(|terminal| Reverse((0, terminal))).collect();
         while let Some(Reverse((reached, vertex))) = queue.pop() {
@@ -84,7 +87,9 @@ impl Ground {
                 }
                 *known = way.min(*known);
             }
+            tally.spend(64)?;
         }
+        Ok(())
     }
 
     /// Kruskal's algorithm on the ways from one terminal's region to another's puts rows end to end.

@@ -99,7 +99,7 @@ pub fn measure_listing(listing: &Listing, graph: &Graph, stop: Stop) -> u64 {
 }
 
 fn list(graph: &Graph, listing: &Listing, threads: usize, account: &Account) -> Checked {
-    let ground = &Ground::new(graph, &kept_graph(graph, listing)?, listing.shift)?;
+    let ground = &Ground::new(graph, &kept_graph(graph, listing)?, listing.shift, &mut account.tally())?;
     let mut growers: Vec<_> = (0..threads).map(|_| Grower::new(ground, account.tally())).collect();
     // By size, from 1. `None` for a size that has no sets.
     let mut sizes: Vec<Option<Size>> = Vec::new();
