@@ -120,3 +120,6 @@
 | A new run was wrong. Clients that rested 8 s through a long cut went on doing so, and missed a deadline that allows for 2 | sim: seed 1006736 at cf45c5a (`no_subtree_lost`) | They rest as usual once it is calm |
 | Once a peer that is cut off served reads, one that woke from a pause took itself for cut off after 3 s, and served a user whom it had not yet asked about | end to end: `a_peer_that_wakes_serves_nobody_until_it_has_asked_the_fleet`, before it was merged | After a start or a pause it looks for the fleet for 7 s first |
 | A refill took both peers far beyond `--memory`, and an idle fleet said "not now" for ever to a file that it could never take | An outside review | [Idle files have a share of the memory](memory.md#files-that-no-work-needs). End to end: `a_refill_keeps_both_peers_within_their_memory`, `an_idle_fleet_takes_a_file_or_refuses_it_for_good` |
+| The new check of lower bounds was wrong. It also bound a fleet with peers of release 0.2, which the promise leaves out | lab: `rolling-upgrade` with that release, seed 3479645138 (`gap_never_grows`) | A history says which peers are old, and a bound binds from 10 s after the last |
+| A queued presolve hopped from one idle peer to the next, and never began. It was never in a landed commit | sim: `a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on` | A peer chooses what it will begin before it serves thieves |
+| After 128 drafts a newer one won only by its hash, so a long root was no longer saved | Reading the code; sim: `the_three_hundredth_round_is_shared_like_the_first` | Drafts have a serial number |

@@ -41,6 +41,9 @@ pub enum Event {
         peer: PeerIndex,
         site: String,
         api: String,
+        /// It speaks only the version of release 0.2.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_old: bool,
     },
     /// A crash or a power cut. The disks stay.
     Killed {

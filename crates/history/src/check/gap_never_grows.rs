@@ -1,13 +1,19 @@
 //! Promise 4: the lower bound that clients see never falls. A job that resumes another starts from that one's.
 
-use super::evidence::Told;
+use super::evidence::{SPREAD, Told};
 use super::{Evidence, Findings};
-use crate::Status;
+use crate::fleet::Fleet;
+use crate::{Seconds, Status};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
+    // Release 0.2 stores no bound, and the others write its version until they have given its last peer up.
+    let has_old_peer = |fleet: &Fleet| fleet.machines.values().any(|machine| machine.alive && machine.is_old);
+    let mixed = evidence.timeline.during(Seconds::MIN, Seconds::MAX).filter(|(fleet, _)| has_old_peer(fleet));
+    let binds_from = mixed.last().map_or(Seconds::MIN, |(_, until)| until + SPREAD);
     for story in evidence.jobs.values() {
         let histories: Vec<_> = evidence.predecessor(story).into_iter().chain([story]).collect();
-        let highest: Vec<_> = histories.iter().map(|story| highest_so_far(&story.answers)).collect();
+        let highest: Vec<_> =
+            histories.iter().map(|story| highest_so_far(&story.answers, binds_from)).collect();
         let is_bounded = |told: &&Told| !matches!(told.answer.status, Status::Infeasible | Status::Forgotten);
         for told in story.answers.iter().filter(is_bounded) {
             let before = histories.iter().zip(&highest);
@@ -27,9 +33,10 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
 }
 
 /// For each answer, the one up to it with the highest bound. That a proof is not taken back is for `stays_ended`.
-fn highest_so_far<'a>(answers: &'a [Told<'a>]) -> Vec<Option<&'a Told<'a>>> {
+fn highest_so_far<'a>(answers: &'a [Told<'a>], binds_from: Seconds) -> Vec<Option<&'a Told<'a>>> {
     let step = |highest: &mut Option<&'a Told<'a>>, told: &'a Told<'a>| {
-        let unproved = Some(told).filter(|told| !told.answer.status.is_proved());
+        let unproved =
+            Some(told).filter(|told| !told.answer.status.is_proved() && told.call.invoked > binds_from);
         *highest = highest.iter().copied().chain(unproved).max_by_key(|told| told.answer.lower_bound());
         Some(*highest)
     };

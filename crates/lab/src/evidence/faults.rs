@@ -45,7 +45,9 @@ impl Reader {
     fn learn(&mut self, event: &Event) {
         match event {
             Event::Fleet { sites } => self.sites.clone_from(sites),
-            Event::Started { peer, site, api } => drop(self.peers.insert(*peer, (site.clone(), api.clone()))),
+            Event::Started { peer, site, api, .. } => {
+                drop(self.peers.insert(*peer, (site.clone(), api.clone())))
+            }
             _ => {}
         }
     }

@@ -78,7 +78,9 @@ fn soon(holds: impl Fn() -> bool) -> bool {
 }
 
 pub fn started(fleet: &Fleet, peer: usize) -> Event {
-    Event::Started { peer, site: fleet.site_name(peer), api: fleet.machines[peer].api.to_string() }
+    let machine = &fleet.machines[peer];
+    let is_old = !machine.is_upgraded.load(Ordering::Relaxed);
+    Event::Started { peer, site: fleet.site_name(peer), api: machine.api.to_string(), is_old }
 }
 
 struct Script<'a> {
